@@ -7,18 +7,18 @@
 //! workers' [`counts`] are of the whole district, listed or not. [`listed`] leaves out the silent meters, as far
 //! as lanes name the disowned ones. Another worker than the lead knows them only if its lead has told it.
 
-use crate::lanes::Lanes;
+use crate::lanes::{KnownBatch, Lanes};
 use crate::{Context, ServedRoster, Table};
 use gridsum_protocol::MeterId;
-use gridsum_protocol::lane::{Batch, Body, Declaration, Proposal, Slot};
+use gridsum_protocol::lane::{Batch, Body, Declaration, Names, Proposal, Slot, set_slots};
 use gridsum_protocol::list::List;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The enrolled meters that an operator's register disowns, by the name of their district.
 pub type Disowned = BTreeMap<String, BTreeSet<MeterId>>;
 
-/// The batch in which a lead worker says so, if it has anything to say.
-pub(crate) fn declaration(disowned: &Disowned, roster: &ServedRoster) -> Option<Body> {
+/// The batches in which a lead worker says so, if it has anything to say.
+pub(crate) fn declaration(disowned: &Disowned, roster: &ServedRoster) -> Vec<Body> {
     let districts = (0..).zip(roster.districts());
     let named =
         Vec::from_iter(districts.filter_map(|(index, it)| Some((index, it, disowned.get(&it.name)?))));
@@ -26,8 +26,12 @@ pub(crate) fn declaration(disowned: &Disowned, roster: &ServedRoster) -> Option<
     let slots = named.iter().flat_map(|(_, district, meters)| {
         meters.iter().filter_map(|&meter| roster.slot(meter)).filter(|slot| district.slots.contains(slot))
     });
-    (!named.is_empty())
-        .then(|| Body::Disowned(Declaration::new(counts.collect(), slots, roster.meters().len())))
+    if named.is_empty() {
+        return Vec::new();
+    }
+    let first = Declaration::new(counts.collect(), slots.clone(), roster.meters().len());
+    let rest = first.bitmap.is_empty().then(|| Names::of(slots, roster.meters().len()));
+    [Body::Disowned(first)].into_iter().chain(rest.into_iter().flatten().map(Body::Named)).collect()
 }
 
 /// For each district, the middle one of the decided sealers' counts.
@@ -54,15 +58,15 @@ pub(crate) fn listed(
     let is_listed = |slot: &Slot| table.keys_of(*slot).any(|key| table.inclusion(key).listed);
     let of_sealer = |seal: &Batch| {
         let mut counts = vec![0; roster.districts().len()];
-        match declared(seal, lanes).map(Declaration::slots) {
-            Some(Some(slots)) => {
-                let slots = slots.filter(|&slot| (slot as usize) < roster.meters().len());
-                slots.filter(is_listed).for_each(|slot| counts[roster.district_of(slot)] += 1);
-            }
+        let bitmap = match declared(seal, lanes) {
             // A lead that declares nothing disowns nothing. Another worker may just not have been told.
-            None if cx.scope.slice == 0 => {}
-            Some(None) | None => counts = all(),
-        }
+            None if cx.scope.slice == 0 => return counts,
+            Some(first) if !first.bitmap.is_empty() => Some(first.bitmap.clone()),
+            _ => named(seal, lanes, roster.meters().len()),
+        };
+        let Some(bitmap) = bitmap else { return all() };
+        let slots = set_slots(&bitmap).filter(|&slot| (slot as usize) < roster.meters().len());
+        slots.filter(is_listed).for_each(|slot| counts[roster.district_of(slot)] += 1);
         counts
     };
     let sealers = Vec::from_iter(proposal.seals.iter().map(of_sealer));
@@ -70,9 +74,25 @@ pub(crate) fn listed(
     (0..roster.districts().len()).map(of_district).collect()
 }
 
-/// What a seal's lane begins with. A seal's own predecessors need not be at hand, but the branches that it names are.
+/// What a seal's lane begins with.
 fn declared<'a>(seal: &Batch, lanes: &'a Lanes) -> Option<&'a Declaration> {
-    lanes.branch(*seal.sealed_heads().get(seal.author.index())?).last()?.1.disowned()
+    own_branch(seal, lanes).last()?.disowned()
+}
+
+/// The bitmap that a seal's lane has in pieces, if it has any. Where a piece is missing, every meter may be disowned.
+fn named(seal: &Batch, lanes: &Lanes, meters: usize) -> Option<Vec<u8>> {
+    let mut whole = None;
+    for names in own_branch(seal, lanes).filter_map(KnownBatch::names) {
+        let whole = whole.get_or_insert_with(|| vec![u8::MAX; meters.div_ceil(8)]);
+        whole.get_mut(names.offset as usize..names.end())?.copy_from_slice(&names.bitmap);
+    }
+    whole
+}
+
+/// A seal's lane, newest batch first. A seal's own predecessors need not be at hand, but the branches that it names are.
+fn own_branch<'a>(seal: &Batch, lanes: &'a Lanes) -> impl Iterator<Item = &'a KnownBatch> + use<'a> {
+    let head = seal.sealed_heads().get(seal.author.index()).copied();
+    head.into_iter().flat_map(|head| lanes.branch(head)).map(|(_, batch)| batch)
 }
 
 /// It lies between two honest operators' figures. Those that are missing are 0.

@@ -159,6 +159,8 @@ pub enum Record {
     Proposed(Proposal),
     /// The decision.
     Decided(Decision),
+    /// What a lead worker tells the worker of this slice, of the meters that its own lane began with.
+    Telling(gridsum_protocol::Slice, crate::message::DisownedPiece),
 }
 
 /// What the engine decided.

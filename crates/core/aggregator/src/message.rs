@@ -9,7 +9,7 @@ use gridsum_protocol::lane::{Batch, Entry, Head, Link, Proposal};
 use gridsum_protocol::list::Part;
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::Summary;
-use gridsum_protocol::{MeterId, Operator, ProposalDigest, ReportId};
+use gridsum_protocol::{Hash, MeterId, Operator, ProposalDigest, ReportId};
 
 /// No honest message is longer. The longest is a tally of the most districts that a roster may have.
 /// The node's `net/largest.rs` tests every kind at its largest.
@@ -28,7 +28,7 @@ pub const WANT_IDS_MAX: usize = 3 * RUN_BYTES_MAX / 2 / size_of::<ReportId>() - 
 pub const FETCH_REPORTS_MAX: usize = 512;
 /// The most such requests that may be open between two workers, each way.
 pub const FETCH_REQUESTS_MAX: usize = 32;
-/// The most disowned meters that a lead worker names to another.
+/// The most disowned meters that a lead worker names to another in one message.
 pub const DISOWNED_METERS_MAX: usize = 200_000;
 
 /// A message between workers. Only [`Message::Sums`] and [`Message::Tally`] carry anything secret.
@@ -111,8 +111,21 @@ pub enum Message {
     },
     /// The sender's seal, apart from its lane. It passes only between operators that have forced their seals.
     Seal(Batch),
-    /// From a lead worker to another of its operator's: all of that one's meters that the lead's lane disowns.
-    Disowned(Vec<MeterId>),
+    /// From a lead worker to another of its operator's: those of that one's meters that the lead's lane disowns.
+    Disowned(DisownedPiece),
+}
+
+/// Part of the list of one worker's disowned meters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DisownedPiece {
+    /// The digest of the whole list.
+    pub list: Hash,
+    /// Which piece of it, from 0.
+    pub index: u16,
+    /// How many pieces it has.
+    pub count: u16,
+    /// At most [`DISOWNED_METERS_MAX`].
+    pub meters: Vec<MeterId>,
 }
 
 /// How many batches a request is for, and in what form.

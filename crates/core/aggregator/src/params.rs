@@ -32,6 +32,8 @@ pub(crate) const LOSS_REVIEW_MS: u64 = 5_000;
 pub(crate) const TALLY_RETRY_DISTRICTS: usize = 512;
 /// A lead worker repeats the disowned meters to another after one retry period for each this many. That is 64 KB a second.
 pub(crate) const DISOWNED_RETRY_METERS: usize = 4_096;
+/// But it repeats even the longest list within this many periods, so that a worker that starts late is soon told.
+pub(crate) const DISOWNED_RETRIES_MAX: usize = 10;
 /// How long before the cutoff drafting the list starts. Any earlier, and most of it would be done over.
 pub(crate) const DRAFT_LEAD_MS: u64 = 2_000;
 /// How many meters are drafted at a time: some milliseconds of the round's thread.

@@ -9,8 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// The most entries in one batch.
 pub const BATCH_ENTRIES_MAX: usize = 8192;
 
-/// The most meters in a slice whose lanes can name the disowned ones. A batch that does is then about as large as any.
+/// The most meters in a slice whose [`Declaration`] can name the disowned ones. It is then about as large as any batch.
 pub const NAMED_SLOTS_MAX: usize = 1 << 21;
+
+/// So many bytes of [`Names`] count as one entry. So a liar's branch is no larger with them than with reports.
+const NAMES_BYTES_PER_ENTRY: usize = 8;
 
 /// A meter's position among the meters of its slice, in roster order.
 pub type Slot = u32;
@@ -92,9 +95,12 @@ impl Batch {
                     && counts.is_sorted_by(|a, b| a.0 < b.0)
                     && counts.last().is_some_and(|(district, _)| (*district as usize) < DISTRICTS_MAX)
             }
+            Body::Named(names) => !names.bitmap.is_empty() && names.end() <= meters.div_ceil(8),
         };
         // For each meter one pass, and one fail or one loss. Then the disowned meters, a boot, the end and the seal.
-        let fits = self.previous.entries as usize + entries <= 2 * meters + 4;
+        // Only in a large slice does a lane have both a declaration and names.
+        let names = meters / (8 * NAMES_BYTES_PER_ENTRY) + usize::from(meters > NAMED_SLOTS_MAX);
+        let fits = self.previous.entries as usize + entries <= 2 * meters + 4 + names;
         // Every batch has an entry. So the count of batches cannot saturate either.
         let is_counted = self.previous.batches <= self.previous.entries;
         body && fits && is_counted && threshold.has(self.author) && (1..=BATCH_ENTRIES_MAX).contains(&entries)
@@ -144,6 +150,8 @@ pub enum Body {
     /// The author's machine has booted, so it may have passed reports that it has forgotten. Its passes from here on are
     /// *provisional*: they earn no ack, and on the list they yield to a report that needs none.
     Booted,
+    /// Which meters are disowned, where the lane's first batch does not say. It counts if the author's seal reaches it.
+    Named(Names),
 }
 
 impl Body {
@@ -153,6 +161,7 @@ impl Body {
             Self::Attested { passes, fails } => passes.len() + fails.len(),
             Self::End | Self::Seal(_) | Self::Disowned(_) | Self::Booted => 1,
             Self::Lost(slots) => slots.len(),
+            Self::Named(names) => (names.bitmap.len() / NAMES_BYTES_PER_ENTRY).max(1),
         }
     }
 
@@ -160,6 +169,7 @@ impl Body {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Disowned(it) => size_of_val(&it.counts[..]) + it.bitmap.len(),
+            Self::Named(names) => names.bitmap.len(),
             _ => self.entries() * size_of::<Entry>(),
         }
     }
@@ -178,25 +188,58 @@ pub struct Declaration {
 impl Declaration {
     /// Names these slots of a slice of so many meters, unless that is over [`NAMED_SLOTS_MAX`].
     pub fn new(counts: Vec<(u32, u32)>, slots: impl Iterator<Item = Slot>, meters: usize) -> Self {
-        let mut bitmap = vec![0; Self::bitmap_bytes(meters)];
-        for slot in slots {
-            bitmap.get_mut(slot as usize / 8).into_iter().for_each(|byte| *byte |= 1 << (slot % 8));
-        }
-        Self { counts, bitmap }
+        Self { counts, bitmap: bitmap(slots, Self::bitmap_bytes(meters)) }
     }
 
     /// The slots that it names, if it says which. A liar's last few may be beyond the slice.
     pub fn slots(&self) -> Option<impl Iterator<Item = Slot>> {
-        let bytes = (0..).zip(&self.bitmap).filter(|(_, byte)| **byte != 0);
-        let slots = bytes.flat_map(|(index, byte): (Slot, _)| {
-            (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| 8 * index + bit)
-        });
-        (!self.bitmap.is_empty()).then_some(slots)
+        (!self.bitmap.is_empty()).then(|| set_slots(&self.bitmap))
     }
 
     fn bitmap_bytes(meters: usize) -> usize {
         if meters <= NAMED_SLOTS_MAX { meters.div_ceil(8) } else { 0 }
     }
+}
+
+/// A piece of a bitmap like a [`Declaration`]'s. An honest lane has each piece once, in order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Names {
+    /// How many bytes of the whole precede it.
+    pub offset: u32,
+    /// Its own.
+    pub bitmap: Vec<u8>,
+}
+
+impl Names {
+    /// The pieces that name these slots of a slice of so many meters. Each fits in a batch.
+    pub fn of(slots: impl Iterator<Item = Slot>, meters: usize) -> impl Iterator<Item = Self> {
+        let (whole, size) = (bitmap(slots, meters.div_ceil(8)), BATCH_ENTRIES_MAX * NAMES_BYTES_PER_ENTRY);
+        (0..whole.len()).step_by(size).map(move |offset| Self {
+            offset: offset as u32,
+            bitmap: whole[offset..whole.len().min(offset + size)].to_vec(),
+        })
+    }
+
+    /// The offset of the piece that follows it.
+    pub fn end(&self) -> usize {
+        (self.offset as usize).saturating_add(self.bitmap.len())
+    }
+}
+
+fn bitmap(slots: impl Iterator<Item = Slot>, bytes: usize) -> Vec<u8> {
+    let mut bitmap = vec![0; bytes];
+    for slot in slots {
+        bitmap.get_mut(slot as usize / 8).into_iter().for_each(|byte| *byte |= 1 << (slot % 8));
+    }
+    bitmap
+}
+
+/// The slots whose bits are set.
+pub fn set_slots(bitmap: &[u8]) -> impl Iterator<Item = Slot> {
+    let bytes = (0..).zip(bitmap).filter(|(_, byte)| **byte != 0);
+    bytes.flat_map(|(index, byte): (Slot, _)| {
+        (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| 8 * index + bit)
+    })
 }
 
 /// One report of one meter.

@@ -4,7 +4,7 @@ use crate::bench::{ALL, Bench, CUTOFF_MS};
 use crate::figures;
 use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{Record, Standing};
-use gridsum_protocol::lane::{Batch, Body, Declaration, NAMED_SLOTS_MAX};
+use gridsum_protocol::lane::{Batch, Body, Declaration, Head, NAMED_SLOTS_MAX, Names, set_slots};
 use gridsum_protocol::list::Part;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::wire;
@@ -283,7 +283,7 @@ fn a_second_worker_tells_its_lead_that_any_listed_meter_may_be_disowned() {
     assert_eq!(tallied([30; 7]), (listed, listed));
 }
 
-/// Whether a district of 110 with 40 disowned is refused, if its lanes begin as those of too large a slice do.
+/// Whether a district of 110 with 40 disowned is refused, if its lanes give counts and name no meters.
 fn is_barred_without_names(reporting: Range<usize>) -> bool {
     let mut bench = Bench::new(&[110]);
     for &operator in ALL {
@@ -300,9 +300,88 @@ fn where_lanes_name_no_meters_their_counts_are_the_discount() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: unnamed-disowned-refuse-district")]
-fn silent_meters_cost_no_total_where_lanes_cannot_name_them() {
-    assert!(!is_barred_without_names(40..108), "known issue: unnamed-disowned-refuse-district");
+fn silent_meters_cost_no_total_in_a_slice_that_is_too_large_for_one_bitmap() {
+    for (reporting, wh) in [(27..90, Some((27..90).sum())), (27..89, None)] {
+        let mut bench = Bench::beside_dark(&[110], 0, 1, NAMED_SLOTS_MAX as u64);
+        (bench.node(6).round, bench.node(7).round) = (None, None);
+        disown(&mut bench, [40, 40, 40, 40, 40, 0, 0]);
+        bench.send_own_numbers(reporting);
+        let statement = bench.finish().statements.remove(0);
+        assert_eq!((statement.wh(), statement.is_barred()), (wh, wh.is_none()));
+    }
+}
+
+/// Has an operator's lane begin with a count of 40 and no names, and go on with these pieces of a bitmap.
+fn begin_in_pieces(bench: &mut Bench, operator: u8, pieces: &[(u32, &[u8])]) {
+    let (seat, mut head) = (bench.node(operator).seat.clone(), Head::default());
+    let first = Body::Disowned(Declaration { counts: vec![(0, 40)], bitmap: Vec::new() });
+    let rest = pieces.iter().map(|&(offset, bytes)| Body::Named(Names { offset, bitmap: bytes.to_vec() }));
+    for body in [first].into_iter().chain(rest) {
+        let (batch, next) = Batch::sign(&seat.scope(0), seat.me.operator, head, body, &seat.secrets.signing);
+        bench.node(operator).ledger.push(Record::Followed(batch));
+        head = next;
+    }
+    bench.restart(operator);
+}
+
+#[test]
+fn every_meter_of_a_missing_piece_may_be_disowned() {
+    // Meters 40 to 89 report. The last of them are in the twelfth byte.
+    for (clear_bytes, is_barred) in [(7, false), (6, true)] {
+        let mut bench = Bench::new(&[110]);
+        for &operator in ALL {
+            begin_in_pieces(&mut bench, operator, &[(0, &[0xff; 5]), (5, &vec![0; clear_bytes])]);
+        }
+        bench.run_until(500);
+        bench.send_own_numbers(40..90);
+        assert_eq!(bench.finish().statements[0].is_barred(), is_barred);
+    }
+}
+
+#[test]
+fn liars_that_name_meters_twice_are_followed_no_further_and_change_no_ruling() {
+    for (reporting, is_barred) in [(27..89, true), (27..90, false)] {
+        let mut bench = Bench::new(&[110]);
+        disown(&mut bench, [0, 0, 40, 40, 40, 40, 40]);
+        for (liar, byte) in [(1, 0), (2, 0xff)] {
+            begin_in_pieces(&mut bench, liar, &[(0, &[byte; 14][..]); 5]);
+        }
+        bench.run_until(500);
+        bench.send_own_numbers(reporting);
+        bench.run_until(CUTOFF_MS - 500);
+        assert_eq!(bench.progress(3).lane_entries[..2], [3, 3]);
+        (bench.node(1).round, bench.node(2).round) = (None, None);
+        assert_eq!(bench.finish().statements[0].is_barred(), is_barred);
+    }
+}
+
+#[test]
+fn names_fit_their_slice_and_leave_room_for_the_fullest_lane() {
+    let seat = Bench::new(&[1]).node(1).seat.clone();
+    let sign = |head, body| Batch::sign(&seat.scope(0), seat.me.operator, head, body, &seat.secrets.signing);
+    let fits = |(offset, bytes)| {
+        let body = Body::Named(Names { offset, bitmap: vec![0; bytes] });
+        sign(Head::default(), body).0.is_well_formed(seat.threshold(), 17)
+    };
+    assert_eq!(
+        [(0, 3), (2, 1), (0, 0), (0, 4), (3, 1), (u32::MAX, 1)].map(fits),
+        [true, true, false, false, false, false]
+    );
+
+    let most = NAMED_SLOTS_MAX;
+    for meters in (1..200).chain([most / 4, most / 4 + 1, most - 1, most, most + 1, most + 57, 5_000_000]) {
+        // Every pass and loss, a boot, the end, the seal, and a large slice's declaration.
+        let mut head = Head { entries: 2 * meters as u32 + 3 + u32::from(meters > most), ..Head::default() };
+        let (slots, mut whole) = ((0..meters as u32).rev().step_by(99_999), Vec::new());
+        for names in Names::of(slots.clone(), meters) {
+            assert_eq!(names.offset as usize, whole.len());
+            whole.extend(&names.bitmap);
+            let (batch, next) = sign(head, Body::Named(names));
+            assert!(batch.is_well_formed(seat.threshold(), meters), "{meters}");
+            head = next;
+        }
+        assert!(whole.len() == meters.div_ceil(8) && set_slots(&whole).eq(slots.rev()), "{meters}");
+    }
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Disowned meters in the slice of a worker that reads no register, and is told of them by its lead.
 
 use crate::bench::{Bench, CUTOFF_MS};
-use gridsum_aggregator::message::{DISOWNED_METERS_MAX, Message};
-use gridsum_aggregator::{Event, Misbehaviour, Peer, Record};
+use gridsum_aggregator::message::{DISOWNED_METERS_MAX, DisownedPiece, Message};
+use gridsum_aggregator::{Event, Misbehaviour, Peer, Phase, Record};
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::{Batch, Body, Declaration};
 use gridsum_protocol::totals::Statement;
@@ -86,6 +86,10 @@ impl Workers {
     fn close(mut self, reporting: Range<usize>) -> Statement {
         self.run_until(self.leads.now + 1_000);
         self.send(reporting);
+        self.finish()
+    }
+
+    fn finish(mut self) -> Statement {
         self.run_until(CUTOFF_MS + 500);
         assert!(
             UP.iter().all(|&operator| self.leads.node(operator).totals.is_some()),
@@ -152,17 +156,132 @@ fn workers_that_missed_the_first_word_are_told_again_and_keep_it_across_a_restar
 }
 
 #[test]
-fn too_many_meters_for_one_message_are_not_named_in_part() {
+fn workers_that_are_told_only_after_their_first_reports_still_name_the_meters() {
+    for (reporting, wh) in [(30..90, Some(60)), (30..89, None)] {
+        // The later time leaves them only the moments before their seals.
+        for told_ms in [1_000, CUTOFF_MS - 100] {
+            let mut workers = Workers { cut: &UP, ..Workers::new() };
+            workers.disown(&[3, 4, 5], 0..40);
+            workers.lie(wh.is_some());
+            workers.run_until(500);
+            workers.send(reporting.clone());
+            workers.run_until(told_ms);
+            workers.seconds.in_flight.extend(workers.lost.drain(..));
+            assert_eq!(workers.finish().wh(), wh, "{told_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_worker_that_is_told_between_its_end_and_its_seal_still_names_the_meters() {
+    let mut workers = Workers { cut: &UP, ..Workers::new() };
+    workers.disown(&UP, 0..40);
+    workers.send(40..90);
+    while workers.seconds.progress(1).phase != Phase::Settling {
+        assert!(workers.leads.now < CUTOFF_MS + 500, "its lane never ended");
+        workers.run_until(workers.leads.now + 1);
+    }
+    workers.lost.drain(..).for_each(|it| workers.seconds.in_flight.push_front(it));
+    assert_eq!(workers.finish().wh(), Some(50));
+}
+
+#[test]
+fn a_lead_that_restarts_tells_what_its_lane_began_with() {
+    for (reporting, wh) in [(30..90, Some(60)), (30..89, None)] {
+        let mut workers = Workers { cut: &UP, ..Workers::new() };
+        workers.disown(&[3, 4, 5], 0..40);
+        workers.lie(wh.is_some());
+        workers.run_until(500);
+        (3..=5).for_each(|operator| workers.leads.restart(operator));
+        workers.disown(&[3, 4, 5], 0..1);
+        workers.cut = &[];
+        assert_eq!(workers.close(reporting).wh(), wh);
+    }
+}
+
+#[test]
+fn a_lead_that_disowns_nothing_says_so_once_another_lane_declares_something() {
+    for are_there_any in [false, true] {
+        let mut workers = Workers::new();
+        if are_there_any {
+            workers.disown(&[1, 2, 4, 5], 0..40);
+            workers.lie(true);
+        } else {
+            workers.cut = &UP;
+        }
+        // One report begins the leads' lanes.
+        let meter = (0..200).find(|meter| !workers.meters.contains(meter)).expect("the leads have meters");
+        let report = workers.leads.report(meter as usize, 1);
+        workers.leads.send(&[report], &UP);
+        workers.run_until(1_000);
+        assert!(workers.lost.is_empty());
+        assert_eq!(workers.close(40..89).wh(), Some(50));
+    }
+}
+
+/// Each lead disowns more meters than one message holds. Those that may report are in its last piece.
+fn with_a_long_list() -> Workers {
     let mut workers = Workers::new();
-    let meters = (1_000..1_000 + 3 * DISOWNED_METERS_MAX as u64).collect();
-    let round = workers.leads.node(1).round.as_mut().expect("it is up");
-    round.set_disowned(Arc::new([("D0".to_owned(), meters)].into()));
-    workers.leads.link = |_, _, message| {
-        assert!(!matches!(message, Message::Disowned(_)));
-        true
+    let others = (1_000..1_000 + 3 * DISOWNED_METERS_MAX as u64).collect();
+    let meters = workers.meters[..40].iter().copied().collect();
+    let disowned = Arc::new([("Before".to_owned(), others), ("D0".to_owned(), meters)].into());
+    for operator in UP {
+        workers.leads.node(operator).round.as_mut().expect("it is up").set_disowned(Arc::clone(&disowned));
+    }
+    workers
+}
+
+#[test]
+fn too_many_meters_for_one_message_are_told_in_several() {
+    assert_eq!(with_a_long_list().close(30..90).wh(), Some(60));
+    assert!(with_a_long_list().close(30..89).is_barred());
+}
+
+#[test]
+fn too_many_meters_for_one_message_are_not_named_in_part() {
+    let mut workers = with_a_long_list();
+    workers.leads.link = |_, _, message| match message {
+        Message::Disowned(piece) => {
+            assert!(piece.count == 2 && piece.meters.len() <= DISOWNED_METERS_MAX);
+            piece.index == 0
+        }
+        _ => true,
     };
-    workers.run_until(500);
-    assert_eq!(workers.leads.progress(1).lane_entries[0], 1);
+    workers.run_until(1_000);
+    // Nor does a piece of another list make it whole.
+    for operator in UP {
+        let lead = workers.leads.node(operator).seat.me;
+        let piece = DisownedPiece { index: 1, count: 2, ..Default::default() };
+        workers.seconds.tell(operator, Event::Message(lead, Message::Disowned(piece)));
+    }
+    assert!(workers.close(30..89).is_barred());
+}
+
+#[test]
+fn a_worker_names_the_meters_once_though_it_restarts_and_is_told_again() {
+    let mut workers = Workers::new();
+    workers.disown(&UP, 0..40);
+    workers.send(40..50);
+    workers.run_until(1_000);
+    workers.seconds.restart(3);
+    workers.run_until(2_000);
+    workers.send(50..90);
+    workers.run_until(3_000);
+    let is_named = |it: &&Record| matches!(it, Record::Followed(Batch { body: Body::Named(_), .. }));
+    assert_eq!(workers.seconds.node(3).ledger.iter().filter(is_named).count(), UP.len());
+    assert_eq!(workers.finish().wh(), Some(50));
+}
+
+#[test]
+#[should_panic(expected = "known issue: unnamed-disowned-refuse-district")]
+fn silent_meters_cost_no_total_where_three_workers_never_hear_from_their_leads() {
+    let is_barred = |cut| {
+        let mut workers = Workers { cut, ..Workers::new() };
+        workers.disown(&UP, 0..40);
+        workers.close(40..90).is_barred()
+    };
+    assert!(!is_barred(&[4, 5]));
+    assert!(!is_barred(&[3, 4, 5]), "known issue: unnamed-disowned-refuse-district");
 }
 
 #[test]
@@ -170,7 +289,10 @@ fn only_its_own_lead_tells_a_worker_which_meters_are_disowned() {
     for (slice, operator, from) in [(1, 2, 0), (1, 2, 1), (1, 1, 2), (0, 1, 1), (0, 2, 0)] {
         let mut bench = Bench::of_slice(&[9], slice, 3);
         let from = Peer { operator: Operator(operator), slice: from };
-        bench.tell(1, Event::Message(from, Message::Disowned(Vec::new())));
+        bench.tell(
+            1,
+            Event::Message(from, Message::Disowned(DisownedPiece { count: 1, ..Default::default() })),
+        );
         bench.run_until(500);
         assert_eq!(bench.counters(1).dropped[Misbehaviour::Misdirected as usize], 1);
         assert_eq!(bench.progress(1).lane_entries[0], 0);

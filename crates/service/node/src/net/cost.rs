@@ -85,7 +85,7 @@ fn round_cost_us(message: &Message) -> u64 {
         Message::Certificate(_) => 10 * SIGNATURE,
         Message::Sums(sums) => SIGNATURE + 20 * sums.shares.len(),
         Message::Tally(tally) => 20 * tally.districts(),
-        Message::Disowned(meters) => meters.len() / 64,
+        Message::Disowned(piece) => piece.meters.len() / 64,
         Message::Fork(_) | Message::Endorsed(..) => 2 * SIGNATURE,
         Message::Status(_) | Message::WantProposal(_) => 0,
     };

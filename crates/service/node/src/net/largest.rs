@@ -8,7 +8,8 @@ use super::relay::{FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, SIGNA
 use super::*;
 use crate::worker::CalendarMessage;
 use gridsum_aggregator::message::{
-    DISOWNED_METERS_MAX, FETCH_REPORTS_MAX, Order, RUN_BATCHES_MAX, RUN_BYTES_MAX, Status, WANT_IDS_MAX, run,
+    DISOWNED_METERS_MAX, DisownedPiece, FETCH_REPORTS_MAX, Order, RUN_BATCHES_MAX, RUN_BYTES_MAX, Status,
+    WANT_IDS_MAX, run,
 };
 use gridsum_crypto::Point;
 use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Change, Place, RosterChange, Warrant};
@@ -17,7 +18,9 @@ use gridsum_protocol::certificate::Ground;
 use gridsum_protocol::committee::WORKERS_MAX;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::keys::{Endorsement, Signature};
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Declaration, Entry, Head, NAMED_SLOTS_MAX, Proposal};
+use gridsum_protocol::lane::{
+    BATCH_ENTRIES_MAX, Body, Declaration, Entry, Head, NAMED_SLOTS_MAX, Names, Proposal,
+};
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::report::REPORT_BYTES_MAX;
 use gridsum_protocol::roster::{DISTRICT_NAME_MAX, DISTRICTS_MAX};
@@ -94,7 +97,9 @@ fn largest_of_round(kind: Message) -> Vec<Message> {
             Message::Proposal(Proposal { seals, amendment: Some(Hash::default()) })
         }
         Message::Seal(_) => Message::Seal(batch(Body::Seal(heads()))),
-        Message::Disowned(_) => Message::Disowned(vec![0; DISOWNED_METERS_MAX]),
+        Message::Disowned(piece) => {
+            Message::Disowned(DisownedPiece { meters: vec![0; DISOWNED_METERS_MAX], ..piece })
+        }
         Message::Certificate(_) => Message::Certificate(vote()),
         Message::Tally(_) => {
             // A tally's fields are private. If they change, this no longer decodes.
@@ -119,6 +124,7 @@ fn largest_body(kind: Body) -> Vec<Body> {
         fixed @ (Body::End | Body::Booted) => fixed,
         Body::Seal(_) => Body::Seal(heads()),
         Body::Disowned(_) => Body::Disowned(declaration()),
+        Body::Named(_) => return Names::of(std::iter::empty(), NAMED_SLOTS_MAX).map(Body::Named).collect(),
         Body::Lost(_) => Body::Lost(vec![0; BATCH_ENTRIES_MAX]),
     }]
 }

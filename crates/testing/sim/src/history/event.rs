@@ -60,9 +60,9 @@ enum Body {
 }
 
 impl Event {
-    pub fn of_record(record: &Record, seat: &Seat, interval: Interval) -> Self {
+    pub fn of_record(record: &Record, seat: &Seat, interval: Interval) -> Option<Self> {
         let batch = |batch| Batch::new(batch, seat, interval);
-        match record {
+        Some(match record {
             Record::Stored { origin, due, reports, .. } => Self::Stored {
                 reports: names(reports, seat),
                 from_a_peer: *origin == Origin::Peer,
@@ -75,7 +75,9 @@ impl Event {
                 seals: proposal.seals.iter().map(batch).collect(),
             },
             Record::Decided(decision) => Self::Decided { proposal: decision.proposal },
-        }
+            // The model has no cover.
+            Record::Telling(..) => return None,
+        })
     }
 
     pub fn of_list(counted: &Counted) -> Self {
@@ -96,7 +98,9 @@ impl Batch {
                 Body::Attested { passes: names(passes, seat), fails: names(fails, seat) }
             }
             // To the model it is a batch that says nothing of any report.
-            lane::Body::Disowned(_) => Body::Attested { passes: Vec::new(), fails: Vec::new() },
+            lane::Body::Disowned(_) | lane::Body::Named(_) => {
+                Body::Attested { passes: Vec::new(), fails: Vec::new() }
+            }
             lane::Body::End => Body::End,
             lane::Body::Booted => Body::Booted,
             lane::Body::Lost(slots) => {

@@ -82,9 +82,10 @@ impl FaultHook for Recorder {
         if_recording(seat.me.operator, |recording| {
             let event = match action {
                 Action::Record(record) => Event::of_record(record, &seat, interval),
-                Action::Counted(counted) => Event::of_list(counted),
-                _ => return,
+                Action::Counted(counted) => Some(Event::of_list(counted)),
+                _ => None,
             };
+            let Some(event) = event else { return };
             recording.tape.entry((interval, seat.me.slice)).or_default().push((seat.me.operator.0, event));
         });
     }
