@@ -263,7 +263,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [liars-pass-hides-lone-report](bug-liars-pass-hides-lone-report.md): one liar could make a slow holder check its lone report last.
 - [liars-slow-catching-up](bug-liars-slow-catching-up.md): two liars made a meter late that had slept through many rotations.
 - [liars-strand-calendar](bug-liars-strand-calendar.md): two liars could strand a calendar.
-- [logs-name-meters](bug-logs-name-meters.md) (open): the office's log, and a few errors, name single meters.
+- [logs-name-meters](bug-logs-name-meters.md) (open): a few errors name single meters.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md) (open): datagrams that outgrow a paused node's socket are lost.
 - [long-tolerance-shows-load](bug-long-tolerance-shows-load.md) (open): under a long tolerance, an old time still shows when the last sample came.

@@ -15,7 +15,7 @@ Counting at the seal would not do: a report may be listed by another operator's 
 `two_liars_cannot_have_a_district_refused_for_silent_meters` and `two_liars_cannot_pass_off_a_listed_meter_that_is_disowned_as_silent` try nine lies each.
 
 **Cost.** A lane that declares anything takes one more bit for each meter, and at most 256 KB. A tally has four more bytes for each district, and `disowned-meters` has the meters' numbers.
-[Workers that cannot name the meters](bug-unnamed-disowned-refuse-district.md) are left.
+[Workers that never hear from their leads](bug-unnamed-disowned-refuse-district.md) are left.
 
 **Attack.** A node that restarts after the decision, and one that was down and catches up, came to the same ruling on both sides of the limit. A further worker's [old register](bug-old-register-on-a-worker.md) let a home be read.
 Only read: bitmaps of other lengths, bits beyond the slice, seals that name a fork or another's lane, and the bounds on messages and memory. Nothing was found there.

@@ -1,19 +1,36 @@
 # unnamed-disowned-refuse-district: silent disowned meters are discounted where workers cannot name them
 
-**Open.** Disowned meters are discounted even when silent if their worker serves over 2,097,152 meters. The same goes for a further worker that has over 200,000 of them, or whose lead did not tell it of them before its first report, as after a late start. A district that lists under 90% may then be refused as `disowned` though its total was safe. Have the utility apply to remove those meters.
+**Open.** A further worker that hears nothing from its lead before it seals takes any listed meter to be disowned. If three of a slice's five sealers do, or one beside two liars, silent disowned meters are discounted. A district that lists under 90% may then be refused as `disowned` though its total was safe. Keep first workers running, and have the utility apply to remove those meters.
 
 **How it showed.** It is what is left of [silent-disowned-refuse-district](bug-silent-disowned-refuse-district.md). At first it held for every slice but the lead's.
 
-**Cause.** Such a lane does not say which meters are disowned, so any listed one may be. It takes three such lanes among a slice's five sealers, or one beside two liars.
+**Cause.** Such a lane does not say which meters are disowned, so any listed one may be.
 
-**Tried.** Each worker read a register of its own, and [an old copy let a home be read](bug-old-register-on-a-worker.md).
+**Tried.** Each worker read a register of its own, and [an old copy let a home be read](bug-old-register-on-a-worker.md). Then [the lead was made to tell its workers](bug-untold-workers-refuse-district.md). That left five cases, which are now mended:
 
-Then [the lead was made to tell its workers](bug-untold-workers-refuse-district.md), which mends the usual case.
+| case | now |
+|---|---|
+| A report came before the lead's word, as after a late start. | A lane may name the meters at any time before its seal, in a new kind of batch. |
+| The lead restarted before it got through. | It keeps what it tells in the round's log, after its declaration. So a later run tells the same, whatever the register then says. |
+| The lead disowned nothing. | It says so, once its lane has begun and it has seen another lead declare something. |
+| A worker had over 200,000 disowned meters. | The list goes in pieces. The worker names nothing until it has every piece of one list. |
+| A slice had over 2,097,152 meters. | The bitmap goes in several batches. Every meter of a missing one may be disowned. |
 
-What is left fails on the safe side. A worker is also not told if its lead disowns nothing at all, or restarted before it got through, and a report that comes in the round's first moment can be ahead of the message.
-To wait for the lead would hold up receipts. To take silence for "none" would let meters in a depot be cover again.
-One fix is left, and was not built, since it changes signed formats: the lead's lane could name every slice's meters, over several batches, and ask its workers after the decision which are listed. That adds a trip to the close.
+What is left is a lead that is down or cut off from the round's opening until its worker seals, or that has lost its log. A lead that disowns nothing may also be too late if its own slice has no report at all, since its lane then begins only at the cutoff.
+It fails on the safe side. To wait for the lead would let its failure stop its other workers too. To take silence for "none" would let meters in a depot be cover again.
+The lead's lane could name every slice's meters, and ask its workers after the decision which are listed. That adds a trip to every close, and was not built.
 
-**Test.** `silent_meters_cost_no_total_where_lanes_cannot_name_them` is expected to fail.
+**Test.** `silent_meters_cost_no_total_where_three_workers_never_hear_from_their_leads` is expected to fail. Each of these fails with its mend taken out:
 
-**Cost.** None.
+- `workers_that_are_told_only_after_their_first_reports_still_name_the_meters` and `a_worker_that_is_told_between_its_end_and_its_seal_still_names_the_meters`
+- `a_lead_that_restarts_tells_what_its_lane_began_with`
+- `a_lead_that_disowns_nothing_says_so_once_another_lane_declares_something`
+- `too_many_meters_for_one_message_are_told_in_several`
+- `a_lead_names_the_meters_of_a_slice_that_is_too_large_for_one_bitmap`
+
+Five whole rounds were also run once with 2,097,262 meters, of which 40 were disowned. With 13 of those listed, 50 homes had their total and 49 did not. That takes 6 GB, so it is not among the tests.
+Others have liars that name meters twice, a missing piece, pieces of two lists, and a worker that restarts and is told again.
+
+**Cost.** Lanes have a new kind of batch, the round's log a new record, and the lead's message a new form. So nodes of earlier builds cannot share a committee in which meters are disowned. The model is unchanged: to it the batch is an empty one.
+A lane has room for one more entry for each 64 meters. Names count an entry for each 8 bytes, and a lane that repeats any is followed no further, so a liar can make others fetch no more with them than with reports.
+A lead writes 8 bytes to each round's log for each disowned meter of another slice. It repeats a list of over 40,960 every 5 s, which is 320 KB a second for 200,000, and it goes on until the totals are out.

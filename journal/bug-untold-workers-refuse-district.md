@@ -9,7 +9,7 @@
 **Fix.** With several workers, a lead that disowns anything begins its lane as its round opens, 5 s before the close.
 It sends each worker that one's part of the same meters, and repeats that until the cutoff. The worker begins its own lane with them. The message belongs to the interval's round, is never stored, and is sent only by the run
 that began the lead's lane. So no worker names an older register than its lead did. A worker that has heard nothing declares nothing, which counts as all that it lists. Nothing waits for the message.
-[Workers that cannot name the meters](bug-unnamed-disowned-refuse-district.md) are left.
+[Later](bug-unnamed-disowned-refuse-district.md) the message came to be stored, and to count until the seal. Workers that never hear it are left.
 
 **Test.** `silent_disowned_meters_cost_no_total_with_several_workers` fails without the fix. So does `workers_hear_from_their_leads_which_meters_are_disowned_and_discount_only_those_that_are_listed`, which has real nodes.
 The rest of `disowned_slices.rs` has lost messages, restarts, a register that changes, and other senders than the lead. The simulator has no registers.

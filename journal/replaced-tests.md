@@ -540,3 +540,18 @@ it counts 5, 3 and 0 for the slow peer and fails, just as the old test did on th
 
 The tests of `short.rs` still use compact batches: the fix changes the form of no batch in them, and three fail if every batch goes whole. The other six word their own.
 In three tests of `cost.rs`, some later batches now go whole. Those pass unchanged.
+
+## Naming disowned meters later
+
+These go with [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-district.md).
+
+| test | change |
+|---|---|
+| `silent_meters_cost_no_total_where_lanes_cannot_name_them`, an expected failure | It made by hand the lanes of a slice that was too large, and no honest lane is like that now. `a_lead_names_the_meters_of_a_slice_that_is_too_large_for_one_bitmap` has that case. The expected failure is now of workers that never hear from their leads. |
+| `too_many_meters_for_one_message_are_not_named_in_part` | It demanded that a long list is not sent. Now one piece of two is lost, a piece of another list comes, and the district must still be refused. |
+| `only_its_own_lead_tells_a_worker_which_meters_are_disowned` | Its message has the new form. |
+
+## Meters in the office's log
+
+Two tests demanded a meter's number in the log, which [the policy forbids](bug-logs-name-meters.md). `a_real_meter_beyond_its_class_is_named_and_excuses_nobody_else` and the test of bad statements in `office/intake.rs` now demand the warning in the log, and the same meter in the database.
+`the_offices_log_says_nothing_about_one_meter` is no longer expected to fail, and also demands the warning.

@@ -100,3 +100,30 @@ fn middle(mut figures: Vec<u32>, cx: &Context) -> u32 {
     figures.sort_unstable_by(|a, b| b.cmp(a));
     figures.get(cx.threshold.witnesses() - 1).copied().unwrap_or(0)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_crypto::Point;
+    use gridsum_protocol::lane::NAMED_SLOTS_MAX;
+    use gridsum_protocol::roster::{Class, Enrolment, Roster};
+    use gridsum_protocol::slice_roster::SliceRoster;
+
+    #[test]
+    fn a_lead_names_the_meters_of_a_slice_that_is_too_large_for_one_bitmap() {
+        let (last, key) = (NAMED_SLOTS_MAX as MeterId, Point([1; 32]));
+        let row = |meter| Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
+        let roster = Roster::new((0..=last).map(|meter| ("Harbour", row(meter)))).expect("it is sound");
+        let (roster, _) = SliceRoster::new(&roster, |_| true).split_off_exchange_keys();
+        let bodies = declaration(&[("Harbour".to_owned(), [3, 600_000, last].into())].into(), &roster);
+
+        assert_eq!(bodies[0], Body::Disowned(Declaration { counts: vec![(0, 3)], bitmap: Vec::new() }));
+        let mut whole = Vec::new();
+        for body in &bodies[1..] {
+            let Body::Named(names) = body else { panic!("only names follow") };
+            assert_eq!(names.offset as usize, whole.len());
+            whole.extend(&names.bitmap);
+        }
+        assert_eq!(Vec::from_iter(set_slots(&whole)), [3, 600_000, last as Slot]);
+    }
+}

@@ -34,7 +34,7 @@ fn weeks(town: &Town) -> [Calendar; 2] {
 
 /// Changes one row. `bytes` is the value of `$1`.
 #[track_caller]
-fn change(town: &Town, sql: &str, bytes: Option<Vec<u8>>) {
+pub fn change(town: &Town, sql: &str, bytes: Option<Vec<u8>>) {
     let changed = town.runtime.block_on(async {
         let store = Store::open(&town.database).await.unwrap();
         let query = sqlx::query(sqlx::AssertSqlSafe(sql.to_owned()));

@@ -299,18 +299,6 @@ fn where_lanes_name_no_meters_their_counts_are_the_discount() {
     assert_eq!([0..89, 0..90].map(is_barred_without_names), [true, false]);
 }
 
-#[test]
-fn silent_meters_cost_no_total_in_a_slice_that_is_too_large_for_one_bitmap() {
-    for (reporting, wh) in [(27..90, Some((27..90).sum())), (27..89, None)] {
-        let mut bench = Bench::beside_dark(&[110], 0, 1, NAMED_SLOTS_MAX as u64);
-        (bench.node(6).round, bench.node(7).round) = (None, None);
-        disown(&mut bench, [40, 40, 40, 40, 40, 0, 0]);
-        bench.send_own_numbers(reporting);
-        let statement = bench.finish().statements.remove(0);
-        assert_eq!((statement.wh(), statement.is_barred()), (wh, wh.is_none()));
-    }
-}
-
 /// Has an operator's lane begin with a count of 40 and no names, and go on with these pieces of a bitmap.
 fn begin_in_pieces(bench: &mut Bench, operator: u8, pieces: &[(u32, &[u8])]) {
     let (seat, mut head) = (bench.node(operator).seat.clone(), Head::default());

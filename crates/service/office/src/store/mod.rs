@@ -9,6 +9,7 @@ mod failures;
 mod holes;
 mod keys;
 mod meters;
+mod notices;
 mod periods;
 mod statements;
 mod totals;
@@ -49,6 +50,7 @@ pub struct Store {
     /// On SQLite, writers of this process queue here, and not in its lock, which they would have to poll.
     turn: Arc<tokio::sync::Mutex<()>>,
     failures: failures::Failures,
+    notices: notices::Notices,
 }
 
 impl Store {
@@ -69,6 +71,7 @@ impl Store {
             writer.set("schema", SCHEMA_VERSION).await?;
         }
         writer.sql().execute(AssertSqlSafe(SUPERSEDED.replace("BYTEA", store.engine.blob()))).await?;
+        writer.sql().execute(notices::TABLE).await?;
         writer.commit().await?;
         store.checked().await
     }
@@ -138,7 +141,13 @@ impl Store {
         });
         let pool = options.connect(&url).await;
         let pool = pool.with_context(|| format!("cannot open the database {name}; check --database"))?;
-        Ok(Self { pool, engine, turn: Arc::default(), failures: Default::default() })
+        Ok(Self {
+            pool,
+            engine,
+            turn: Arc::default(),
+            failures: Default::default(),
+            notices: Default::default(),
+        })
     }
 
     async fn checked(self) -> anyhow::Result<Self> {
