@@ -101,7 +101,7 @@ fn workers_hear_from_their_leads_which_meters_are_disowned_and_discount_only_tho
     eventually("the alarms", || {
         FOUR.iter().all(|&operator| metric(&it, operator, "gridsum_districts_exposed") == 1)
     });
-    // A lane that begins before its worker is told names no meters, as it may just after a start.
+    // Just after a start, a lead may begin its lane before it has read its register.
     eventually("a total of 50 homes", || statement_after(&it, 21..=90, 3_000).wh() == Some((21..=90).sum()));
     let too_few = statement_after(&it, 21..=89, 3_000);
     assert!(too_few.is_barred(), "{too_few:?}");
