@@ -4,11 +4,13 @@ use crate::damage::change;
 use crate::homes::honest;
 use crate::town::{NIGHT_AND_DAY, Town};
 use crate::{select, town};
+use gridsum_office::Store;
 use gridsum_protocol::billing::{Calendar, Statement};
 
 on_both!(
     damaged_and_refused_meters_are_named_in_the_database_and_not_in_the_log,
-    a_flood_of_refusals_leaves_a_bounded_table_and_pushes_out_no_other_kind
+    a_flood_of_refusals_leaves_a_bounded_table_and_pushes_out_no_other_kind,
+    statements_are_taken_without_the_table_and_the_next_start_makes_it
 );
 
 /// No time, port or digest in the log has these numbers in it.
@@ -61,6 +63,27 @@ fn a_flood_of_refusals_leaves_a_bounded_table_and_pushes_out_no_other_kind(datab
     }
     assert_eq!([count("meter_notices"), count("meter_notices WHERE meter < 1000")], ["10001", "0"]);
     assert_eq!(count(&format!("meter_notices WHERE meter = {}", METERS[0])), "1");
+}
+
+/// So it is with a database or a backup from before there was one.
+fn statements_are_taken_without_the_table_and_the_next_start_makes_it(database: Option<String>) {
+    let (town, week) = harbour(database);
+    let (office, stranger) = (town.open_office(), [town.seal(honest(&week, METERS[3]))]);
+    town.runtime.block_on(async {
+        let store = Store::open(&town.database).await.unwrap();
+        sqlx::query("DROP TABLE meter_notices").execute(store.pool()).await.unwrap();
+        store.pool().close().await;
+    });
+    town.post(&office, &stranger);
+    town.eventually("the warning", || town.log().contains("meter_notices lacks"));
+    town.send(&office, [honest(&week, METERS[0])]);
+    assert!(!town.log().contains(&METERS[3].to_string()), "{}", town.log());
+
+    drop(office);
+    let office = town.open_office();
+    town.post(&office, &stranger);
+    town.eventually("the notice", || select(&town, &["meter"], "meter_notices") == [METERS[3].to_string()]);
+    assert_eq!(select(&town, &["meter"], "statements"), [METERS[0].to_string()]);
 }
 
 #[test]

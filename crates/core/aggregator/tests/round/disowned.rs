@@ -3,11 +3,14 @@
 use crate::bench::{ALL, Bench, CUTOFF_MS};
 use crate::figures;
 use gridsum_aggregator::message::Message;
-use gridsum_aggregator::{Record, Standing};
+use gridsum_aggregator::{Event, Record, Standing};
+use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Declaration, Head, NAMED_SLOTS_MAX, Names, set_slots};
 use gridsum_protocol::list::Part;
 use gridsum_protocol::totals::Publication;
-use gridsum_protocol::wire;
+use gridsum_protocol::{Operator, wire};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -341,6 +344,49 @@ fn liars_that_name_meters_twice_are_followed_no_further_and_change_no_ruling() {
         (bench.node(1).round, bench.node(2).round) = (None, None);
         assert_eq!(bench.finish().statements[0].is_barred(), is_barred);
     }
+}
+
+/// Operator 1 leads, so both liars' seals are decided. Some honest operators have followed another branch of their lanes.
+#[test]
+fn no_fork_or_overlap_of_liars_names_splits_the_ruling_or_changes_it() {
+    let (mut backfilled, mut accusations) = (0, 0);
+    for seed in 0..40 {
+        let (mut bench, mut rng) = (Bench::new(&[110]), ChaCha20Rng::seed_from_u64(seed));
+        disown(&mut bench, [0, 0, 40, 40, 40, 40, 40]);
+        let mut piece = |is_in_order: bool, end: &mut u32| {
+            let offset = if is_in_order && *end < 14 { *end } else { rng.random_range(0..14) };
+            *end = rng.random_range(offset + 1..=14);
+            let byte = [0, 0xff, rng.random()][rng.random_range(0..3)];
+            (offset, vec![byte; (*end - offset) as usize])
+        };
+        for liar in [1, 2] {
+            let mut end = 0;
+            let pieces = Vec::from_iter((0..seed % 5).map(|_| piece(seed % 3 > 0, &mut end)));
+            let (offset, bitmap) = piece(true, &mut 0);
+            let (seat, body) = (bench.node(liar).seat.clone(), Body::Named(Names { offset, bitmap }));
+            let (rival, _) =
+                Batch::sign(&seat.scope(0), seat.me.operator, Head::default(), body, &seat.secrets.signing);
+            for honest in 3..3 + (seed / 10) as u8 {
+                bench.tell(honest, Event::Message(seat.me, Message::Batches(vec![rival.clone()])));
+            }
+            begin_in_pieces(&mut bench, liar, &Vec::from_iter(pieces.iter().map(|it| (it.0, &it.1[..]))));
+        }
+        bench.run_until(500);
+        bench.send_own_numbers(27..89 + seed as usize % 2);
+        let first = bench.finish().statements;
+        assert_eq!(first[0].is_barred(), seed % 2 == 0, "seed {seed}");
+        backfilled += bench.counters(3).batches_backfilled;
+
+        bench.node(3).totals = None;
+        bench.restart(3);
+        assert_eq!(bench.finish().statements, first, "seed {seed}");
+        for evidence in bench.nodes.iter().flat_map(|node| &node.evidence) {
+            let culprit = evidence.verify(&bench.committee, None);
+            assert!(matches!(culprit, Some(Culprit::Operator(Operator(1 | 2)))), "seed {seed}");
+            accusations += 1;
+        }
+    }
+    assert!(backfilled > 0 && accusations > 0, "no other branch was ever decided");
 }
 
 #[test]

@@ -272,6 +272,32 @@ fn a_worker_names_the_meters_once_though_it_restarts_and_is_told_again() {
     assert_eq!(workers.finish().wh(), Some(50));
 }
 
+/// Operator 3's lead or worker keeps only so many records, and its lead then has an older register. The list has two pieces.
+#[test]
+fn no_torn_log_makes_cover_of_a_disowned_meter_or_forks_a_lane() {
+    for (is_lead, kept) in [true, false].into_iter().flat_map(|it| (0..8).map(move |kept| (it, kept))) {
+        for reporting in [30..89, 30..90] {
+            let mut workers = with_a_long_list();
+            workers.lie(false);
+            workers.cut = if is_lead { &[3] } else { &[] };
+            workers.run_until(if is_lead { 400 } else { 2_800 });
+            let torn = if is_lead { &mut workers.leads } else { &mut workers.seconds };
+            torn.node(3).ledger.truncate(kept);
+            torn.restart(3);
+            workers.disown(&[3], 0..1);
+            workers.cut = &[];
+            workers.run_until(3_000);
+            workers.send(reporting.clone());
+            workers.run_until(CUTOFF_MS + 1_000);
+            let statement = workers.leads.finish().statements.remove(0);
+            assert_eq!(statement.counted, reporting.len() as u64);
+            assert_eq!(statement.is_barred(), reporting.len() < 60, "{is_lead} {kept}");
+            let mut nodes = workers.leads.nodes.iter().chain(&workers.seconds.nodes);
+            assert!(nodes.all(|node| node.evidence.is_empty()), "{is_lead} {kept}");
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: unnamed-disowned-refuse-district")]
 fn silent_meters_cost_no_total_where_three_workers_never_hear_from_their_leads() {
