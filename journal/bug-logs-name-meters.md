@@ -22,3 +22,7 @@ A flood, a crash or a full disk can lose a notice. Forged statements can push ou
 
 **Attack.** Of the node's mend: a real node whose list could not be written said so, and went on to check its roster and publish. The list and its draft have mode 600, so the mirror's user cannot read them.
 A full or read-only disk was not tried: by reading, it takes the same path, and leaves the older list in place.
+
+Of the office's mend, on both databases: nothing broke. With the table dropped, statements still had their receipts, and the next start made it again, as `statements_are_taken_without_the_table_and_the_next_start_makes_it` shows.
+For 25 s, a hundred forged statements of two kinds came before each true one. Every true one was stored, the slowest in under 0.1 s, and the table stayed at 20,000 rows. Backups were made and restored as before.
+The two tests of notices fail on the earlier program. One also fails if the table's bound is raised, and the other if a warning names its meter. A full disk and a lost standby were not tried.

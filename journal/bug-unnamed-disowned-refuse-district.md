@@ -16,7 +16,8 @@
 | A worker had over 200,000 disowned meters. | The list goes in pieces. The worker names nothing until it has every piece of one list. |
 | A slice had over 2,097,152 meters. | The bitmap goes in several batches. Every meter of a missing one may be disowned. |
 
-What is left is a lead that is down or cut off from the round's opening until its worker seals, or that has lost its log. A lead that disowns nothing may also be too late if its own slice has no report at all, since its lane then begins only at the cutoff.
+What is left is a lead that is down or cut off from the round's opening until its worker seals, or that has lost its log, or the part of it that follows its declaration. A lead that disowns nothing may also be too late if its own slice has no report at all, since its lane then begins only at the cutoff.
+And a worker of over 524,288 meters whose log is torn between two batches of names never writes the rest.
 It fails on the safe side. To wait for the lead would let its failure stop its other workers too. To take silence for "none" would let meters in a depot be cover again.
 The lead's lane could name every slice's meters, and ask its workers after the decision which are listed. That adds a trip to every close, and was not built.
 
@@ -34,3 +35,14 @@ Others have liars that name meters twice, a missing piece, pieces of two lists, 
 **Cost.** Lanes have a new kind of batch, the round's log a new record, and the lead's message a new form. So nodes of earlier builds cannot share a committee in which meters are disowned. The model is unchanged: to it the batch is an empty one.
 A lane has room for one more entry for each 64 meters. Names count an entry for each 8 bytes, and a lane that repeats any is followed no further, so a liar can make others fetch no more with them than with reports.
 A lead writes 8 bytes to each round's log for each disowned meter of another slice. It repeats a list of over 40,960 every 5 s, which is 320 KB a second for 200,000, and it goes on until the totals are out.
+One liar that declares something makes all further workers write a bit for each meter, though no register disowns any.
+
+**Attack.** No home was read, no ruling differed, and no honest operator was accused.
+
+- `no_fork_or_overlap_of_liars_names_splits_the_ruling_or_changes_it` has 40 runs in which two liars' pieces overlap or leave gaps, and up to three honest operators follow a rival branch. A restart after the totals gives the same ones, and all evidence verifies and names a liar.
+- `no_torn_log_makes_cover_of_a_disowned_meter_or_forks_a_lane` cuts a lead's or a worker's log after each of its first records, beside two liars, with a list of two pieces and an older register. It fails if part of a list is named, or if a lead that has lost its list says "none".
+- A lead whose log ended with its declaration told nothing, and beside two liars a safe district was refused. That is what is left, and is now said above. To write the list first would let a later run tell one that its lane did not begin with.
+- Real processes kept every promise in `depots-two-late`, `depots-all-restart`, `depots-liars`, `depots-restored`, `depots-all-late` and `real-workers-depot`. `depots-all-late` broke B7 on the earlier program, and now keeps it with two seeds.
+
+Only read: the bounds on what liars can make others fetch and store, and names that take several full batches. Python reads no lanes and no evidence, and the model has no disowned meters, so neither needs a change.
+The fuzz targets compile, but their liars neither declare nor name meters, and nor do the simulator's.

@@ -551,7 +551,16 @@ These go with [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-dis
 | `too_many_meters_for_one_message_are_not_named_in_part` | It demanded that a long list is not sent. Now one piece of two is lost, a piece of another list comes, and the district must still be refused. |
 | `only_its_own_lead_tells_a_worker_which_meters_are_disowned` | Its message has the new form. |
 
+Someone who did not write the change has checked it. **They are as strict.**
+
+- The first test demanded a total where lanes are as in a large slice. The unit test only shows what such a lane has. `every_meter_of_a_missing_piece_may_be_disowned` demands the total from a lane of that shape, with fewer homes, and fails if a lead's pieces are ignored. The new expected failure fails only at its last line.
+- The second still demands that no message is too long. It fails if a worker names part of a list, or joins pieces of two lists.
+- The third sends a piece that is otherwise sound, and fails if the check of the sender is taken out.
+
 ## Meters in the office's log
 
 Two tests demanded a meter's number in the log, which [the policy forbids](bug-logs-name-meters.md). `a_real_meter_beyond_its_class_is_named_and_excuses_nobody_else` and the test of bad statements in `office/intake.rs` now demand the warning in the log, and the same meter in the database.
 `the_offices_log_says_nothing_about_one_meter` is no longer expected to fail, and also demands the warning.
+
+Someone who did not write the change has checked it. **They are as strict.** Each demands the same meter as before, now in the database, and the last forbids every meter where it forbade one. All three fail on the earlier program.
+The first demands exactly the two meters that exceed their class, where it demanded one.
