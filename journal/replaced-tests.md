@@ -540,3 +540,9 @@ it counts 5, 3 and 0 for the slow peer and fails, just as the old test did on th
 
 The tests of `short.rs` still use compact batches: the fix changes the form of no batch in them, and three fail if every batch goes whole. The other six word their own.
 In three tests of `cost.rs`, some later batches now go whole. Those pass unchanged.
+
+## The test of the lab's snapshots
+
+| test | was the old one wrong? | the new one |
+|---|---|---|
+| `a_copy_is_made_again_if_a_last_write_or_rename_falls_into_it` | Yes. It tested only the loop, and still passed when `Snapshot::take` did not use that. | It takes a real snapshot, which a pipe holds up until a file has been written and another renamed. It failed 300 runs of 300 without the fix, and passed 300 with it. The old test stays unchanged, as `a_read_is_repeated_after_a_rename_alone_and_after_a_write_alone`. |

@@ -108,8 +108,39 @@ mod tests {
     use super::*;
     use std::io::Write;
 
+    /// The folder's two entries are links. The one that is copied last leads to a pipe, which holds the copy up.
     #[test]
     fn a_copy_is_made_again_if_a_last_write_or_rename_falls_into_it() {
+        let root = tempfile::tempdir().unwrap();
+        let [data, copy, restored, pipe, draft] =
+            ["data", "copy", "restored", "pipe", "draft"].map(|name| root.path().join(name));
+        fs::create_dir(&data).unwrap();
+        for name in ["a", "b"] {
+            std::os::unix::fs::symlink(root.path().join(name), data.join(name)).unwrap();
+        }
+        let names = Vec::from_iter(fs::read_dir(&data).unwrap().map(|it| it.unwrap().file_name()));
+        let [first, last] = [0, 1].map(|at| root.path().join(&names[at]));
+        fs::write(&first, "old").unwrap();
+        fs::write(&draft, "renamed").unwrap();
+        assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+        fs::hard_link(&pipe, &last).unwrap();
+
+        let copied = copy.join(&names[0]);
+        let taker = std::thread::spawn(move || Snapshot::take(&data, copy));
+        while !taker.is_finished() && !fs::read(&copied).is_ok_and(|bytes| bytes == b"old") {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+        fs::write(&first, "written").unwrap();
+        fs::rename(&draft, &last).unwrap();
+        let _release = File::options().read(true).write(true).open(&pipe).unwrap();
+
+        taker.join().unwrap().unwrap().restore(&restored).unwrap();
+        let texts = [0, 1].map(|at| fs::read_to_string(restored.join(&names[at])).unwrap());
+        assert_eq!(texts, ["written", "renamed"]);
+    }
+
+    #[test]
+    fn a_read_is_repeated_after_a_rename_alone_and_after_a_write_alone() {
         let (data, mut tries) = (tempfile::tempdir().unwrap(), 0);
         let [draft, state] = ["draft", "state"].map(|name| data.path().join(name));
         fs::write(&draft, "n").unwrap();
