@@ -241,6 +241,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
+- [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.

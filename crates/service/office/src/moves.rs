@@ -69,10 +69,21 @@ impl Moves {
         Self::select(store, &format!("meter BETWEEN {first} AND {last}")).await?.all_sound()
     }
 
-    /// Fails if any move in a period is damaged. One whose meter has changed is not found under its own.
-    pub async fn check(store: &Store, period: &Period) -> anyhow::Result<()> {
-        let days = format!("day BETWEEN '{}' AND '{}'", period.first_day, period.last_day);
-        Self::select(store, &days).await?.all_sound().map(drop)
+    /// All the moves of these days. It fails if any is damaged, since one whose meter has changed is not found under its own.
+    ///
+    /// It reads the table, and not its index, from which a row can go with no checksum to show it.
+    pub async fn scan(store: &Store, first_day: Date, last_day: Date) -> anyhow::Result<Self> {
+        Self::select(store, &format!("day || '' BETWEEN '{first_day}' AND '{last_day}'")).await?.all_sound()
+    }
+
+    /// Adds whatever another has for this meter.
+    pub fn complete(&mut self, meter: MeterId, other: &Self) {
+        if let Some(more) = other.days.get(&meter) {
+            let days = self.days.entry(meter).or_default();
+            days.extend(more);
+            days.sort_unstable();
+            days.dedup();
+        }
     }
 
     pub fn is_damaged(&self, meter: MeterId) -> bool {
@@ -132,7 +143,8 @@ impl Moves {
     }
 
     async fn select(store: &Store, condition: &str) -> anyhow::Result<Self> {
-        let sql = format!("SELECT meter, day, checksum FROM moves WHERE {condition} ORDER BY meter, day");
+        // An order by meter would have a scan read the index.
+        let sql = format!("SELECT meter, day, checksum FROM moves WHERE {condition} ORDER BY day");
         let query = sqlx::query_as::<_, (i64, String, i64)>(AssertSqlSafe(sql)).persistent(false);
         let mut moves = Self::default();
         for (meter, day, stored) in query.fetch_all(store.pool()).await? {

@@ -15,6 +15,8 @@ on_both!(
     a_damaged_calendar_dates_no_invoice,
     a_damaged_move_bills_no_household_for_another,
     a_damaged_move_is_in_no_call,
+    a_damaged_index_hides_no_move,
+    a_damaged_index_leaves_no_meter_out_of_a_run,
     a_damaged_statement_of_an_earlier_period_is_nobodys_history,
     damaged_means_show_no_neighbour,
     a_damaged_count_of_adoptions_hides_no_amendment,
@@ -43,6 +45,41 @@ fn change(town: &Town, sql: &str, bytes: Option<Vec<u8>>) {
         changed.unwrap().rows_affected()
     });
     assert_eq!(changed, 1, "{sql}");
+}
+
+/// Takes the last meter's only row out of a table's index, and leaves it in the table. No office may be running.
+fn hide_last_row(town: &Town, table: &str, meter: u64) {
+    let is_postgres = town.database.starts_with("postgres");
+    let page = town.runtime.block_on(async {
+        let store = Store::open(&town.database).await.unwrap();
+        let run =
+            async |sql: String| sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).execute(store.pool()).await.unwrap();
+        let mut page = None;
+        if is_postgres {
+            let ready =
+                |is| format!("UPDATE pg_index SET indisready = {is} WHERE indrelid = '{table}'::regclass");
+            run(format!("CREATE TABLE hidden AS SELECT * FROM {table} WHERE meter = {meter}")).await;
+            run(format!("DELETE FROM {table} WHERE meter = {meter}")).await;
+            run(ready(false)).await;
+            run(format!("INSERT INTO {table} SELECT * FROM hidden")).await;
+            run(ready(true)).await;
+            // A large table is read by its index anyway.
+            run("ALTER ROLE CURRENT_USER SET enable_seqscan = off".into()).await;
+        } else {
+            run("PRAGMA wal_checkpoint(TRUNCATE)".into()).await;
+            let sql = "SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size()
+                       WHERE type = 'index' AND tbl_name = $1";
+            page = Some(sqlx::query_scalar::<_, i64>(sql).bind(table).fetch_one(store.pool()).await.unwrap());
+        }
+        store.pool().close().await;
+        page
+    });
+    if let Some(page) = page {
+        // The fifth byte of an SQLite page counts its entries.
+        let mut bytes = std::fs::read(&town.database).unwrap();
+        bytes[page as usize + 4] -= 1;
+        std::fs::write(&town.database, bytes).unwrap();
+    }
 }
 
 /// The command must stop, print nothing, and say why.
@@ -163,6 +200,29 @@ fn a_damaged_move_bills_no_household_for_another(database: Option<String>) {
         stops(&town, &invoice, "a stored move of meter");
         change(&town, "DELETE FROM moves", None);
     }
+}
+
+fn a_damaged_index_hides_no_move(database: Option<String>) {
+    let town = town(database, &[("Harbour", 4..6)]);
+    let [_, week] = weeks(&town);
+    town.send(&town.open_office(), [honest(&week, 4)]);
+    town.write("moves.csv", "meter,day\n4,2025-10-30\n");
+    town.run(0, "moves moves.csv");
+    let invoice = format!("{INVOICES} --meter 4");
+    let sound = town.run(0, &invoice).0;
+    assert!(sound.contains("2025-10-30"), "{sound}");
+    hide_last_row(&town, "moves", 4);
+    assert_eq!(town.run(0, &invoice).0, sound);
+}
+
+fn a_damaged_index_leaves_no_meter_out_of_a_run(database: Option<String>) {
+    let town = town(database, &[("Harbour", 4..7)]);
+    let [_, week] = weeks(&town);
+    town.send(&town.open_office(), [4, 5, 6].map(|meter| honest(&week, meter)));
+    assert_eq!(town.json(0, INVOICES).len(), 3);
+    hide_last_row(&town, "enrolments", 6);
+    let said = town.run(3, INVOICES).1;
+    assert!(said.contains("found only 2 of the period's 3 enrolments"), "{said}");
 }
 
 /// The meter would cut its period on the wrong day, and both invoices would be exact.

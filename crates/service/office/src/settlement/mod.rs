@@ -1,7 +1,7 @@
 //! One period's invoices, export, reconciliation, final series and losses.
 //! All are computed from the store when asked for, and write only the means that estimates are made of.
 //!
-//! Meters are read a page at a time, so memory does not grow with their number.
+//! Meters are read a page at a time, so memory grows only with the number of recent moves.
 
 mod accounts;
 mod carried;
@@ -45,6 +45,8 @@ pub struct Settlement {
     earlier: Arc<[Period]>,
     /// The periods that follow, in order. Their statements may carry this one's energy.
     later: Arc<[Period]>,
+    /// The moves in this period and the earlier ones, as the table has them.
+    moves: Arc<Moves>,
     estimator: Arc<OnceCell<estimate::Estimator>>,
 }
 
@@ -63,13 +65,14 @@ impl Settlement {
             format!("no calendar includes {day}; `gridsum office status` lists the periods")
         })?;
         let earlier = periods[..position].iter().rev().take(estimate::LOOK_BACK);
-        let earlier = earlier.cloned().collect();
+        let earlier: Arc<[Period]> = earlier.cloned().collect();
         // If this count is damaged, the office has passed over amendments.
         store.adoptions().await?;
-        Moves::check(store, &periods[position]).await?;
+        let first_day = earlier.last().unwrap_or(&periods[position]).first_day;
+        let moves = Moves::scan(store, first_day, periods[position].last_day).await?.into();
         let later = periods.split_off(position + 1).into();
         let period = periods.swap_remove(position).into();
-        Ok(Self { store: store.clone(), period, earlier, later, estimator: Arc::default() })
+        Ok(Self { store: store.clone(), period, earlier, later, moves, estimator: Arc::default() })
     }
 
     /// The period.
