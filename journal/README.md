@@ -188,6 +188,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [export-stale](bug-export-stale.md): a corrected feed looked no newer.
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
+- [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (open): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
 - [far-lone-holder](bug-far-lone-holder.md) (open): many readings that only a far operator holds are left out.
