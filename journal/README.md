@@ -127,6 +127,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 
 - [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
 - [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
+- [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
