@@ -305,6 +305,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [old-evidence-called-false](bug-old-evidence-called-false.md): a true proof from before a rotation was called false.
 - [old-key-wedges-node](bug-old-key-wedges-node.md): a copy of rows with the utility's old key wedged a node.
 - [old-register-on-a-worker](bug-old-register-on-a-worker.md): a further worker's old register undid its lead's discount.
+- [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
 - [older-rows-as-last](bug-older-rows-as-last.md): a worker that was behind gave older rows as the last before a time.
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (open): six operators cannot renew the keys without the seventh.

@@ -265,10 +265,14 @@ impl RegisterHistory {
         (all.shallowest_wh, all.missing_wh)
     }
 
-    /// Takes a copy of [`Self::unreturned_wh`]. If that knows of more, its falls are watched as [`Crowded`] ones are.
+    /// Takes a copy of [`Self::unreturned_wh`]. If that differs, its falls are watched as [`Crowded`] ones are.
+    ///
+    /// A smaller sum may be the newer one too, if this history is from a time when a deeper fall had yet to return.
     pub fn absorb(&mut self, shallowest_wh: u64, missing_wh: u64) {
-        if missing_wh > self.unreturned_wh().1 {
-            (self.crowded.shallowest_wh, self.crowded.missing_wh) = (shallowest_wh, missing_wh);
+        if missing_wh > 0 && (shallowest_wh, missing_wh) != self.unreturned_wh() {
+            let missing_wh = missing_wh.max(self.crowded.missing_wh);
+            self.crowded.add(shallowest_wh);
+            self.crowded.missing_wh = missing_wh;
         }
     }
 

@@ -3,6 +3,7 @@
 use crate::clocks::start;
 use crate::town::*;
 use crate::world::World;
+use gridsum_meter::Record;
 use gridsum_protocol::Interval;
 use gridsum_protocol::billing::Statement;
 use std::ops::Range;
@@ -180,4 +181,26 @@ fn a_heavy_use_does_not_make_up_for_a_dip_that_small_falls_have_crowded_out() {
         !is_right_or_marked(&statement, WEEK)
     };
     assert_eq!([(4000, 0), (4000, 6), (4000, 12), (6000, 6), (8000, 6)].map(is_wrong), [false; 5]);
+}
+
+/// The older outbox knows of a deep dip, which has returned since. The copy knows of a shallow one, which has not.
+#[test]
+fn the_return_from_a_dip_is_not_stated_as_exact_though_the_outbox_went_back_into_a_deeper_one() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::after(&world, 100, load);
+    home.registers.import_wh -= 24_000;
+    home.live(FIRST + 101..FIRST + 110, load);
+    let old = home.flash.get(Record::Outbox);
+    home.registers.import_wh += 26_000;
+    home.live(FIRST + 111..FIRST + 150, load);
+    home.registers.import_wh -= 8000;
+    home.live(FIRST + 151..FIRST + 200, load);
+    home.flash.set(Record::Outbox, old);
+    home.reboot(&world);
+    home.live(FIRST + 200..END + 100, load);
+    first_week(&mut home, &world);
+    home.registers.import_wh += 9000;
+    live_after(&mut home, 1, END + 100..END + WEEK);
+    let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    assert!(is_right_or_marked(&statement, WEEK), "{statement:?}");
 }
