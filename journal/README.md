@@ -168,6 +168,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [damaged-records](bug-damaged-records.md): one damaged file cost every receipt, or stopped the meter.
 - [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
+- [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md) (open): nine tenths of a district in a depot still count as cover.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.

@@ -83,13 +83,14 @@ impl Crowded {
     }
 
     /// Takes a register's rise. Returns whether it is a fair part of what is missing, and so is no other fall's return.
-    fn take(&mut self, rise_wh: u64, is_after_gap: bool) -> bool {
+    /// One that `may_be_no_return` is marked, and makes up for nothing.
+    fn take(&mut self, rise_wh: u64, may_be_no_return: bool) -> bool {
         if self.missing_wh == 0 || rise_wh < self.shallowest_wh.div_ceil(2) {
             return false;
         }
         let is_fair_part = rise_wh >= self.missing_wh / 8;
         // A home's own use would otherwise make up for a deep fall, once a shallow one is among them.
-        if rise_wh >= self.missing_wh / 2 && !is_after_gap {
+        if rise_wh >= self.missing_wh / 2 && !may_be_no_return {
             self.missing_wh = self.missing_wh.saturating_sub(rise_wh);
         }
         self.has_risen = true;
@@ -128,6 +129,12 @@ pub(crate) enum Before {
 impl Fall {
     fn is_believed(&self) -> bool {
         self.rises >= RISES_MIN || self.boundaries >= DOUBTED_BOUNDARIES_MAX
+    }
+
+    /// Whether its register has risen by enough to be its return.
+    #[inline(never)]
+    fn is_jump(&self, rises_wh: [u64; 2]) -> bool {
+        self.register(rises_wh) >= self.depth_wh.div_ceil(2)
     }
 
     fn register(&self, wh: [u64; 2]) -> u64 {
@@ -180,7 +187,13 @@ impl RegisterHistory {
         }
         let rises_wh = [0, 1].map(|register| now[register].saturating_sub(before[register]));
         // A jump is taken for the return from one fall only, which is the deepest. So the others stay watched.
-        let (mut is_energy, mut is_taken) = (true, rises_wh.map(|wh| self.crowded.take(wh, is_after_gap)));
+        let missing_wh = self.crowded.missing_wh;
+        let has_deeper_jump = self.falls.iter().any(|it| {
+            it.device == device && !it.has_returned && it.depth_wh > missing_wh && it.is_jump(rises_wh)
+        });
+        let mut is_taken =
+            rises_wh.map(|wh| self.crowded.take(wh, is_after_gap | has_deeper_jump) & !has_deeper_jump);
+        let mut is_energy = true;
         self.falls.retain_mut(|fall| {
             if fall.device != device {
                 return true;
@@ -191,7 +204,7 @@ impl RegisterHistory {
                 fall.has_returned = from_wh.saturating_sub(to_wh) / 2 < fall.depth_wh;
                 return true;
             }
-            let is_jump = fall.register(rises_wh) >= fall.depth_wh.div_ceil(2);
+            let is_jump = fall.is_jump(rises_wh);
             // A register that was truly reset may reach its old level too, but not in a jump.
             if from_wh < fall.level_wh && fall.level_wh <= to_wh {
                 self.has_jumped_back |= fall.is_believed() && is_jump;

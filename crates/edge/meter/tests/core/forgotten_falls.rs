@@ -204,3 +204,24 @@ fn the_return_from_a_dip_is_not_stated_as_exact_though_the_outbox_went_back_into
     let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
     assert!(is_right_or_marked(&statement, WEEK), "{statement:?}");
 }
+
+/// Only the copy knows of the shallow dip. A deep one comes and goes after the outbox is lost.
+#[test]
+fn the_return_from_a_deeper_dip_does_not_make_up_for_one_that_the_outbox_has_lost() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::after(&world, 100, load);
+    home.registers.import_wh -= 8000;
+    home.live(FIRST + 101..FIRST + 150, load);
+    home.flash.set(Record::Outbox, None);
+    home.reboot(&world);
+    home.live(FIRST + 150..FIRST + 200, load);
+    home.registers.import_wh -= 24_000;
+    home.live(FIRST + 201..FIRST + 210, load);
+    home.registers.import_wh += 26_000;
+    home.live(FIRST + 211..END + 100, load);
+    first_week(&mut home, &world);
+    home.registers.import_wh += 9000;
+    live_after(&mut home, 1, END + 100..END + WEEK);
+    let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    assert!(is_right_or_marked(&statement, WEEK), "{statement:?}");
+}
