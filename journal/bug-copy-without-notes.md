@@ -12,4 +12,6 @@
 
 **Cost.** A second look at a file in memory, five times a second.
 
-**Attack.** Only read, and nothing was found. A crash between any two writes of the start or of the mending leaves either a doubt or all the notes. A start that is in doubt for this reason also forgets its approved calendars, and so asks five peers as after a boot.
+**Attack.** Someone else ran 6,000 random lives of the record and its files in memory, with 40 steps each: notes, votes, approvals, files removed or damaged, writes that fail, mending, restarts, and a record that goes back.
+None of the 38,529 starts without doubt had forgotten an entry, a vote or an approval. No thread raced another.
+By reading, a crash between any two writes of the start or of the mending leaves either a doubt or all the notes. A start that is in doubt for this reason also forgets its approved calendars, and so asks five peers as after a boot.

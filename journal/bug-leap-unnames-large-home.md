@@ -17,3 +17,5 @@ A second attack found one loss. Only an interval's first leap was counted, and n
 The first leap that follows a sample with none is now counted. `a_thaw_marks_the_week_before_though_other_leaps_came_first_in_its_interval` fails without that. A thaw amid unbroken leaps is not told from them, as it never was.
 In 400 more random lives, a thaw lay just after a week's end, beside runs of leaps, dips, outages, boots and wrong clocks. The same 9 had a wrong invoice with no mark as without this fix.
 A home leapt in each of 70,000 intervals, so that the count wrapped. Its 104 statements were the same as without this fix, and no page that was looked at had over 512 bytes. Keep.
+A third attack played 400 lives with a thaw just after a week's end, between runs of leaps, beside restarts, outages and late samples. One week had no mark.
+Its thaw fell into an outage of eight minutes with a restart, and was no more than the class allows since the last boundary, which is [restart-hides-small-leap](bug-restart-hides-small-leap.md).

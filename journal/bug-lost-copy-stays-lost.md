@@ -17,3 +17,4 @@ A node that is killed while there is still no room starts in doubt, as it must.
 
 **Attack.** Each of its two unit tests fails with its half of the fix switched off. Removing the files under a running process gave a start with no doubt and no notes: see [copy-without-notes](bug-copy-without-notes.md).
 The races between a failing note, a write of the record and the mending were only read, and nothing was found.
+Later they were run in random orders, one step at a time, and [held](bug-copy-without-notes.md).

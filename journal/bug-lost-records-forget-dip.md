@@ -21,3 +21,8 @@ A second attack broke that. A start after a restore or a wipe may just have writ
 So the copy is left alone only if it is unchanged. `a_meter_that_is_restored_twice_in_a_row_still_watches_for_a_dips_return` fails without that.
 All 2,401 sequences of four steps were tried, where a step is a reading or one of six kinds of wipe, restore or damage. The dip was forgotten in 123, and now is in none. No interval was signed twice.
 In 197, a last wipe did not take back what a clock that was ahead had given up. They are the same 197 as before the falls were taken over. Keep.
+
+A third attack played 900 lives of three weeks in a real folder, with up to three dips and three wipes, restores or damaged records, and judged each statement. It left out the loss of both records after a boot with no new copy.
+Eight had a wrong statement with no mark. Four were [older-outbox-hides-dip](bug-older-outbox-hides-dip.md), and three [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md). Both are fixed.
+One is left. Its register fell in the very sample after a restore, by less than the home had used since the backup, so no fall was seen. That dip's return then passed for another's: see [uncontradicted-sample](bug-uncontradicted-sample.md).
+A start that failed [spoilt the copy](bug-failed-start-spoils-copy.md). That is fixed too, and its fix has replaced both rules above for leaving the copy alone.

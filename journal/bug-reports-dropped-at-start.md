@@ -18,3 +18,5 @@
 A second attack gave a worker no seat at all. The log then stayed as long as the list, 192 intervals and not 8, and no later reports could have been pruned or shed meanwhile. That is mended too.
 By reading, the round that opens late only replays its own log, as after any restart, and no fresh round opens for a settled interval.
 A round that opens and then fails on its disk still gives up its log. That node is one of the faults, and an audit takes the reports from another.
+A third attack gave a restarted worker its seat after 0 to 3,000 s, with 8, 9 or 38 intervals published, and with or without the list: 36 cases. No log was given up before its reports were due to go, nor without its list.
+With 38 and the list, the log went with no round seen open, even if the seat came in time. By reading, a round whose list is saved is retired at once if it is more than `notice_intervals` behind. That node then lacks that interval's reports.

@@ -1,9 +1,9 @@
 # rival-handover-on-the-only-route: a meter that hears only a liar takes its handover
 
-**Open.** Whoever has five signing keys of a meter's last known committee, and is all that the meter hears, as its gateway or its network, can lead it to a false committee. So can a near gateway with those keys, if the meter is several rotations behind and the operators' answers take 12 s, or 5 s with two of them faulty. The meter is then not counted, and its readings can be opened, until its record `epochs` is deleted. Destroy retired keys, and give meters a recent committee file.
+**Open.** Whoever has five signing keys of a meter's last known committee, and is all that the meter hears, as its gateway or its network, can lead it to a false committee. So can a near gateway with those keys, if the meter is several rotations behind and the operators' answers take 12 s, 8 s if one of them lies, or 5 s with two of them faulty. The meter is then not counted, and its readings can be opened, until its record `epochs` is deleted. Destroy retired keys, and give meters a recent committee file.
 
 **How it showed.** It is what is left of [rival-handover-takes-meters](bug-rival-handover-takes-meters.md). In the test the operators are jammed for half an hour, and the gateway lies.
-Operators that are 40 s away, beside a near gateway, are not heard in time either. For a meter that is several rotations behind, 12 s can be enough, or 5 s if two operators lie or are gone.
+Operators that are 40 s away, beside a near gateway, are not heard in time either. For a meter that is several rotations behind, 12 s can be enough, 8 s if one operator lies, or 5 s if two lie or are gone.
 A liar that is an operator must be [all that the meter hears for a day](bug-few-witnesses-strand-meters.md).
 
 **Cause.** All that a meter knows of its committee is public keys. One who has five of the secrets and the meter's only route can give it the very bytes that an honest gateway would give after a true handover to that committee.

@@ -31,3 +31,6 @@ In 3,738 more starts, two to six rotations behind and beside two liars, late rea
 That attack found one regression, which is mended. On a very slow link, a source that had failed in an early, short turn passed for the quickest. A gateway with retired keys then took 75 meters of 1,431, where it had taken 70.
 With the limit of 20 s, it takes 62 of 1,260 under either rule. That it takes any is open as [rival-handover-on-the-only-route](bug-rival-handover-on-the-only-route.md). The two runs of over 3,700 starts were made before that limit.
 Each liar still has a first turn, which is open as [liars-first-turns](bug-liars-first-turns.md).
+
+A third attack tried the limit with twelve round trips from 0.1 to 20 s, none to two liars beside a lying gateway, and 14 starts each. In each of the 36 cases as many meters were taken as with no ranking at all.
+One liar was enough at 8 and 10 s, for 5 starts of 14. Late readings were not counted.

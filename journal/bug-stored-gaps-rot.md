@@ -13,3 +13,5 @@ By reading, a damaged figure of a later statement also changed the share that a 
 **Test.** `a_statement_whose_count_of_gaps_is_damaged_is_not_billed_as_exact` was the expected failure. It now also runs on PostgreSQL.
 
 **Cost.** Eight bytes a row, and a hash for each statement that is stored or billed. The schema's version is 3, and a database of an earlier one is refused.
+
+**Attack.** Single bits were flipped all over the rows of an SQLite file, one in each byte of its statements, among them a marked one. No damaged row gave a wrong exact invoice. [A damaged index did](bug-index-hides-rows.md), which is fixed.

@@ -39,3 +39,4 @@ A damaged statement now also stops the runs of the next three periods, and a dam
 **Attack.** Two more tests were run on both databases. In one, two offices store removals, returns, and changes of district and key, and nothing is called damaged.
 In the other a meter's only row comes to be another's, and an amendment then gives it a new one. A full run stops. Its own invoice lacks the earlier days, but is marked as estimated.
 By reading, a total is stored in one commit with its publication, so no check can see one without the other.
+A second attack flipped 7,238 single bits of an SQLite file, in rows and in indexes, and ran all invoices after each. The rows' checksums held. [The indexes had none](bug-index-hides-rows.md), which is fixed. The file held no totals.

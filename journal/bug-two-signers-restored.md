@@ -20,3 +20,7 @@ An operator that has noted a rival counts as silent for that period. Only a util
 But nothing told an operator that its node was waiting, though only that operator can end the wait. The node now logs whom it waits for, and `GridsumCalendarWaits` fires.
 `a_node_names_the_operators_that_a_calendar_waits_for` shows that, and that the word of one operator is enough for two nodes.
 With real nodes, two of which had rebooted beside one absent operator, both named it, and one file `not-restored` got the calendar published.
+
+Someone else then played 400 random runs with two rival calendars, two liars, two restores, reboots, restarts and lost answers, on the nodes' calendars without processes. No run got both approved. With three restores, 202 did.
+In 200 more, with one calendar and no help from the last two operators, 198 were stuck. Each was published once just the nodes that named a peer had their operator's word, and none named a peer afterwards.
+Across a rotation [the alert did not end](bug-alert-outlasts-calendar.md), which is fixed. The alert's rule itself was not run again.

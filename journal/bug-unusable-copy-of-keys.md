@@ -15,3 +15,5 @@
 **Attack.** At first `has_kept` asked only whether the file could be read as secrets. Another operator's, another epoch's and one that lacked a coalition all passed. The digest mends that.
 A second attack replaced the worker's own key file, as a copy of the whole folder does. With one that others can open, the worker vouched for keys with which it could take no seat. That is mended.
 With real nodes and a far worker, a `rotate` that was killed after its note and run again made the same note, and finished.
+A third attack flipped each bit of the key file, the secrets and the note, cut each at every length, gave each every mode, and replaced each by nothing, a folder and a link.
+In all 7,587 cases the worker vouched with the true note just when it could read its secrets for the committee. No node was run.
