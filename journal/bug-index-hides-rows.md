@@ -13,6 +13,7 @@ A call still goes by the index. A meter that is not told of a move states both h
 `invoices --meter` may still find no invoice for a meter that the index has lost.
 
 **Test.** `a_damaged_index_hides_no_move` and `a_damaged_index_leaves_no_meter_out_of_a_run`, each on SQLite and on PostgreSQL. All four fail without the fix.
+The 7,238 flips were run again. None gave a wrong exact invoice, and no run that succeeded left a meter out. In 202 the output differed otherwise, which was not looked into.
 
-**Cost.** Each pass over all meters scans `enrolments` once more, and a run holds four periods' moves in memory. A damaged move now also stops single invoices of the next three periods.
+**Cost.** Each pass over all meters scans `enrolments` once more, which took 0.2 s for two million rows of SQLite in memory. A run holds four periods' moves in memory. A damaged move now also stops single invoices of the next three periods.
 A run fails if an enrolment of its period is taken back while it runs, and must be run again. No format has changed.
