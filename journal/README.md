@@ -127,6 +127,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 
 - [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
 - [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
+- [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
@@ -168,6 +169,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [damaged-records](bug-damaged-records.md): one damaged file cost every receipt, or stopped the meter.
 - [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
+- [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md) (open): nine tenths of a district in a depot still count as cover.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
@@ -189,6 +191,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [export-stale](bug-export-stale.md): a corrected feed looked no newer.
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
+- [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (open): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
 - [far-lone-holder](bug-far-lone-holder.md) (open): many readings that only a far operator holds are left out.
@@ -242,6 +245,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
+- [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
@@ -303,6 +307,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [old-evidence-called-false](bug-old-evidence-called-false.md): a true proof from before a rotation was called false.
 - [old-key-wedges-node](bug-old-key-wedges-node.md): a copy of rows with the utility's old key wedged a node.
 - [old-register-on-a-worker](bug-old-register-on-a-worker.md): a further worker's old register undid its lead's discount.
+- [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
 - [older-rows-as-last](bug-older-rows-as-last.md): a worker that was behind gave older rows as the last before a time.
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (open): six operators cannot renew the keys without the seventh.

@@ -564,3 +564,9 @@ Two tests demanded a meter's number in the log, which [the policy forbids](bug-l
 
 Someone who did not write the change has checked it. **They are as strict.** Each demands the same meter as before, now in the database, and the last forbids every meter where it forbade one. All three fail on the earlier program.
 The first demands exactly the two meters that exceed their class, where it demanded one.
+
+## The test of the lab's snapshots
+
+| test | was the old one wrong? | the new one |
+|---|---|---|
+| `a_copy_is_made_again_if_a_last_write_or_rename_falls_into_it` | Yes. It tested only the loop, and still passed when `Snapshot::take` did not use that. | It takes a real snapshot, which a pipe holds up until a file has been written and another renamed. It failed 300 runs of 300 without the fix, and passed 300 with it. The old test stays unchanged, as `a_read_is_repeated_after_a_rename_alone_and_after_a_write_alone`. |
