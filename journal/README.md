@@ -288,7 +288,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
 - [move-waits](bug-move-waits.md) (open): a node on a new machine serves nothing beside two absent operators.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
-- [near-denial-strands-meter](bug-near-denial-strands-meter.md) (open): a quick denial keeps a meter from waiting for slow sources.
+- [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (open): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.

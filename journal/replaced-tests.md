@@ -540,3 +540,11 @@ it counts 5, 3 and 0 for the slow peer and fails, just as the old test did on th
 
 The tests of `short.rs` still use compact batches: the fix changes the form of no batch in them, and three fail if every batch goes whole. The other six word their own.
 In three tests of `cost.rs`, some later batches now go whole. Those pass unchanged.
+
+## Whom a meter asks
+
+These were expected failures, and now pass. Their times, seeds and demands are the same.
+
+| test | what else has changed |
+|---|---|
+| `two_near_liars_do_not_hide_a_handover_on_the_slowest_link` | It also plays a lying gateway. Its helper takes the timetable as an argument. |

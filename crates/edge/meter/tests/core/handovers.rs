@@ -28,10 +28,13 @@ type Reply = Option<(u64, Response)>;
 impl Link {
     /// It has so many gateways, from port 11 on, or else the operators. `entropy` decides whom it asks first.
     fn new(gateways: u16, entropy: u8) -> Self {
+        Self::in_world(World::new(), gateways, entropy)
+    }
+
+    fn in_world(world: World, gateways: u16, entropy: u8) -> Self {
         let gateway = |port| Address { host: "gateway.example".into(), port };
         let (direct, gateways) = (gateways == 0, (11..11 + gateways).map(gateway).collect());
         let network = Network { gateways, direct, handover_bytes_max: LONGEST, ..Network::default() };
-        let world = World::new();
         let device = Device::new(world.factory().1, network, [entropy; 32]);
         Self { world, device, now: 0, on_their_way: Vec::new(), events: Vec::new(), asked_bytes: 0 }
     }
@@ -659,7 +662,11 @@ fn a_near_gateway_and_two_near_liars_do_not_outrun_operators_on_a_slow_link() {
 /// Whether a meter that has missed a rotation follows it within four hours. It takes its readings by its clock.
 /// The liars are near, and deny the handover. They have no keys but their own.
 fn follows_beside_near_deniers(gateways: u16, liars: &[u16], round_trip_ms: u64) -> bool {
-    let (mut link, mut signers) = (Link::new(gateways, 1), World::new());
+    follows_in(World::new, gateways, liars, round_trip_ms)
+}
+
+fn follows_in(world: fn() -> World, gateways: u16, liars: &[u16], round_trip_ms: u64) -> bool {
+    let (mut link, mut signers) = (Link::in_world(world(), gateways, 1), world());
     link.world.hand_over(1);
     signers.hand_over(1);
     link.now = close(30);
@@ -689,10 +696,43 @@ fn a_near_gateway_does_not_hide_a_handover_that_a_far_one_serves() {
     assert!(follows_beside_near_deniers(2, &[11], 7_000));
 }
 
-/// Each time that does not verify makes the meter's timeouts short again.
+/// Each time that does not verify used to make the meter's timeouts short again.
 #[test]
-#[should_panic(expected = "known issue: near-denial-strands-meter")]
 fn two_near_liars_do_not_hide_a_handover_on_the_slowest_link() {
     assert!(follows_beside_near_deniers(0, &[], 40_000));
-    assert!(follows_beside_near_deniers(0, &[1, 4], 40_000), "known issue: near-denial-strands-meter");
+    assert!(follows_beside_near_deniers(0, &[1, 4], 40_000));
+    assert!(follows_beside_near_deniers(2, &[11], 40_000));
+}
+
+/// The cutoff is a minute before the next close, which leaves the timeouts no time to grow in between.
+#[test]
+fn nor_do_they_where_some_reading_is_nearly_always_in_a_hurry() {
+    assert!(follows_in(|| World::with_cutoff(840_000), 0, &[1, 4], 40_000));
+    assert!(follows_in(|| World::with_cutoff(840_000), 2, &[11], 40_000));
+}
+
+/// Only the liars are heard until the close, or until a little after it. They deny the handover, and then dribble one.
+#[test]
+fn liars_that_refuse_all_through_an_outage_do_not_make_the_next_reading_late() {
+    for (entropy, back_ms) in (0..14).flat_map(|entropy| [(entropy, 0), (entropy, 5_000)]) {
+        let (mut link, mut signers, mut dribble) =
+            (Link::new(0, entropy), World::new(), dribbling(5_900, 50));
+        link.world.hand_over(1);
+        signers.hand_over(1);
+        link.now = close(29);
+        for (interval, until) in [(29, close(30)), (30, close(30) + back_ms)] {
+            link.device.meter().post_by_clock(link.now, link.now, interval, 420).unwrap();
+            link.run(until, &mut |port, request, _| match request {
+                _ if port > 2 => None,
+                Request::Time { .. } => Some((50, signers.times(port, close(interval)))),
+                _ => Some((50, denial())),
+            });
+        }
+        link.run(close(30) + 60_000, &mut |port, request, response| match request {
+            Request::Time { .. } => Some((50, signers.times(port, close(30) + back_ms))),
+            _ => dribble(port, request, response),
+        });
+        let saved = Event::Settled { interval: 30, verdict: Verdict::Saved };
+        assert!(link.events.contains(&saved), "{entropy}, {back_ms} ms");
+    }
 }
