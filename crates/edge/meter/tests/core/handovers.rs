@@ -473,19 +473,47 @@ fn nor_does_a_quick_liar_that_spoils_its_handovers_beside_a_slow_one() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: liars-first-turns")]
-fn two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare() {
-    let saves = |entropy, liars_ms| {
+/// Whether a meter that is twelve rotations behind is on time at every start, beside two that serve at their own pace.
+fn is_on_time_beside(liars_ms: u64, round_trip_ms: u64) -> bool {
+    (0..7).all(|entropy| {
         let mut link = Link::new(0, entropy);
         (0..12).for_each(|rotation| drop(link.world.hand_over(1 + 14 * rotation)));
         link.now = close(200);
         link.saves(200, 60_000, &mut |port, request, response| {
-            Some((if is_for_piece(request) && [1, 4].contains(&port) { liars_ms } else { 350 }, response))
+            let is_slow = is_for_piece(request) && [1, 4].contains(&port);
+            Some((if is_slow { liars_ms } else { round_trip_ms }, response))
         })
-    };
-    assert!((0..7).all(|entropy| saves(entropy, 350)));
-    assert!((0..7).all(|entropy| saves(entropy, 1_900)), "known issue: liars-first-turns");
+    })
+}
+
+#[test]
+fn two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare() {
+    assert!(is_on_time_beside(350, 350));
+    assert!(is_on_time_beside(1_900, 350));
+}
+
+#[test]
+#[should_panic(expected = "known issue: liars-first-turns")]
+fn nor_one_whose_link_is_slower_still() {
+    assert!(is_on_time_beside(500, 500));
+    assert!(is_on_time_beside(1_900, 500), "known issue: liars-first-turns");
+}
+
+/// The gateway and two liars are near, and serve their rival at once. A piece from the others takes seven seconds.
+#[test]
+fn quick_rivals_do_not_keep_a_meter_from_the_short_question() {
+    for entropy in 0..14 {
+        let (mut link, mut rival) = (behind_with_both_routes(entropy), beside_a_rival(&[11, 1, 2], &[]));
+        let mut asked = Vec::new();
+        link.run(close(20) + 60_000, &mut |port, request, response| match request {
+            Request::Handover(wanted) if (3..=7).contains(&port) && wanted.epoch == 1 => {
+                assert!(wanted.bytes == 0 || asked.contains(&port), "{entropy}");
+                asked.push(port);
+                Some((if wanted.bytes == 0 { 50 } else { 7_000 }, response))
+            }
+            _ => rival(port, request, response),
+        });
+    }
 }
 
 /// A reading waits for the time. The gateway lies, and all seven operators are honest, seven seconds away.
