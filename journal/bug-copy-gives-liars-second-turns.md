@@ -1,8 +1,8 @@
-# copy-gives-liars-second-turns: one overtaking copy lets two lying relays delay a receipt twice
+# copy-gives-liars-second-turns: one overtaking copy let two lying relays delay a receipt twice
 
-**Open.** If a meter's first two relays lie, and a stranger's copy overtakes its request to the third, the liars can each get a second turn before the meter has its receipt. In the simulator it came 6 s after the cutoff, where 5 s are allowed. The reading is counted, and the totals are not delayed.
+**Fixed.** If a meter's first two relays lied, and a stranger's copy overtook its request to the third, the liars could each get a second turn before the meter had its receipt. In the simulator it came 6 s after the cutoff, where 5 s are allowed. The reading was counted, and the totals were not delayed.
 
-**How it showed.** Seed 3,000,800,089, one of 20,000 fresh seeds, fails the stricter `on-time` of [the seeds with relays](../docs/simulator.md#seeds-with-relays). Operators 6 and 7 lie, and the cutoff is at 17.5 s.
+**How it showed.** Seed 3,000,800,089, one of 20,000 fresh seeds, failed the stricter `on-time` of [the seeds with relays](../docs/simulator.md#seeds-with-relays). Operators 6 and 7 lie, and the cutoff is at 17.5 s.
 
 | at | the meter asks | what happens |
 |--:|---|---|
@@ -18,9 +18,12 @@ after half of that time. The receipt is well within the minute of M3.
 **Cause.** A replay does not wait for its verdict, so operator 4 never sends its ack unasked. The last resort leaves it out, since it has shown that it has the report. After that the meter asks only relays whose verdicts it lacks,
 in the old order, and there the liars come first. A stranger who overtakes every request does not bring this about, since the liars' relays then answer as they would any replay.
 
-**Tried.** Nothing was built. Two changes are left to try, and each needs a measurement under load. The last resort could also poll those that have the report, which adds datagrams just when a committee is behind.
-Or a relay that has ended its exchange with a notice could be asked again before those that promised a receipt and brought none. A liar can send that notice too, so it must gain no turn by it.
+**Fix.** A meter that has verdicts from `f + 1` operators polls each other operator that has shown that it has the report, once. It does so 3 s after its last request, or when the next relay is asked if that is sooner.
+So no liar's turn or wish to wait holds the poll up, and a committee that gives no verdicts gets none. The answer to a poll lengthens nobody's turn.
 
-**Test.** `two_lying_relays_and_one_overtaking_copy_do_not_make_a_receipt_late` plays the seed, and is expected to fail. Any other violation fails it for real.
+**Test.** `two_lying_relays_and_one_overtaking_copy_do_not_make_a_receipt_late` plays the seed, and was the expected failure.
+`two_lying_relays_get_no_second_turns_by_a_copy_that_overtakes_one_request` needs no race. It plays 28 starts, a copy to each honest operator, and three waits that the liars ask for. Without the fix, 64 of those 420 are late.
+`an_operator_that_owes_its_verdict_is_polled_only_once` bounds the polls.
 
-**Cost.** None.
+**Cost.** Up to four short polls for a report, and none if a relay brings the whole receipt. In 1,200 fresh seeds with relays, none failed before or after. They delivered 5% more datagrams, and 25,216 reports ended as saved where 25,217 had. It was not measured on real links under load.
+Together with the last fixes of [near-denial-strands-meter](bug-near-denial-strands-meter.md) and [liars-first-turns](bug-liars-first-turns.md), it takes 744 bytes of the Cortex-M0's flash.

@@ -549,3 +549,4 @@ These were expected failures, and now pass. Their times, seeds and demands are t
 |---|---|
 | `two_near_liars_do_not_hide_a_handover_on_the_slowest_link` | It also plays a lying gateway. Its helper takes the timetable as an argument. |
 | `two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare` | Its body is now a function, which the new expected failure `nor_one_whose_link_is_slower_still` shares. |
+| `two_lying_relays_and_one_overtaking_copy_do_not_make_a_receipt_late` | It no longer tells the late receipt from other violations. Any fails it. |

@@ -159,15 +159,8 @@ fn relayed_readings_count_and_get_their_receipts_despite_lying_relays_and_an_eav
 }
 
 #[test]
-#[should_panic(expected = "known issue: copy-gives-liars-second-turns")]
 fn two_lying_relays_and_one_overtaking_copy_do_not_make_a_receipt_late() {
-    let violation = run(&Plan::from_seed(3_000_800_089), false).violation;
-    let said = format!("{violation:?}");
-    assert!(
-        !said.contains("in time, and ends with Some(Saved)"),
-        "known issue: copy-gives-liars-second-turns"
-    );
-    assert_eq!(violation, None);
+    assert_eq!(run(&Plan::from_seed(3_000_800_089), false).violation, None);
 }
 
 fn play(seeds: Range<u64>, paths: &[&str]) {
