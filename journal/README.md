@@ -158,7 +158,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [common-token-to-former-url](bug-common-token-to-former-url.md): the common token still goes to a URL that its operator has given up.
 - [compose-restart-strands-mirror](bug-compose-restart-strands-mirror.md): under Compose, a restart of the node cut off its mirror and its alerts.
 - [copied-key-names-nobody](bug-copied-key-names-nobody.md): one liar stopped a ceremony by copying a key.
-- [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md) (open): one overtaking copy lets two lying relays delay a receipt twice.
+- [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md): one overtaking copy let two lying relays delay a receipt twice.
 - [copy-without-notes](bug-copy-without-notes.md): a record's copy vouched for notes of votes that were gone.
 - [crash-loses-late-date](bug-crash-loses-late-date.md): a crash at the end of a stall lost an interval's date.
 - [crowd-cuts-downloads](bug-crowd-cuts-downloads.md): a crowd of new connections cut every download.
@@ -293,7 +293,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
 - [move-waits](bug-move-waits.md) (open): a node on a new machine serves nothing beside two absent operators.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
-- [near-denial-strands-meter](bug-near-denial-strands-meter.md) (open): a quick denial keeps a meter from waiting for slow sources.
+- [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (open): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.

@@ -570,3 +570,13 @@ The first demands exactly the two meters that exceed their class, where it deman
 | test | was the old one wrong? | the new one |
 |---|---|---|
 | `a_copy_is_made_again_if_a_last_write_or_rename_falls_into_it` | Yes. It tested only the loop, and still passed when `Snapshot::take` did not use that. | It takes a real snapshot, which a pipe holds up until a file has been written and another renamed. It failed 300 runs of 300 without the fix, and passed 300 with it. The old test stays unchanged, as `a_read_is_repeated_after_a_rename_alone_and_after_a_write_alone`. |
+
+## Whom a meter asks
+
+These were expected failures, and now pass. Their times, seeds and demands are the same.
+
+| test | what else has changed |
+|---|---|
+| `two_near_liars_do_not_hide_a_handover_on_the_slowest_link` | It also plays a lying gateway. Its helper takes the timetable as an argument. |
+| `two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare` | Its body is now a function, which the new expected failure `nor_one_whose_link_is_slower_still` shares. |
+| `two_lying_relays_and_one_overtaking_copy_do_not_make_a_receipt_late` | It no longer tells the late receipt from other violations. Any fails it. |

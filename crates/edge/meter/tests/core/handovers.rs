@@ -28,10 +28,13 @@ type Reply = Option<(u64, Response)>;
 impl Link {
     /// It has so many gateways, from port 11 on, or else the operators. `entropy` decides whom it asks first.
     fn new(gateways: u16, entropy: u8) -> Self {
+        Self::in_world(World::new(), gateways, entropy)
+    }
+
+    fn in_world(world: World, gateways: u16, entropy: u8) -> Self {
         let gateway = |port| Address { host: "gateway.example".into(), port };
         let (direct, gateways) = (gateways == 0, (11..11 + gateways).map(gateway).collect());
         let network = Network { gateways, direct, handover_bytes_max: LONGEST, ..Network::default() };
-        let world = World::new();
         let device = Device::new(world.factory().1, network, [entropy; 32]);
         Self { world, device, now: 0, on_their_way: Vec::new(), events: Vec::new(), asked_bytes: 0 }
     }
@@ -470,19 +473,47 @@ fn nor_does_a_quick_liar_that_spoils_its_handovers_beside_a_slow_one() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: liars-first-turns")]
-fn two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare() {
-    let saves = |entropy, liars_ms| {
+/// Whether a meter that is twelve rotations behind is on time at every start, beside two that serve at their own pace.
+fn is_on_time_beside(liars_ms: u64, round_trip_ms: u64) -> bool {
+    (0..7).all(|entropy| {
         let mut link = Link::new(0, entropy);
         (0..12).for_each(|rotation| drop(link.world.hand_over(1 + 14 * rotation)));
         link.now = close(200);
         link.saves(200, 60_000, &mut |port, request, response| {
-            Some((if is_for_piece(request) && [1, 4].contains(&port) { liars_ms } else { 350 }, response))
+            let is_slow = is_for_piece(request) && [1, 4].contains(&port);
+            Some((if is_slow { liars_ms } else { round_trip_ms }, response))
         })
-    };
-    assert!((0..7).all(|entropy| saves(entropy, 350)));
-    assert!((0..7).all(|entropy| saves(entropy, 1_900)), "known issue: liars-first-turns");
+    })
+}
+
+#[test]
+fn two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare() {
+    assert!(is_on_time_beside(350, 350));
+    assert!(is_on_time_beside(1_900, 350));
+}
+
+#[test]
+#[should_panic(expected = "known issue: liars-first-turns")]
+fn nor_one_whose_link_is_slower_still() {
+    assert!(is_on_time_beside(500, 500));
+    assert!(is_on_time_beside(1_900, 500), "known issue: liars-first-turns");
+}
+
+/// The gateway and two liars are near, and serve their rival at once. A piece from the others takes seven seconds.
+#[test]
+fn quick_rivals_do_not_keep_a_meter_from_the_short_question() {
+    for entropy in 0..14 {
+        let (mut link, mut rival) = (behind_with_both_routes(entropy), beside_a_rival(&[11, 1, 2], &[]));
+        let mut asked = Vec::new();
+        link.run(close(20) + 60_000, &mut |port, request, response| match request {
+            Request::Handover(wanted) if (3..=7).contains(&port) && wanted.epoch == 1 => {
+                assert!(wanted.bytes == 0 || asked.contains(&port), "{entropy}");
+                asked.push(port);
+                Some((if wanted.bytes == 0 { 50 } else { 7_000 }, response))
+            }
+            _ => rival(port, request, response),
+        });
+    }
 }
 
 /// A reading waits for the time. The gateway lies, and all seven operators are honest, seven seconds away.
@@ -659,7 +690,11 @@ fn a_near_gateway_and_two_near_liars_do_not_outrun_operators_on_a_slow_link() {
 /// Whether a meter that has missed a rotation follows it within four hours. It takes its readings by its clock.
 /// The liars are near, and deny the handover. They have no keys but their own.
 fn follows_beside_near_deniers(gateways: u16, liars: &[u16], round_trip_ms: u64) -> bool {
-    let (mut link, mut signers) = (Link::new(gateways, 1), World::new());
+    follows_in(World::new, gateways, liars, round_trip_ms)
+}
+
+fn follows_in(world: fn() -> World, gateways: u16, liars: &[u16], round_trip_ms: u64) -> bool {
+    let (mut link, mut signers) = (Link::in_world(world(), gateways, 1), world());
     link.world.hand_over(1);
     signers.hand_over(1);
     link.now = close(30);
@@ -689,10 +724,43 @@ fn a_near_gateway_does_not_hide_a_handover_that_a_far_one_serves() {
     assert!(follows_beside_near_deniers(2, &[11], 7_000));
 }
 
-/// Each time that does not verify makes the meter's timeouts short again.
+/// Each time that does not verify used to make the meter's timeouts short again.
 #[test]
-#[should_panic(expected = "known issue: near-denial-strands-meter")]
 fn two_near_liars_do_not_hide_a_handover_on_the_slowest_link() {
     assert!(follows_beside_near_deniers(0, &[], 40_000));
-    assert!(follows_beside_near_deniers(0, &[1, 4], 40_000), "known issue: near-denial-strands-meter");
+    assert!(follows_beside_near_deniers(0, &[1, 4], 40_000));
+    assert!(follows_beside_near_deniers(2, &[11], 40_000));
+}
+
+/// The cutoff is a minute before the next close, which leaves the timeouts no time to grow in between.
+#[test]
+fn nor_do_they_where_some_reading_is_nearly_always_in_a_hurry() {
+    assert!(follows_in(|| World::with_cutoff(840_000), 0, &[1, 4], 40_000));
+    assert!(follows_in(|| World::with_cutoff(840_000), 2, &[11], 40_000));
+}
+
+/// Only the liars are heard until the close, or until a little after it. They deny the handover, and then dribble one.
+#[test]
+fn liars_that_refuse_all_through_an_outage_do_not_make_the_next_reading_late() {
+    for (entropy, back_ms) in (0..14).flat_map(|entropy| [(entropy, 0), (entropy, 5_000)]) {
+        let (mut link, mut signers, mut dribble) =
+            (Link::new(0, entropy), World::new(), dribbling(5_900, 50));
+        link.world.hand_over(1);
+        signers.hand_over(1);
+        link.now = close(29);
+        for (interval, until) in [(29, close(30)), (30, close(30) + back_ms)] {
+            link.device.meter().post_by_clock(link.now, link.now, interval, 420).unwrap();
+            link.run(until, &mut |port, request, _| match request {
+                _ if port > 2 => None,
+                Request::Time { .. } => Some((50, signers.times(port, close(interval)))),
+                _ => Some((50, denial())),
+            });
+        }
+        link.run(close(30) + 60_000, &mut |port, request, response| match request {
+            Request::Time { .. } => Some((50, signers.times(port, close(30) + back_ms))),
+            _ => dribble(port, request, response),
+        });
+        let saved = Event::Settled { interval: 30, verdict: Verdict::Saved };
+        assert!(link.events.contains(&saved), "{entropy}, {back_ms} ms");
+    }
 }
