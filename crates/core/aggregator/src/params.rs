@@ -102,13 +102,11 @@ pub(crate) const PATIENCE_MS_MAX: u64 = 4_000;
 pub(crate) const SERVE_CHUNK_US: usize = 300;
 /// The same for each report that the peer was sent.
 pub(crate) const SERVE_REPORT_US: usize = 80;
-/// From this long before the cutoff, short batches are announced with all their ids. A request for those of an earlier
-/// batch is answered in time by an operator that is half a second away.
+/// From this long before the cutoff, short batches are announced with all their ids. Peers wait for those of an earlier
+/// batch, which an operator that is two seconds away supplies just in time for its reports to be fetched.
 pub(crate) const WHOLE_LEAD_MS: u64 = 2_000;
-/// The most entries of such a batch. Their ids take 4 KB.
-pub(crate) const WHOLE_ENTRIES_MAX: usize = 128;
 
-/// How long a round waits for things, and the two sizes that a simulation must scale down.
+/// How long a round waits for things, and the sizes that a simulation must scale down.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// How often arrivals are stored, and batches and answers go out, from shortly before the cutoff on. Shorter means
@@ -136,6 +134,8 @@ pub struct Tuning {
     /// How many bytes may be asked at once of a peer that has delivered nothing lately. A liar can hold up this much by
     /// not answering.
     pub window_floor_bytes: usize,
+    /// The most entries of a batch that is announced with all its ids because the cutoff is near. By default they take 4 KB.
+    pub whole_entries_max: usize,
 }
 
 impl Tuning {
@@ -161,6 +161,7 @@ const DEFAULT: Tuning = Tuning {
     grace_ms: 750,
     lead_entries: 1 << 17,
     window_floor_bytes: 128 << 10,
+    whole_entries_max: 128,
 };
 
 impl Default for Tuning {

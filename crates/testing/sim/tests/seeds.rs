@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 use gridsum_sim::{ACCIDENT_SEEDS, HANDOVER_SEEDS, Plan, RELAY_SEEDS, STALL_SEEDS, campaign, run};
+use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
@@ -99,6 +100,26 @@ const ACCIDENTS: Range<u64> = ACCIDENT_SEEDS.start..ACCIDENT_SEEDS.start + 16;
 #[test]
 fn four_hundred_seeds_keep_every_promise_and_reach_the_rare_paths() {
     play(SEEDS, PATHS);
+}
+
+/// A seed's cutoff is so soon, and its batches so short, that all from the close on would otherwise travel whole.
+#[test]
+fn seeds_keep_every_promise_with_compact_batches_across_the_cutoff() {
+    let seeds: Vec<_> = (0..200).chain(HANDOVERS.take(4)).chain(ACCIDENTS.take(6)).collect();
+    let play = |&seed: &u64| (seed, run(&Plan::from_seed(seed).with_compact_batches(), false));
+    let outcomes: Vec<_> = seeds.par_iter().with_max_len(1).map(play).collect();
+    for (seed, outcome) in &outcomes {
+        assert_eq!(outcome.violation, None, "seed {seed}, with compact batches");
+    }
+    for (path, seeds_min) in [
+        ("lanes.compact_after_the_close", 25),
+        ("lanes.compact_after_the_cutoff", 10),
+        ("round.ids_asked", 10),
+        ("round.wrong_reconstructions", 1),
+    ] {
+        let reached = outcomes.iter().filter(|(_, it)| it.counts.get(path) > Some(&0)).count();
+        assert!(reached >= seeds_min, "only {reached} seeds reached {path}");
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use crate::bench::{ALL, Bench, CUTOFF_MS};
 use gridsum_aggregator::message::{Message, Status};
-use gridsum_aggregator::{Event, Misbehaviour, Peer};
+use gridsum_aggregator::{Event, Misbehaviour, Peer, Tuning};
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::report::Report;
@@ -202,15 +202,70 @@ fn many_reports_that_reached_only_a_far_operator_just_before_the_cutoff_count() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: far-lone-holder")]
 fn so_do_hundreds_that_reached_it_at_once() {
-    assert_eq!(lone_reports_counted(600, 490, 20), 600, "known issue: far-lone-holder");
+    assert_eq!(lone_reports_counted(600, 490, 20), 600);
+}
+
+#[test]
+fn so_do_many_that_reached_an_operator_a_second_away() {
+    assert_eq!(lone_reports_counted(30, 1_000, 2_200), 30);
+}
+
+/// The request for their ids is given up before its reply comes. The batch itself would come a second later, and too late.
+#[test]
+fn so_do_many_that_reached_an_operator_two_seconds_away() {
+    for early_ms in [2_200, 3_000] {
+        assert_eq!(lone_reports_counted(30, 2_000, early_ms), 30, "{early_ms} ms early");
+    }
+}
+
+/// By its own clock, it makes the first batches too long before the cutoff to announce them whole.
+#[test]
+fn so_do_those_that_keep_reaching_a_far_operator_whose_clock_is_slow() {
+    let mut bench = Bench::new(&[50 + 180]);
+    (bench.far, bench.node(7).slow_ms) = ((7, 700), 1_200);
+    bench.send_own_numbers(0..50);
+    for (first, at_ms) in (50..50 + 180).step_by(18).zip((100..).step_by(400)) {
+        bench.run_until(at_ms);
+        bench.send(&Vec::from_iter((first..first + 18).map(|meter| bench.report(meter, 1))), &[7]);
+    }
+    bench.run_until(CUTOFF_MS + 10_000);
+    assert_eq!(bench.finish().statements[0].counted, 50 + 180);
+}
+
+/// A lane is followed no further while 40 of its reports are lacking, which stand for 32,768.
+#[test]
+fn so_do_more_than_a_lane_may_owe_at_once() {
+    let mut bench = Bench::new(&[50 + 300]).tuned(Tuning { lead_entries: 160, ..Tuning::default() });
+    bench.far = (7, 200);
+    bench.send_own_numbers(0..50);
+    for (first, at_ms) in (50..50 + 300).step_by(30).zip((CUTOFF_MS - 1_000..).step_by(100)) {
+        bench.run_until(at_ms);
+        bench.send(&Vec::from_iter((first..first + 30).map(|meter| bench.report(meter, 1))), &[7]);
+    }
+    bench.run_until(CUTOFF_MS + 10_000);
+    assert_eq!(bench.finish().statements[0].counted, 50 + 300);
 }
 
 #[test]
 #[should_panic(expected = "known issue: far-lone-holder")]
-fn so_do_many_that_reached_an_operator_a_second_away() {
-    assert_eq!(lone_reports_counted(30, 1_000, 2_200), 30, "known issue: far-lone-holder");
+fn so_do_hundreds_that_reached_an_operator_two_seconds_away() {
+    assert_eq!(lone_reports_counted(200, 2_000, 20), 200, "known issue: far-lone-holder");
+}
+
+/// It has ended its lane, and so never says that it is checking.
+#[test]
+fn a_peer_that_keeps_the_ids_of_a_batch_to_itself_is_waited_for_no_longer_than_one_that_is_checking() {
+    let mut bench = Bench::new(&[50 + 600]);
+    bench.link =
+        |from, _, message| from != 7 || !matches!(message, Message::Ids { .. } | Message::Run { .. });
+    bench.send_own_numbers(0..50);
+    bench.run_until(CUTOFF_MS - 1_000);
+    bench.send(&Vec::from_iter((50..50 + 600).map(|meter| bench.report(meter, 1))), &[7]);
+    bench.run_until(CUTOFF_MS + 8_900);
+    assert!(bench.node(1).totals.is_none(), "it was not waited for");
+    bench.run_until(CUTOFF_MS + 9_500);
+    assert_eq!(bench.node(1).totals.as_ref().expect("the wait is over").statements[0].counted, 50);
 }
 
 /// To its peers, an operator that is two seconds away is as one that is two seconds behind with its checks.

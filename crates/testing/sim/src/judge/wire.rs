@@ -95,6 +95,17 @@ impl Judge {
                 }
             }
             _ if self.plan.role(operator) == Role::Honest => {
+                if matches!(message, Message::Compact(_)) {
+                    let (now_ms, schedule) = (elapsed_ms(context), self.plan.schedule);
+                    log::count(
+                        "lanes.compact_after_the_close",
+                        u64::from(now_ms >= schedule.close(interval)),
+                    );
+                    log::count(
+                        "lanes.compact_after_the_cutoff",
+                        u64::from(now_ms >= schedule.cutoff(interval)),
+                    );
+                }
                 for form in own_batches(operator, message) {
                     let (Form::Whole(Batch { previous, signature, .. })
                     | Form::Compact(CompactBatch { previous, signature, .. })) = form;

@@ -30,12 +30,24 @@ impl WaitingBatches {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     pub fn get(&self, after: u32) -> Option<&Form> {
         self.batches.get(&after)
     }
 
+    /// Adds ids to the batches from this position on. `gaps` has, for each batch, the positions that they fill.
+    pub fn supply_all(&mut self, after: u32, gaps: &[Vec<u16>], ids: &[ReportId]) {
+        let mut ids = ids.iter().copied();
+        for (after, gaps) in (after..).zip(gaps) {
+            self.supply(after, gaps.iter().copied().zip(&mut ids).collect());
+        }
+    }
+
     /// Adds ids to a compact batch, each with its position.
-    pub fn supply(&mut self, after: u32, ids: Vec<(u16, ReportId)>) {
+    fn supply(&mut self, after: u32, ids: Vec<(u16, ReportId)>) {
         if let Some(Form::Compact(compact)) = self.batches.get_mut(&after) {
             self.bytes += size_of_val(&ids[..]);
             compact.ids.extend(ids);

@@ -209,6 +209,38 @@ fn a_batch_whose_ids_do_not_come_is_pulled_whole_from_its_author() {
 }
 
 #[test]
+fn the_ids_for_a_request_that_was_given_up_are_taken_once_if_they_fit() {
+    let (mut rig, lane) = (Rig::new(), branch(7, [passes(0..30, 1), passes(30..60, 1), Body::End]));
+    lane.iter().for_each(|(batch, _)| rig.hear(7, Message::announcing(batch)).unwrap());
+    let [(7, Message::WantIds { request, .. })] = rig.run_to(0)[..] else { panic!("no request") };
+    rig.run_to(1_000);
+    assert_eq!(rig.sync.scheduler.asked_of(Operator(7)).count(), 0);
+    let replies =
+        [(6, request, 60), (7, request + 1, 60), (7, request, 59), (7, request, 60), (7, request, 60)];
+    let outcomes = replies.map(|(from, request, count)| {
+        let ids = (0..count).map(|slot| entry(slot, 1).id).collect();
+        (rig.hear(from, Message::Ids { request, ids }).is_ok(), rig.followed(7))
+    });
+    assert_eq!(outcomes, [(false, 0), (false, 0), (false, 0), (true, 3), (false, 3)]);
+}
+
+#[test]
+fn a_peer_lags_while_its_end_waits_for_ids_but_not_for_a_debt_that_it_does_not_pay() {
+    let lags = |lead_entries, heard: &[(Batch, Head)]| {
+        let mut rig = Rig::new();
+        rig.cx.tuning.lead_entries = lead_entries;
+        heard.iter().for_each(|(batch, _)| rig.hear(7, Message::announcing(batch)).unwrap());
+        rig.hear_status(7, 7, Head::default());
+        rig.run_to(100);
+        rig.sync.statuses.last_lagging(&rig.cx).any(|it| it == (Operator(7), rig.cx.now()))
+    };
+    let (stalled, ended) = (branch(7, [passes(0..60, 1)]), branch(7, [Body::End, passes(0..60, 1)]));
+    let (in_debt, too_long) = (one_by_one(7, 6, 1), one_by_one(7, 2, 1));
+    assert!(lags(1_000, &stalled) && !lags(16, &in_debt));
+    assert!(!lags(1_000, &[]) && !lags(1_000, &ended) && !lags(1, &too_long));
+}
+
+#[test]
 fn one_wrong_batch_is_dropped_alone_and_a_second_with_all_that_wait_behind_it() {
     let (mut rig, lane) = (Rig::new(), branch(7, [passes(0..60, 1), Body::End]));
     (0..60).for_each(|slot| _ = crate::testing::store(&mut rig.table, entry(slot, 1), crate::Origin::Meter));
