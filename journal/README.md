@@ -190,7 +190,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (open): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
-- [far-lone-holder](bug-far-lone-holder.md) (open): many readings that only a far operator holds are left out.
+- [far-lone-holder](bug-far-lone-holder.md) (open): hundreds of readings that only a very far operator holds are left out.
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
 - [farther-haul](bug-farther-haul.md) (open): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
@@ -239,6 +239,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
+- [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.

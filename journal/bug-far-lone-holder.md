@@ -1,27 +1,30 @@
-# far-lone-holder: many readings that only a far operator holds are left out
+# far-lone-holder: hundreds of readings that only a very far operator holds are left out
 
-**Open.** If a dozen or so readings reach just one operator in the last seconds before the cutoff, and their meters send no more, they can be left out and told `late`, with no fault. That takes an operator over 0.7 s away each way, or one over 0.35 s away that gets some 300 at once, passes over a thousand reports a second, or has a clock over a second slow. None was saved. Keep operators within a third of a second of each other.
+**Open.** If readings reach just one far operator in the last seconds before the cutoff, and their meters send no more, those that its peers cannot fetch in their wait of 9 s are left out and told `late`, with no fault. At 1.5 to 2 s away each way that takes over a hundred, or near 2 s a dozen if its clock is slow or it is very busy. From nearer it takes more: 600 count at 1.25 s, and 3,000 at half a second. None was saved. Keep operators within half a second of each other.
 
-**How it showed.** It is what [late-ids-miss-the-seal](bug-late-ids-miss-the-seal.md) leaves. On the round's test bench:
+**How it showed.** It is what [the wait for a lane that is held up](bug-held-up-lane-sealed-out.md) leaves. On the round's test bench, with reports that came at eight times from 20 ms to 3.6 s before the cutoff:
 
-| each way | lone reports | before the cutoff | counted |
-|--:|--:|--:|---|
-| 490 and 700 ms | 30 and 200 | 20 ms to 3 s | all |
-| 490 ms | 300 | 20 ms to 1 s | none |
-| 490 ms | 600 | 20 ms | not all |
-| 490 ms | 30, beside 1,000 a second that reach everyone | 20 to 600 ms | all |
-| 490 ms | 30, beside 1,500 a second | 20 to 600 ms | none |
-| 700 ms, with a clock 1.2 s slow | 18 every 0.4 s | from 3.9 s on | 35 of 180 |
-| 1 s | 30 | 2.2 s | none |
-| 2 s | 30 | 2.2 to 3 s | none |
+| each way | lone reports | counted |
+|--:|--:|---|
+| up to 1.25 s | 30 to 600 | all |
+| 490 ms | 3,000, at two times | all |
+| 1.5 to 2 s | 30 and 100 | all |
+| 1.5 s | 200 and 600 | all from 1.9 s before the cutoff, and at worst 142 |
+| 1.75 s | 200 and 600 | at worst 134 |
+| 2 s | 200 | 138 to 169 |
+| 2 s | 600 | at worst none |
+| 2 s | 18 every 0.4 s | 157 of 180 |
+| 2 s, with a clock 1.2 s slow | 30 | all from 1.9 s before the cutoff, and at worst none |
 
-It is not [stalled-lone-holder](bug-stalled-lone-holder.md): the holder is done, and peers do not wait their 9 s.
+In the simulator of load, of 200,000 that reach one operator in the last 2 s, all count at 25 ms, two thirds at half a second, and a twenty-fifth at a second.
+If that operator's syncs also take 0.7 s, none count, and peers seal within 3.3 s, as they did before. That was not traced.
 
-**Cause.** A batch that is long, or was made over 2 s before the cutoff by its author's clock, still travels without its ids. Peers seal before a far author's answer brings them.
+**Cause.** A long batch must cross the link, then the request for its ids and the reply, and then the request for its reports and that reply. At 2 s those five crossings take 10 s. By that argument a few lone reports in a busy operator's long batch are lost too, though 30 beside 1,000 a second counted in six runs.
+The first request to a peer brings at most 169 reports, and each further round trip three times as many.
 
-**Tried.** A grace of 1.1 s saves none at 490 ms. Sending short batches whole was kept. To do so for every batch would send eight times the bytes just when a burst fills the links.
-**A fix is left to try.** Peers could count the time in which they wait for a live author's ids as its lag. Liars could use that, so it needs the deadline's attacks again.
+**Tried.** Sending short batches whole, waiting for a lane that is held up, and taking ids that come late were all kept. To send every batch whole would take eight times the bytes just when a burst fills the links.
+A larger first request would let a liar hold up more of the window. Neither was built, and each would only move the limit: [no longer wait fits the deadline](bug-stalled-lone-holder.md), and some number of reports is too many for any wait.
 
-**Test.** `so_do_hundreds_that_reached_it_at_once` and `so_do_many_that_reached_an_operator_a_second_away` are expected to fail.
+**Test.** `so_do_hundreds_that_reached_an_operator_two_seconds_away` is expected to fail.
 
 **Cost.** None.

@@ -540,3 +540,8 @@ it counts 5, 3 and 0 for the slow peer and fails, just as the old test did on th
 
 The tests of `short.rs` still use compact batches: the fix changes the form of no batch in them, and three fail if every batch goes whole. The other six word their own.
 In three tests of `cost.rs`, some later batches now go whole. Those pass unchanged.
+
+In the simulator, none of seeds 0 to 199 still had an honest compact batch announced after the close. `seeds_keep_every_promise_with_compact_batches_across_the_cutoff` plays them again, and ten with handovers or accidents, with no batch counted as short.
+About a quarter then have such a batch, and an eighth have one after the cutoff. Three added trials of load cut the limit to their scale. No existing test has changed for this.
+
+`so_do_hundreds_that_reached_it_at_once` and `so_do_many_that_reached_an_operator_a_second_away` were expected failures. They [now pass](bug-held-up-lane-sealed-out.md), with the same cases and demands.

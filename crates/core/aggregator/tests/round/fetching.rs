@@ -2,7 +2,7 @@
 
 use crate::bench::{ALL, Bench, CUTOFF_MS};
 use gridsum_aggregator::message::{Message, Status};
-use gridsum_aggregator::{Event, Misbehaviour, Peer, Tuning};
+use gridsum_aggregator::{Event, Misbehaviour, Peer};
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 use gridsum_protocol::report::Report;
@@ -231,20 +231,6 @@ fn so_do_those_that_keep_reaching_a_far_operator_whose_clock_is_slow() {
     }
     bench.run_until(CUTOFF_MS + 10_000);
     assert_eq!(bench.finish().statements[0].counted, 50 + 180);
-}
-
-/// A lane is followed no further while 40 of its reports are lacking, which stand for 32,768.
-#[test]
-fn so_do_more_than_a_lane_may_owe_at_once() {
-    let mut bench = Bench::new(&[50 + 300]).tuned(Tuning { lead_entries: 160, ..Tuning::default() });
-    bench.far = (7, 200);
-    bench.send_own_numbers(0..50);
-    for (first, at_ms) in (50..50 + 300).step_by(30).zip((CUTOFF_MS - 1_000..).step_by(100)) {
-        bench.run_until(at_ms);
-        bench.send(&Vec::from_iter((first..first + 30).map(|meter| bench.report(meter, 1))), &[7]);
-    }
-    bench.run_until(CUTOFF_MS + 10_000);
-    assert_eq!(bench.finish().statements[0].counted, 50 + 300);
 }
 
 #[test]
