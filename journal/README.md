@@ -194,7 +194,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (open): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
-- [far-lone-holder](bug-far-lone-holder.md) (open): many readings that only a far operator holds are left out.
+- [far-lone-holder](bug-far-lone-holder.md) (open): hundreds of readings that only a very far operator holds are left out.
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
 - [farther-haul](bug-farther-haul.md) (open): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
@@ -243,6 +243,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
+- [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
 - [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.

@@ -580,3 +580,8 @@ These were expected failures, and now pass. Their times, seeds and demands are t
 | `two_near_liars_do_not_hide_a_handover_on_the_slowest_link` | It also plays a lying gateway. Its helper takes the timetable as an argument. |
 | `two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare` | Its body is now a function, which the new expected failure `nor_one_whose_link_is_slower_still` shares. |
 | `two_lying_relays_and_one_overtaking_copy_do_not_make_a_receipt_late` | It no longer tells the late receipt from other violations. Any fails it. |
+
+In the simulator, none of seeds 0 to 199 still had an honest compact batch announced after the close. `seeds_keep_every_promise_with_compact_batches_across_the_cutoff` plays them again, and ten with handovers or accidents, with no batch counted as short.
+About a quarter then have such a batch, and an eighth have one after the cutoff. Three added trials of load cut the limit to their scale. No existing test has changed for this.
+
+`so_do_hundreds_that_reached_it_at_once` and `so_do_many_that_reached_an_operator_a_second_away` were expected failures. They [now pass](bug-held-up-lane-sealed-out.md), with the same cases and demands.
