@@ -35,8 +35,10 @@ def vector(name):
 class Committee:
     """The vectors' terms, under keys that the tests can sign with."""
 
-    def __init__(self, previous=None, workers=1):
+    def __init__(self, previous=None, workers=1, **schedule):
         terms = vector("committee")["file"]["terms"] | {"utility": bytes(UTILITY.verify_key).hex()}
+        terms["schedule"] |= previous.schedule if previous else schedule
+        self.schedule = terms["schedule"]
         for member, key in zip(terms["members"], OPERATORS, strict=True):
             links = (bytes(SigningKey(digest("link", bytes(key), u8(n))).verify_key).hex() for n in range(workers))
             member["key"] = bytes(key.verify_key).hex()

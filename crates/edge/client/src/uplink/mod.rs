@@ -29,6 +29,8 @@ use std::time::Duration;
 pub const RELAY_PATH: &str = "/v1/relay";
 /// Enough for ten operators with 64 workers each.
 const HANDOVER_BYTES_MAX: usize = 256 << 10;
+/// See [`Network::replaced_max`]. It also bounds what a fleet sends while its acks are slow.
+const REPLACED_MAX: usize = 3;
 
 /// The sockets and connections of one meter.
 ///
@@ -71,6 +73,7 @@ impl Uplink {
             direct: settings.direct && settings.transport != Transport::Http,
             office: settings.office.as_ref().map(address).transpose()?,
             patience_ms: settings.patience.as_millis() as u64,
+            replaced_max: REPLACED_MAX,
             handover_bytes_max: HANDOVER_BYTES_MAX,
         };
         settings.access.tls()?;

@@ -13,8 +13,8 @@ use gridsum_protocol::{Interval, UnixMs, coap};
 use std::collections::VecDeque;
 use std::io;
 
-/// How many exchanges are remembered. A device has at most four open, so the oldest, which is dropped to make room, is
-/// long over.
+/// How many exchanges are remembered. A device has at most seven open. The oldest is dropped to make room, and begins
+/// anew if the device is still at it.
 const QUERIES_MAX: usize = 8;
 /// How soon a gateway is asked again after it has said by HTTP that an interval has not closed.
 const TOO_EARLY_WAIT_MS: u16 = 2000;

@@ -19,6 +19,9 @@ pub struct Network {
     pub office: Option<Address>,
     /// How long the device goes on sending one report before it gives up for the time being.
     pub patience_ms: u64,
+    /// How many older reports may be on their way beside the newest. That happens only where the cutoff is longer than an
+    /// interval. Each takes up to 4 KB, so firmware has room for one. A report that finds no room is made again later.
+    pub replaced_max: usize,
     /// The longest handover that is fetched, which bounds what a liar can make the device allocate: about four times this.
     /// Seven operators' takes about 3 kB with one worker each, and about 0.7 kB for each further one.
     pub handover_bytes_max: usize,
@@ -44,6 +47,7 @@ impl Default for Network {
             direct: true,
             office: None,
             patience_ms: 180_000,
+            replaced_max: 1,
             handover_bytes_max: HANDOVER_BYTES_USUAL,
         }
     }

@@ -48,6 +48,10 @@ impl Transmission {
         self.parcel.interval()
     }
 
+    pub fn cutoff(&self) -> UnixMs {
+        self.committee.schedule().cutoff(self.interval())
+    }
+
     pub fn committee(&self) -> &Committee {
         &self.committee
     }
@@ -174,8 +178,7 @@ impl Transmission {
 
     fn start_route(&mut self, now: UnixMs, network: &Network, token: Token) {
         let (committee, routes) = (self.committee.clone(), network.routes());
-        let cutoff = committee.schedule().cutoff(self.interval());
-        let share_ms = head_start_ms(cutoff, now, routes - self.via_gateway.len());
+        let share_ms = head_start_ms(self.cutoff(), now, routes - self.via_gateway.len());
         // Where the cutoff is longer than an interval, all routes must start before the next report replaces this one.
         let lasts_ms = match committee.schedule() {
             it if it.cutoff_ms > it.interval_ms => network.patience_ms.min(it.interval_ms),

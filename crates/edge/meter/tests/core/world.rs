@@ -68,6 +68,7 @@ impl World {
         let (old, mut next) = (self.epochs.last().unwrap(), rehearsal(self.epochs.len() as u64));
         let (epoch, committee) = (old.terms.epoch, old.terms.fingerprint());
         (next.terms.epoch, next.terms.previous) = (epoch + 1, committee);
+        next.terms.schedule = old.terms.schedule;
         (next.terms.utility, next.utility) = (old.terms.utility, old.utility.clone());
         let (place, file) = (Place { sequence: 0, previous: committee }, next.sign().unwrap().file().clone());
         let amendment = Amendment::handing_over(place, file.clone());
