@@ -332,6 +332,12 @@ impl RegisterHistory {
         }
     }
 
+    /// Notes a rise across a start of the program, which may have been a leap. `is_marked` says whether to mark its interval.
+    pub fn note_unseen_rise(&mut self, is_marked: bool) {
+        self.crowded.has_risen |= is_marked;
+        self.contradictions.count = self.contradictions.count.wrapping_add(1 << u16::BITS);
+    }
+
     /// Whether the latest sample shows that this point of the load profile may have been too high.
     pub fn is_below(&self, point: ProfilePoint) -> bool {
         self.latest.is_some_and(|(device, [import_wh, export_wh])| {

@@ -347,11 +347,22 @@ fn restarts_alone_mark_nothing() {
 
 /// The first week ends at midnight, and the home exports from seven o'clock on.
 #[test]
-#[should_panic(expected = "known issue: restart-hides-small-leap")]
 fn a_register_that_froze_alone_and_thaws_at_a_restart_marks_both_weeks() {
     let thaw = WEEK_TICKS + 30 * TICKS + 14;
     let faults = [(WEEK_TICKS - 100..thaw, Fault::Frozen(0)), (thaw..thaw + 1, Fault::Restart)];
-    assert_eq!(live(&World::new(), 0, 0, &faults).0, [""; 0], "known issue: restart-hides-small-leap");
+    assert_eq!(live(&World::new(), 0, 0, &faults).0, [""; 0]);
+}
+
+#[test]
+fn a_leap_that_a_home_could_have_caused_is_not_stated_as_exact_though_it_comes_as_the_program_starts() {
+    for at in [WEEK_TICKS + 30 * TICKS + 14, WEEK_TICKS + 31 * TICKS] {
+        for start in [Fault::Restart, Fault::Boot].map(|fault| (at..at + 1, fault)) {
+            for fault in [Fault::Frozen(0), Fault::Creeping(0)] {
+                assert_right_or_marked(0, &[(WEEK_TICKS - 100..at, fault), start.clone()]);
+            }
+            assert_right_or_marked(0, &[(at..u64::MAX, Fault::Offset(0, 9000)), start]);
+        }
+    }
 }
 
 /// The program is down over the fourth boundary of the second week, and starts again five minutes after it.

@@ -1,5 +1,5 @@
-//! A copy of `spent` in the machine's memory. It outlives the process and is in no backup, so it shows when the folder has
-//! been restored.
+//! A file in the machine's memory, which outlives the process and is in no backup. One is a copy of `spent`, and shows when
+//! the folder has been restored. Another holds [the latest sample](super::sample_copy).
 //!
 //! The folder's own records are enough for all else, so no failure here is an error.
 
@@ -8,8 +8,9 @@ use crate::MeterSecret;
 use gridsum_crypto::hash_secret;
 use gridsum_files::Draft;
 use std::fs;
+use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 /// Where it is kept unless systemd gives the program a folder. Anyone may write there, but only to files of their own.
@@ -21,21 +22,21 @@ const ROOT: u32 = 0;
 
 /// Use it only under the folder's lock.
 #[derive(Clone)]
-pub(super) struct SpentCopy {
+pub(super) struct MemoryCopy {
     path: PathBuf,
     /// The user whose key it is.
     owner: u32,
 }
 
-impl SpentCopy {
+impl MemoryCopy {
     /// Its name rests on the secret and the boot, so that no other user can guess it.
-    pub fn new(folder: &Path, secret: &MeterSecret) -> Option<Self> {
+    pub fn new(what: &str, folder: &Path, secret: &MeterSecret) -> Option<Self> {
         let given = std::env::var_os("RUNTIME_DIRECTORY").unwrap_or_default();
         let memory = std::env::split_paths(&given).find(|path| !path.as_os_str().is_empty());
         let (folder, boot) = (folder.canonicalize().ok()?, fs::read(BOOT_ID).unwrap_or_default());
         let name =
             hash_secret("gridsum/1 spent copy", &[secret.as_bytes(), &boot, folder.as_os_str().as_bytes()]);
-        let name = format!("gridsum-spent-{}", hex::encode(&name.0[..16]));
+        let name = format!("gridsum-{what}-{}", hex::encode(&name.0[..16]));
         let path = memory.unwrap_or_else(|| SHARED_MEMORY.into()).join(name);
         Some(Self { path, owner: folder.join(KEY_FILE).metadata().ok()?.uid() })
     }
@@ -51,6 +52,13 @@ impl SpentCopy {
     pub fn write(&self, bytes: &[u8]) {
         let _ = Draft::with(&self.path, 0o600, bytes).and_then(Draft::replace);
     }
+
+    /// For what is written often, in case the folder for it is on a disk. If that fails, no older content is left.
+    pub fn write_unsynced(&self, bytes: &[u8]) {
+        let _ = fs::remove_file(&self.path);
+        let file = fs::File::options().write(true).create_new(true).mode(0o600).open(&self.path);
+        let _ = file.and_then(|mut file| file.write_all(bytes));
+    }
 }
 
 #[cfg(test)]
@@ -61,14 +69,14 @@ mod tests {
     fn a_file_that_another_user_has_put_in_its_place_is_not_read() {
         let folder = tempfile::tempdir().unwrap();
         let (path, owner) = (folder.path().join("copy"), folder.path().metadata().unwrap().uid());
-        let copy = SpentCopy { path: path.clone(), owner };
+        let copy = MemoryCopy { path: path.clone(), owner };
         copy.write(&[1; BYTES_MAX as usize + 1]);
         assert!(copy.read().is_none());
         copy.write(b"spent");
         assert_eq!(copy.read().unwrap(), b"spent");
         // Root's files are believed, so root gives this one away.
         if owner != ROOT || std::os::unix::fs::chown(&path, Some(2), None).is_ok() {
-            assert!(SpentCopy { path, owner: owner + 1 }.read().is_none());
+            assert!(MemoryCopy { path, owner: owner + 1 }.read().is_none());
         }
     }
 }

@@ -1,0 +1,32 @@
+//! The latest sample, in the machine's memory, where writing it each time wears nothing out. The next process of the same
+//! boot judges its first sample by it.
+//!
+//! Without it the meter only marks more of its statements, so no failure here is an error.
+
+use super::Records;
+use crate::{Meter, Sample};
+use gridsum_protocol::wire;
+
+/// Stands for a record's number in the checksum. No record has it, nor has the file `floor`.
+const NUMBER: u8 = u8::MAX - 1;
+
+/// Gives a meter that has just been opened the last sample of the process before.
+pub(super) fn load(meter: &mut Meter<Records>) {
+    let Some(bytes) = meter.store.storage.sample_copy.as_ref().and_then(|copy| copy.read()) else { return };
+    let sample = bytes.get(..size_of::<[u64; 5]>()).and_then(|bytes| wire::decode(bytes).ok());
+    meter.recorder.inherited = sample.filter(|sample| encode(meter, sample).as_ref() == Some(&bytes));
+}
+
+pub(super) fn store(meter: &Meter<Records>) {
+    if let Some(copy) = &meter.store.storage.sample_copy
+        && let Some(bytes) = meter.recorder.last_sample().and_then(|sample| encode(meter, &sample))
+    {
+        copy.write_unsynced(&bytes);
+    }
+}
+
+/// The checksum covers the boot, since only its uptimes can be compared.
+fn encode(meter: &Meter<Records>, sample: &Sample) -> Option<Vec<u8>> {
+    let covered = wire::encode(&(sample, meter.config.boot?));
+    Some(wire::encode(&(sample, meter.store.checksum(NUMBER, &covered))))
+}
