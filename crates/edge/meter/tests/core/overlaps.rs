@@ -418,7 +418,6 @@ fn one_sample_in_each_interval_marks_nothing() {
 
 /// Import is 19 kWh too low from the first week until after that is stated. Both records are lost meanwhile.
 #[test]
-#[should_panic(expected = "known issue: lost-records-forget-dip")]
 fn the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost() {
     let (world, load, end) = (World::new(), |_| (1000, 0), FIRST + WEEK);
     let mut home = Home::after(&world, 100, load);
@@ -434,5 +433,43 @@ fn the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost() 
     home.live(end + 101..end + WEEK, load);
     let statement = home.ask(&world, &day_and_night(end, 7), &[]).unwrap().remove(0);
     let is_right = statement.import.iter().map(|it| it.kwh).sum::<u64>() == WEEK;
-    assert!(is_right || statement.spread != [0, 0], "known issue: lost-records-forget-dip: {statement:?}");
+    assert!(is_right || statement.spread != [0, 0], "{statement:?}");
+}
+
+/// Import falls by so much in the first week. Both records are lost, and the register jumps back, after so many intervals.
+/// Returns the third week's import, and whether that is marked.
+fn after_losing_both_records(dip_wh: u64, lost: u64, back: u64) -> (u64, bool) {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::after(&world, 100, load);
+    home.registers.import_wh -= dip_wh;
+    for passed in 101..3 * WEEK {
+        if passed == lost {
+            [Record::Outbox, Record::Spent].into_iter().for_each(|record| home.flash.set(record, None));
+            Meter::format(&mut home.flash, &home.config, Some(FIRST + lost)).unwrap();
+            home.reboot(&world);
+        }
+        if passed > WEEK && passed % WEEK == 100 {
+            home.ask(&world, &day_and_night(FIRST + passed - 100 - WEEK, 7), &[]).unwrap();
+        }
+        home.registers.import_wh += if passed == back { dip_wh } else { 0 };
+        home.live_unseen(FIRST + passed..FIRST + passed + 1, load);
+        home.sample(start(FIRST + passed + 1));
+    }
+    let statement = home.ask(&world, &day_and_night(FIRST + 2 * WEEK, 7), &[]).unwrap().remove(0);
+    (statement.import.iter().map(|it| it.kwh).sum(), statement.spread != [0, 0])
+}
+
+#[test]
+fn lost_records_mark_a_later_week_only_if_a_register_is_still_too_low() {
+    assert_eq!(after_losing_both_records(0, 200, 0), (WEEK, false));
+    assert_eq!(after_losing_both_records(2500, 200, 150), (WEEK, false));
+    assert_eq!(after_losing_both_records(19_000, 200, WEEK + 200), (WEEK, false));
+    assert!(after_losing_both_records(19_000, 200, 2 * WEEK + 200).1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost-records-forget-dip")]
+fn the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost_after_its_week_was_stated() {
+    let (kwh, is_marked) = after_losing_both_records(19_000, WEEK + 200, 2 * WEEK + 200);
+    assert!(kwh == WEEK || is_marked, "known issue: lost-records-forget-dip: {kwh} kWh");
 }

@@ -96,6 +96,18 @@ fn every_report_is_repeated_just_before_its_cutoff_and_few_are_on_their_way_at_o
     }
 }
 
+/// The meter is held up until reading 1 has freed its place and reading 4 is due. Reading 2 needs that place before 3.
+#[test]
+fn the_report_whose_cutoff_comes_next_gets_a_place_that_is_free() {
+    let mut rig = Rig::new(4, 1, false);
+    rig.live(1..=3, None);
+    rig.run(close(5) - 1, None);
+    rig.now = close(6) - 60_000;
+    rig.device.meter().post(rig.now, 4, 420).unwrap();
+    rig.run(close(6), None);
+    assert!(rig.sent_in(close(5)..close(6)).contains(&2));
+}
+
 #[test]
 fn a_replaced_report_takes_its_receipt_though_that_is_slower_than_an_interval() {
     for direct in [false, true] {
@@ -119,8 +131,8 @@ fn a_replaced_report_that_is_withdrawn_is_not_repeated() {
     let now = rig.now;
     assert!(rig.sent_in(0..now).len() > 1);
     rig.device.meter().sample(now, sample(close(5), now)).unwrap();
-    rig.run(now + INTERVAL_MS / 4, None);
-    assert!(rig.sent_in(now..UnixMs::MAX).iter().all(|&interval| close(interval + 6) < now));
+    rig.run(now + 3 * INTERVAL_MS, None);
+    assert!(rig.sent.iter().all(|&(at, interval, _)| at < now || close(interval + 6) < at));
 }
 
 #[test]
