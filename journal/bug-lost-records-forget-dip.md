@@ -1,18 +1,20 @@
 # lost-records-forget-dip: a meter that has lost both its records bills a dip's return as exact
 
-**Open.** If a meter loses both `book` and `spent` while a register is too low, and the register jumps back in a later period no faster than the class allows, that invoice holds the jump and is called exact. On Linux that also takes a reboot, or the loss of the copy in memory. After such a loss, compare the register with the meter's display.
+**Open.** If a meter loses both `book` and `spent` while a register is too low, and the register jumps back in a later period no faster than the class allows, that invoice holds the jump and is called exact. On Linux that also takes a reboot or the loss of the copy in memory, and a fall that is no longer in the load profile, since its stay has been stated or the profile is lost too. After such a loss, compare the register with the meter's display.
 
 **How it showed.** It is what is left of [lost-outbox-forgets-dip](bug-lost-outbox-forgets-dip.md). On the meter's core, with one sample in each interval, 692 kWh were stated for 672, with no mark.
 
 **Cause.** Only those two records hold the falls. The load profile forgets them once their stay is stated.
 
 **Tried.** On Linux, the copy of `spent` in the machine's memory had the falls too, but only its intervals were taken over. Now its falls are, which mends the case without a reboot.
+A Linux meter that has lost its history now also reads the falls from the points of the load profile that have not been stated, which mends the first reproduction. The Cortex-M0 has too little flash left, so firmware does not.
 A further copy in storage was not built. It would be lost with the folder or the flash, and the meter then has the very samples of a new one whose home used that much.
 To mark without a copy would mark sound homes for good, since a return may be of any size and come at any time.
 
-**Test.** `the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost` is expected to fail. `a_meter_whose_records_are_wiped_still_watches_for_a_dips_return` fails without the part that is mended.
+**Test.** `the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost_after_its_week_was_stated` is expected to fail. `a_meter_whose_records_are_wiped_still_watches_for_a_dips_return` and
+`the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost` fail without the parts that are mended. `lost_records_mark_a_later_week_only_if_a_register_is_still_too_low` guards against needless marks.
 
-**Cost.** A start on Linux reads the records twice more, and the copy once more.
+**Cost.** A start on Linux reads the records twice more, and the copy once more. After a loss it reads the load profile twice more.
 
 **Attack.** Taking the falls over wrote the copy anew, with the intervals that the wipe had just given up by the clock. If that was ahead and a register had ever been reset, a second wipe no longer cured it, and the meter stayed silent.
 The copy is now left alone there. `a_second_wipe_takes_back_what_the_first_gave_up_though_a_register_has_fallen` fails without that.

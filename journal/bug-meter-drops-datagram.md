@@ -5,7 +5,7 @@
 **How it showed.** The example of seven operators was played with its meters' syncs held for 8 s, and each datagram was timed as it left. Of an interval whose cutoff came 1.4 s after the stall, 9 of 52 readings left late.
 Those meters had sent the reading before it and one after it.
 
-**Cause.** Datagrams wait in a queue for another task of the same thread. It held two, and a meter that has been held up has more due at once. That task also got no turn while samples were waiting. A report that a newer one has replaced is not repeated until that one has its receipt.
+**Cause.** Datagrams wait in a queue for another task of the same thread. It held two, and a meter that has been held up has more due at once. That task also got no turn while samples were waiting. A report that a newer one has replaced was not repeated until that one had its receipt.
 
 **Fix.** The queue holds 16, and the meter lets that task run after each of its steps.
 

@@ -1,13 +1,19 @@
-# restart-hides-small-leap: a leap at a restart is believed if a home could have caused it
+# restart-hides-small-leap: a leap at a restart was believed if a home could have caused it
 
-**Open.** If a register leaps just as the meter's program restarts, by no more than the class allows since the last boundary, an invoice can be wrong and be called exact. A thaw is noticed only if both registers had stood still for a whole interval. Check the invoices of a home in which one sensor had frozen and the program was restarted.
+**Fixed.** If a register leapt just as the meter's program restarted, by no more than the class allows since the last boundary, an invoice could be wrong and be called exact. A thaw was noticed only if both registers had stood still for a whole interval.
 
-**How it showed.** It is what is left of [unseen-leap-billed-as-exact](bug-unseen-leap-billed-as-exact.md). The import register froze over a week's end while export went on, and thawed at a restart.
+**How it showed.** It was what was left of [unseen-leap-billed-as-exact](bug-unseen-leap-billed-as-exact.md). The import register froze over a week's end while export went on, and thawed at a restart.
 
-**Cause.** A new process has only the sample of the last boundary. A solar home that begins to charge a car gives the same two samples.
+**Cause.** A new process had only the sample of the last boundary. A solar home that begins to charge a car gives the same two samples. Storing each sample would wear the flash out.
 
-**Tried.** The outbox notes when both registers stand still, which covers a frozen reader. One that stands still alone is what every solar home shows each day, so the same rule for it would mark sound meters. Storing each sample would tell them apart, and wear the flash out.
+**Fix.** On Linux each sample is kept in the machine's memory, beside the copy of `spent`. The next process of that boot judges its first sample by it, so a leap is noticed as if there had been no restart, and a sound home loses nothing.
+Where there is no such sample, as after a boot and in firmware, no time is allowed for the first rise. If the class could not give it in 30 seconds, which is 1.1 kWh for a household, its interval is marked, and so is the last of each stay that is still to be stated. That costs no reading.
 
-**Test.** `a_register_that_froze_alone_and_thaws_at_a_restart_marks_both_weeks` is expected to fail.
+A leap while the program is down for long enough that a home could have caused it is [a sample that nothing contradicts](bug-uncontradicted-sample.md), as in any gap. So is the reading of an interval with a leap at a restart, if the copy was lost without a boot.
 
-**Cost.** None.
+**Test.** `a_register_that_froze_alone_and_thaws_at_a_restart_marks_both_weeks` was the expected failure. It and `a_leap_that_a_home_could_have_caused_is_not_stated_as_exact_though_it_comes_as_the_program_starts` fail without the second part.
+`a_restarted_meter_tells_a_leap_from_a_homes_use_by_the_last_sample_before` fails without the first. It also shows that a sound home's `book` has the same bytes with and without the restart.
+
+**Cost.** On Linux, one small write to memory for each sample. About 0.1 KB of a Cortex-M0's flash.
+A sound home that boots between the end of a stay and its statement has that invoice marked, if a register rose by over 1.1 kWh from the last boundary to the first sample. The mark shows the office that one bit.
+If the copy is lost without a boot, the stay of the restart is marked in the same case.

@@ -14,5 +14,5 @@ Leaps that follow one another are not marked, so that a home beyond its class is
 
 **Cost.** A household that truly draws over 131 kW has its invoice marked. It is not named for an interval in which that begins, nor for those before a leap from a standstill.
 
-**Attack.** Of eight lives with leaps and thaws beside restarts, boots and other leaps, five had [a wrong invoice that was called exact](bug-unseen-leap-billed-as-exact.md). That has been fixed since, but for [one case](bug-restart-hides-small-leap.md).
+**Attack.** Of eight lives with leaps and thaws beside restarts, boots and other leaps, five had [a wrong invoice that was called exact](bug-unseen-leap-billed-as-exact.md). That has been fixed since, and so has [its last case](bug-restart-hides-small-leap.md).
 The fix had also [weakened two tests of dips](replaced-tests.md#the-last-changes-to-tests), which are mended.

@@ -7,7 +7,7 @@
 **Cause.** A meter sends one report at a time, and the newest went first. An older one waited until no newer one was without a receipt, and with slow acks that moment never came.
 
 **Fix.** Of the readings that are due, the one whose cutoff comes next goes first, and its datagrams leave before the next report takes its place. Those past their cutoffs still go newest first.
-A report that has been replaced is still sent again only when no newer one is on its way, so on such a timetable a lost datagram can cost a reading. That is open as [replaced-report-not-repeated](bug-replaced-report-not-repeated.md).
+A report that had been replaced was still sent again only when no newer one was on its way, so on such a timetable a lost datagram could cost a reading. That was mended later, as [replaced-report-not-repeated](bug-replaced-report-not-repeated.md).
 
 **Test.** `a_meter_that_was_held_up_sends_every_reading_that_can_still_count`. It fails without the fix.
 This was only a part of that trial's loss. Played again on four cores, the worst interval with time left counted 51 of 52. Beside a second copy it counted 25 of 54, where the old programs counted 5.

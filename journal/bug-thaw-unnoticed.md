@@ -20,7 +20,7 @@ A rise beyond the class from a standstill that was seen is a thaw however far ap
 `a_thaw_beyond_the_class_marks_both_weeks_though_each_interval_has_one_sample` and `a_leap_marks_both_weeks_though_the_register_never_quite_stood_still`. `one_sample_in_each_interval_marks_nothing` guards the sound meter.
 
 In 600 random lives, a thaw lay beside up to three outages, restarts or boots. Five still had a wrong invoice with no mark. In each, the thaw came in a gap or at a restart, soon after another gap or boot.
-What is left is in [restart-hides-small-leap](bug-restart-hides-small-leap.md) and [uncontradicted-sample](bug-uncontradicted-sample.md).
+What is left is in [uncontradicted-sample](bug-uncontradicted-sample.md). [A small leap at a restart](bug-restart-hides-small-leap.md) was mended later.
 
 **Cost.** About 200 bytes of a Cortex-M0's flash. More events mark the stays that are still to be stated: any leap, and a rise of over 1.1 kWh in a gap that follows an idle interval.
 A household that goes from a standstill to beyond its class in one interval has that interval marked, and is not named for it. Its statement so shows how often that happened.

@@ -16,7 +16,7 @@ Also left is the return from a dip of under three times the energy between two s
 | a fallen register that stays down for over 96 intervals while the other moves | one whose export was reset, and that never exports again. Silence there would be for good. |
 | a period that is stated while the register is too high by no more than the class | one that used that much in the last interval |
 
-A dip's return is believed too if the meter has [lost both of its records](bug-lost-outbox-forgets-dip.md) meanwhile. A leap across a restart of the program is [restart-hides-small-leap](bug-restart-hides-small-leap.md).
+A dip's return is believed too if the meter has [lost both of its records](bug-lost-outbox-forgets-dip.md) meanwhile. A leap across a restart of the program is [now noticed](bug-restart-hides-small-leap.md), as far as one across any gap is.
 
 **Tried.** A reading waits for the next sample where that comes in time. Leaps that no home could make are now refused. Refusing a reading with no second sample would silence every meter that has one in each interval, and a leap that lasts a minute would still pass.
 
@@ -25,4 +25,4 @@ A dip's return is believed too if the meter has [lost both of its records](bug-l
 **Cost.** None.
 
 **Attack.** Five of the rows were read, and hold for a meter that sees only its registers. A telegram that also gives the power could show a frozen register, and that is not used.
-The argument never covered restarts: a leap that was seen [is now stored](bug-leap-misjudged.md), and one across a restart would take a write for each sample.
+The argument never covered restarts: a leap that was seen [is now stored](bug-leap-misjudged.md), and one across a restart [is now noticed too](bug-restart-hides-small-leap.md).

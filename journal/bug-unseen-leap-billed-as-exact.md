@@ -8,7 +8,7 @@ With the restart one sample before the thaw, or with a boot, only the first week
 **Cause.** A leap was judged against the last two samples, which a new process lacks. And one that followed another was taken for a home beyond its class.
 
 **Fix.** A new process judges by the stored sample of the last boundary. The outbox notes there whether both registers stood still for the whole interval. If so, a first rise that the class could not give in 30 seconds is a thaw.
-An interval with a leap is marked unless it has nothing but leaps. [A small leap at a restart](bug-restart-hides-small-leap.md) is left. [A thaw just after a missed boundary](bug-frozen-across-downtime.md) was mended later.
+An interval with a leap is marked unless it has nothing but leaps. [A small leap at a restart](bug-restart-hides-small-leap.md) and [a thaw just after a missed boundary](bug-frozen-across-downtime.md) were mended later.
 
 **Test.** `a_register_that_thaws_as_its_reader_restarts_marks_both_weeks` and `a_leap_in_two_steps_on_either_side_of_a_weeks_end_marks_both_weeks` were the expected failures, and have more cases now.
 `a_leap_beyond_the_class_is_not_stated_as_exact_though_it_comes_at_a_restart` is new, and `restarts_alone_mark_nothing` guards against needless marks.
