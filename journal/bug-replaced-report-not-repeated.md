@@ -1,17 +1,32 @@
-# replaced-report-not-repeated: where the cutoff is longer than an interval, a lost datagram can cost a reading
+# replaced-report-not-repeated: where the cutoff is longer than an interval, a lost datagram could cost a reading
 
-**Open.** Where the cutoff is longer than an interval, a report that a newer one has replaced is not repeated until a newer one has its receipt or is given up. If its datagrams were lost and neither happens before its cutoff, it is told `late`. Its energy is still billed. Keep the cutoff shorter than an interval, as it is by default.
+**Fixed.** Where the cutoff is longer than an interval, a report that a newer one had replaced was not repeated until a newer one had its receipt or was given up. If its datagrams were lost and neither happened before its cutoff, it was told `late`.
 
-**How it showed.** It is what is left of [skipped-reading](bug-skipped-reading.md), and on such a timetable it breaks DG2 of [the list of promises](../tests/promises/LIST.md), by which loss costs only time.
+**How it showed.** It was what was left of [skipped-reading](bug-skipped-reading.md), and on such a timetable it broke DG2 of [the list of promises](../tests/promises/LIST.md), by which loss costs only time.
 
-**Cause.** A meter has one report on its way at a time, and the newest keeps that place for the meter's patience, three minutes by default. So it takes intervals about that short, a longer patience, or a meter that was held up.
+**Cause.** A meter had one report on its way at a time, and the newest kept that place for the meter's patience, three minutes by default. So it took intervals about that short, a longer patience, or a meter that was held up.
 
-**Tried.** A device was built that goes on sending up to three replaced reports until their cutoffs. The test below then passed, as did the other tests of the device. It was not kept.
-It took 1,112 bytes of the Cortex-M0's flash. In the firmware, with intervals of 30 s, a cutoff of 120 s and no receipts, the heap's peak grew by 4.4 KB for a household and 5.0 KB for an industrial meter.
-That is nearly half of the 11.5 KB that the longest handovers leave free, and the two were not tried together. The bug also stayed for a fourth replaced report, and a fleet whose acks are slow would send up to four times as much.
-That fix is left to try, with those handovers and under load.
-Taking turns was not built. It means making each report anew, which takes a small meter seconds, and such work has already cost readings: see [doomed-reports](bug-doomed-reports.md).
+**Fix.** A replaced report goes on until its cutoff, with its own timers, and takes its receipt. Linux has places for three, and firmware for one. They go to the reports whose cutoffs come next.
+A report that finds none is made again when one is free, if there is time to make it and no new reading is due. So however many wait, each is on its way in the last interval before its cutoff.
+A replaced report ends at once if it is withdrawn, if its committee has handed over, or if the clock is put back. As on any timetable, one that has used up the meter's patience rests for five minutes.
+Where the cutoff is shorter than an interval, no replaced report can still count, and nothing changes.
 
-**Test.** `a_replaced_report_is_repeated_before_its_cutoff_though_no_newer_one_has_its_receipt`, which is expected to fail.
+**Test.** `a_replaced_report_is_repeated_before_its_cutoff_though_no_newer_one_has_its_receipt` was the expected failure. Five of the six tests in the meter's `replaced.rs` fail without the fix or without one of its parts, and the sixth shows that nothing changes on a usual timetable.
+The firmware's `test_the_largest_handovers_fit_beside_a_replaced_report` has two industrial reports on their way, with six verdicts each, while the longest handovers and a liar's are decoded.
 
-**Cost.** None.
+400 devices also reported to seven real nodes, beside 200 of the lab's meters. Intervals took 5 s and the cutoff 20 s, and a fifth of the datagrams were lost each way. No places is the old behaviour. Each row is one run.
+
+| acks are slow because | places | counted, of 3,200 | datagrams for each reading | bytes for each | most datagrams in a second |
+|---|--:|--:|--:|--:|--:|
+| every answer takes 7 s | 0 | 3,118 | 7.6 | 4,220 | 1,607 |
+| | 1 | 3,200 | 20.5 | 13,448 | 2,708 |
+| | 3 | 3,200 | 11.9 | 7,396 | 1,238 |
+| three nodes are paused for 50 s | 0 | 3,066 | 7.4 | 3,458 | 1,142 |
+| | 1 | 3,200 | 21.1 | 13,282 | 3,471 |
+| | 3 | 3,200 | 21.7 | 13,690 | 2,001 |
+
+No node dropped a datagram, and the totals came within half a second of their old times. Links that are full were not tried.
+A first version gave a free place to whichever report was replaced next. With one place it lost 15 readings beside the paused nodes. `the_report_whose_cutoff_comes_next_gets_a_place_that_is_free` fails on it.
+
+**Cost.** On a usual timetable, only about 1.4 KB of a Cortex-M0's flash. On the others, while acks are slow, a fleet sent up to three times the datagrams and four times the bytes, and a meter may make a report once more.
+The firmware's heap then peaks at 63,684 of its 73,728 bytes, where the longest handovers alone take 62,212.

@@ -540,3 +540,9 @@ it counts 5, 3 and 0 for the slow peer and fails, just as the old test did on th
 
 The tests of `short.rs` still use compact batches: the fix changes the form of no batch in them, and three fail if every batch goes whole. The other six word their own.
 In three tests of `cost.rs`, some later batches now go whole. Those pass unchanged.
+
+## Replaced reports, leaps at a restart, and lost falls
+
+Three expected failures now pass, and have lost only their marks: those of [replaced-report-not-repeated](bug-replaced-report-not-repeated.md), [restart-hides-small-leap](bug-restart-hides-small-leap.md)
+and [lost-records-forget-dip](bug-lost-records-forget-dip.md). The last has a new one for what is left.
+In the meter's tests and the firmware's, a new committee now keeps the timetable of the one before. No older test hands over on any but the usual timetable, so none is changed by that.
