@@ -6,8 +6,8 @@
 
 **Cause.** A meter's pause grows with the time that it has waited, to spare its battery in a stall. It took `busy` for a sign of the stall too. But a node says that when it lags in reading the list of a published interval, which is just when the verdict is ready.
 
-**Fix.** After `busy`, the time waited makes the pause 16 s at most, which is the timeout after a silence. A longer wait that the server names still holds. A gateway's `busy` is taken in the same way.
+**Fix.** After `busy`, the time waited makes the pause 8 s at most. A longer wait that the server names still holds. A gateway's `busy` is taken in the same way.
 
-**Test.** `operators_that_are_busy_after_a_stall_keep_no_meter_from_its_receipt_for_a_minute`, which fails without the fix.
+**Test.** `operators_that_are_busy_after_a_stall_keep_no_meter_from_its_receipt_for_a_minute`, which fails without the fix. With a limit of 16 s, `long-partition-busy` kept M3 with both seeds, but narrowly, so the limit was halved.
 
-**Cost.** In a long stall, a meter asks a server that says `busy` every 17 s and not every 32.
+**Cost.** In a long stall, a meter asks a server that says `busy` every 8 or 9 s and not every 32.

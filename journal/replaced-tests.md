@@ -585,3 +585,9 @@ In the simulator, none of seeds 0 to 199 still had an honest compact batch annou
 About a quarter then have such a batch, and an eighth have one after the cutoff. Three added trials of load cut the limit to their scale. No existing test has changed for this.
 
 `so_do_hundreds_that_reached_it_at_once` and `so_do_many_that_reached_an_operator_a_second_away` were expected failures. They [now pass](bug-held-up-lane-sealed-out.md), with the same cases and demands.
+
+## Replaced reports, leaps at a restart, and lost falls
+
+Three expected failures now pass, and have lost only their marks: those of [replaced-report-not-repeated](bug-replaced-report-not-repeated.md), [restart-hides-small-leap](bug-restart-hides-small-leap.md)
+and [lost-records-forget-dip](bug-lost-records-forget-dip.md). The last has a new one for what is left.
+In the meter's tests and the firmware's, a new committee now keeps the timetable of the one before. No older test hands over on any but the usual timetable, so none is changed by that.

@@ -18,6 +18,8 @@ const TIMEOUT_MS_MAX_LATE: u64 = 16_000;
 /// Before the cutoff, the pause that [`WAIT_SHARE`] adds between polls is no longer than this. A server that has lost
 /// the report must hear from the meter again in time.
 const WAIT_MS_MAX_EARLY: u64 = 4_000;
+/// Nor is it longer than this after `Busy`, which is no sign of a stall: the verdict may be ready.
+const WAIT_MS_MAX_BUSY: u64 = 8_000;
 /// The shortest pause between polls, whatever a server asks for.
 const WAIT_MS_MIN: u64 = 300;
 /// The pause between polls is at least the time waited so far divided by this number, so that a stalled committee does
@@ -128,8 +130,7 @@ impl Timer {
         } else if now < times.cutoff {
             least = least.min(WAIT_MS_MAX_EARLY);
         } else if notice == Notice::Busy {
-            // That says no more of a stall than silence does, and the verdict may be ready.
-            least = least.min(TIMEOUT_MS_MAX_LATE);
+            least = least.min(WAIT_MS_MAX_BUSY);
         }
         let wait = u64::from(wait_ms).max(least).clamp(WAIT_MS_MIN, WAIT_MS_MAX);
         self.due = now.saturating_add(wait + jitter(wait / 8, jitter_seed ^ self.counter));
