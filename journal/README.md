@@ -167,6 +167,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [daily-figures-by-clock](bug-daily-figures-by-clock.md): whoever set the clock got a figure for each day.
 - [damaged-record-loses-statement](bug-damaged-record-loses-statement.md): one damaged record lost a period.
 - [damaged-records](bug-damaged-records.md): one damaged file cost every receipt, or stopped the meter.
+- [damaged-totals-denied](bug-damaged-totals-denied.md): a mirror denied totals that waited for their repair.
 - [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.

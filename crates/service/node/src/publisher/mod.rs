@@ -210,7 +210,9 @@ impl Publisher {
         (self.index.lists_floor, self.index.stubs_floor) = node.worker.floors();
         (self.index.lists_pending, self.index.stubs_pending) =
             (self.pending_lists(), self.shared.pending_stubs());
-        self.index.totals = written.lock().totals.clone();
+        // Totals that wait for their repair stay in the index, or a mirror would deny them.
+        let fresh = Vec::from_iter(written.lock().totals.missing_from(&self.index.totals));
+        fresh.into_iter().rev().for_each(|interval| _ = self.index.totals.insert(interval));
         self.index.adoptions_written = written.lock().adoptions;
         if self.index_written.as_ref() != Some(&self.index) {
             folder.write_value(Item::Index, &self.index)?;
