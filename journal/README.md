@@ -368,6 +368,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [rival-handover-takes-meters](bug-rival-handover-takes-meters.md): meters and gateways followed the first handover that verified.
 - [rolled-back-records](bug-rolled-back-records.md): a meter whose folder was restored could sign twice.
 - [roster-holds-lookups](bug-roster-holds-lookups.md): two requests with homes_only held up every reader.
+- [roster-never-repaired](bug-roster-never-repaired.md): damage to the public roster stayed.
 - [rot-deletes-neighbour](bug-rot-deletes-neighbour.md): a flipped bit in one stored statement could delete another meter's.
 - [rot-never-repaired](bug-rot-never-repaired.md): damage in the public folder stayed.
 - [rotation-blames-honest](bug-rotation-blames-honest.md): a liar made a rotation fail, and an honest operator was named.

@@ -49,6 +49,7 @@ struct Written {
     /// The committee chain, the calendars and the evidence, and whether one of them has to be written again.
     documents: Vec<Item>,
     has_damaged_document: bool,
+    has_roster: bool,
 }
 
 struct Publisher {

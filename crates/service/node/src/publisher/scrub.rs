@@ -1,8 +1,9 @@
 //! Looks for damage in the public folder, round and round. A mirror finds it first, but cannot tell its node.
 
 use super::Shared;
-use gridsum_protocol::Interval;
+use gridsum_protocol::{Hash, Interval, slice_roster};
 use gridsum_public::Item;
+use std::fs::File;
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -69,6 +70,7 @@ impl Scrub {
                 lists.check(interval).await.map_err(io::Error::other)?;
                 size.is_ok() || !lists.is_saved(interval) || !shared.written.lock().lists.contains(&interval)
             }
+            Item::Roster(digest) => !needs_roster(shared, digest),
             _ => shared.folder.is_sound(item)?,
         };
         if !is_sound {
@@ -77,6 +79,7 @@ impl Scrub {
             match item {
                 Item::List(interval) => _ = written.lists.remove(&interval),
                 Item::Adoption(number) => written.adoptions = written.adoptions.min(number),
+                Item::Roster(_) => written.has_roster = false,
                 _ => written.has_damaged_document = true,
             }
         }
@@ -93,7 +96,21 @@ fn others(shared: &Shared) -> Vec<Item> {
     let written = shared.written.lock();
     let lists = written.lists.iter().copied().map(Item::List);
     let adoptions = (0..written.adoptions).map(Item::Adoption);
-    written.documents.iter().copied().chain(adoptions).chain(lists).collect()
+    let roster = written.has_roster.then(|| Item::Roster(shared.node.first_roster.digest()));
+    written.documents.iter().copied().chain(roster).chain(adoptions).chain(lists).collect()
+}
+
+/// Whether the first roster is damaged or gone, and the operator's own file can take its place.
+fn needs_roster(shared: &Shared, digest: Hash) -> bool {
+    let file = File::open(shared.folder.path(Item::Roster(digest)));
+    if file.is_ok_and(|file| slice_roster::check_file(file, digest).is_ok()) {
+        return false;
+    }
+    let own = shared.node.first_roster.check();
+    if let Err(error) = &own {
+        tracing::error!("the first roster is damaged; copy it from another operator: {error:#}");
+    }
+    own.is_ok()
 }
 
 fn note_damage(item: Item) {

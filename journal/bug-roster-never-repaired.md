@@ -1,0 +1,13 @@
+# roster-never-repaired: damage to the public roster stayed
+
+**Fixed.** If the first roster in the public folder was damaged or removed, the mirror served it so, or answered 404, until the node restarted. Readers check its digest, and had to ask another operator.
+
+**How it showed.** On real nodes it was not back after 30 s, where every other file took a few.
+
+**Cause.** [The search for damage](bug-rot-never-repaired.md) left it out.
+
+**Fix.** It is checked against its digest with the other files, and written again from the operator's own. The two may be one file, by a hard link. If the operator's own is damaged too, the node logs an error that says to copy it from another operator.
+
+**Test.** `a_roster_that_rots_or_vanishes_in_the_public_folder_is_written_again_without_a_restart`, which fails without the fix. No test has the error.
+
+**Cost.** The roster is read once each time round, at the same average of 1 MB a second as the rest, on the thread that also writes stubs. That was not timed with a large roster.
