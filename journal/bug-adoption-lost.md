@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Attack.** Only read, with two refused adoptions in a row, a start that lacks their totals, and a failed removal. Adoptions are written in order, and the certificates keep their amendments through a start. No road was found.
+
+**Attack by running.** Seven real nodes were given 51 changes of one row. In 47, a write, sync, open, rename or removal failed, tore or killed the node, at two nodes or at all seven. It struck the adoptions 23 times, and otherwise their public copies, the amendments, the totals or the bookmark. All seven were then killed 25 times, and rebooted 14 times. Totals went on each time, and all served the 45 adoptions that were confirmed. With two operators absent, a blackout stalled, as in [reboot-waits](bug-reboot-waits.md).

@@ -14,3 +14,5 @@ Lists and calendars come a little later. A 404 for those proves nothing, and its
 **Cost.** After a start, a mirror denies nothing until five operators are linked, and that of a node which has left the committee never does. The index has one more field.
 
 **Attack.** Only read, and nothing found: the index is written before the status that vouches for it, so one from an old disk is never believed, and two liars cannot keep four honest peers from counting.
+
+**Attack by running.** After a change and a rotation, a real node was restarted ten times without its data folder, its store, its totals, its adoptions or its index, half of them beside a mirror that ran on. That mirror was asked all the while. It never denied totals, an epoch or an adoption. Lists and calendars were denied for a few seconds, as above, and once the first roster.

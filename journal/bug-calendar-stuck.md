@@ -13,3 +13,5 @@
 **Cost.** One more round of requests for each calendar: `POST /v1/calendars?dry_run=true`. If a fifth operator approves late, the calendar waits for the next `propose`.
 
 **Attack.** Its tests were run again under load. The code was only read, and no other road was found.
+
+**Attack by running.** The first reproduction was run on seven real nodes with 1, 2 and 4 operators slow to approve beside two that crashed, and with 4 and no crash. The corrected calendar was published each time. No liar was played.

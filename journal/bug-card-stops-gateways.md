@@ -14,3 +14,5 @@ A meter no longer lets an unusable URL hide another with the same host and port.
 **Cost.** A ceremony refuses URLs with rarer characters, such as `%` and `?`.
 
 **Attack.** Only read: each use of a card's URLs in the uploader, the meter's uplink and the readers, and a rotation's check that the cards stay as they were. Nothing was found.
+
+**Attack by running.** Of 23 odd URLs made of the allowed characters, a card took 12, such as `http://1.2.3.4.5:80`, `http://xn--:80` and `https://[::1]:1/[[/../..`. Each was one operator's `url` in one real committee, and another's `upload_url` in a second. With the other five running, readings were saved through a gateway and directly, and totals and audits passed in Rust and in Python. The page was not run.

@@ -13,3 +13,5 @@
 **Cost.** Such totals reach the archive's disk up to 0.4 s later. They are served meanwhile.
 
 **Attack.** Read, and not run. While a date cannot be written, the totals of later intervals wait behind it in memory too. Their rounds' logs stay meanwhile, and the archive's alarm is raised.
+
+**Attack by running.** Seven real nodes stalled for 12 intervals. All were then killed within about 30 ms of that interval's signing, and twice more within a second of starting. In each of three runs all seven still served its stubs 8 s after its totals, and the audit passed.

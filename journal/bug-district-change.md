@@ -13,3 +13,5 @@
 **Cost.** `reconcile` and `losses` have a new column, `carried_wh`. In the period of a move, both districts leave more room for a lie.
 
 **Attack.** Its tests were run again under load. The code was only read, and no other road was found.
+
+**Attack by running.** 18 fresh towns of real meters, seeds 7310 to 7327 of `the_same_in_many_more_towns`, were held against their true energy. 25 more were played with made-up statements and homes that change district. No district was accused, and no unmarked loss was false.

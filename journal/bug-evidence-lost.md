@@ -13,3 +13,5 @@
 **Cost.** One more sync when an interval that has evidence gets more, off the path of any ack.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** On seven real nodes, meters signed twice, one after another, in one interval. At one node 18 opens, writes, syncs or removals of the evidence or its draft failed, tore or killed it. It was restarted without its public folder each time, and served every proof that it had served before.

@@ -15,3 +15,5 @@ does not. The Python client had this check, and the page reads no history.
 
 **Attack.** Read for other histories that pass an export and fail its bundle. One that lacks changes of the roster which cancel out gives the same roster, and so passes both.
 A false date for the handover did get into a history: [rival-handover-in-history](bug-rival-handover-in-history.md), now fixed.
+
+**Attack by running.** Real mirrors served a history of three changes and two rotations. In 29 rounds two liars denied, replayed, altered, cut, dripped or never ended their answers, and in 15 of them up to five honest operators were jammed or slow. Each of the 19 exports that passed left a bundle that passed its audit. The other nine exited with 3, all in a jam.

@@ -16,3 +16,5 @@ The first reproduction, with liars on the old programs, counted all 200 meters a
 The key folder should be on a disk as quick as the data's. Any damage to a log now makes the node sit that interval out. The record's format has changed, and an earlier one is refused as damaged.
 
 **Attack.** Only read, and nothing found: no action leaves between a sync and its note, a failed write keeps the older slot, and a rotten newest slot takes the record back by one note, which matters only if the log and the copy are lost too.
+
+**Attack by running.** On seven real nodes, 40 logs were damaged after their acks, two at a time, with a restart or a reboot: a flipped bit, a zeroed sector, a cut, a removed file or folder, or an older copy. In 39 the node sat out. The other had a bit flipped in the file's last twelve bytes, and took part. Every total counted every saved reading, and nobody was accused. No liar was played.

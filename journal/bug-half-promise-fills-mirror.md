@@ -14,3 +14,5 @@ of `HEADERS`. 6,000 connections sent 13 MiB, and the mirror grew by 847.
 **Cost.** None.
 
 **Attack.** Read, and not run. No honest client sends such a frame.
+
+**Attack by running.** A real mirror got 14 kinds of frames on 300 connections each: unfinished headers, continuations, padding, half frames, oversized and unknown ones, resets, pings, priorities, stalled requests and tiny bodies. It came to 145 MiB at most. One reader's request, just after the resets, got no answer in 5 s on busy cores. The other 13 were answered.

@@ -15,3 +15,5 @@ A committee that began with too many liars could still pass its roster on, a few
 **Cost.** To replace more than four operators of seven at once, each member of the new committee must check the roster by hand and give the flag.
 
 **Attack.** Only read. A plan with a later epoch and no earlier files is refused, by relay and by folder. An earlier file needs every member's signature, so an honest key cannot be listed in an invented one. No road was found.
+
+**Attack by running.** The real commands were given plans after a committee of puppets. A newcomer refused when 0, 1 or 2 of seven stayed, 1 of four, or 3 of ten, when the three were from an epoch before the last, and when the earlier files were taken away. It took part when 3 or 4 of seven stayed, or 2 of four, which is more liars than such a committee withstands.

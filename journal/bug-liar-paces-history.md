@@ -15,3 +15,5 @@ Python moves on from an operator after each second that it has taken. The page r
 **Cost.** In a history that takes over 2 s, each operator that hangs may be tried, for 5 s.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** Real mirrors served a history of three changes and two rotations. In 29 rounds two liars denied, replayed, altered, cut, dripped or never ended their answers, and in 15 of them up to five honest operators were jammed or slow. `history` listed all five adoptions or exited with 3, and that only in a jam. With no jam and no slow honest operator, an audit took seconds. No liar gave true answers slowly throughout.

@@ -13,3 +13,5 @@
 **Cost.** `losses` has a new column, `spread_wh`.
 
 **Attack.** Read, and not run. `losses_are_what_feeders_delivered_less_what_is_billed` was changed, and is as strict: it compares the same rows exactly, with a 0 in the new column.
+
+**Attack by running.** 18 fresh towns of real meters, seeds 7310 to 7327 of `the_same_in_many_more_towns`, were held against their true energy. Their feeders lost nothing, and no loss beyond the rounding was shown without a mark.

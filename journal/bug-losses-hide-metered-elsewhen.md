@@ -13,3 +13,5 @@
 **Cost.** A right first statement of a meter that was fitted as it was enrolled is counted there too.
 
 **Attack.** Only read. Nothing was found.
+
+**Attack by running.** 18 fresh towns of real meters, seeds 7310 to 7327 of `the_same_in_many_more_towns`, were held against their true energy. Their feeders lost nothing, and no loss beyond the rounding was shown without a mark.

@@ -16,3 +16,5 @@ A node that is short of room still sheds stubs first.
 
 **Attack.** Read for crashes between the steps, for several slices, and for dates without bound. That found [crash-loses-late-date](bug-crash-loses-late-date.md) and
 [empty-slice-stops-audit](bug-empty-slice-stops-audit.md), both shown by tests and now fixed. A clock that is far ahead dates too late only the intervals that are published meanwhile.
+
+**Attack by running.** Seven real nodes stalled for 12 intervals. All were then killed within about 30 ms of that interval's signing, and twice more within a second of starting. In each of three runs all seven still served its stubs 8 s after its totals, and the audit passed.

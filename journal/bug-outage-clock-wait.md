@@ -16,3 +16,5 @@ That is more than may be hacked. Only reports that came since this start count, 
 
 **Attack.** Only read, and nothing found. Forgeries, polls, replays of published intervals and files of an earlier run add no meter to the count, and a clock that is past an interval's cutoff keeps none of its reports.
 Two liars need three honest operators' clocks and a quarter of the meters' to be wrong with them.
+
+**Attack by running.** Seven real nodes came back 3 s before a close, from outages of 4 to 40 intervals. All eight readings were saved, with totals under a second after the cutoff, when four nodes started 4 s after the close, and when the reports had reached only three and all seven were then killed or rebooted again. With two operators absent, or 2,000 s off in their clocks, there were no totals in 80 s: the interval that was open waited for them, as in [reboot-waits](bug-reboot-waits.md).

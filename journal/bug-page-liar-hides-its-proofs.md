@@ -14,3 +14,5 @@ or failure.
 **Cost.** One small request beside each answer that has evidence.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** In 14 runs in Chromium, after a rotation, two liars answered first with old totals, with proofs against themselves for intervals up to 2^64 - 1, and with random values in the place of any field. Each time the page went live and named two operators as caught lying, by the honest operators' proofs from both epochs.

@@ -16,3 +16,5 @@ it allows 6 MB at first, and more only once `f + 1` operators have sent too much
 **Cost.** Python downloads the beginning of an adoption of over 6 MB from each operator before it gets the whole.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** Real mirrors served a history of three changes and two rotations. In 29 rounds two liars denied, replayed, altered, cut, dripped or never ended their answers, and in 15 of them up to five honest operators were jammed or slow. Some answers were 3 MB of one byte, or claimed 8 GB. The Rust and Python audits passed, or said in a jam that they could not tell. Memory was not measured.

@@ -13,3 +13,5 @@
 **Cost.** One synced commit for a batch that has only repeats. An office on a server with `local` or `remote_write` now waits for the standby's disk.
 
 **Attack.** Its tests were run again on PostgreSQL, under load. The rest was only read: a cancelled or ended wait, a batch of repeats and new rows, and a second office that finds a row whose commit still waits. None gives a receipt. No real standby was promoted.
+
+**Attack by running.** Two offices took overlapping batches of repeats and new statements, beside a real synchronous standby, which was then killed. Waits were cancelled and ended, the primary crashed, and its settings were changed to `synchronous_commit = local` and `client_min_messages = error`. In three runs no more receipts came. The standby was promoted, and had all 101 statements that had one.

@@ -14,3 +14,5 @@ Meanwhile a mirror no longer denies totals that its index has. Stubs are a copy 
 **Cost.** A node reads up to 1 MB a second, and four files of totals, on its thread of lowest priority. At full size a repair can take six hours to come, in which readers ask another operator.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** On real nodes, totals, a list, adoptions, the committee chain, the index, a calendar and the first roster each had a bit flipped, and were cut, emptied and removed. All came back within seconds but [the roster](bug-roster-never-repaired.md). Totals that could not be written again [were denied](bug-damaged-totals-denied.md). Both are fixed.

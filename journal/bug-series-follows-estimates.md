@@ -14,3 +14,5 @@
 
 **Attack.** The code was only read, and no unmarked figure but a complete total was found. One changed test had stopped bounding the final figure of an interval with a missed reading, and does so again.
 That change only added an assertion, so the test is stricter than before it.
+
+**Attack by running.** 18 fresh towns of real meters, seeds 7310 to 7327 of `the_same_in_many_more_towns`, were held against their true energy. Each of the 67,853 rows marked `signed` was the true figure, and each series added up to its bills with its residual.

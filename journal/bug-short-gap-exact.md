@@ -14,3 +14,5 @@
 
 **Attack.** Read, and not run. Only the mark and the amount at stake follow from a short gap, and no figure or verdict. Two tests were changed. The one above was an expected failure, and now also demands an amount at stake.
 `examples/check_bills.py` expects `spread` of the homes with an outage, and is as strict: it still compares each invoice's basis, lines and total exactly.
+
+**Attack by running.** 18 fresh towns of real meters, seeds 7310 to 7327 of `the_same_in_many_more_towns`, were held against their true energy. Each of the 3,558 exact invoices was right to the cent, beside 327 marked `spread` and 218 `partial`.

@@ -13,3 +13,5 @@
 **Cost.** More invoices are estimates.
 
 **Attack.** Read, and not run. Nothing was found.
+
+**Attack by running.** 18 fresh towns of real meters, seeds 7310 to 7327 of `the_same_in_many_more_towns`, were held against their true energy. Each of the 3,558 exact invoices was right to the cent, beside 327 marked `spread` and 218 `partial`.

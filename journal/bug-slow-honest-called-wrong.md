@@ -16,3 +16,5 @@ stale, with exit code 3. Python and the page already checked the epoch first.
 **Cost.** With five operators silent, a reader waits 10 s longer before it says so.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** After two rotations, five real mirrors took 6 s over every answer, beside two liars that answered at random. `totals` gave the true totals of the first epoch and of the last in 24 s, and `history` all five adoptions in 53 s. That was one run, and had no audit.

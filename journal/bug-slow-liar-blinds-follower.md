@@ -16,3 +16,5 @@ passed.
 **Cost.** None.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** Real mirrors served a history of three changes and two rotations. In 29 rounds two liars denied, replayed, altered, cut, dripped or never ended their answers, and in 15 of them up to five honest operators were jammed or slow. `totals --wait 20` gave the true totals in 24, and in every round without a jam. In the other five it exited with 3.

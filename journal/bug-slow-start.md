@@ -19,3 +19,5 @@ The library's lock on its folder then guards nothing, but the node holds its own
 was then believed, and a power cut could take it back. A start now syncs the record and its folder too, and the test of what is synced asks for the record. No power cut was played.
 
 **The campaign.** On 29e6787d all 13 runs with kills or lost disks passed through relays, with 50,000 meters, on a filesystem that nine builds were using. We had not recorded which two had failed.
+
+**Attack by running.** A real node was restarted with a `syncfs` of 13 s on its data's filesystem. It answered within a second with its store or its data folder behind a link, with 5,000 stray files, and with two folders named in `RUNTIME_DIRECTORY`. It waited the 13 s if that variable was empty, of which it warns, or named a folder on the data's own filesystem. It must name one in memory. No power cut was played.

@@ -15,3 +15,5 @@ exited in time.
 **Cost.** None.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** A real mirror got SIGTERM or SIGINT 16 times, beside up to 20 connections over HTTP/2 with waits, streams of events, resets and no window, and one over HTTP/1.1. In some runs the readers left during the stop. It exited with 0 each time, within 5.1 s on busy cores.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Attack.** Its tests were run again under load. The code was only read, and no other road was found.
+
+**Attack by running.** 18 fresh towns of real meters, seeds 7310 to 7327 of `the_same_in_many_more_towns`, were held against their true energy. With new houses, removals and moves among them, each enrolled day was charged once, and no other.

@@ -13,3 +13,5 @@
 **Cost.** None. Such a node still acks and votes.
 
 **Attack.** The change was only read, by someone who did not write it. Nothing was found.
+
+**Attack by running.** A real node's public folder was removed, and its folder of totals alone. Within 5 s it was not ready, and said why. Without the folder of adoptions it stayed ready, so that is left to the alert. Prometheus was not run.

@@ -15,3 +15,5 @@ MiB, with the buffers of its 2,500 connections.
 **Cost.** None beyond that fix's.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** One token sent a real node 14 kinds of bursts on 300 connections each: continuations, padding, resets, pings, priorities, stalled requests, and bodies in empty frames or frames of one byte. The node grew by 704 MiB in all, against a share of 736, and went on publishing.

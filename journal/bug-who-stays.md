@@ -15,3 +15,5 @@ Counting alone was not enough, since an unattended removal let the utility swap 
 **Cost.** Such a district cannot be shrunk in several runs on one approval. Where a district keeps half its meters or more, the utility can still leave a move out.
 
 **Attack.** Only read, with approvals that each halve a district, moves in that hide moves out, and moves left out. None leaves a district with less cover than its review showed.
+
+**Attack by running.** 3,000 random histories of overlapping approvals, from which the utility applied for random parts, made 3,842 adoptions at one operator. Six left a district of 51 to 70 meters that was not within 5% of a size that it had, or that a review had shown. Each time a review had shown it with under 50, for which it gives the same 49 meters as what an attacker needs. So no cover was lost. Districts began with 200 meters.
