@@ -11,3 +11,5 @@
 **Test.** `a_command_whose_output_cannot_be_written_says_so`. It is the first reproduction, and fails without the fix.
 
 **Cost.** None.
+
+**Attack.** `totals`, `history`, `audit`, `roster show` and `status`, which share the fix, wrote to `/dev/full`, and each exited with 3 and no panic. Into a closed pipe none panicked, and an audit that fails still exited with 1. The office's own commands were not run.

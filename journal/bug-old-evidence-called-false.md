@@ -17,3 +17,5 @@ without the fix.
 **Cost.** One more pass over the first roster for each slice and roster that such proofs against meters name.
 
 **Attack.** The change was read by someone who did not write it, and its tests were run again. Nothing was found. No new attack was run.
+
+**Attack by running.** On real nodes, a meter signed twice, and the proof was saved. `audit --evidence` upheld it in the same epoch, after that meter got a new key and the committee rotated, and after a second rotation. With one digit changed it was called false each time. No proof against an operator was played.
