@@ -349,9 +349,13 @@ impl RegisterHistory {
         }
     }
 
-    /// Notes a rise across a start of the program, which may have been a leap. `is_marked` says whether to mark its interval.
-    pub fn note_unseen_rise(&mut self, is_marked: bool) {
-        self.crowded.has_risen |= is_marked;
+    /// Notes that the step to the next point may hold a leap.
+    pub fn mark_next_point(&mut self) {
+        self.crowded.has_risen = true;
+    }
+
+    /// Notes a gap or a start of the program, in which a register may have thawed.
+    pub fn note_unseen_rise(&mut self) {
         self.contradictions.count = self.contradictions.count.wrapping_add(1 << u16::BITS);
     }
 

@@ -49,6 +49,11 @@ impl MemoryCopy {
         is_own.then(|| fs::read(&self.path).ok())?
     }
 
+    /// Whether no other user can list or enter its folder.
+    pub fn is_out_of_sight(&self) -> bool {
+        gridsum_files::folder_of(&self.path).metadata().is_ok_and(|it| it.mode() & 0o077 == 0)
+    }
+
     pub fn write(&self, bytes: &[u8]) {
         let _ = Draft::with(&self.path, 0o600, bytes).and_then(Draft::replace);
     }
@@ -64,6 +69,17 @@ impl MemoryCopy {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_private_folder_is_out_of_sight() {
+        use std::os::unix::fs::PermissionsExt;
+        let folder = tempfile::tempdir().unwrap();
+        let copy = MemoryCopy { path: folder.path().join("copy"), owner: ROOT };
+        for mode in [0o700, 0o711, 0o750, 0o1777] {
+            fs::set_permissions(folder.path(), fs::Permissions::from_mode(mode)).unwrap();
+            assert_eq!(copy.is_out_of_sight(), mode == 0o700);
+        }
+    }
 
     #[test]
     fn a_file_that_another_user_has_put_in_its_place_is_not_read() {

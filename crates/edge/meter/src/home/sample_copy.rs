@@ -14,11 +14,15 @@ const NUMBER: u8 = u8::MAX - 1;
 pub(super) fn load(meter: &mut Meter<Records>) {
     let Some(bytes) = meter.store.storage.sample_copy.as_ref().and_then(|copy| copy.read()) else { return };
     let sample = bytes.get(..size_of::<[u64; 5]>()).and_then(|bytes| wire::decode(bytes).ok());
-    meter.recorder.inherited = sample.filter(|sample| encode(meter, sample).as_ref() == Some(&bytes));
+    if let Some(sample) = sample.filter(|sample| encode(meter, sample).as_ref() == Some(&bytes)) {
+        meter.inherit(sample);
+    }
 }
 
 pub(super) fn store(meter: &Meter<Records>) {
+    // Whoever can look into the folder sees when it is written, and samples that come with use would show the load.
     if let Some(copy) = &meter.store.storage.sample_copy
+        && (!meter.config.is_paced_by_use || copy.is_out_of_sight())
         && let Some(bytes) = meter.recorder.last_sample().and_then(|sample| encode(meter, &sample))
     {
         copy.write_unsynced(&bytes);

@@ -28,7 +28,10 @@ enum Fault {
     Sinking(usize),
     /// The clock is off by so many intervals. A boot leaves it as it is.
     Clock(i64),
+    /// The next process has only the records, as when the machine's memory is lost.
     Restart,
+    /// It also has the last sample, as is usual on Linux.
+    WarmRestart,
     Boot,
     /// The program takes no samples.
     Down,
@@ -68,6 +71,10 @@ fn live(world: &World, seed: u64, late_ms: u64, faults: &Faults) -> (Vec<String>
                 Fault::Creeping(flow) => wh[flow] = shown[flow] + 1,
                 Fault::Sinking(flow) => wh[flow] = shown[flow] - 1,
                 Fault::Boot | Fault::Restart => home.reboot(world),
+                Fault::WarmRestart => {
+                    home.reboot(world);
+                    home.meter.inherit(home.registers);
+                }
                 _ => {}
             }
         }
@@ -341,8 +348,16 @@ fn a_leap_beyond_the_class_is_not_stated_as_exact_though_it_comes_at_a_restart()
 /// By night the export register stands still, and by day it moves.
 #[test]
 fn restarts_alone_mark_nothing() {
-    let restarts = Vec::from_iter((1..WEEK_TICKS * 3).step_by(211).map(|at| (at..at + 1, Fault::Restart)));
+    let restarts =
+        Vec::from_iter((1..WEEK_TICKS * 3).step_by(211).map(|at| (at..at + 1, Fault::WarmRestart)));
     assert_eq!(live(&World::new(), 0, 0, &restarts), (vec![], 3));
+}
+
+#[test]
+fn a_boot_a_gap_or_a_restart_without_the_last_sample_marks_no_later_week() {
+    for (length, fault) in [(1, Fault::Boot), (1, Fault::Restart), (40, Fault::Down)] {
+        assert_eq!(live(&World::new(), 0, 0, &[(1000..1000 + length, fault)]), (vec![], 2), "{fault:?}");
+    }
 }
 
 /// The first week ends at midnight, and the home exports from seven o'clock on.
@@ -356,7 +371,7 @@ fn a_register_that_froze_alone_and_thaws_at_a_restart_marks_both_weeks() {
 #[test]
 fn a_leap_that_a_home_could_have_caused_is_not_stated_as_exact_though_it_comes_as_the_program_starts() {
     for at in [WEEK_TICKS + 30 * TICKS + 14, WEEK_TICKS + 31 * TICKS] {
-        for start in [Fault::Restart, Fault::Boot].map(|fault| (at..at + 1, fault)) {
+        for start in [Fault::Restart, Fault::WarmRestart, Fault::Boot].map(|fault| (at..at + 1, fault)) {
             for fault in [Fault::Frozen(0), Fault::Creeping(0)] {
                 assert_right_or_marked(0, &[(WEEK_TICKS - 100..at, fault), start.clone()]);
             }

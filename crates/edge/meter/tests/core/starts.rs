@@ -1,0 +1,87 @@
+//! Whoever cuts the power, restarts the program or holds up the telegrams picks the moment. So nothing that the meter
+//! does about it may show what the home has used just then.
+
+use crate::clocks::start;
+use crate::town::*;
+use crate::world::World;
+use gridsum_meter::Entry;
+use gridsum_protocol::billing::Statement;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Attack {
+    Boot,
+    /// The process before has left no sample, as in a container.
+    Restart,
+    /// It has left one, ten seconds before.
+    WarmRestart,
+    /// No sample comes for two intervals.
+    HoldUp,
+}
+
+/// The attack comes in the second interval after a week's end, in which the home uses `wh`. The one before has `before_wh`.
+/// Returns the statements of both weeks, and how many readings the attack's interval and the next two have given.
+fn seen(attack: Attack, before_wh: u64, wh: u64) -> (Vec<Statement>, usize) {
+    let (world, end) = (World::new(), FIRST + WEEK);
+    let mut home = Home::new(&world, 7);
+    home.config.boot = Some(1);
+    home.reboot(&world);
+    home.live(FIRST..end, plain);
+    home.live(end..end + 1, |_| (before_wh, 0));
+    home.registers.import_wh += wh;
+    if attack != Attack::HoldUp {
+        home.sample(start(end + 2) - 20_000);
+        home.config.boot = Some(1 + u64::from(attack == Attack::Boot));
+        home.reboot(&world);
+        if attack == Attack::WarmRestart {
+            home.meter.inherit(home.registers);
+        }
+        home.sample(start(end + 2) - 10_000);
+    }
+    let mut readings = 0;
+    for interval in end + 2 + u64::from(attack == Attack::HoldUp)..end + 5 {
+        let entries = home.sample_after(start(interval) - home.now(), start(interval));
+        readings += entries.iter().filter(|it| matches!(it, Entry::Reading { .. })).count();
+        // Each home uses the same in all, and in the same band.
+        home.registers.import_wh += if interval == end + 3 { 9001 - wh } else { 0 };
+    }
+    home.live(end + 4..end + WEEK, plain);
+    let ask = |first| home.ask(&world, &day_and_night(first, 7), &[]).unwrap().remove(0);
+    ([FIRST, end].map(ask).into(), readings)
+}
+
+#[test]
+fn no_start_shows_whether_a_home_has_just_used_much() {
+    for attack in [Attack::Boot, Attack::Restart, Attack::WarmRestart, Attack::HoldUp] {
+        assert_eq!(seen(attack, 301, 1001), seen(attack, 301, 1201), "{attack:?}");
+    }
+}
+
+#[test]
+fn nor_does_a_boot_or_a_gap_after_an_idle_interval() {
+    for attack in [Attack::Boot, Attack::HoldUp] {
+        assert_eq!(seen(attack, 0, 1001), seen(attack, 0, 1201), "{attack:?}");
+    }
+}
+
+/// The last sample before the gap stands for the week's end, but only once the next has come.
+#[test]
+fn nor_does_a_gap_that_begins_just_before_a_weeks_end() {
+    let (world, end) = (World::new(), FIRST + WEEK);
+    let marks = [1001, 1201].map(|wh| {
+        let mut home = Home::after(&world, WEEK - 2, plain);
+        home.sample(start(end - 1));
+        home.sample(start(end) - 10_000);
+        home.registers.import_wh += wh;
+        home.live(end + 2..end + 4, plain);
+        home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap().remove(0).spread
+    });
+    assert_eq!(marks[0], marks[1]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: idle-restart-shows-load")]
+fn nor_does_a_restart_after_an_idle_interval() {
+    for attack in [Attack::WarmRestart, Attack::Restart] {
+        assert_eq!(seen(attack, 0, 1001), seen(attack, 0, 1201), "known issue: idle-restart-shows-load");
+    }
+}
