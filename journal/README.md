@@ -245,6 +245,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
+- [idle-restart-shows-load](bug-idle-restart-shows-load.md) (open): a restart just after an idle interval shows one bit of the load.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
 - [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
@@ -282,6 +283,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [lost-records-forget-dip](bug-lost-records-forget-dip.md) (open): a meter that has lost both its records bills a dip's return as exact.
 - [margin-on-readers-word](bug-margin-on-readers-word.md): the margin rested on the reader's word in the API and on the page.
 - [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
+- [marks-show-load](bug-marks-show-load.md): a power cut or a gap made a statement show whether a home had just used 1.1 kWh.
 - [memory-snapshot](bug-memory-snapshot.md) (open): a machine that is restored with its memory does not know it.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
 - [metered-elsewhen-exact](bug-metered-elsewhen-exact.md): an invoice was exact if two counts happened to agree.

@@ -7,7 +7,7 @@
 **Cause.** A new process had only the sample of the last boundary. A solar home that begins to charge a car gives the same two samples. Storing each sample would wear the flash out.
 
 **Fix.** On Linux each sample is kept in the machine's memory, beside the copy of `spent`. The next process of that boot judges its first sample by it, so a leap is noticed as if there had been no restart, and a sound home loses nothing.
-Where there is no such sample, as after a boot and in firmware, no time is allowed for the first rise. If the class could not give it in 30 seconds, which is 1.1 kWh for a household, its interval is marked, and so is the last of each stay that is still to be stated. That costs no reading.
+Where there is no such sample, as after a boot and in firmware, the start's interval is marked, and so is the last of each stay that is still to be stated. That costs no reading.
 
 A leap while the program is down for long enough that a home could have caused it is [a sample that nothing contradicts](bug-uncontradicted-sample.md), as in any gap. So is the reading of an interval with a leap at a restart, if the copy was lost without a boot.
 
@@ -15,5 +15,9 @@ A leap while the program is down for long enough that a home could have caused i
 `a_restarted_meter_tells_a_leap_from_a_homes_use_by_the_last_sample_before` fails without the first. It also shows that a sound home's `book` has the same bytes with and without the restart.
 
 **Cost.** On Linux, one small write to memory for each sample. About 0.1 KB of a Cortex-M0's flash.
-A sound home that boots between the end of a stay and its statement has that invoice marked, if a register rose by over 1.1 kWh from the last boundary to the first sample. The mark shows the office that one bit.
-If the copy is lost without a boot, the stay of the restart is marked in the same case.
+A sound home that boots between the end of a stay and its statement has that invoice marked.
+If the copy is lost without a boot, as in a container that is restarted, the stay of the restart is marked too. So it is if a recording is continued after a boot.
+
+**Attack.** The first version marked only if a register had risen by over 1.1 kWh. That [showed the load](bug-marks-show-load.md) to whoever cut the power, and the times of the copy showed it to other users of the machine. Both are fixed, and the text above is of the present version.
+No other user can read the copy, whose mode is 0600, or plant one: its owner is checked, and its checksum rests on the meter's secret and the boot. One who takes its name only has restarts marked. That was read, and not run as a second user.
+FOLDER Keep.

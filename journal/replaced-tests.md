@@ -591,3 +591,11 @@ About a quarter then have such a batch, and an eighth have one after the cutoff.
 Three expected failures now pass, and have lost only their marks: those of [replaced-report-not-repeated](bug-replaced-report-not-repeated.md), [restart-hides-small-leap](bug-restart-hides-small-leap.md)
 and [lost-records-forget-dip](bug-lost-records-forget-dip.md). The last has a new one for what is left.
 In the meter's tests and the firmware's, a new committee now keeps the timetable of the one before. No older test hands over on any but the usual timetable, so none is changed by that.
+
+Someone who did not write the change has checked it. **They are as strict.** The three have the same cases and demands as before. The new timetable of a committee is the old one wherever an older test hands over.
+
+## Starts that showed the load
+
+`restarts_alone_mark_nothing` demanded no mark after restarts that had only the records, while another test demands one if a register leaps at such a restart. Only a mark that [shows the load](bug-marks-show-load.md) can meet both.
+Its restarts now hand the last sample on, as those on Linux do. Its times and demands are the same. A restart without that sample now marks its stay, and a new test demands that it marks no later one.
+`a_leap_that_a_home_could_have_caused_is_not_stated_as_exact_though_it_comes_as_the_program_starts` keeps its cases, and plays both kinds of restart.
