@@ -193,7 +193,8 @@ impl RegisterHistory {
         });
         let mut is_taken =
             rises_wh.map(|wh| self.crowded.take(wh, is_after_gap | has_deeper_jump) & !has_deeper_jump);
-        let mut is_energy = true;
+        // A rise that makes up for crowded falls is no more believed than the return from a listed one.
+        let mut is_energy = self.crowded.missing_wh == missing_wh;
         self.falls.retain_mut(|fall| {
             if fall.device != device {
                 return true;

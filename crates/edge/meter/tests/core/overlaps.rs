@@ -488,3 +488,18 @@ fn the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost_af
     let (kwh, is_marked) = after_losing_both_records(19_000, WEEK + 200, 2 * WEEK + 200);
     assert!(kwh == WEEK || is_marked, "known issue: lost-records-forget-dip: {kwh} kWh");
 }
+
+/// Import is 5 kWh too low for ten intervals, in which the outbox is lost.
+#[test]
+fn the_return_from_a_dip_gives_no_reading_though_the_outbox_was_lost() {
+    let (world, load) = (World::new(), |_| (501, 0));
+    let mut home = Home::after(&world, 100, load);
+    home.registers.import_wh -= 5000;
+    home.live(FIRST + 101..FIRST + 105, load);
+    home.flash.set(Record::Outbox, None);
+    home.reboot(&world);
+    home.live(FIRST + 105..FIRST + 110, load);
+    home.live(FIRST + 110..FIRST + 120, |it| (if it == FIRST + 110 { 5501 } else { 501 }, 0));
+    let readings = Vec::from_iter((FIRST + 110..FIRST + 120).filter_map(|it| home.meter.reading(it)));
+    assert_eq!(readings, [501; 9]);
+}
