@@ -279,6 +279,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [losses-hide-metered-elsewhen](bug-losses-hide-metered-elsewhen.md): a statement of other intervals than were enrolled passed for exact in the losses.
 - [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
+- [lost-dip-returns-as-reading](bug-lost-dip-returns-as-reading.md): after a lost outbox, a dip's return was sent as a reading.
 - [lost-outbox-forgets-dip](bug-lost-outbox-forgets-dip.md): a meter that lost its outbox billed a dip's return as exact.
 - [lost-records-forget-dip](bug-lost-records-forget-dip.md) (open): a meter that has lost both its records bills a dip's return as exact.
 - [margin-on-readers-word](bug-margin-on-readers-word.md): the margin rested on the reader's word in the API and on the page.

@@ -11,3 +11,5 @@
 **Test.** `the_return_from_a_deeper_dip_does_not_make_up_for_one_that_the_outbox_has_lost` fails without the fix.
 
 **Cost.** It is counted with that of [older-outbox-hides-dip](bug-older-outbox-hides-dip.md).
+
+**Attack.** It held in the 120 random lives of [the attack on the leap at a restart](bug-restart-hides-small-leap.md), which had one dip at most. Two dips were not played again. By reading, the change only leaves more falls watched. Keep.

@@ -11,3 +11,5 @@
 **Test.** `a_start_that_fails_after_a_restore_does_not_make_a_meter_sign_a_second_reading` fails without the fix. `what_a_start_repairs_in_spent_reaches_the_copy_in_memory` guards the other side.
 
 **Cost.** None was measured. Firmware does not have this code.
+
+**Attack.** It held in the 120 random lives of [the attack on the leap at a restart](bug-restart-hides-small-leap.md), which had one dip at most. After each restore, wipe or failed start, a second reading for each of the last 20 signed intervals was refused. Keep.

@@ -28,3 +28,5 @@ A third attack played 900 lives of three weeks in a real folder, with up to thre
 Eight had a wrong statement with no mark. Four were [older-outbox-hides-dip](bug-older-outbox-hides-dip.md), and three [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md). Both are fixed.
 One is left. Its register fell in the very sample after a restore, by less than the home had used since the backup, so no fall was seen. That dip's return then passed for another's: see [uncontradicted-sample](bug-uncontradicted-sample.md).
 A start that failed [spoilt the copy](bug-failed-start-spoils-copy.md). That is fixed too, and its fix has replaced both rules above for leaving the copy alone.
+
+Reading the falls from the load profile held in the 120 lives of [a fourth attack](bug-restart-hides-small-leap.md), and its test fails if that is taken out. But [a return still gave a reading](bug-lost-dip-returns-as-reading.md). Keep.

@@ -12,3 +12,5 @@
 
 **Cost.** If the power is cut between the two writes just as a further fall is noted, the earlier falls are watched twice, which can mark a later stay.
 With [the next fix](bug-deeper-return-hides-lost-dip.md), 1,071 statements of those lives were exact where 1,078 had been, and the two take 168 bytes of a Cortex-M0's flash. No record changes its form.
+
+**Attack.** It held in the 120 random lives of [the attack on the leap at a restart](bug-restart-hides-small-leap.md), which had one dip at most. Two dips were not played again. By reading, taking the same copy over twice adds nothing to the sum. Keep.

@@ -29,4 +29,9 @@ No node dropped a datagram, and the totals came within half a second of their ol
 A first version gave a free place to whichever report was replaced next. With one place it lost 15 readings beside the paused nodes. `the_report_whose_cutoff_comes_next_gets_a_place_that_is_free` fails on it.
 
 **Cost.** On a usual timetable, only about 1.4 KB of a Cortex-M0's flash. On the others, while acks are slow, a fleet sent up to three times the datagrams and four times the bytes, and a meter may make a report once more.
-The firmware's heap then peaks at 63,684 of its 73,728 bytes, where the longest handovers alone take 62,212.
+The firmware's heap then peaks at 63,640 of its 73,728 bytes, where the longest handovers alone take 62,248.
+
+**Attack.** It held in 250 random lives of a device, with cutoffs of 1 to 16 intervals, one place or three, and up to two gateways. They had lost, late and doubled answers, boots, pauses, a handover, wrong clocks and failed writes.
+No interval had two reports for one committee, each of 7,130 receipts was its own report's, the meter never spun, and every reading was settled once the faults had ended.
+The firmware with billing, a gateway and a half-fetched calendar beside the two reports peaked at 63,692 bytes of heap.
+The library keeps only the last receipt, so a driver that takes two datagrams before it fetches the events would lose one. The reference does not, and [the guide](../docs/porting.md#4-run-the-loop) now says so. Keep.

@@ -20,4 +20,5 @@ If the copy is lost without a boot, as in a container that is restarted, the sta
 
 **Attack.** The first version marked only if a register had risen by over 1.1 kWh. That [showed the load](bug-marks-show-load.md) to whoever cut the power, and the times of the copy showed it to other users of the machine. Both are fixed, and the text above is of the present version.
 No other user can read the copy, whose mode is 0600, or plant one: its owner is checked, and its checksum rests on the meter's secret and the boot. One who takes its name only has restarts marked. That was read, and not run as a second user.
-FOLDER Keep.
+120 random lives of three weeks were played in a real folder, with a leap at a start or a dip, and up to three restarts, boots, wipes, restores or failed starts. None of the 133 exact statements was wrong, and no sound home's last week was marked.
+A leap at a restart that had lost the copy gave a wrong reading, as is said above. Keep.
