@@ -10,4 +10,4 @@
 
 **Test.** `the_return_from_a_dip_gives_no_reading_though_the_outbox_was_lost` fails without the fix.
 
-**Cost.** A home's own rise of half the sum costs its reading too. Each one halves the sum at least, so that ends. 16 bytes of a Cortex-M0's flash.
+**Cost.** A home's own rise of half the sum costs its reading too. Each one halves the sum at least, so that ends. It takes 16 bytes of a Cortex-M0's flash.

@@ -12,7 +12,7 @@ Samples that come with use are kept only in a folder that no other user can ente
 
 **Test.** The three tests in the meter's `starts.rs` that pass, and `samples_that_come_with_use_are_not_kept_where_other_users_can_look`, fail without the fix. `a_boot_a_gap_or_a_restart_without_the_last_sample_marks_no_later_week` guards the sound home.
 `restarts_alone_mark_nothing` [has changed](replaced-tests.md#starts-that-showed-the-load).
-In 10,000 random attacks with boots, gaps, steps of the clock and restarts, a busy home and a frugal one had the same marks and lost the same readings. They left out the restart after an idle interval.
+In 3,000 random attacks with boots, gaps, steps of the clock and restarts, a busy home and a frugal one had the same marks and lost the same readings. They left out the restart after an idle interval.
 
 **Cost.** A sound home has its invoice marked if it boots, or has a gap, between the end of a stay and its statement. Either already marked the stay in which it fell.
 So does each restart that finds no sample in memory. Each such start or gap writes the outbox once more.
