@@ -11,6 +11,9 @@ use sqlx::AssertSqlSafe;
 use std::collections::{BTreeSet, HashMap};
 use std::path::Path;
 
+const TABLE: &str = "moves";
+const COPIES: &str = "move_copies";
+
 /// Records the moves in a CSV file with the columns `meter` and `day`, or with `undo` forgets them.
 /// Returns how many rows were good, and the bad ones. A file may be given any number of times.
 pub async fn record_moves(store: &Store, path: &Path, undo: bool) -> anyhow::Result<(usize, Vec<BadRow>)> {
@@ -37,14 +40,14 @@ pub async fn record_moves(store: &Store, path: &Path, undo: bool) -> anyhow::Res
     for (_, meter, day) in &moves {
         let (meter, day) = (signed(*meter), day.to_string());
         let checksum = checksum(&(meter, &day));
-        let query = match undo {
-            true => sqlx::query("DELETE FROM moves WHERE meter = $1 AND day = $2").bind(meter).bind(day),
-            false => {
-                let sql = "INSERT INTO moves VALUES ($1, $2, $3) ON CONFLICT DO NOTHING";
-                sqlx::query(sql).bind(meter).bind(day).bind(checksum)
-            }
-        };
-        query.execute(writer.sql()).await?;
+        for table in [TABLE, COPIES] {
+            let sql = match undo {
+                true => format!("DELETE FROM {table} WHERE meter = $1 AND day = $2"),
+                false => format!("INSERT INTO {table} VALUES ($1, $2, $3) ON CONFLICT DO NOTHING"),
+            };
+            let query = sqlx::query(AssertSqlSafe(sql)).bind(meter).bind(&day);
+            (if undo { query } else { query.bind(checksum) }).execute(writer.sql()).await?;
+        }
     }
     writer.commit().await?;
     Ok((moves.len(), bad))
@@ -61,19 +64,24 @@ pub(crate) struct Moves {
 impl Moves {
     /// The caller must ask whose are damaged.
     pub async fn of(store: &Store, meters: &[MeterId]) -> anyhow::Result<Self> {
-        Self::select(store, &format!("meter IN ({})", list(meters.iter().copied()))).await
+        Self::select(store, TABLE, &format!("meter IN ({})", list(meters.iter().copied()))).await
     }
 
     /// It fails if any is damaged.
     pub async fn between(store: &Store, first: i64, last: i64) -> anyhow::Result<Self> {
-        Self::select(store, &format!("meter BETWEEN {first} AND {last}")).await?.all_sound()
+        Self::select(store, TABLE, &format!("meter BETWEEN {first} AND {last}")).await?.all_sound()
     }
 
     /// All the moves of these days. It fails if any is damaged, since one whose meter has changed is not found under its own.
     ///
-    /// It reads the table, and not its index, from which a row can go with no checksum to show it.
+    /// It reads the table, and not its index, from which a row can go with no checksum to show it. One can go from
+    /// the table too, so each sound copy counts as well.
     pub async fn scan(store: &Store, first_day: Date, last_day: Date) -> anyhow::Result<Self> {
-        Self::select(store, &format!("day || '' BETWEEN '{first_day}' AND '{last_day}'")).await?.all_sound()
+        let days = format!("day || '' BETWEEN '{first_day}' AND '{last_day}'");
+        let mut moves = Self::select(store, TABLE, &days).await?.all_sound()?;
+        let copies = Self::select(store, COPIES, &days).await?;
+        copies.days.keys().for_each(|&meter| moves.complete(meter, &copies));
+        Ok(moves)
     }
 
     /// Adds whatever another has for this meter.
@@ -142,9 +150,9 @@ impl Moves {
         Ok(self)
     }
 
-    async fn select(store: &Store, condition: &str) -> anyhow::Result<Self> {
+    async fn select(store: &Store, table: &str, condition: &str) -> anyhow::Result<Self> {
         // An order by meter would have a scan read the index.
-        let sql = format!("SELECT meter, day, checksum FROM moves WHERE {condition} ORDER BY day");
+        let sql = format!("SELECT meter, day, checksum FROM {table} WHERE {condition} ORDER BY day");
         let query = sqlx::query_as::<_, (i64, String, i64)>(AssertSqlSafe(sql)).persistent(false);
         let mut moves = Self::default();
         for (meter, day, stored) in query.fetch_all(store.pool()).await? {

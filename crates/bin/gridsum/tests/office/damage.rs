@@ -17,6 +17,8 @@ on_both!(
     a_damaged_move_is_in_no_call,
     a_damaged_index_hides_no_move,
     a_damaged_index_leaves_no_meter_out_of_a_run,
+    a_lost_row_hides_no_move,
+    a_lost_row_leaves_no_meter_out_of_a_run,
     a_damaged_statement_of_an_earlier_period_is_nobodys_history,
     damaged_means_show_no_neighbour,
     a_damaged_count_of_adoptions_hides_no_amendment,
@@ -223,6 +225,94 @@ fn a_damaged_index_leaves_no_meter_out_of_a_run(database: Option<String>) {
     hide_last_row(&town, "enrolments", 6);
     let said = town.run(3, INVOICES).1;
     assert!(said.contains("found only 2 of the period's 3 enrolments"), "{said}");
+}
+
+/// One flipped bit can take a row from a table of PostgreSQL. Here it is deleted.
+fn a_lost_row_hides_no_move(database: Option<String>) {
+    let town = town(database, &[("Harbour", 4..6)]);
+    let [_, week] = weeks(&town);
+    town.send(&town.open_office(), [honest(&week, 4)]);
+    let invoice = format!("{INVOICES} --meter 4");
+    let unmoved = town.run(0, &invoice).0;
+    town.write("moves.csv", "meter,day\n4,2025-10-30\n");
+    town.run(0, "moves moves.csv");
+    let moved = town.run(0, &invoice).0;
+    assert_ne!(moved, unmoved);
+    change(&town, "DELETE FROM moves", None);
+    assert_eq!(town.run(0, &invoice).0, moved);
+    town.run(0, "moves --undo moves.csv");
+    assert_eq!(town.run(0, &invoice).0, unmoved);
+}
+
+/// Later amendments do not make up for it.
+fn a_lost_row_leaves_no_meter_out_of_a_run(database: Option<String>) {
+    let mut town = town(database, &[("Farm", 0..1), ("Harbour", 4..7)]);
+    weeks(&town);
+    let _office = town.open_office();
+    change(&town, "DELETE FROM enrolments WHERE meter = 6", None);
+    stops(&town, INVOICES, "has only 3 of its 4 rows");
+    town.enrol(1024, "Farm", &[4, 30]);
+    town.await_office();
+    stops(&town, INVOICES, "has only 5 of its 6 rows");
+}
+
+/// Changes the SQLite file. `damage` is also told where the first page of this table's index begins.
+fn damage_index(town: &Town, table: &str, damage: impl FnOnce(&mut [u8], usize)) {
+    let rest = format!("sqlite_schema, pragma_page_size() WHERE type = 'index' AND tbl_name = '{table}'");
+    let page = select(town, &["(rootpage - 1) * page_size"], &rest)[0].parse().unwrap();
+    town.runtime.block_on(async {
+        let store = Store::open(&town.database).await.unwrap();
+        sqlx::raw_sql("PRAGMA wal_checkpoint(TRUNCATE)").execute(store.pool()).await.unwrap();
+        store.pool().close().await;
+    });
+    let mut bytes = std::fs::read(&town.database).unwrap();
+    damage(&mut bytes, page);
+    std::fs::write(&town.database, bytes).unwrap();
+}
+
+/// The index's second pointer comes to lead to its first entry. Meter 4 would get two exact invoices for one week.
+#[test]
+fn a_damaged_index_bills_no_statement_twice() {
+    let town = town(None, &[("Harbour", 4..7)]);
+    let [_, week] = weeks(&town);
+    town.send(&town.open_office(), [4, 5, 6].map(|meter| honest(&week, meter)));
+    damage_index(&town, "statements", |bytes, page| bytes.copy_within(page + 8..page + 10, page + 10));
+    stops(&town, INVOICES, "the index of `statements` is damaged");
+}
+
+/// The index's pointer to its last page comes to lead to its first, which has more entries. So the count is no help.
+#[test]
+fn a_damaged_index_puts_no_meters_in_the_place_of_others() {
+    let town = town(None, &[("Harbour", 0..5000)]);
+    weeks(&town);
+    drop(town.open_office());
+    damage_index(&town, "enrolments", |bytes, page| {
+        let first = page + usize::from(u16::from_be_bytes([bytes[page + 12], bytes[page + 13]]));
+        bytes.copy_within(first..first + 4, page + 8);
+    });
+    let output = town.command(INVOICES).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        output.status.code() == Some(3) && said.contains("the index of `enrolments` is damaged"),
+        "{said}"
+    );
+}
+
+/// Meter 0 is silent. If the means were forgotten, its two estimates would differ by meter 51's statement.
+#[test]
+fn a_damaged_index_hides_no_means() {
+    let town = town(None, &[("Harbour", 0..52)]);
+    let ([_, week], office) = (weeks(&town), town.open_office());
+    town.send(&office, (1..51).map(|meter| statement(&week, meter, WEEK, |_| 100)));
+    let invoice = format!("{INVOICES} --meter 0");
+    let first = town.run(0, &invoice).0;
+    town.send(&office, [statement(&week, 51, WEEK, |_| 0)]);
+    drop(office);
+    damage_index(&town, "settings", |bytes, page| {
+        let name = bytes[page..].windows(9).position(|it| it == b"means 676").unwrap();
+        bytes[page + name + 8] ^= 1;
+    });
+    assert_eq!(town.run(0, &invoice).0, first);
 }
 
 /// The meter would cut its period on the wrong day, and both invoices would be exact.

@@ -33,7 +33,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-const SCHEMA_VERSION: &str = "4";
+const SCHEMA_VERSION: &str = "5";
 /// For statements that were taken before the office knew that their key had been replaced. They are only evidence.
 /// It is apart from the schema, so that a backup which lacks it can be restored.
 const SUPERSEDED: &str = "CREATE TABLE IF NOT EXISTS superseded_statements

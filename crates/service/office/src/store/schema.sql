@@ -66,6 +66,14 @@ CREATE TABLE moves (
     PRIMARY KEY (meter, day)
 );
 
+-- The same rows again. A row can go from a table with no checksum to show it.
+CREATE TABLE move_copies (
+    meter    BIGINT NOT NULL,
+    day      TEXT NOT NULL,
+    checksum BIGINT NOT NULL,
+    PRIMARY KEY (meter, day)
+);
+
 -- The statement has each figure and the meter's signature. A blank one has no metered intervals.
 -- It is billed for its believed intervals, and the rest are estimated. over_class is 1 if the meter exceeded its class.
 -- If it carries the energy of blank stays, import_kwh and export_kwh are only its own stay's part.

@@ -723,6 +723,34 @@ fn a_log_that_is_old_at_the_start_still_waits_some_seconds_for_its_seat() {
     });
 }
 
+/// However far the others have gone on, only the totals and the list on its disk take the place of a log.
+#[test]
+fn a_log_that_is_far_behind_stays_until_its_totals_and_list_are_saved() {
+    for has_totals in [false, true] {
+        Runner::default().start(async |context| {
+            let (second, seat) = leave_log(&context).await;
+            let (worker, membership_writer, _tasks) =
+                Worker::start(context.child("second"), second).await.unwrap();
+            let publish = |interval| {
+                let mut totals = unsigned_totals();
+                totals.signed.summary.interval = interval;
+                worker.archive().add_totals(totals);
+            };
+            (u64::from(!has_totals)..3 * BEYOND).for_each(publish);
+            if !has_totals {
+                worker.archive().add_list(0, Arc::default());
+            }
+            membership_writer.take_seat(0, seat);
+            context.sleep(Duration::from_secs(100)).await;
+            assert!(worker.progress().contains_key(&0) && has_log(&context).await, "{has_totals}");
+            publish(0);
+            worker.archive().add_list(0, Arc::default());
+            context.sleep(Duration::from_secs(2)).await;
+            assert!(worker.archive().is_saved(0) && !has_log(&context).await, "{has_totals}");
+        });
+    }
+}
+
 /// It does not know of the adoption yet, and learns again what its operator has approved only a moment after a start.
 #[test]
 fn a_newcomers_waiting_reports_outlast_a_restart() {
