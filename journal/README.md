@@ -246,7 +246,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
+- [index-hides-means](bug-index-hides-means.md): one flipped bit in an index let two estimates show a neighbour's statement.
 - [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.
+- [index-repeats-rows](bug-index-repeats-rows.md): one flipped bit in an index billed a statement twice.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
@@ -440,6 +442,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
+- [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
 - [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.

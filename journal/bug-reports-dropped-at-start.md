@@ -20,3 +20,7 @@ By reading, the round that opens late only replays its own log, as after any res
 A round that opens and then fails on its disk still gives up its log. That node is one of the faults, and an audit takes the reports from another.
 A third attack gave a restarted worker its seat after 0 to 3,000 s, with 8, 9 or 38 intervals published, and with or without the list: 36 cases. No log was given up before its reports were due to go, nor without its list.
 With 38 and the list, the log went with no round seen open, even if the seat came in time. By reading, a round whose list is saved is retired at once if it is more than `notice_intervals` behind. That node then lacks that interval's reports.
+
+Someone else looked into that, and **it loses no reading.** Such a round goes only once the interval's signed totals and its list are on this disk. So the readings are already counted, and meters are answered from the list.
+`a_log_that_is_far_behind_stays_until_its_totals_and_list_are_saved` holds back each of the two, 36 intervals behind, and the log stays. Without the list it goes only when the list itself is due to.
+By reading, the node lacks only the stubs for an audit, like any node that was away while the interval was counted. By default those go after 8 intervals anyway, and the notice is 12, unless the interval was published late. An audit takes them from an operator that counted.

@@ -571,6 +571,12 @@ The first demands exactly the two meters that exceed their class, where it deman
 |---|---|---|
 | `a_copy_is_made_again_if_a_last_write_or_rename_falls_into_it` | Yes. It tested only the loop, and still passed when `Snapshot::take` did not use that. | It takes a real snapshot, which a pipe holds up until a file has been written and another renamed. It failed 300 runs of 300 without the fix, and passed 300 with it. The old test stays unchanged, as `a_read_is_repeated_after_a_rename_alone_and_after_a_write_alone`. |
 
+Someone who did not write the change has checked it. **It is stricter.** No line of the old test has gone. If `take` does not use the loop, only the new test fails, and did so in 300 runs of 300.
+If the loop never repeats, both fail. If it overlooks a write, only the old one does, so both are needed.
+
+**It does not depend on timing.** The copy cannot pass the pipe before both changes are made. If it has reached the pipe, the test's open releases it and its seek fails. If not, it finds the renamed file. Either way the folder has changed, and it starts again.
+It passed 3,000 runs of 3,000, sixteen at a time, on tmpfs with one core and on a disk with four. It could hang only if an unchanged folder were listed in two orders, or if the copy no longer began with a seek.
+
 ## Whom a meter asks
 
 These were expected failures, and now pass. Their times, seeds and demands are the same.

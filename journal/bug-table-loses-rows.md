@@ -1,0 +1,18 @@
+# table-loses-rows: one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run
+
+**Fixed.** If a row went from the office's table of moves or of enrolments, one exact invoice could bill two households, or a run could leave a meter out and still succeed.
+
+**How it showed.** In an attack on [index-hides-rows](bug-index-hides-rows.md), which flipped bits in the files of PostgreSQL 15, with its default of no checksums. It aimed at the headers of pages and rows.
+Of 15 flips in `moves`, seven gave a wrong exact invoice. Of 15 in `enrolments`, seven left a meter out.
+
+**Cause.** There one bit makes a row invisible to the index and to a scan alike, and the row's checksum goes with it.
+
+**Fix.** Each move is also stored in `move_copies`, and a run takes the moves of both tables. A setting counts the rows of `enrolments`, and a run over all meters stops at once if the table has fewer.
+
+A call still goes by `moves` alone, so a meter may state two households as one, whose invoices are apportioned and marked. `invoices --meter` finds no invoice for a meter whose only row is lost.
+
+**Test.** `a_lost_row_hides_no_move` and `a_lost_row_leaves_no_meter_out_of_a_run`, each on SQLite and on PostgreSQL. All four fail without the fix.
+The 30 flips were run again. Each stopped the run, or changed nothing.
+
+**Cost.** The schema's version is 5, and a database of an earlier one is refused. Each move is written and read twice, which was not timed.
+Only `moves --undo` forgets a move: deleting its row of `moves` no longer does.
