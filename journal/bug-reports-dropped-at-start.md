@@ -22,5 +22,5 @@ A third attack gave a restarted worker its seat after 0 to 3,000 s, with 8, 9 or
 With 38 and the list, the log went with no round seen open, even if the seat came in time. By reading, a round whose list is saved is retired at once if it is more than `notice_intervals` behind. That node then lacks that interval's reports.
 
 Someone else looked into that, and **it loses no reading.** Such a round goes only once the interval's signed totals and its list are on this disk. So the readings are already counted, and meters are answered from the list.
-`a_log_that_is_far_behind_stays_until_its_totals_and_list_are_saved` holds back each of the two, 36 intervals behind, and the log stays. Without the list it goes only when the list itself is due to.
+`a_log_that_is_far_behind_stays_until_its_totals_and_list_are_saved` holds back each of the two, 36 intervals behind, and the log stays. With the totals alone it goes only when the list is due to, or when its epoch has ended.
 By reading, the node lacks only the stubs for an audit, like any node that was away while the interval was counted. By default those go after 8 intervals anyway, and the notice is 12, unless the interval was published late. An audit takes them from an operator that counted.
