@@ -581,6 +581,9 @@ These were expected failures, and now pass. Their times, seeds and demands are t
 | `two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare` | Its body is now a function, which the new expected failure `nor_one_whose_link_is_slower_still` shares. |
 | `two_lying_relays_and_one_overtaking_copy_do_not_make_a_receipt_late` | It no longer tells the late receipt from other violations. Any fails it. |
 
+Someone who wrote none of this compared each with its old text, and found all three as strict. Their times, seeds, starts and limits are unchanged, and each demand that was expected to fail must now hold.
+The first only gains a case. Its helper is given `World::new`, as before. The second still plays 350 ms beside liars at 350 and 1,900 ms, from the same seven starts. The third is stricter, as no violation is excused.
+
 In the simulator, none of seeds 0 to 199 still had an honest compact batch announced after the close. `seeds_keep_every_promise_with_compact_batches_across_the_cutoff` plays them again, and ten with handovers or accidents, with no batch counted as short.
 About a quarter then have such a batch, and an eighth have one after the cutoff. Three added trials of load cut the limit to their scale. No existing test has changed for this.
 
