@@ -143,6 +143,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
 - [booted-together](bug-booted-together.md) (open): a restored machine relies on others that have booted too.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
+- [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md): beside two faulty operators, `busy` kept a relayed meter from its receipt for over a minute.
 - [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
 - [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.
 - [card-stops-gateways](bug-card-stops-gateways.md): one character in a card stopped every gateway.

@@ -27,3 +27,10 @@ So no liar's turn or wish to wait holds the poll up, and a committee that gives 
 
 **Cost.** Up to four short polls for a report, and none if a relay brings the whole receipt. In 1,200 fresh seeds with relays, none failed before or after. They delivered 5% more datagrams, and 25,216 reports ended as saved where 25,217 had. It was not measured on real links under load.
 Together with the last fixes of [near-denial-strands-meter](bug-near-denial-strands-meter.md) and [liars-first-turns](bug-liars-first-turns.md), it takes 744 bytes of the Cortex-M0's flash.
+
+**Attack.** Someone else played the meter's core with and without the fix, against model operators, in 60,000 random stories. Liars said `pending`, `busy` or `missing`, answered late, or brought parts of receipts. Acks took up to 5 s, and links lost up to three tenths.
+With one or two overtaking copies, late receipts fell from 298 to 3 of 6,788. Without copies, on links of every kind, they fell from 326 to 306 of 12,084. Nothing spun or panicked, and a stalled committee got no more datagrams.
+Three copies still give the liars second turns: that is [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md).
+
+The attack found one fault in the fix. In 8,597 stories, an operator was sent two datagrams within 250 ms, as when it was polled and then asked to relay at once. The wire format says not to, and after a stall each is one more question to a node that may be busy.
+The next relay is now asked 0.3 s after the last poll at the soonest, and no story has such a pair. `an_operator_is_not_polled_and_asked_to_relay_at_once` fails without that.

@@ -25,3 +25,6 @@ Fetching from several sources at once was not built. It takes a buffer of up to 
 `quick_rivals_do_not_keep_a_meter_from_the_short_question` guards the narrow links.
 
 **Cost.** After a rotation, one question for the next handover is a kilobyte long.
+
+**Attack.** Someone else played it in [the attack on near-denial-strands-meter](bug-near-denial-strands-meter.md), with paths that were narrow to some operators or to all. Liars served true handovers quickly, and then dribbled the next or offered its rival.
+On production's timetable, 522 starts on such paths had 203 late readings for 204, and rivals took 21 of 493 meters both times. Nothing was found.

@@ -46,3 +46,9 @@ Of 10,710 readings, 8,026 were on time, and 8,027 without the fix. The rest had 
 The outages that differed most were played with 60 starts each: 6,750 of 6,960 on time, and 6,739 without the fix. With the fix or without, no meter sent more than 55 requests for handovers in a minute.
 The attack found the costs of hints and of a short notice. With a notice of six minutes, 14 of 14,960 readings were late, and 4 without the fix. With twelve minutes or more it was no worse.
 Its relays gave receipts however many operators were dead. It did not play a signed refusal, as of a wrong key or class, beside dead sources, nor a fleet's load on real servers.
+
+Someone else attacked the second fix, together with that of [liars-first-turns](bug-liars-first-turns.md), in 11,200 random starts of the meter's core, before and after. There were seven timetables, with intervals from a minute to an hour, and one whose cutoff is after the next close.
+Clocks were up to 450 s off, round trips took up to 44 s, and there were up to three gateways, of which all but one could lie. Liars held their refusals back for the quiet time, denied just within each timeout, sent junk, offered the true handover only now and then, or changed their ways at random.
+Of 7,115 meters beside no rival, 119 were stuck before, and none after. Their late readings fell from 38,010 to 11,675, and on good or narrow links from 1,053 to 1,041. Their questions took 111 KB for 160. Nothing spun or panicked.
+Some 50 starts had more late readings than before, most of them on slow links. Rivals took 1,713 of 4,085 meters, where they had taken 1,716. One was taken that had not been. Its link failed within 3 s of its start, which left it only liars to hear.
+Restarts, steps of the clock and real servers were not played.
