@@ -10,7 +10,7 @@ The check's new case `relayed-busy` then showed it with real processes, in progr
 **Fix.** Once `f + 1` operators have given verdicts, or said `busy` after the cutoff, a turn takes at most 8 s of the time after the cutoff. Until then, `busy` after the cutoff ends a turn in 0.3 s, as other notices do. Two liars alone cannot shorten the others' turns.
 
 **Test.** `relays_that_are_busy_after_a_stall_keep_no_meter_from_its_receipt_for_a_minute` fails without the fix. `busy_relays_make_a_meter_ask_little_more_often` bounds the datagrams.
-None of the 8,069 is late now. `relayed-busy` was played once with the fix, and kept every rule. Its last answer came 57.4 s after the totals.
+None of the 8,069 is late now, and 200 fresh seeds with relays pass. `relayed-busy` was played once with the fix, and kept every rule. Its last answer came 57.4 s after the totals.
 
 **Cost.** While three or more operators say `busy`, a meter asks every 8 s and not every 18. If all do so until it gives up, it sends 25 datagrams for 15.
 With the mend of the poll's timing, it takes 120 bytes of the Cortex-M0's flash.
