@@ -82,6 +82,9 @@ pub(crate) const LAG_MS_MAX: u64 = 20_000;
 pub(crate) const LAG_PARTS: u64 = 3;
 /// A peer is taken to be alive for the time of this many statuses after its last.
 pub(crate) const ALIVE_STATUSES: u64 = 10;
+/// A seal waits for a silent peer for the time of this many. That spans a round trip of 2 s, which TCP can take between two
+/// flights, or three syncs of 0.7 s. A peer that has just died delays the totals by as much.
+pub(crate) const AWAITED_STATUSES: u64 = 25;
 /// This many requests for a missing branch go to the operators that sealed it, before others are asked in turn. That is
 /// enough for a usual fork, however slow the links.
 pub(crate) const SEALER_REQUESTS: u32 = 6;

@@ -239,6 +239,45 @@ fn so_do_hundreds_that_reached_an_operator_two_seconds_away() {
     assert_eq!(lone_reports_counted(200, 2_000, 20), 200, "known issue: far-lone-holder");
 }
 
+/// Operator 7 alone gets 30 reports. Its messages are held back during each of these times, which count from the close,
+/// and then all come at once. Returns how many of the 30 count, and how long after the cutoff operator 1 has the totals.
+fn close_with_silences(silences: &[std::ops::Range<u64>]) -> (u64, u64) {
+    let (mut bench, mut held) = (Bench::new(&[50 + 30]), Vec::new());
+    bench.send_own_numbers(0..50);
+    while bench.node(1).totals.is_none() {
+        assert!(bench.now < CUTOFF_MS + 60_000, "the totals are overdue");
+        if bench.now == CUTOFF_MS - 100 {
+            bench.send(&Vec::from_iter((50..50 + 30).map(|meter| bench.report(meter, 1))), &[7]);
+        }
+        let is_silent = silences.iter().any(|silence| silence.contains(&bench.now));
+        let waiting = std::mem::take(&mut held).into_iter().chain(bench.in_flight.drain(..));
+        let going: Vec<_>;
+        (held, going) = waiting.partition(|(from, _, _)| is_silent && from.operator.0 == 7);
+        bench.in_flight.extend(going);
+        bench.run_until(bench.now + 20);
+    }
+    let counted = bench.node(1).totals.as_ref().expect("it has them").statements[0].counted;
+    (counted - 50, bench.now - CUTOFF_MS)
+}
+
+/// They wait for two syncs of its disk, or for a round trip of its link.
+#[test]
+fn so_do_those_of_an_operator_whose_messages_come_in_bursts() {
+    for gap_ms in [1_000, 1_400, 2_100] {
+        let starts = (0..2).map(|burst| CUTOFF_MS - 100 + burst * (gap_ms + 20));
+        let silences = Vec::from_iter(starts.map(|start| start..start + gap_ms));
+        assert_eq!(close_with_silences(&silences).0, 30, "{gap_ms} ms apart");
+    }
+}
+
+#[test]
+fn a_peer_that_falls_silent_for_good_is_waited_for_until_a_fixed_time_after_its_last_word() {
+    for (early_ms, due_ms) in [(100, 2_300), (1_500, 900), (3_000, 0)] {
+        let (counted, took_ms) = close_with_silences(std::slice::from_ref(&(CUTOFF_MS - early_ms..u64::MAX)));
+        assert!(counted == 0 && (due_ms..due_ms + 500).contains(&took_ms), "{early_ms} ms: {took_ms} ms");
+    }
+}
+
 /// It has ended its lane, and so never says that it is checking.
 #[test]
 fn a_peer_that_keeps_the_ids_of_a_batch_to_itself_is_waited_for_no_longer_than_one_that_is_checking() {
