@@ -142,6 +142,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [boot-clears-unconfirmed-clock](bug-boot-clears-unconfirmed-clock.md): a boot kept a wrong clock's earlier stays from being marked.
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
 - [booted-together](bug-booted-together.md) (open): a restored machine relies on others that have booted too.
+- [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
 - [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
 - [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.

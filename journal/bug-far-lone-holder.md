@@ -1,6 +1,6 @@
 # far-lone-holder: hundreds of readings that only a very far operator holds are left out
 
-**Open.** If readings reach just one far operator in the last seconds before the cutoff, and their meters send no more, those that its peers cannot fetch in their wait of 9 s are left out and told `late`, with no fault. At 1.5 to 2 s away each way that takes over a hundred, or near 2 s a dozen if its clock is slow or it is very busy. From nearer it takes more: 600 count at 1.25 s, and 3,000 at half a second. None was saved. Keep operators within half a second of each other.
+**Open.** If readings reach just one far operator in the last seconds before the cutoff, and their meters send no more, those that its peers cannot fetch in their wait of up to 9 s are left out and told `late`, with no fault. At 1.5 to 2 s away each way that takes over a hundred, or near 2 s a dozen if its clock is slow or it is very busy. From nearer it takes more: some 300 at once at a second. At half a second 370 counted with real processes, and 3,000 in a simulation. Tens of thousands are too many even for a near operator whose disk is slow. None was saved. Keep operators within half a second of each other.
 
 **How it showed.** It is what [the wait for a lane that is held up](bug-held-up-lane-sealed-out.md) leaves. On the round's test bench, with reports that came at eight times from 20 ms to 3.6 s before the cutoff:
 
@@ -17,10 +17,14 @@
 | 2 s, with a clock 1.2 s slow | 30 | all from 1.9 s before the cutoff, and at worst none |
 
 In the simulator of load, of 200,000 that reach one operator in the last 2 s, all count at 25 ms, two thirds at half a second, and a twenty-fifth at a second.
-If that operator's syncs also take 0.7 s, none count, and peers seal within 3.3 s, as they did before. That was not traced.
+If that operator's syncs also take 0.7 s, three fifths count at 25 ms, a fifth at half a second, and a hundredth at a second. [None did before](bug-bursty-holder-taken-for-dead.md).
+
+The bench does not model TCP, and real links do worse. In `farther-rush`, of some 370 that reach an operator a second away within 0.1 s, all counted with seed 601, and 85 were left out with seed 0.
+Its peers sealed 7 s after the cutoff, which is what a lane that lags by a second is given to settle. At half a second, in `far-rush`, all counted. No more than 370 were tried with real processes.
 
 **Cause.** A long batch must cross the link, then the request for its ids and the reply, and then the request for its reports and that reply. At 2 s those five crossings take 10 s. By that argument a few lone reports in a busy operator's long batch are lost too, though 30 beside 1,000 a second counted in six runs.
 The first request to a peer brings at most 169 reports, and each further round trip three times as many.
+A peer two seconds away can also be silent for a round trip, which is longer than the 2.5 s that a silent one is waited for. That was not run.
 
 **Tried.** Sending short batches whole, waiting for a lane that is held up, and taking ids that come late were all kept. To send every batch whole would take eight times the bytes just when a burst fills the links.
 A larger first request would let a liar hold up more of the window. Neither was built, and each would only move the limit: [no longer wait fits the deadline](bug-stalled-lone-holder.md), and some number of reports is too many for any wait.

@@ -1,6 +1,6 @@
 # farther-haul: liars can still make a far operator fetch too much
 
-**Open.** With two million meters, two liars can make the totals late, by 33 s in the worst trial, if an honest operator is two seconds away each way, or a second away behind a link of 300 Mbit/s or beside a tenth of hacked meters. At two seconds, slices of over 29,000 meters are at risk too. The totals are right. Keep operators within half a second of each other.
+**Open.** With two million meters, two liars can make the totals late, by 33 s in the worst trial with honest meters, if an honest operator is two seconds away each way, or a second away behind a link of 300 Mbit/s. Beside a tenth of hacked meters a second is too far on any link, or half a second if its syncs take 0.7 s, and at two seconds they can be over a minute late. At two seconds, slices of over 29,000 meters are at risk too. The totals are right. Keep operators within half a second of each other.
 
 **How it showed.** In the simulator of load, in seconds from the cutoff, of 60 allowed:
 
@@ -10,6 +10,9 @@
 | 300 Mbit/s | 48 | **63** | **87** | **93** |
 
 If a tenth of the meters also [send to the far operator alone](bug-far-fetch.md), on links of a gigabit, `graft` takes 44 s at half a second and **64** to **71** at a second, and `haul` 23 and **75**.
+
+On links of 10 Gbit/s, with compact batches and a tenth of the meters telling the far operator another reading, `graft` takes **63** s at half a second with syncs of 0.7 s, and `haul` **106** s at a second with such syncs.
+At 1.5 s even `phantom` takes 57 to **71** s, by the seed. At 2 s several such trials had no totals when they ended, 120 s after the cutoff.
 
 The simulator does not model TCP's window. At these distances a real connection needs buffers of tens of megabytes to do as well.
 

@@ -35,3 +35,12 @@ More readings than can be fetched in 9 s [are left](bug-far-lone-holder.md).
 - With liars and honest meters, all 49 took exactly as long as before.
 - With liars and a tenth of hacked meters, 98 took from 9 s less to 5 s more. Of all trials, 54 were late both with the fix and without, as in [farther-haul](bug-farther-haul.md), but not the same 54.
   One came in time, and `phantom` at 1.5 s went from 59.8 s to 61.1 s. At twelve distances around that, before debts were counted, it took from 11 s less to 4 s more.
+
+**Attack.** Someone who did not write the fix found no regression, but found that it was not enough. Keep it.
+
+- With real processes, `far-rush` and `farther-rush` still broke B11, and a holder with slow syncs still lost its hoard. The cause was [an older bug](bug-bursty-holder-taken-for-dead.md), which is now fixed.
+- The trial of `phantom` at 1.5 s is scatter. Over 40 seeds it takes 56.5 to 71.1 s with the fix and 56.1 to 78.5 s without. The means are 61.4 and 63.6 s, and 26 and 28 are late. It belongs to [farther-haul](bug-farther-haul.md).
+- Four new lies were laid over `phantom`, `haul`, `graft` and `hold`. A liar keeps its end from all, or from all but two. Or it spoils its tags, answers no pull, and gives the ids only after the request is given up, true or false.
+  With no such lie and with liars that say that they are checking, that made 192 trials of load, each with the fix and without. They had an operator up to a second away, and honest or hoarding meters.
+  All had totals, each sum was exact, none counted fewer readings, and the same 18 were late. The most that the fix added was 9.5 s, for a hoard a second away, and 7.3 s for a liar that keeps its end.
+- Memory was checked only by reading. The batch that is set aside is one for each peer, a reply must fill just the gaps that were asked for, and the batch returns within the bound on those that wait.

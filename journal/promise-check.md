@@ -323,6 +323,8 @@ A meter that sends to each operator then waits a quarter of the time that it has
 | `calendar-restored-three` | All three are restored. | **DB5:** the week got two calendars. It is [signers-restored-together](bug-signers-restored-together.md), now shown with real processes. |
 | `long-partition-busy` | As above. | **M3:** 311 and 428 meters, with 67 s at worst. |
 
+The two rushes were played again after their fixes. `far-rush` is now kept with both seeds, and `farther-rush` with 601 only: see [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md).
+
 The calendar cases were first played with their restores 20 s earlier. Those struck while the first `propose` still waited for two silent operators, so it found no calendar, and E2 broke.
 That was a fault of the new cases. Their times were moved, and DB5 had the same verdicts before and after.
 
