@@ -13,6 +13,7 @@ In `far-rush` one peer sealed within a second of the cutoff, and five at once 2.
 
 **Test.** `so_do_those_of_an_operator_whose_messages_come_in_bursts` fails without the fix. `a_peer_that_falls_silent_for_good_is_waited_for_until_a_fixed_time_after_its_last_word` has the limit.
 With real processes, and the node built for debugging, `far-rush` keeps every promise with seeds 0 and 601. `farther-rush` does with 601, and with 0 it [still loses 85](bug-far-lone-holder.md).
+With seed 0, `kill-two`, `pause-two`, `dying-at-cutoff`, `far-holder`, `slow-syncs-two-dead` and `slow-syncs-liars` keep every promise too. 460 fresh seeds of the simulator pass, half of them with compact batches.
 In the simulator of load, three fifths to seven eighths of that hoard of 200,000 now count from 25 ms away.
 
 **Cost.** An operator that dies or is cut off in the last 2.5 s before the cutoff, or just after it, holds up the totals until 2.5 s after its last status. That was a second at most. No message or format changes.
