@@ -1,8 +1,9 @@
 //! `gridsum-meter statement`.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use gridsum_billing::civil;
 use gridsum_billing::invoice::{Estimated, Flow, Invoice, band_names};
+use gridsum_billing::unbelieved::Grounds;
 use gridsum_meter::Identity;
 use gridsum_meter::billing::IssuedStatement;
 use gridsum_meter::home::statements;
@@ -44,8 +45,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn check(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow::Result<ExitCode> {
-    let read = || anyhow::Ok(serde_json::from_slice::<Invoice>(&std::fs::read(path)?)?);
-    let invoice = read()
+    let read = || {
+        let text = std::fs::read(path)?;
+        let grounds = serde_json::from_slice::<Grounds>(&text).unwrap_or_default();
+        anyhow::Ok((serde_json::from_slice::<Invoice>(&text)?, grounds))
+    };
+    let (invoice, grounds) = read()
         .with_context(|| format!("cannot use {}, which must be one invoice as JSON", path.display()))?;
     let covers = |(answer, calendar): &&(IssuedStatement, Calendar)| {
         civil::dates(calendar, answer.statement.stay).is_ok_and(|dates| dates.contains(&invoice.first_day))
@@ -60,6 +65,12 @@ fn check(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow
          Their energy is in this household's next statement with figures, which `--all` prints"
     );
     let wrong: Vec<_> = invoice.check(&answer.statement, calendar).iter().map(ToString::to_string).collect();
+    if let Some(doubt) = grounds.doubt(&invoice, &answer.statement, calendar).filter(|_| !wrong.is_empty()) {
+        bail!(
+            "cannot tell whether the invoice is right: {doubt}. Ask the utility why, and when the meter was \
+             enrolled, removed or given another key. `--all` prints what the meter stated"
+        );
+    }
     if json {
         println!("{}", json!({ "matches": wrong.is_empty(), "discrepancies": wrong }));
     } else {

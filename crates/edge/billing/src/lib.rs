@@ -39,5 +39,6 @@ pub mod civil;
 pub mod file;
 pub mod invoice;
 mod spot;
+pub mod unbelieved;
 
 pub use rust_decimal::Decimal;

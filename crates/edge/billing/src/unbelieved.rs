@@ -1,0 +1,67 @@
+//! The office believes a key only for the intervals in which it was enrolled. A home's folder does not say which
+//! those are, so its check can neither pass nor fail an invoice that is right but for that.
+
+use crate::carried::{own_part, place};
+use crate::invoice::Invoice;
+use gridsum_protocol::billing::{Calendar, Statement};
+use serde::Deserialize;
+
+/// What the office's invoice says of how it used the statement. Nothing proves it.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+pub struct Grounds {
+    basis: String,
+    unmetered_intervals: u16,
+}
+
+/// Why an invoice that differs from its statement may be right all the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
+    /// It is the statement, cut down by so many intervals.
+    #[error(
+        "it leaves out {0} of the statement's intervals, which is right only if this meter's key was not enrolled for them"
+    )]
+    CutDown(u16),
+    /// It is an estimate in the statement's place.
+    #[error(
+        "it is an estimate that makes no use of the statement, which is right only if the utility did not have that, \
+         or this meter's key was not enrolled for long enough, or the figures are beyond the meter's class"
+    )]
+    Unused,
+}
+
+/// Cuts a statement down to so many of its `metered` intervals.
+pub fn cut_down(mut statement: Statement, intervals: u64, metered: u64) -> Statement {
+    if intervals < metered {
+        statement.unmetered += (metered - intervals) as u16;
+        let figures = statement.import.iter_mut().chain(&mut statement.export);
+        figures.for_each(|figure| figure.kwh = (figure.kwh * intervals + metered / 2) / metered);
+    }
+    statement
+}
+
+impl Grounds {
+    /// The doubt about an invoice that has failed its [check](Invoice::check). There is none if it is wrong
+    /// even on these grounds.
+    pub fn doubt(&self, invoice: &Invoice, statement: &Statement, calendar: &Calendar) -> Option<Doubt> {
+        if !invoice.estimated || !invoice.is_for(statement, calendar) {
+            return None;
+        }
+        if matches!(&*self.basis, "history" | "peers" | "unknown") {
+            return adds_up(invoice).then_some(Doubt::Unused);
+        }
+        let own = place(statement, calendar);
+        let metered = own.end - own.start;
+        let left_out = self.unmetered_intervals.saturating_sub(statement.unmetered);
+        let believed = metered.checked_sub(left_out.into())?;
+        let cut = cut_down(own_part(statement, calendar), believed, metered);
+        (left_out > 0 && invoice.check_own_part(&cut, calendar).is_empty())
+            .then_some(Doubt::CutDown(left_out))
+    }
+}
+
+fn adds_up(invoice: &Invoice) -> bool {
+    let Invoice { lines, charges, total, .. } = invoice;
+    lines.iter().all(|line| line.flow.amount(line.kwh, line.price) == Some(line.amount))
+        && Invoice::sum(lines, charges, total.scale()) == Some(*total)
+}
