@@ -8,6 +8,7 @@ use gridsum_lab::testbed::Port;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 #[test]
 fn machines_that_share_no_disk_make_one_record() {
@@ -99,4 +100,48 @@ fn a_worker_restarts_from_its_slice_without_reading_the_roster_and_scans_again_i
     assert!(!log.contains("seated") && log.contains("cannot use"), "{log}");
     damage(&played.path("node/roster"));
     assert!(start().contains("scanned=true"));
+}
+
+#[test]
+fn a_damaged_roster_does_not_replace_a_sound_public_copy_and_is_not_read_again_and_again() {
+    let played = Played::generate("--meters 40");
+    let ports = [(); 3].map(|()| Port::reserve().unwrap());
+    let own = format!("{}:{}:{}", ports[0].address(), ports[1].address().port(), ports[2].address().port());
+    let others = (1..14).map(|number| format!("127.0.1.{number}:1"));
+    let hosts = Vec::from_iter([own].into_iter().chain(others)).join(",");
+    let prepare = format!("lab prepare scenario --hosts {hosts} --index 0 --state state --dir node");
+    expect(0, &mut played.gridsum(&format!("{prepare} --zero-at {}", now_ms() + 3_600_000)));
+    let start = || {
+        let log = std::fs::File::create(played.path("log")).unwrap();
+        let mut node = played.gridsum("node --config node/node.toml");
+        Guarded(node.env(mirror::OFF_VARIABLE, "1").stderr(log).spawn().unwrap())
+    };
+    let until = |holds: &dyn Fn() -> bool| {
+        let held = (0..1800).any(|_| {
+            std::thread::sleep(Duration::from_millis(50));
+            holds()
+        });
+        assert!(held, "{}", played.text("log"));
+    };
+    let public = || {
+        let mut files = played.path("node/data/public/rosters").read_dir().ok()?.flatten();
+        files.find(|it| !it.file_name().as_encoded_bytes().starts_with(b".")).map(|it| it.path())
+    };
+    let errors = || played.text("log").matches("the first roster is damaged").count();
+    let node = start();
+    until(&|| public().is_some() && played.text("log").contains("serving worker="));
+    drop(node);
+
+    // A file of this size, which takes no room, may be read once in 500 s.
+    let sound = std::fs::read(played.path("node/roster")).unwrap();
+    std::fs::remove_file(played.path("node/roster")).unwrap();
+    std::fs::File::create(played.path("node/roster")).unwrap().set_len(500_000_000).unwrap();
+    let _node = start();
+    until(&|| errors() > 0);
+    assert!(std::fs::read(public().unwrap()).unwrap() == sound, "the sound copy is gone");
+
+    std::fs::remove_file(public().unwrap()).unwrap();
+    until(&|| errors() > 1);
+    std::thread::sleep(Duration::from_secs(3));
+    assert_eq!(errors(), 2, "it is read again at once");
 }

@@ -70,7 +70,7 @@ impl Scrub {
                 lists.check(interval).await.map_err(io::Error::other)?;
                 size.is_ok() || !lists.is_saved(interval) || !shared.written.lock().lists.contains(&interval)
             }
-            Item::Roster(digest) => !needs_roster(shared, digest),
+            Item::Roster(digest) => !self.needs_roster(shared, digest),
             _ => shared.folder.is_sound(item)?,
         };
         if !is_sound {
@@ -84,6 +84,17 @@ impl Scrub {
             }
         }
         Ok(())
+    }
+
+    /// Whether the first roster is damaged or gone, and the operator's own file can take its place.
+    fn needs_roster(&mut self, shared: &Shared, digest: Hash) -> bool {
+        let file = File::open(shared.folder.path(Item::Roster(digest)));
+        if file.is_ok_and(|file| slice_roster::check_file(file, digest).is_ok()) {
+            return false;
+        }
+        let own_size = shared.node.first_roster.path().metadata().map_or(0, |about| about.len());
+        self.next_other += Duration::from_millis(own_size / BYTES_PER_MS);
+        is_own_roster_sound(shared)
     }
 }
 
@@ -100,12 +111,8 @@ fn others(shared: &Shared) -> Vec<Item> {
     written.documents.iter().copied().chain(roster).chain(adoptions).chain(lists).collect()
 }
 
-/// Whether the first roster is damaged or gone, and the operator's own file can take its place.
-fn needs_roster(shared: &Shared, digest: Hash) -> bool {
-    let file = File::open(shared.folder.path(Item::Roster(digest)));
-    if file.is_ok_and(|file| slice_roster::check_file(file, digest).is_ok()) {
-        return false;
-    }
+/// Reads all of the operator's own roster, and says what to do if it is damaged.
+pub(super) fn is_own_roster_sound(shared: &Shared) -> bool {
     let own = shared.node.first_roster.check();
     if let Err(error) = &own {
         tracing::error!("the first roster is damaged; copy it from another operator: {error:#}");
