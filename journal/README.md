@@ -164,7 +164,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [crowd-cuts-downloads](bug-crowd-cuts-downloads.md): a crowd of new connections cut every download.
 - [crowd-ends-audit](bug-crowd-ends-audit.md): one cut connection at each mirror ended an audit.
 - [crowd-outnumbers-places](bug-crowd-outnumbers-places.md) (open): a crowd of thousands closes readers that wait for a mirror.
+- [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
 - [daily-figures-by-clock](bug-daily-figures-by-clock.md): whoever set the clock got a figure for each day.
+- [damaged-own-roster](bug-damaged-own-roster.md): a damaged roster spoilt its public copy, and was read without a pause.
 - [damaged-record-loses-statement](bug-damaged-record-loses-statement.md): one damaged record lost a period.
 - [damaged-records](bug-damaged-records.md): one damaged file cost every receipt, or stopped the meter.
 - [damaged-totals-denied](bug-damaged-totals-denied.md): a mirror denied totals that waited for their repair.

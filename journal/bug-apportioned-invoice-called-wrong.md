@@ -14,4 +14,4 @@
 
 **Attack.** Its tests were run again under load. The code was only read, and no other road was found.
 
-**Attack by running.** In 18 fresh towns of real meters, each invoice was checked against the last statement that its meter had sent for those days. All 4,347 passed where the meter had one key throughout, and 473 of those were shares. Where it was enrolled, removed or given another key on the way, 51 of 376 did not, and each was marked as an estimate. Those were not examined. By reading, the office cuts such a statement down to its key's intervals, of which the check knows nothing.
+**Attack by running.** In 18 fresh towns of real meters, each invoice was checked against the last statement that its meter had sent for those days. All 4,347 passed where the meter had one key throughout, and 473 of those were shares. Where it was enrolled, removed or given another key on the way, 51 of 376 did not, and each was marked as an estimate. That was [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md).

@@ -11,3 +11,7 @@
 **Test.** `totals_that_cannot_be_written_again_are_not_denied`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** On seven real operators of two workers each, after a change of rows and a rotation. With a repair that could not be written, and with the folder of totals removed, each worker's mirror answered 500 for 12 to 16 s and never 404. The program from before the fix answered 404 in both.
+A worker whose store was older than its damaged public totals, and a wiped one, answered 500 or 503 and then 200. An interval in the future still got 404. Pruning was only read: it does not remove totals. No fault of the fix was found.
+A removed folder is made again only by a restart.

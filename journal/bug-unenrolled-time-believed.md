@@ -10,6 +10,6 @@
 
 **Test.** `a_key_is_not_believed_for_time_in_which_its_meter_was_not_enrolled`. It is the first reproduction, and fails without the fix.
 
-**Cost.** An honest meter that measured before it was enrolled, or after, gets a marked share, which its home's check calls different from the statement.
+**Cost.** An honest meter that measured before it was enrolled, or after, gets a marked share, which its home's check [cannot judge](bug-cut-down-invoice-called-wrong.md).
 
 **Attack.** Its tests were run again under load. The code was only read, and no other road was found.

@@ -591,3 +591,7 @@ About a quarter then have such a batch, and an eighth have one after the cutoff.
 Three expected failures now pass, and have lost only their marks: those of [replaced-report-not-repeated](bug-replaced-report-not-repeated.md), [restart-hides-small-leap](bug-restart-hides-small-leap.md)
 and [lost-records-forget-dip](bug-lost-records-forget-dip.md). The last has a new one for what is left.
 In the meter's tests and the firmware's, a new committee now keeps the timetable of the one before. No older test hands over on any but the usual timetable, so none is changed by that.
+
+## Invoices that a home cannot judge
+
+`statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` has [two more checks of an invoice](bug-cut-down-invoice-called-wrong.md). It keeps every demand that it had.
