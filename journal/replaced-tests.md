@@ -612,3 +612,7 @@ Someone who did not write the change has checked it. **They are as strict.** The
 `restarts_alone_mark_nothing` demanded no mark after restarts that had only the records, while another test demands one if a register leaps at such a restart. Only a mark that [shows the load](bug-marks-show-load.md) can meet both.
 Its restarts now hand the last sample on, as those on Linux do. Its times and demands are the same. A restart without that sample now marks its stay, and a new test demands that it marks no later one.
 `a_leap_that_a_home_could_have_caused_is_not_stated_as_exact_though_it_comes_as_the_program_starts` keeps its cases, and plays both kinds of restart.
+
+## Invoices that a home cannot judge
+
+`statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` has [two more checks of an invoice](bug-cut-down-invoice-called-wrong.md). It keeps every demand that it had.
