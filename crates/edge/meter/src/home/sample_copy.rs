@@ -4,6 +4,7 @@
 //! Without it the meter only marks more of its statements, so no failure here is an error.
 
 use super::Records;
+use super::memory_copy::MemoryCopy;
 use crate::{Meter, Sample};
 use gridsum_protocol::wire;
 
@@ -12,7 +13,7 @@ const NUMBER: u8 = u8::MAX - 1;
 
 /// Gives a meter that has just been opened the last sample of the process before.
 pub(super) fn load(meter: &mut Meter<Records>) {
-    let Some(bytes) = meter.store.storage.sample_copy.as_ref().and_then(|copy| copy.read()) else { return };
+    let Some(bytes) = copy_in_use(meter).and_then(MemoryCopy::read) else { return };
     let sample = bytes.get(..size_of::<[u64; 5]>()).and_then(|bytes| wire::decode(bytes).ok());
     if let Some(sample) = sample.filter(|sample| encode(meter, sample).as_ref() == Some(&bytes)) {
         meter.inherit(sample);
@@ -20,13 +21,17 @@ pub(super) fn load(meter: &mut Meter<Records>) {
 }
 
 pub(super) fn store(meter: &Meter<Records>) {
-    // Whoever can look into the folder sees when it is written, and samples that come with use would show the load.
-    if let Some(copy) = &meter.store.storage.sample_copy
-        && (!meter.config.is_paced_by_use || copy.is_out_of_sight())
+    if let Some(copy) = copy_in_use(meter)
         && let Some(bytes) = meter.recorder.last_sample().and_then(|sample| encode(meter, &sample))
     {
         copy.write_unsynced(&bytes);
     }
+}
+
+/// Whoever can look into the folder sees when it is written, and samples that come with use would show the load.
+fn copy_in_use(meter: &Meter<Records>) -> Option<&MemoryCopy> {
+    let copy = meter.store.storage.sample_copy.as_ref();
+    copy.filter(|copy| !meter.config.is_paced_by_use || copy.is_out_of_sight())
 }
 
 /// The checksum covers the boot, since only its uptimes can be compared.

@@ -503,3 +503,28 @@ fn the_return_from_a_dip_gives_no_reading_though_the_outbox_was_lost() {
     let readings = Vec::from_iter((FIRST + 110..FIRST + 120).filter_map(|it| home.meter.reading(it)));
     assert_eq!(readings, [501; 9]);
 }
+
+/// Import falls for good in the first week. A freeze over the second week's end then ends in a leap of that size.
+#[test]
+fn a_leap_that_passes_for_a_falls_return_marks_the_week_before() {
+    let (end, fall) = (2 * WEEK_TICKS, (1000..u64::MAX, Fault::Offset(0, -7000)));
+    let creeping = (end - 100..end + 100, Fault::Creeping(0));
+    // Small falls crowd the deep one out.
+    assert_right_or_marked(0, &[fall.clone(), (2000..2006, Fault::Sinking(0)), creeping.clone()]);
+    assert_right_or_marked(0, &[fall, creeping]);
+}
+
+/// By day the export register moves, so the home does not seem to stand still.
+#[test]
+fn so_does_one_that_comes_at_a_start_or_in_a_gap() {
+    let (end, fall) = (2 * WEEK_TICKS, (1000..u64::MAX, Fault::Offset(0, -20_000)));
+    let thaw = end + 33 * TICKS + 14;
+    let frozen = (end - 100..thaw, Fault::Frozen(0));
+    for hidden in
+        [(thaw..thaw + 1, Fault::Boot), (thaw..thaw + 1, Fault::Restart), (thaw - 40..thaw, Fault::Down)]
+    {
+        let faults = [fall.clone(), frozen.clone(), hidden, (2000..2006, Fault::Sinking(0))];
+        assert_right_or_marked(0, &faults);
+        assert_right_or_marked(0, &faults[..3]);
+    }
+}

@@ -85,3 +85,24 @@ fn nor_does_a_restart_after_an_idle_interval() {
         assert_eq!(seen(attack, 0, 1001), seen(attack, 0, 1201), "known issue: idle-restart-shows-load");
     }
 }
+
+#[test]
+fn a_prompt_restart_with_the_last_sample_shows_nothing_even_then() {
+    assert_eq!(seen(Attack::WarmRestart, 0, 1001), seen(Attack::WarmRestart, 0, 1201));
+}
+
+/// The register fell by 2.2 kWh in the first week, so a rise of half that may be its return.
+#[test]
+fn a_gap_marks_the_week_before_whether_or_not_its_rise_may_be_a_falls_return() {
+    let (world, end, load) = (World::new(), FIRST + 2 * WEEK, |_| (301, 0));
+    let marks = [1001, 1201].map(|wh| {
+        let mut home = Home::after(&world, 100, load);
+        home.registers.import_wh -= 2200;
+        home.sample(home.now() + 60_000);
+        home.live(FIRST + 101..end + 1, load);
+        home.registers.import_wh += wh;
+        home.live(end + 3..end + 6, load);
+        home.ask(&world, &day_and_night(FIRST + WEEK, 7), &[]).unwrap().remove(0).spread
+    });
+    assert_eq!(marks[0], marks[1]);
+}
