@@ -214,8 +214,10 @@ impl RegisterHistory {
             is_energy &= !is_jump;
             fall.is_recorded |= is_jump && fall.level_wh <= to_wh;
             let is_own = is_jump && !core::mem::replace(&mut is_taken[usize::from(fall.is_export)], true);
+            // A later reset may put its level out of reach. A small fall would then make a jump of each rise, for good.
+            let is_over = fall.level_wh <= to_wh || (fall.depth_wh < KEPT_DEPTH_WH_MIN && fall.is_believed());
             // What a home has used in a gap looks like a jump too, so the true one may be still to come.
-            fall.has_returned = is_own && fall.level_wh <= to_wh && !is_after_gap;
+            fall.has_returned = is_own && is_over && !is_after_gap;
             !fall.has_returned || fall.depth_wh >= KEPT_DEPTH_WH_MIN
         });
         for (is_export, level_wh, low_wh) in [(false, before[0], now[0]), (true, before[1], now[1])] {
