@@ -192,6 +192,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
 - [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
+- [fall-before-reset-silences](bug-fall-before-reset-silences.md) (open): a fall before a reset costs readings until the old level is reached.
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (open): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
 - [far-lone-holder](bug-far-lone-holder.md) (open): hundreds of readings that only a very far operator holds are left out.
@@ -364,6 +365,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
 - [restored-together](bug-restored-together.md): two restored machines vouch for each other.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
+- [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.
 - [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rival-handover-in-history](bug-rival-handover-in-history.md): a history took a handover on one operator's word.
 - [rival-handover-on-the-only-route](bug-rival-handover-on-the-only-route.md) (open): a meter that hears only a liar takes its handover.

@@ -11,3 +11,6 @@
 **Test.** `the_return_from_a_dip_gives_no_reading_though_the_outbox_was_lost` fails without the fix.
 
 **Cost.** A home's own rise of half the sum costs its reading too. Each one halves the sum at least, so that ends. It takes 16 bytes of a Cortex-M0's flash.
+
+**Attack.** 120 random homes had up to 39 falls of 1 Wh to 150 kWh, with swapped devices and registers and lost outboxes, and then three sound weeks, half of them with restarts. All together lost 5 more readings with the fix than without, all in the first week.
+They lost thousands either way, and [a fall before a deeper one](bug-fall-before-reset-silences.md) is one cause. No wrong figure was traced to this fix. Keep.

@@ -16,3 +16,8 @@ In 3,000 random attacks with boots, gaps, steps of the clock and restarts, a bus
 
 **Cost.** A sound home has its invoice marked if it boots, or has a gap, between the end of a stay and its statement. Either already marked the stay in which it fell.
 So does each restart that finds no sample in memory. Each such start or gap writes the outbox once more.
+
+**Attack.** A sound home lived four weeks with a sample each minute. A nightly pause of ten minutes inside an interval marked nothing, nor did a nightly restart with the last sample. One pause of two hours marked its week and the one that was still to be stated, and no later one.
+A nightly pause of two hours marked each week, with only the 64 intervals or so that its missed boundaries and the week's end account for. **A nightly restart without the last sample marks every week,** with 8 intervals. That is the cost above, and it also falls on samples that come with use, if the program has no private folder.
+Two bugs were found, and are fixed. [A rise that passed for a fall's return](bug-return-hides-thaw.md) escaped the mark. And a sample that an earlier process had left in `/dev/shm` still vouched for restarts after the samples had begun to come with use, though it was never renewed.
+It is now not read where it is not written: see `a_sample_that_is_no_longer_kept_up_to_date_does_not_vouch_for_a_restart`. Keep.

@@ -599,3 +599,7 @@ Someone who did not write the change has checked it. **They are as strict.** The
 `restarts_alone_mark_nothing` demanded no mark after restarts that had only the records, while another test demands one if a register leaps at such a restart. Only a mark that [shows the load](bug-marks-show-load.md) can meet both.
 Its restarts now hand the last sample on, as those on Linux do. Its times and demands are the same. A restart without that sample now marks its stay, and a new test demands that it marks no later one.
 `a_leap_that_a_home_could_have_caused_is_not_stated_as_exact_though_it_comes_as_the_program_starts` keeps its cases, and plays both kinds of restart.
+
+Someone who did not write the change has checked it. The test of leaps is stricter. **`restarts_alone_mark_nothing` is weaker:** it no longer demands that a restart with only the records marks nothing, and a home with such a restart each night now has every week marked.
+The new test does not make up for that, since it asks only about later weeks. For restarts that have the last sample it is as strict.
+The old demand cannot be kept. A leap of 9 kWh at such a restart must be marked, and a home's own use gives the same samples, so only a mark that shows the load would meet both. It is a cost of the fix, and is recorded there.

@@ -1,0 +1,15 @@
+# fall-before-reset-silences: a fall before a reset costs readings until the old level is reached
+
+**Open.** If a register falls by 500 Wh or more and is later reset under the same serial number, each rise of half that first fall between two samples costs its reading, until the register is back at its old level. With one sample in each interval that can be most readings. Give the meter a sample every few seconds.
+
+**How it showed.** In an attack on [lost-dip-returns-as-reading](bug-lost-dip-returns-as-reading.md), which is not its cause. After a dip of 600 Wh and a reset, a home with one sample in each interval lost over 540 of each week's 672 readings. With one in each minute it lost 2 in all.
+A fall of 1 Wh just before a reset cost every reading, at that pace too. That part is fixed.
+
+**Cause.** The watch for a fall's return ends only at a jump that reaches its old level, which the reset has put out of reach.
+
+**Tried.** A fall of under 500 Wh now ends its watch at any jump, once the register is believed again. It moves a figure no more than rounding does.
+That was not built for deeper falls. A home's use, or a part of another return, would end their watch, and the true return could then be billed as exact. A missing reading is the lesser harm.
+
+**Test.** `nor_does_a_larger_one_where_samples_are_far_apart` is expected to fail. `a_small_fall_just_before_a_reset_does_not_silence_a_meter` fails without the part that is fixed.
+
+**Cost.** The return from a fall of under 500 Wh can be taken for energy, if another rise has passed for it.
