@@ -616,3 +616,7 @@ Its restarts now hand the last sample on, as those on Linux do. Its times and de
 ## Invoices that a home cannot judge
 
 `statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` has [two more checks of an invoice](bug-cut-down-invoice-called-wrong.md). It keeps every demand that it had.
+
+Someone who did not write the change has checked it. The test of leaps is stricter. **`restarts_alone_mark_nothing` is weaker:** it no longer demands that a restart with only the records marks nothing, and a home with such a restart each night now has every week marked.
+The new test does not make up for that, since it asks only about later weeks. For restarts that have the last sample it is as strict.
+The old demand cannot be kept. A leap of 9 kWh at such a restart must be marked, and a home's own use gives the same samples, so only a mark that shows the load would meet both. It is a cost of the fix, and is recorded there.
