@@ -15,3 +15,11 @@ None of the 8,069 is late now, and 200 fresh seeds with relays pass. `relayed-bu
 **Cost.** While three or more operators say `busy`, a meter asks every 8 s and not every 18. If all do so until it gives up, it sends 25 datagrams for 15.
 With the mend of the poll's timing, it takes 120 bytes of the Cortex-M0's flash.
 Beside two faulty operators, an answer can still take 24 s from when the others stop being busy. So M3 holds only if operators that turn questions away for over 35 s are not counted as well.
+
+**Attack.** Someone else played the meter's core from before and after the fix against model operators, in 155,000 random stories. Meters had 0.5 to 60 s left, and some had clocks that were ahead. Round trips took up to 25 s, and links lost up to a fifth.
+Two liars were silent, said `pending`, `busy` or `missing`, answered late, or brought parts of receipts. Nothing spun or panicked. No reading missed the cutoff, or fell below three honest holders, that had not done so before.
+After a stall and a busy time, answers that took over a minute fell from 12,419 to 10,308 of 25,744, most of them on slow or lossy links. On a quick link with no loss and no copies there was none. With round trips of 5 s or more and neither, 23 were late that had not been.
+Two liars alone made meters send a stalled committee 2% more datagrams at most, as `busy` now ends a turn just as `missing` does.
+
+The cost is wider than is said above. A `busy` is never forgotten, so two liars and one honest `busy` keep turns at 8 s for the rest of a stall. That was 18% more datagrams on average, and 109 for 83 at most, in 400 s.
+Three verdicts shorten the turns too, even if the other operators are only silent.

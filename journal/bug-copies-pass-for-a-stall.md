@@ -15,3 +15,7 @@ Nor was a node built that keeps a replay's address for the verdict too. A strang
 **Test.** `nor_by_copies_that_overtake_three` is expected to fail. It first shows that two copies do no harm.
 
 **Cost.** None.
+
+**Attack.** Someone else checked the argument, and it holds. In a stall, two liars can sign verdicts while five honest operators say `pending`, and the meter hears the same here.
+The expected failure is strict: with two copies in place of three, the test fails for want of its panic. The meters that are late in it are the seven that start with under 10 s left.
+If an overtaken operator gives no verdict even though it has one, as when it sheds replays, M3 can fail too. With model operators that did so once or twice after a stall, 74 meters on quick links with no loss waited over a minute.

@@ -34,3 +34,7 @@ Three copies still give the liars second turns: that is [copies-pass-for-a-stall
 
 The attack found one fault in the fix. In 8,597 stories, an operator was sent two datagrams within 250 ms, as when it was polled and then asked to relay at once. The wire format says not to, and after a stall each is one more question to a node that may be busy.
 The next relay is now asked 0.3 s after the last poll at the soonest, and no story has such a pair. `an_operator_is_not_polled_and_asked_to_relay_at_once` fails without that.
+
+A second attack played that wait in the 155,000 stories of [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md). It cost no reading its cutoff, since the last resort does not wait for it. But it had a hole: a slow relay that answered just after the poll ended the wait.
+That left such a pair in about one story of 2,000. Now no answer ends the wait, and none of the stories has a pair. `nor_if_a_slow_relay_ends_its_turn_just_after_the_poll` fails without that. Nobody else has attacked this last mend.
+A relay whose port is found closed in those 0.3 s still ends the wait.
