@@ -20,3 +20,14 @@ In the simulator of load, three fifths to seven eighths of that hoard of 200,000
 
 36 trials of load were played with the fix and without, with `graft`, `haul` and `hold` beside an operator that is far, has syncs of 0.7 s, or both. The same ones were late, as in [farther-haul](bug-farther-haul.md), and none counted fewer readings.
 Three of `hold` beside hacked meters took 2 to 11 s longer, and 56 s at most. Two took 17 and 22 s less.
+
+**Attack.** Someone who did not write the fix found no regression. Keep it.
+
+- 116 trials of load were played with the fix and without, beside an operator up to 2 s away, with syncs of 0.7 s, or both. Two operators died at the cutoff or 1.5 s before it, or kept their ends back and said that they were checking.
+  They said so all the time, every 2.3 s, every 2.3 s to just two peers, or until 8.8 s after the cutoff. Those lies were laid over `graft`, `haul`, `hold` and `phantom` too, and some trials had hacked meters.
+- None was late only with the fix. Two were late only without it, and 11 both ways, as in [farther-haul](bug-farther-haul.md). One, with two-faced meters, counted one reading fewer in 4,000.
+- The longest wait is the same. On ordinary links, liars that speak every 2.3 s now make the close take 9.85 s, and not 1.75 s. Liars that speak all the time make it take 9.85 s both ways.
+- The most that the fix added was 12 s, for `hold` beside a hoard at an operator 0.7 s away with slow syncs. That close took 49 s.
+- With real processes, a node that was killed 0.1 s before the cutoff put the totals 2.4 s after it, as the documents say. With intervals of 4 s it was 1.4 s, since a lag ends after a third of an interval.
+- That also spares the timed tests. Most that kill a node have intervals of 1 to 4 s, and wait 60 s or more. Three of the lab's scenarios that kill nodes were timed, and the two that owe totals within 60 s of the cutoff had them within 0.7 s.
+  `the_roster_and_the_committee_change_under_liars_and_kills` had each within 6.1 s, and waits 180 s.
