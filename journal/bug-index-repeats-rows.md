@@ -12,3 +12,5 @@ The same for enrolments took a pointer that was set by hand.
 **Test.** `a_damaged_index_bills_no_statement_twice` and `a_damaged_index_puts_no_meters_in_the_place_of_others`, on SQLite. Both fail without the fix. All 315 flips now stop the run.
 
 **Cost.** Two comparisons for each meter.
+
+**Attack.** Someone else ran sound offices on both databases, with over 5,000 meters in several pages, meters with many rows, and numbers of 2^63 or more, while amendments were stored. Neither check stopped a run. No further bits were flipped. Keep.

@@ -16,3 +16,17 @@ The 30 flips were run again. Each stopped the run, or changed nothing.
 
 **Cost.** The schema's version is 5, and a database of an earlier one is refused. Each move is written and read twice, which was not timed.
 Only `moves --undo` forgets a move: deleting its row of `moves` no longer does.
+
+**Attack.** Someone else tried to make a sound office stop, on both databases. The moves of 3,000 meters were given twice, undone and given again. A command that gave them raced one that undid them, ten times, and in eight both were killed at some point.
+Two offices were killed twelve times while they stored amendments that removed, returned, added and rekeyed meters, with a run beside them. The two tables of moves always had as many rows, the count was always the table's, and no run stopped.
+The repairs of a damaged move and of a damaged statement still work as the documents say, and so does a restore. A damaged copy changes no invoice. It is not reported, and giving the file again does not mend a copy's checksum.
+
+The table `settings` can lose a row too. That was played by deleting it, on both databases.
+
+| the lost row | what came of it | mend | test, which fails without it |
+|---|---|---|---|
+| A period's means | They were made afresh, so a silent home's two estimates could show a neighbour's statement. | They are stored in two rows, and a run puts back the one that is missing. That doubles their size. | `a_lost_row_hides_no_means` |
+| The count of adoptions | The office went through all amendments again, and on the way set aside the sound statement of a meter whose key had changed twice. | It then judges statements only after the last amendment that it has fetched. | `a_lost_count_of_adoptions_costs_no_statement` |
+| The count of enrolments | No invoice changed. The count starts again from 0, so a second loss can go unnoticed. | None. | |
+
+Nobody else has attacked these two mends. Keep.

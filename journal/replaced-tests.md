@@ -597,3 +597,7 @@ About a quarter then have such a batch, and an eighth have one after the cutoff.
 Three expected failures now pass, and have lost only their marks: those of [replaced-report-not-repeated](bug-replaced-report-not-repeated.md), [restart-hides-small-leap](bug-restart-hides-small-leap.md)
 and [lost-records-forget-dip](bug-lost-records-forget-dip.md). The last has a new one for what is left.
 In the meter's tests and the firmware's, a new committee now keeps the timetable of the one before. No older test hands over on any but the usual timetable, so none is changed by that.
+
+## The means in two rows
+
+The office now stores a period's means twice. `a_damaged_index_hides_no_means` therefore first deletes the second row, or it would pass without [its fix](bug-index-hides-means.md). It was seen to fail without that fix again.

@@ -19,6 +19,8 @@ on_both!(
     a_damaged_index_leaves_no_meter_out_of_a_run,
     a_lost_row_hides_no_move,
     a_lost_row_leaves_no_meter_out_of_a_run,
+    a_lost_row_hides_no_means,
+    a_lost_count_of_adoptions_costs_no_statement,
     a_damaged_statement_of_an_earlier_period_is_nobodys_history,
     damaged_means_show_no_neighbour,
     a_damaged_count_of_adoptions_hides_no_amendment,
@@ -256,6 +258,63 @@ fn a_lost_row_leaves_no_meter_out_of_a_run(database: Option<String>) {
     stops(&town, INVOICES, "has only 5 of its 6 rows");
 }
 
+/// Meter 0 is silent. If the means were forgotten, its two estimates would differ by meter 51's statement.
+fn a_lost_row_hides_no_means(database: Option<String>) {
+    let town = town(database, &[("Harbour", 0..52)]);
+    let ([_, week], office) = (weeks(&town), town.open_office());
+    town.send(&office, (1..51).map(|meter| statement(&week, meter, WEEK, |_| 100)));
+    let invoice = format!("{INVOICES} --meter 0");
+    let first = town.run(0, &invoice).0;
+    town.send(&office, [statement(&week, 51, WEEK, |_| 0)]);
+    // Each run puts back the row that was lost before it.
+    for name in ["means 676", "means again 676", "means 676"] {
+        change(&town, &format!("DELETE FROM settings WHERE name = '{name}'"), None);
+        assert_eq!(town.run(0, &invoice).0, first);
+    }
+}
+
+/// The office goes through the amendments again. At the first it would set aside the statement of meter 4's last key.
+fn a_lost_count_of_adoptions_costs_no_statement(database: Option<String>) {
+    let town = town(database, &[("Harbour", 4..6)]);
+    let [_, week] = weeks(&town);
+    town.amend(20, &[], &[(4, 40)]);
+    town.amend(21, &[], &[(4, 4)]);
+    town.send(&town.open_office(), [4, 5].map(|meter| honest(&week, meter)));
+    change(&town, "DELETE FROM settings WHERE name = 'adoptions'", None);
+    // One that comes meanwhile still counts.
+    town.amend(22, &[], &[(5, 50)]);
+    let _office = town.open_office();
+    assert_eq!(select(&town, &["meter"], "statements"), ["4"]);
+}
+
+/// The index's entry for the count of adoptions comes to lead to a sound row with a larger number, and PostgreSQL does
+/// not look at that row's name. The office would pass over the next amendments, and bill a thief's statement as exact.
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_damaged_index_puts_no_setting_in_the_place_of_another() {
+    let server = crate::postgres::Postgres::new();
+    let town = town(Some(server.url()), &[("Harbour", 4..6)]);
+    let ([_, week], office) = (weeks(&town), town.open_office());
+    town.send(&office, [honest(&week, 4)]);
+    drop(office);
+    let live = |is| format!("UPDATE pg_index SET indislive = {is} WHERE indrelid = 'settings'::regclass");
+    // With no index in sight, the row is changed within its page, and its entry goes on leading to it.
+    let swap = "UPDATE settings SET (name, value, checksum) =
+                (SELECT name, value, checksum FROM settings WHERE name = 'enrolment rows') WHERE name = 'adoptions'";
+    for sql in [&live(false), swap, &live(true)] {
+        change(&town, sql, None);
+    }
+    town.runtime.block_on(async {
+        let store = Store::open(&town.database).await.unwrap();
+        let by_index = sqlx::raw_sql("ALTER ROLE CURRENT_USER SET enable_seqscan = off");
+        by_index.execute(store.pool()).await.unwrap();
+        store.pool().close().await;
+    });
+    town.amend(100, &[], &[(4, 40)]);
+    let _office = town.start_office("");
+    stops(&town, &format!("{INVOICES} --meter 4"), "the index of `settings` is damaged");
+}
+
 /// Changes the SQLite file. `damage` is also told where the first page of this table's index begins.
 fn damage_index(town: &Town, table: &str, damage: impl FnOnce(&mut [u8], usize)) {
     let rest = format!("sqlite_schema, pragma_page_size() WHERE type = 'index' AND tbl_name = '{table}'");
@@ -308,6 +367,7 @@ fn a_damaged_index_hides_no_means() {
     let first = town.run(0, &invoice).0;
     town.send(&office, [statement(&week, 51, WEEK, |_| 0)]);
     drop(office);
+    change(&town, "DELETE FROM settings WHERE name = 'means again 676'", None);
     damage_index(&town, "settings", |bytes, page| {
         let name = bytes[page..].windows(9).position(|it| it == b"means 676").unwrap();
         bytes[page + name + 8] ^= 1;

@@ -47,16 +47,20 @@ impl Settlement {
 
     /// The means of the last run, with whatever of `now` can be taken in. They are stored before any is used.
     async fn remember(&self, now: Peers) -> anyhow::Result<Peers> {
-        let (mut writer, name) = (self.store.writer().await?, format!("means {}", self.period.key()));
-        let stored = writer.get(&name).await?;
-        let mut peers = match &stored {
+        // They are stored twice, since a row can go from the table with no checksum to show it.
+        let names = ["means", "means again"].map(|it| format!("{it} {}", self.period.key()));
+        let mut writer = self.store.writer().await?;
+        let stored = [writer.get(&names[0]).await?, writer.get(&names[1]).await?];
+        let mut peers = match stored.iter().flatten().next() {
             Some(text) => wire::decode_versioned(&hex::decode(text)?)?,
             None => Peers::default(),
         };
         peers.take_in(now);
         let text = hex::encode(wire::encode_versioned(&peers));
-        if stored.as_ref() != Some(&text) {
-            writer.set(&name, &text).await?;
+        for (name, stored) in names.iter().zip(&stored) {
+            if stored.as_ref() != Some(&text) {
+                writer.set(name, &text).await?;
+            }
         }
         writer.commit().await?;
         Ok(peers)
