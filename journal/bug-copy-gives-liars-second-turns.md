@@ -25,7 +25,7 @@ So no liar's turn or wish to wait holds the poll up, and a committee that gives 
 `two_lying_relays_get_no_second_turns_by_a_copy_that_overtakes_one_request` needs no race. It plays 28 starts, a copy to each honest operator, and three waits that the liars ask for. Without the fix, 64 of those 420 are late.
 `an_operator_that_owes_its_verdict_is_polled_only_once` bounds the polls.
 
-**Cost.** Up to four short polls for a report, and none if a relay brings the whole receipt. In 1,200 fresh seeds with relays, none failed before or after. They delivered 5% more datagrams, and 25,216 reports ended as saved where 25,217 had. It was not measured on real links under load.
+**Cost.** Up to four short polls for a report, and none if a relay brings the whole receipt. In 1,200 fresh seeds with relays, none failed before or after. They delivered 5% more datagrams, and 25,216 reports ended as saved where 25,217 had. It was not measured on real links under load. The wait after a poll takes 224 bytes of the Cortex-M0's flash for its last mend.
 Together with the last fixes of [near-denial-strands-meter](bug-near-denial-strands-meter.md) and [liars-first-turns](bug-liars-first-turns.md), it takes 744 bytes of the Cortex-M0's flash.
 
 **Attack.** Someone else played the meter's core with and without the fix, against model operators, in 60,000 random stories. Liars said `pending`, `busy` or `missing`, answered late, or brought parts of receipts. Acks took up to 5 s, and links lost up to three tenths.
