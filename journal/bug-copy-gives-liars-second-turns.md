@@ -36,5 +36,8 @@ The attack found one fault in the fix. In 8,597 stories, an operator was sent tw
 The next relay is now asked 0.3 s after the last poll at the soonest, and no story has such a pair. `an_operator_is_not_polled_and_asked_to_relay_at_once` fails without that.
 
 A second attack played that wait in the 155,000 stories of [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md). It cost no reading its cutoff, since the last resort does not wait for it. But it had a hole: a slow relay that answered just after the poll ended the wait.
-That left such a pair in about one story of 2,000. Now no answer ends the wait, and none of the stories has a pair. `nor_if_a_slow_relay_ends_its_turn_just_after_the_poll` fails without that. Nobody else has attacked this last mend.
+That left such a pair in about one story of 2,000. Now no answer ends the wait, and none of the stories has a pair. `nor_if_a_slow_relay_ends_its_turn_just_after_the_poll` fails without that.
 A relay whose port is found closed in those 0.3 s still ends the wait.
+
+A third attack played 11,353 random stories with and without that last mend, with two slow liars, overtaken requests and lossy links. Stories with such a pair fell from 9 to none. As many had a receipt that said `saved`, 10,970, and 8 more datagrams were sent in all. Keep.
+It also found [late-answer-spins-meter](bug-late-answer-spins-meter.md), which is the same without the mend.

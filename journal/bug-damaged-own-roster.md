@@ -11,3 +11,6 @@
 **Test.** `a_damaged_roster_does_not_replace_a_sound_public_copy_and_is_not_read_again_and_again`. Without the fix it fails at the first fault, so its demand on the second was not seen to fail. Both cases were run again on real nodes: the copy stayed sound, and the node read 1.2 MB a second.
 
 **Cost.** Where the public roster is a copy and not a link, the roster is read once more at each start and each repair, at a low priority.
+
+**Attack.** Someone else read the change, and tried no new damage. By reading, a public copy that is another file is never replaced by an unchecked one, and a damaged copy is still repaired once the operator's own file is sound.
+If there is no public copy at a start, a damaged roster is still published unchecked, as before. Keep.

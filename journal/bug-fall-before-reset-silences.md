@@ -13,3 +13,8 @@ That was not built for deeper falls. A home's use, or a part of another return, 
 **Test.** `nor_does_a_larger_one_where_samples_are_far_apart` is expected to fail. `a_small_fall_just_before_a_reset_does_not_silence_a_meter` fails without the part that is fixed.
 
 **Cost.** The return from a fall of under 500 Wh can be taken for energy, if another rise has passed for it.
+
+**Attack.** Someone else played 31,653 short random lives in the meter's core, with and without the mends of this entry, of [idle-restart-shows-load](bug-idle-restart-shows-load.md) and of [return-hides-thaw](bug-return-hides-thaw.md). Each had up to four dips or resets, and 1 to 15 samples in an interval.
+The mends gave 2,927 more readings. In 138 lives, the reading that was most too high was worse than before. In a second run of 16,963 such lives that was 74, and in 8 of those the error was over 500 Wh.
+**So the cost can be over 500 Wh.** By reading, a dip seems shallower by what the home used in that step, two returns can share an interval, and the old watch also caught a part of a deep dip's return by chance. The worst was 3 kWh, with one sample in each interval.
+That is [a sample that nothing contradicts](bug-uncontradicted-sample.md). No statement was wrong and exact in the 479 long lives of return-hides-thaw. Keep, since the old code could silence a meter for good.

@@ -17,3 +17,8 @@ To judge by an older sample would believe a thaw that came while the program was
 It does not show that no fix is possible. To drop the reading and mark the stay at every other restart would close the leak. That would break what [the meter's guide](../docs/meters.md#how-registers-become-readings) says a restart costs, and silence a program that is started for each sample. It was not tried.
 **The old bug was worse, so [its fix](bug-unseen-leap-billed-as-exact.md) stays.** That one needed no attacker: a restart is the usual cure for a frozen reader, and it then put a wrong reading in a total and called wrong invoices exact.
 This one needs control of the process and an interval in which neither register moved by 1 Wh, and gives one bit each time.
+
+A second attack played the mend for a prompt restart in the meter's core, with and without it. **Its cost is real.** A reader froze over a week's end, and thawed at a restart, by 1.2 or 1.4 kWh with 10 s between the samples, or by 2 kWh with 29 s.
+That now gives a wrong reading and leaves the week unmarked, where before it gave no reading and a mark. In each of 12 cases the meter did just what it does with no restart, which is [a sample that nothing contradicts](bug-uncontradicted-sample.md).
+In 31,653 random freezes with up to three restarts at the thaw, 12,680 had a reading that was too high, where 11,026 had before. No error that grew was over 2,136 Wh. Keep, narrowly: the meter believes nothing that it would not believe without the restart.
+The order in which a real folder writes the sample and the records was only read. A crash between the two leaves the older sample, which hides no leap.

@@ -29,4 +29,5 @@ The table `settings` can lose a row too. That was played by deleting it, on both
 | The count of adoptions | The office went through all amendments again, and on the way set aside the sound statement of a meter whose key had changed twice. | It then judges statements only after the last amendment that it has fetched. | `a_lost_count_of_adoptions_costs_no_statement` |
 | The count of enrolments | No invoice changed. The count starts again from 0, so a second loss can go unnoticed. | None. | |
 
-Nobody else has attacked these two mends. Keep.
+Someone else read these two mends, and ran their tests on both databases. With its mend switched off, `a_lost_count_of_adoptions_costs_no_statement` fails on both, since meter 4's statement is gone. No new damage was tried.
+By reading, neither mend can stop a sound office, and a database that has only the first row of its means gets the second at the next run. If both rows are lost, the means are still made afresh. Keep.

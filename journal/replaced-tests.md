@@ -613,14 +613,18 @@ Someone who did not write the change has checked it. **They are as strict.** The
 Its restarts now hand the last sample on, as those on Linux do. Its times and demands are the same. A restart without that sample now marks its stay, and a new test demands that it marks no later one.
 `a_leap_that_a_home_could_have_caused_is_not_stated_as_exact_though_it_comes_as_the_program_starts` keeps its cases, and plays both kinds of restart.
 
-## Invoices that a home cannot judge
-
-`statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` has [two more checks of an invoice](bug-cut-down-invoice-called-wrong.md). It keeps every demand that it had.
-
 Someone who did not write the change has checked it. The test of leaps is stricter. **`restarts_alone_mark_nothing` is weaker:** it no longer demands that a restart with only the records marks nothing, and a home with such a restart each night now has every week marked.
 The new test does not make up for that, since it asks only about later weeks. For restarts that have the last sample it is as strict.
 The old demand cannot be kept. A leap of 9 kWh at such a restart must be marked, and a home's own use gives the same samples, so only a mark that shows the load would meet both. It is a cost of the fix, and is recorded there.
 
+## Invoices that a home cannot judge
+
+`statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` has [two more checks of an invoice](bug-cut-down-invoice-called-wrong.md). It keeps every demand that it had.
+
+Someone who did not write the change has read it. **It is stricter.** Six lines are added, and none is changed. They write only the file of the invoice, which nothing later reads.
+
 ## The means in two rows
 
 The office now stores a period's means twice. `a_damaged_index_hides_no_means` therefore first deletes the second row, or it would pass without [its fix](bug-index-hides-means.md). It was seen to fail without that fix again.
+
+Someone who did not write the change has checked it. **It is as strict.** It has the same damage and the same demand. With the fix switched off it fails, and without the new line it then passes. Without that line it also passes with the fix.
