@@ -15,6 +15,6 @@ No invoice passes that did not before. In the same towns, each of the 51 is now 
 
 **Cost.** A utility that falsely claims one of these grounds gets "cannot tell" where it got "wrong". The home must then ask when its key was enrolled.
 
-**Attack.** Someone else read the change, and ran `a_home_cannot_tell_whether_its_statement_was_rightly_cut_down`. No new invoices were tried.
+**Attack.** Someone else read the change, and ran its two tests. No new invoices were tried.
 By reading, no more invoices pass: the grounds are looked at only once the check has failed, and lead only to an error. No value of `unmetered_intervals` overflows or divides by 0.
 An estimate of any size gets "cannot tell" if it names such a basis and its sums are right, which is the cost above. With `--json`, that answer prints no JSON. Keep.

@@ -12,5 +12,5 @@
 
 **Cost.** Where the public roster is a copy and not a link, the roster is read once more at each start and each repair, at a low priority.
 
-**Attack.** Someone else read the change, and tried no new damage. By reading, a public copy that is another file is never replaced by an unchecked one, and a damaged copy is still repaired once the operator's own file is sound.
+**Attack.** Someone else read the change and ran its test, but tried no new damage. By reading, a public copy that is another file is never replaced by an unchecked one, and a damaged copy is still repaired once the operator's own file is sound.
 If there is no public copy at a start, a damaged roster is still published unchecked, as before. Keep.

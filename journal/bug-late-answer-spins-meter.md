@@ -1,6 +1,6 @@
 # late-answer-spins-meter: a relay's answer just after the last resort has begun keeps a meter awake
 
-**Open.** If a meter asks a relay just before it falls back on sending to all operators, and the answer comes just after, it can ask to be woken at a time that has passed, with nothing to send. It then cannot sleep for up to about 3 s. It sends nothing more, and loses no reading.
+**Open.** If a meter asks a relay just before it falls back on sending to all operators, and the answer comes just after, it can ask to be woken at a time that has passed, with nothing to send. It then cannot sleep for up to about 3 s. What it sends, and when, is not changed.
 
 **How it showed.** In an attack on [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md), whose last mend is not its cause. The meter's core played 11,353 random stories against model operators, with two liars and links that lost up to three tenths.
 In 7 it could not sleep, for 1.7 to 2.6 s. That is against DG4 of [the list of promises](../tests/promises/LIST.md). It was not run in a whole meter's process.

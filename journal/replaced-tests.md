@@ -621,7 +621,7 @@ The old demand cannot be kept. A leap of 9 kWh at such a restart must be marked,
 
 `statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` has [two more checks of an invoice](bug-cut-down-invoice-called-wrong.md). It keeps every demand that it had.
 
-Someone who did not write the change has read it. **It is stricter.** Six lines are added, and none is changed. They write only the file of the invoice, which nothing later reads.
+Someone who did not write the change has read it and run it. **It is stricter.** Six lines are added, and none is changed. They write only the file of the invoice, which nothing later reads.
 
 ## The means in two rows
 
