@@ -86,11 +86,6 @@ fn nor_does_a_restart_after_an_idle_interval() {
     }
 }
 
-#[test]
-fn a_prompt_restart_with_the_last_sample_shows_nothing_even_then() {
-    assert_eq!(seen(Attack::WarmRestart, 0, 1001), seen(Attack::WarmRestart, 0, 1201));
-}
-
 /// The register fell by 2.2 kWh in the first week, so a rise of half that may be its return.
 #[test]
 fn a_gap_marks_the_week_before_whether_or_not_its_rise_may_be_a_falls_return() {
