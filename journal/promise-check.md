@@ -335,3 +335,24 @@ That was a fault of the new cases. Their times were moved, and DB5 had the same 
 | DB5 is a new rule, with two tamperings. | It only adds. `small` was played with it, and the judge caught all 56 copies. |
 
 Of the older cases, only `small` was played with the changed check. No case plays a rival handover, registers that differ, or liars that lie about their registers.
+
+## All 104 cases, with seed 701
+
+Someone who wrote none of the code played every case once on the release programs of 3ce966f9, with a fresh seed. Up to 21 ran at a time on 28 cores of a busy machine.
+**95 kept every rule, none was spoilt, and no bug is new.** With at most two operators that lie or forget, no saved reading was lost and no total was wrong. The judge caught all 56 doctored copies of `small`.
+
+| case | rule | what happened | cause |
+|---|---|---|---|
+| `restored-three` | B1, B5, and so B3 and R1 | The restored three and the liars signed two totals, and one lacks a saved reading. | [booted-together](bug-booted-together.md) |
+| `spare-early` | the same | Only operator 5 and the liars signed both totals. One lacks two saved readings. | [early-spare](bug-early-spare.md) |
+| `resumed-with-memory` | the same | The same three signed both. One lacks a saved reading. | [memory-snapshot](bug-memory-snapshot.md) |
+| `calendar-restored-three` | DB5 | The restored three noted a second calendar for the week, and it was published. | [signers-restored-together](bug-signers-restored-together.md) |
+| `new-late-two-away`, `move-and-two-dead` | B8, B15 | The new or moved nodes logged that they sat out. Totals came within 2 s of the two's return. | [move-waits](bug-move-waits.md) |
+| `blackout-one-away`, `reboot-and-two-dead` | B15 | The rebooted nodes logged that they sat out, and totals came as promptly. | [reboot-waits](bug-reboot-waits.md) |
+| `wiped-and-two-dead` | B8 | Intervals 13 and 14 waited for interval 1, which the wiped node sat out. The notice is 12 intervals. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
+
+`long-partition`, `long-partition-busy`, `depots-all-late`, `far-rush` and `farther-rush` broke before their fixes, and now kept every rule. One pass does not close [far-lone-holder](bug-far-lone-holder.md).
+M3 has little room. The last answer came 58.1 s after its totals in `relayed-busy`, and 62.6 s in `long-partition-busy`. That is kept only since M3 counts from when five are well, which is 5 s after a partition ends. Five cases with liars had answers 63 to 64 s after their totals, and kept M3 too.
+As before, `snapshot-liars` had an interval with no totals, so B1 could not be judged there.
+
+The check's changes since 9d21a6ac were read again. **No rule or older case became weaker,** and the list is the same. R5 spares only the workers that a fault does not strike, B11 can only demand more, and DB5 is new.
