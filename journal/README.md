@@ -262,7 +262,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
 - [keyless-statement-pushed-out](bug-keyless-statement-pushed-out.md): meters were called on while they held the only statement for a key that was left out.
 - [last-digit](bug-last-digit.md) (open): among meters that count in tens, a total ends in one home's last digit.
-- [late-answer-spins-meter](bug-late-answer-spins-meter.md) (open): a relay's answer just after the last resort has begun keeps a meter awake.
+- [late-answer-spins-meter](bug-late-answer-spins-meter.md): a relay's answer just after the last resort had begun kept a meter awake.
 - [late-calendar-skipped](bug-late-calendar-skipped.md): meters were called past a calendar that was still to come.
 - [late-first-start](bug-late-first-start.md): a committee that first starts late needs all seven.
 - [late-ids-miss-the-seal](bug-late-ids-miss-the-seal.md): a dozen readings that only a far operator held were left out.

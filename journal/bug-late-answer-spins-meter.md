@@ -1,4 +1,4 @@
-# late-answer-spins-meter: a relay's answer just after the last resort has begun keeps a meter awake
+# late-answer-spins-meter: a relay's answer just after the last resort had begun kept a meter awake
 
 **Fixed.** If a meter asked a relay just before it fell back on sending to all operators, and the answer came just after, it could not sleep for up to about 3 s. What it sent, and when, was not changed.
 
@@ -12,3 +12,5 @@ In 7 it could not sleep, for 1.7 to 2.6 s. That is against DG4 of [the list of p
 **Test.** `a_meter_can_sleep_after_an_answer_to_a_request_from_before_its_last_resort`, which fails without the fix.
 
 **Cost.** None.
+
+**Attack.** Nobody else has attacked this fix.
