@@ -1,4 +1,4 @@
-"""Tries cures for a handover that a partition hides, on every timing of a small model. See journal/bug-short-notice.md.
+"""Tries cures for a handover that a partition hides, on every timing of a small model. See journal/bugs/bug-short-notice.md.
 
 Time is counted in closes. A decision is taken in one interval, and becomes public then or at any later time. A meter
 knows of it a notice after that, and perhaps sooner: liars can show it from when it was taken.

@@ -22,7 +22,7 @@ A report that nobody shows is a finding only once `f + 1` operators have served 
 links. At that rate a liar holds a full audit for 68 minutes. This came from doing the sum, not from a test. Raising
 the floor would lock out slow links, so each operator now gets a trial, 3 s for each 32,768 reports, and the slow ones
 get their time only if nobody is fast. A liar that stays just inside the trial can still stretch an audit to three
-minutes, and an auditor whose own link fails the trial is back at the floor. [That was mended later](bug-slow-audit.md).
+minutes, and an auditor whose own link fails the trial is back at the floor. [That was mended later](bugs/bug-slow-audit.md).
 
 ## Cost
 

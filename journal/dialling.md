@@ -1,6 +1,6 @@
 # Dialling: one of each pair calls
 
-**Current,** but a dial [now has 10 s](bug-far-operator.md), so the other side's turns are 20 s apart, and a link forms at up to 2.4 s each way.
+**Current,** but a dial [now has 10 s](bugs/bug-far-operator.md), so the other side's turns are 20 s apart, and a link forms at up to 2.4 s each way.
 
 **Problem.** `rush-phantom-slow`, with two liars and two honest nodes 300 ms away, twice broke P6: no totals in one pass of
 [the campaign](fault-campaign.md#the-last-pass), and totals 124.5 s after the close in the next. With two liars all five honest nodes are needed,

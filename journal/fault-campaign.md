@@ -436,7 +436,7 @@ This is an inference. The record has no packets, so it cannot show when those by
 
 ### On a busy disk
 
-Two older runs through relays [had failed on a busy disk](bug-slow-start.md), and nobody noted which. So three of the 13 with kills or lost disks were played on a4440235, once each: those that kill five or more.
+Two older runs through relays [had failed on a busy disk](bugs/bug-slow-start.md), and nobody noted which. So three of the 13 with kills or lost disks were played on a4440235, once each: those that kill five or more.
 Their data was on a real disk, where three writers rewrote and synced 256 MB each without a pause, at 3.8 GB a second in all. **All three passed,** with 50,000 meters and one worker.
 
 | scenario | saved | on time, and not counted | cutoff to totals, s |

@@ -1,6 +1,6 @@
 # A disk that forgets or fills
 
-**Current,** except that the record is now noted [at every sync](bug-forgetful-log.md), and that a node [doubts it after a boot](bug-forgetful-node.md).
+**Current,** except that the record is now noted [at every sync](bugs/bug-forgetful-log.md), and that a node [doubts it after a boot](bugs/bug-forgetful-node.md).
 
 Three attacks from outside worked on version 0.2.0, and none needed more than an accident at the honest nodes.
 

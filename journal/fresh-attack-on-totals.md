@@ -5,8 +5,8 @@ The means were two liars, the network, strangers, and accidents to honest nodes.
 
 ## What broke
 
-[spare-across-handover](bug-spare-across-handover.md), [blank-spare](bug-blank-spare.md), [early-spare](bug-early-spare.md), [forced-seal-forgotten](bug-forced-seal-forgotten.md),
-[waiting-reports-lost-at-restart](bug-waiting-reports-lost-at-restart.md), [old-device-takes-place](bug-old-device-takes-place.md), and a remnant of [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md).
+[spare-across-handover](bugs/bug-spare-across-handover.md), [blank-spare](bugs/bug-blank-spare.md), [early-spare](bugs/bug-early-spare.md), [forced-seal-forgotten](bugs/bug-forced-seal-forgotten.md),
+[waiting-reports-lost-at-restart](bugs/bug-waiting-reports-lost-at-restart.md), [old-device-takes-place](bugs/bug-old-device-takes-place.md), and a remnant of [begun-worker-passes-for-new](bugs/bug-begun-worker-passes-for-new.md).
 
 ## What found nothing
 

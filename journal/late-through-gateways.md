@@ -1,6 +1,6 @@
 # Late through a gateway
 
-**Current,** but an upload that lies in its socket at the cutoff [is no longer late](bug-paused-uploads.md).
+**Current,** but an upload that lies in its socket at the cutoff [is no longer late](bugs/bug-paused-uploads.md).
 
 ## The problem
 

@@ -52,7 +52,7 @@ But the siege opens one connection from each address. So one mirror was also giv
 One stranger could thus have all seven plain mirrors killed for lack of memory, again and again, and nobody could read a total. A limit for each address would only make it hire more. So the mirror, the gateway and the office keep the fair server.
 The node does not, and no configuration for nginx is shipped, since behind a proxy all readers would share one address's share.
 
-The second row was a surprise. The fair server's pool and buffers for readers should come to well under 1 GB, and we did not find where the rest goes. [It was found later](bug-mirror-memory.md). In both servers an honest reader waited 11 to 20 s while the 6,000 first connected, and milliseconds to a second after that.
+The second row was a surprise. The fair server's pool and buffers for readers should come to well under 1 GB, and we did not find where the rest goes. [It was found later](bugs/bug-mirror-memory.md). In both servers an honest reader waited 11 to 20 s while the 6,000 first connected, and milliseconds to a second after that.
 The mirror's unit allows it 4 GB.
 
 ## What it costs

@@ -9,14 +9,14 @@
 
 | case | rule | what happened | bug |
 |---|---|---|---|
-| `wiped-and-two-dead` | B8 | Intervals 13 and 14 had their totals 82 and 76 s after the cutoff, when the dead operators returned. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
-| `reboot-and-two-dead` | B15 | One operator rebooted beside two dead ones, and sat out. Five were well, and the totals came 141 s after the cutoff, when the two returned. | It is the cost of [forgetful-node](bug-forgetful-node.md), and is now [reboot-waits](bug-reboot-waits.md). |
-| `liars-grind`, `liars-haul` | M3 | Four meters had their answer 70 to 72 s after the totals, of 60 allowed. | [slow-rejection](bug-slow-rejection.md), since fixed |
+| `wiped-and-two-dead` | B8 | Intervals 13 and 14 had their totals 82 and 76 s after the cutoff, when the dead operators returned. | [stuck-interval-delays-totals](bugs/bug-stuck-interval-delays-totals.md) |
+| `reboot-and-two-dead` | B15 | One operator rebooted beside two dead ones, and sat out. Five were well, and the totals came 141 s after the cutoff, when the two returned. | It is the cost of [forgetful-node](bugs/bug-forgetful-node.md), and is now [reboot-waits](bugs/bug-reboot-waits.md). |
+| `liars-grind`, `liars-haul` | M3 | Four meters had their answer 70 to 72 s after the totals, of 60 allowed. | [slow-rejection](bugs/bug-slow-rejection.md), since fixed |
 
 The three slow answers that were traced were each to a meter's second report, which no operator had admitted. No relay brought a receipt, so the meter had to collect three operators' own `late`, one relay at a time.
 A liar says "not decided", and so gets a turn of a quarter of the time waited, up to 30 s (`turn_ms` in `exchange/relayed.rs`). Two liars therefore cost up to 60 s where M3 allows them 30. That rule is the real meter's, and is older than the fixes.
 
-X11, which no run judges, is not kept either: the decision within 10 s of an operator's catching up was given up for [far-operator](bug-far-operator.md).
+X11, which no run judges, is not kept either: the decision within 10 s of an operator's catching up was given up for [far-operator](bugs/bug-far-operator.md).
 
 `snapshot-liars` broke no rule, but its first interval never had totals. Two liars and a restored node that sits out are three faults, so its saved readings wait for a person, and B1 could not be judged there.
 
@@ -75,7 +75,7 @@ With seed 41, `kill-all` and `storm-relayed` each left out a reading on 98886d6b
 | `snapshot-before`, `snapshot-within` | One honest machine boots from a snapshot, keys and all. Two liars resume theirs, and a partition turns the three to the operators that saw no total. | Two signed totals, on 98886d6b. |
 | `snapshot-liars` | Such a boot beside the lab's `equivocate` and a partition. | Kept, on 98886d6b. |
 | `liars-drip`, `-bait`, `-grind`, `-graft`, `-haul` | Those strategies, on the production timetable. With 10,000 meters, `graft` and `haul` have little to make anyone fetch. | Not played. |
-| `bills` | Sixty real meters state a week. The office is killed six times as statements come, and then restored from a backup that has none. Rules DB9, X18 and X23 judge it. | All 60 statements were lost, on a build without [that fix](bug-restore-loses-statements.md). |
+| `bills` | Sixty real meters state a week. The office is killed six times as statements come, and then restored from a backup that has none. Rules DB9, X18 and X23 judge it. | All 60 statements were lost, on a build without [that fix](bugs/bug-restore-loses-statements.md). |
 
 ## Changes that came with the fixes
 
@@ -85,13 +85,13 @@ Each was reviewed by someone who did not make it. The judge, its limits and its 
 |---|---|
 | `late-newcomer` starts its newcomer before the adoption, stops it, and brings it back late. | Yes. The old order can no longer happen, and the case now fails if it does, as it did on 98886d6b. The return, the three who then fall silent, and the five intervals that follow are as before, with no time allowed for recovery. |
 | Nodes get a `RUNTIME_DIRECTORY`, which outlasts every older kind of fault. | Yes for `kill` and `stop`, since the unit keeps it too. `wipe` and `rollback` now stand for a disk that is changed with no reboot, which is the easier half. The snapshots and reboots cover most of the rest, but no case boots on an empty disk. |
-| A real meter's daemon gets one more sample, 1 Wh lower, before its first. | Yes, for the rules. It keeps the check from meeting a cost of [coarse-registers](bug-coarse-registers.md): one such meter in a hundred misses its first reading. |
+| A real meter's daemon gets one more sample, 1 Wh lower, before its first. | Yes, for the rules. It keeps the check from meeting a cost of [coarse-registers](bugs/bug-coarse-registers.md): one such meter in a hundred misses its first reading. |
 | X11 in the list said "three views" for "10 s". | **No.** Its words are back, and it is marked as not kept. |
 | The layout of two lists, the order of imports, paths, and the list's sentence on the brief. | Yes. No case or promise changed. |
 
 ## Again, after the attacks on the fixes
 
-On 7c8e5395, with seed 7, 55 of 57 cases kept every promise, and none was spoilt. The two that broke are the open [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (B8) and [reboot-waits](bug-reboot-waits.md) (B15).
+On 7c8e5395, with seed 7, 55 of 57 cases kept every promise, and none was spoilt. The two that broke are the open [stuck-interval-delays-totals](bugs/bug-stuck-interval-delays-totals.md) (B8) and [reboot-waits](bugs/bug-reboot-waits.md) (B15).
 `liars-grind` and `liars-haul` were also played again with seed 0, and kept M3: their last answers came 46 and 50 s after the totals. One fix to the participation record came after these runs.
 
 ## After further fixes
@@ -107,14 +107,14 @@ No rule or limit of the judge was changed. **With at most two operators that lie
 
 | case | seed | rule | what happened | cause |
 |---|---|---|---|---|
-| `restored-three` | 0 | B1, B5, and so B3 and R1 | Three honest machines were restored beside two liars. The interval got two totals, and three saved readings are missing from one. | [booted-together](bug-booted-together.md) |
-| `resumed-with-memory` | 0 | B5, and so B3 and R1 | One honest machine resumed with its memory beside two liars. The interval got two totals. | [memory-snapshot](bug-memory-snapshot.md) |
-| `flood-slow-start` | 0 | B10 | All seven took 15 s to start, under 8,000 forgeries a second each. Of 192 readings that reached three machines on time, 95 were left out. | [long-pause-overflows-socket](bug-long-pause-overflows-socket.md), though here the process runs, and could read its socket. |
+| `restored-three` | 0 | B1, B5, and so B3 and R1 | Three honest machines were restored beside two liars. The interval got two totals, and three saved readings are missing from one. | [booted-together](bugs/bug-booted-together.md) |
+| `resumed-with-memory` | 0 | B5, and so B3 and R1 | One honest machine resumed with its memory beside two liars. The interval got two totals. | [memory-snapshot](bugs/bug-memory-snapshot.md) |
+| `flood-slow-start` | 0 | B10 | All seven took 15 s to start, under 8,000 forgeries a second each. Of 192 readings that reached three machines on time, 95 were left out. | [long-pause-overflows-socket](bugs/bug-long-pause-overflows-socket.md), though here the process runs, and could read its socket. |
 | `two-workers` | 0 | B11 | A dying meter's one datagram reached a faultless operator 12.6 s before the cutoff. That operator later signed `late` for it. | New. Cores were short, and verifying went on until 8.5 s after the cutoff. The others sealed before that operator's lane had ended, since they wait only 0.75 s for it. |
-| `move-and-two-dead` | 0 | B8, B15 | Beside two dead operators, a third rebooted between intervals with its disks and a new host name. It sat out all five later intervals, until the dead returned. | New. It is the cost of [ran-elsewhere](bug-ran-elsewhere.md)'s fix. |
-| `blackout-one-away` | 0 | B15 | Six of seven were back in 2 s. The open interval had totals only when the seventh returned, 151 s after the cutoff. | [reboot-waits](bug-reboot-waits.md) |
-| `reboot-and-two-dead` | 0, 211 | B15 | As before. | [reboot-waits](bug-reboot-waits.md) |
-| `wiped-and-two-dead` | 0, 211 | B8 | As before. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
+| `move-and-two-dead` | 0 | B8, B15 | Beside two dead operators, a third rebooted between intervals with its disks and a new host name. It sat out all five later intervals, until the dead returned. | New. It is the cost of [ran-elsewhere](bugs/bug-ran-elsewhere.md)'s fix. |
+| `blackout-one-away` | 0 | B15 | Six of seven were back in 2 s. The open interval had totals only when the seventh returned, 151 s after the cutoff. | [reboot-waits](bugs/bug-reboot-waits.md) |
+| `reboot-and-two-dead` | 0, 211 | B15 | As before. | [reboot-waits](bugs/bug-reboot-waits.md) |
+| `wiped-and-two-dead` | 0, 211 | B8 | As before. | [stuck-interval-delays-totals](bugs/bug-stuck-interval-delays-totals.md) |
 | `slow-restart`, `farther-operator`, `storm-direct` | 0 | N2 | Five nodes took 12 s or more to exit, all within the minute in which another town was being made on the same cores. | Not proved. Most likely the exit waits for threads of a low priority. |
 | `paused-early` | 0 | N1 | Two nodes logged `stopping`, and exited with 0. | A signal from outside the check. At about the same time a process that held a namespace of `slow-restart-uploads` died, which spoilt that case. Played again, it kept every rule. |
 | `two-workers`, `wrong-clocks`, `full-disks`, `pause-two` | 211 | B11 | 39 readings that reached one faultless machine were left out. Those that were looked at were sent 15 s or more before the cutoff. | Not traced. It looks like seed 0's loss in `two-workers`. |
@@ -124,7 +124,7 @@ With seed 211, doctor.py found no dying meter of the kind that it needs, which s
 
 **One loss breaks the words of B15, and no rule sees it.** In `real-fresh-meters` all seven are paused from 5 s before a close until 2 s after its cutoff. Of 240 real meters, 200 sent no report in time, and were told `late`.
 They were every `submit` that goes by its clock, and every daemon that was restarted just before the close. The 40 daemons that ran on were counted. All had a receipt from the interval before, in the same boot.
-Since [banked-reports](bug-banked-reports.md), a new process signs nothing until it has heard the operators' time. B10 does not apply, since no report reached a machine.
+Since [banked-reports](bugs/bug-banked-reports.md), a new process signs nothing until it has heard the operators' time. B10 does not apply, since no report reached a machine.
 
 A first attempt at seed 0 was stopped after three minutes, since other work starved its cores. Two cases had a verdict by then: `copies-direct` kept every rule, and `flood-slow-start` broke B10 and N2.
 
@@ -145,22 +145,22 @@ The new cases were not played on the programs from before the fixes, so those th
 ## After the fixes of what those runs found
 
 All 77 cases were played with seed 211 on 35c2e542, 20 at a time on 26 cores. **69 kept every rule.** They include each case that had been late or had lost a lone reading on the overloaded machine,
-and `flood-slow-start` and `real-fresh-meters`, whose bugs had been [fixed](bug-flood-fills-starting-socket.md) [since](bug-floor-lost-at-restart.md).
+and `flood-slow-start` and `real-fresh-meters`, whose bugs had been [fixed](bugs/bug-flood-fills-starting-socket.md) [since](bugs/bug-floor-lost-at-restart.md).
 
 | case | rule | cause |
 |---|---|---|
-| `restored-two-before` | B1, B5, and so B3 and R1 | New, and now [fixed](bug-begun-worker-passes-for-new.md). |
-| `restored-three` | the same | [booted-together](bug-booted-together.md) |
-| `resumed-with-memory` | the same | [memory-snapshot](bug-memory-snapshot.md) |
-| `blackout-one-away`, `reboot-and-two-dead` | B15 | [reboot-waits](bug-reboot-waits.md) |
-| `move-and-two-dead` | B8, B15 | [move-waits](bug-move-waits.md) |
-| `wiped-and-two-dead` | B8 | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
+| `restored-two-before` | B1, B5, and so B3 and R1 | New, and now [fixed](bugs/bug-begun-worker-passes-for-new.md). |
+| `restored-three` | the same | [booted-together](bugs/bug-booted-together.md) |
+| `resumed-with-memory` | the same | [memory-snapshot](bugs/bug-memory-snapshot.md) |
+| `blackout-one-away`, `reboot-and-two-dead` | B15 | [reboot-waits](bugs/bug-reboot-waits.md) |
+| `move-and-two-dead` | B8, B15 | [move-waits](bugs/bug-move-waits.md) |
+| `wiped-and-two-dead` | B8 | [stuck-interval-delays-totals](bugs/bug-stuck-interval-delays-totals.md) |
 | `small` | spoilt | With this seed doctor.py finds no dying meter of the kind that it needs, as before. |
 
 With that fix, twelve cases of restores, reboots and first starts kept every rule with seed 211, and `restored-two-before`, `flood-slow-start` and `small` with seed 0. The judge caught all 45 doctored copies.
 The last small fixes to the meter and the office are not in the full run.
 
-The lab gives its nodes a record that is known to be whole, so `first-start-*` do not play [a real node's late first start](bug-late-first-start.md).
+The lab gives its nodes a record that is known to be whole, so `first-start-*` do not play [a real node's late first start](bugs/bug-late-first-start.md).
 
 ## After the fixes to spares, fetching and cover
 
@@ -174,25 +174,25 @@ These runs are of the release programs of 917ad5ac, 16 cases at a time on 20 cor
 
 | case | seed | rule | what happened | cause |
 |---|---|---|---|---|
-| `real-silent-depot` | both | B7 | A district of 110 had 40 meters that were disowned and silent. It listed 68 homes and no disowned meter, and was refused as `disowned`. | New: [silent-disowned-refuse-district](bug-silent-disowned-refuse-district.md), which has been fixed since. |
+| `real-silent-depot` | both | B7 | A district of 110 had 40 meters that were disowned and silent. It listed 68 homes and no disowned meter, and was refused as `disowned`. | New: [silent-disowned-refuse-district](bugs/bug-silent-disowned-refuse-district.md), which has been fixed since. |
 | `gateways-hang-up` | 0 | B10 | One reading was whole on all seven paused machines 5.8 s before the cutoff, and was told `late`. | New, as below. |
-| `spare-early` | both | B5, and so B3 and R1. With seed 0, B1 too | An interval got two totals. With seed 0, one saved reading is missing from one of them. | [early-spare](bug-early-spare.md) |
-| `restored-three` | both | the same | The same, with three saved readings. | [booted-together](bug-booted-together.md) |
-| `resumed-with-memory` | both | B5, and so B3 and R1 | An interval got two totals. | [memory-snapshot](bug-memory-snapshot.md) |
-| `new-late-two-away`, `move-and-two-dead` | both | B8, B15 | No totals came until the two returned. | [move-waits](bug-move-waits.md) |
-| `blackout-one-away`, `reboot-and-two-dead` | both | B15 | As before. | [reboot-waits](bug-reboot-waits.md) |
-| `wiped-and-two-dead` | both | B8 | As before. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
+| `spare-early` | both | B5, and so B3 and R1. With seed 0, B1 too | An interval got two totals. With seed 0, one saved reading is missing from one of them. | [early-spare](bugs/bug-early-spare.md) |
+| `restored-three` | both | the same | The same, with three saved readings. | [booted-together](bugs/bug-booted-together.md) |
+| `resumed-with-memory` | both | B5, and so B3 and R1 | An interval got two totals. | [memory-snapshot](bugs/bug-memory-snapshot.md) |
+| `new-late-two-away`, `move-and-two-dead` | both | B8, B15 | No totals came until the two returned. | [move-waits](bugs/bug-move-waits.md) |
+| `blackout-one-away`, `reboot-and-two-dead` | both | B15 | As before. | [reboot-waits](bugs/bug-reboot-waits.md) |
+| `wiped-and-two-dead` | both | B8 | As before. | [stuck-interval-delays-totals](bugs/bug-stuck-interval-delays-totals.md) |
 | `bills` | 0 | E2 | The check took its own new folders for meters. | A fault of the check. The case was played once more after the mend. |
 
 **An upload that is cut in two.** A gateway's connection to a paused node took 140 KB, and its window then closed within an upload of two reports. The first was whole, and the rest came after the pause. Only a whole upload counts.
-It is [long-pause-overflows-socket](bug-long-pause-overflows-socket.md) for uploads. Another 170 readings that were sent before the cutoff reached no machine in time, and no rule covers those.
+It is [long-pause-overflows-socket](bugs/bug-long-pause-overflows-socket.md) for uploads. Another 170 readings that were sent before the cutoff reached no machine in time, and no rule covers those.
 
 | new cases | play | on 6c4d300e |
 |---|---|---|
 | `new-*` | True first starts, with no record: on time beside two absent operators, late beside one or two, and machines that are rebuilt. The older `rebuild-*` keep the record that the lab began. | Not played. |
-| `spare-*` | A blank spare serves beside two liars and a partition, and the first machine returns. | `spare-late` gave two totals, as in [blank-spare](bug-blank-spare.md). |
-| `size-limit-two-dead`, `full-disk-two-dead` | Beside two dead operators, a third cannot write, and then restarts. | The first kept every rule, so it does not strike the race of [lost-copy-stays-lost](bug-lost-copy-stays-lost.md). |
-| `far-holder` | Meters that send only to an operator 490 ms away, or sign another reading for it. | Kept. The town is too small for [far-fetch](bug-far-fetch.md) and [misread-lanes](bug-misread-lanes.md). |
+| `spare-*` | A blank spare serves beside two liars and a partition, and the first machine returns. | `spare-late` gave two totals, as in [blank-spare](bugs/bug-blank-spare.md). |
+| `size-limit-two-dead`, `full-disk-two-dead` | Beside two dead operators, a third cannot write, and then restarts. | The first kept every rule, so it does not strike the race of [lost-copy-stays-lost](bugs/bug-lost-copy-stays-lost.md). |
+| `far-holder` | Meters that send only to an operator 490 ms away, or sign another reading for it. | Kept. The town is too small for [far-fetch](bugs/bug-far-fetch.md) and [misread-lanes](bugs/bug-misread-lanes.md). |
 | `signs-twice-*` | Meters that sign twice, beside reboots, a restore, and liars. | Not played in this form. |
 | `real-depot`, `real-silent-depot` | A register that disowns meters which report, or which are silent. | `real-depot` broke E3. |
 
@@ -214,12 +214,12 @@ With at most two operators that lie or forget, no saved reading was lost and no 
 
 | case | rule | what happened | cause |
 |---|---|---|---|
-| `resumed-with-memory` | B1, B5, and so B3 and R1 | An interval got two totals. One reading, of a meter that signed two, got five acks after the resume, and only the second total has it. | [memory-snapshot](bug-memory-snapshot.md), whose words did not yet name the lost reading |
-| `restored-three` | B5, and so B3 and R1 | An interval got two totals. | [booted-together](bug-booted-together.md) |
-| `spare-early` | the same | The same. | [early-spare](bug-early-spare.md) |
-| `new-late-two-away`, `move-and-two-dead` | B8, B15 | As before. | [move-waits](bug-move-waits.md) |
-| `blackout-one-away`, `reboot-and-two-dead` | B15 | As before. | [reboot-waits](bug-reboot-waits.md) |
-| `wiped-and-two-dead` | B8 | As before. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
+| `resumed-with-memory` | B1, B5, and so B3 and R1 | An interval got two totals. One reading, of a meter that signed two, got five acks after the resume, and only the second total has it. | [memory-snapshot](bugs/bug-memory-snapshot.md), whose words did not yet name the lost reading |
+| `restored-three` | B5, and so B3 and R1 | An interval got two totals. | [booted-together](bugs/bug-booted-together.md) |
+| `spare-early` | the same | The same. | [early-spare](bugs/bug-early-spare.md) |
+| `new-late-two-away`, `move-and-two-dead` | B8, B15 | As before. | [move-waits](bugs/bug-move-waits.md) |
+| `blackout-one-away`, `reboot-and-two-dead` | B15 | As before. | [reboot-waits](bugs/bug-reboot-waits.md) |
+| `wiped-and-two-dead` | B8 | As before. | [stuck-interval-delays-totals](bugs/bug-stuck-interval-delays-totals.md) |
 
 ### Gaps in the check
 
@@ -246,7 +246,7 @@ These are the seven cases that are known to have broken on an overloaded machine
 | 5 | the first four, and `slow-disks` | 146 s | B8, B15, M2, and B11 for 42 readings |
 | 5 | `kill-all`, `partitions`, `liars`, `gateways`, `liar-and-old-disk`, with seed 401 | 229 s | B8, B15, M2 |
 
-Those 46 readings were never saved. Each of the 36 that were looked at was a dying meter's, and had reached one faultless operator, or two. That is [stalled-lone-holder](bug-stalled-lone-holder.md).
+Those 46 readings were never saved. Each of the 36 that were looked at was a dying meter's, and had reached one faultless operator, or two. That is [stalled-lone-holder](bugs/bug-stalled-lone-holder.md).
 
 - In `pause-two`, the two holders had not ended their lanes when the others sealed. In `old-disks`, the holder finished the round 5 s after the others. That was not traced further.
 - In `two-workers` the holder ended its lane 25 s after the cutoff. The seals came at 32 s, and four more reports were certified a second later.
@@ -268,13 +268,13 @@ These runs are of the release programs of b25503ae, by someone who wrote none of
 
 | case | seed | rule | what happened | cause |
 |---|---|---|---|---|
-| `far-holder` | 509 | B11 | 27 dying meters' readings had reached only an operator 490 ms away, and were left out. | **New:** [far-lone-holder](bug-far-lone-holder.md). It needs no load. The wait and the compact batches are as in e8343995. |
-| `restored-three` | both | B1, B5, and so B3 and R1 | An interval got two totals, and one lacks saved readings. | [booted-together](bug-booted-together.md) |
-| `spare-early` | both | B5, and so B3 and R1. With seed 509, B1 too | The same. With seed 0 no saved reading was lost. | [early-spare](bug-early-spare.md) |
-| `resumed-with-memory` | both | B5, and so B3 and R1 | An interval got two totals. | [memory-snapshot](bug-memory-snapshot.md) |
-| `new-late-two-away`, `move-and-two-dead` | both | B8, B15 | As before. | [move-waits](bug-move-waits.md) |
-| `blackout-one-away`, `reboot-and-two-dead` | both | B15 | As before. | [reboot-waits](bug-reboot-waits.md) |
-| `wiped-and-two-dead` | both | B8 | As before. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
+| `far-holder` | 509 | B11 | 27 dying meters' readings had reached only an operator 490 ms away, and were left out. | **New:** [far-lone-holder](bugs/bug-far-lone-holder.md). It needs no load. The wait and the compact batches are as in e8343995. |
+| `restored-three` | both | B1, B5, and so B3 and R1 | An interval got two totals, and one lacks saved readings. | [booted-together](bugs/bug-booted-together.md) |
+| `spare-early` | both | B5, and so B3 and R1. With seed 509, B1 too | The same. With seed 0 no saved reading was lost. | [early-spare](bugs/bug-early-spare.md) |
+| `resumed-with-memory` | both | B5, and so B3 and R1 | An interval got two totals. | [memory-snapshot](bugs/bug-memory-snapshot.md) |
+| `new-late-two-away`, `move-and-two-dead` | both | B8, B15 | As before. | [move-waits](bugs/bug-move-waits.md) |
+| `blackout-one-away`, `reboot-and-two-dead` | both | B15 | As before. | [reboot-waits](bugs/bug-reboot-waits.md) |
+| `wiped-and-two-dead` | both | B8 | As before. | [stuck-interval-delays-totals](bugs/bug-stuck-interval-delays-totals.md) |
 
 No broken case was played again. As before, the first interval of `snapshot-liars` had no totals with seed 0, since it has three faults, so B1 could not be judged there.
 
@@ -282,13 +282,13 @@ Of the last fixes, the cases pass through the office's intake, handovers, the UD
 
 ## On the final code
 
-The release programs of a4440235 have the fixes of [late-ids-miss-the-seal](bug-late-ids-miss-the-seal.md) and [near-denial-strands-meter](bug-near-denial-strands-meter.md). Someone who wrote none of the code played all 92 cases once with seed 509, 19 at a time on 24 cores.
+The release programs of a4440235 have the fixes of [late-ids-miss-the-seal](bugs/bug-late-ids-miss-the-seal.md) and [near-denial-strands-meter](bugs/bug-near-denial-strands-meter.md). Someone who wrote none of the code played all 92 cases once with seed 509, 19 at a time on 24 cores.
 **84 kept every rule, `far-holder` among them. None was spoilt, and no bug is new.** With at most two operators that lie or forget, no saved reading was lost and no total was wrong. The judge caught all 54 doctored copies of `small`.
 
 The other eight are the known issues of the table above, and broke the same rules, with three differences. `spare-early` lost no saved reading this time, and `resumed-with-memory` lost one.
-And `restored-three` also broke B13, and so P7. A meter that signed two readings got five acks for one, which the first total counts. After the restore, operators 3, 4 and 5 rejected it as `conflict`. That follows from [booted-together](bug-booted-together.md).
+And `restored-three` also broke B13, and so P7. A meter that signed two readings got five acks for one, which the first total counts. After the restore, operators 3, 4 and 5 rejected it as `conflict`. That follows from [booted-together](bugs/bug-booted-together.md).
 
-No case aims at near denials of a handover, or at what [far-lone-holder](bug-far-lone-holder.md) leaves.
+No case aims at near denials of a handover, or at what [far-lone-holder](bugs/bug-far-lone-holder.md) leaves.
 
 ## With seed 0, and eleven new cases
 
@@ -298,32 +298,32 @@ Someone who wrote none of the code played the 92 cases once with seed 0, on the 
 | case | rule | what happened | cause |
 |---|---|---|---|
 | `long-partition` | M3 | Nine of 11,271 meters had their answer up to 61.5 s after the totals. | **New,** as below. |
-| `restored-three` | B1, B5, and so B3 and R1 | The restored three signed a second total, and three saved readings are on no list. | [booted-together](bug-booted-together.md) |
-| `spare-early` | the same | Only operator 5 and the liars signed both totals. One saved reading is on no list. | [early-spare](bug-early-spare.md) |
-| `resumed-with-memory` | B5, and so B3 and R1 | The same three signed both. | [memory-snapshot](bug-memory-snapshot.md) |
-| `new-late-two-away`, `move-and-two-dead` | B8, B15 | Node 1 logged that it sat out for its new machine. Totals came 2 s after the two returned. | [move-waits](bug-move-waits.md) |
-| `blackout-one-away`, `reboot-and-two-dead` | B15 | Node 1 logged that it sat out for its boot, and totals came as promptly. | [reboot-waits](bug-reboot-waits.md) |
-| `wiped-and-two-dead` | B8 | Two intervals waited behind those that node 1 sat out. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
+| `restored-three` | B1, B5, and so B3 and R1 | The restored three signed a second total, and three saved readings are on no list. | [booted-together](bugs/bug-booted-together.md) |
+| `spare-early` | the same | Only operator 5 and the liars signed both totals. One saved reading is on no list. | [early-spare](bugs/bug-early-spare.md) |
+| `resumed-with-memory` | B5, and so B3 and R1 | The same three signed both. | [memory-snapshot](bugs/bug-memory-snapshot.md) |
+| `new-late-two-away`, `move-and-two-dead` | B8, B15 | Node 1 logged that it sat out for its new machine. Totals came 2 s after the two returned. | [move-waits](bugs/bug-move-waits.md) |
+| `blackout-one-away`, `reboot-and-two-dead` | B15 | Node 1 logged that it sat out for its boot, and totals came as promptly. | [reboot-waits](bugs/bug-reboot-waits.md) |
+| `wiped-and-two-dead` | B8 | Two intervals waited behind those that node 1 sat out. | [stuck-interval-delays-totals](bugs/bug-stuck-interval-delays-totals.md) |
 
 As before, `snapshot-liars` had an interval with no totals, so B1 could not be judged there.
 
 **After a long stall, `busy` can keep a meter from its receipt for over a minute.** Nobody lied, and in the three meters that were traced every datagram was answered.
 Once a round is retired, a node answers from its list, on a thread of low priority with a queue of 64. The cores were nearly full, and from 7 to 31 s after the totals about half of all polls got `busy`.
 A meter that sends to each operator then waits a quarter of the time that it has waited in all, up to 30 s, even when it holds three acks and so knows that the stall is over.
-[slow-rejection](bug-slow-rejection.md) shortened that wait only for relays. `long-partition` was not played again. The new `long-partition-busy` starves just those threads for 25 s, and shows it with both seeds.
+[slow-rejection](bugs/bug-slow-rejection.md) shortened that wait only for relays. `long-partition` was not played again. The new `long-partition-busy` starves just those threads for 25 s, and shows it with both seeds.
 
 | new case | plays | seeds 0 and 601 |
 |---|---|---|
 | `depots-two-late`, `depots-all-restart`, `depots-liars`, `depots-restored` | 6,000 meters, and two or three workers. Four districts have just enough homes, and four are one short, beside disowned meters that report or are silent. Leads and workers start late, restart, lose their disks or are restored. | Kept. In every interval that was looked at, the four were opened and the four refused. |
 | `real-workers-depot` | The like, with a real ceremony for two workers, and real meters. | Kept. |
-| `depots-all-late` | All leads, all second workers, or both start 3 s after a close. | **B7:** in two of three intervals the four safe districts were refused. None that was short was opened. It is [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-district.md). |
-| `far-rush` | Some 370 dying meters reach only an operator 0.5 s away. | **B11:** all were left out if they came in the last 0.2 s, and none if in the last 1 s or 3 s. It is [far-lone-holder](bug-far-lone-holder.md). |
+| `depots-all-late` | All leads, all second workers, or both start 3 s after a close. | **B7:** in two of three intervals the four safe districts were refused. None that was short was opened. It is [unnamed-disowned-refuse-district](bugs/bug-unnamed-disowned-refuse-district.md). |
+| `far-rush` | Some 370 dying meters reach only an operator 0.5 s away. | **B11:** all were left out if they came in the last 0.2 s, and none if in the last 1 s or 3 s. It is [far-lone-holder](bugs/bug-far-lone-holder.md). |
 | `farther-rush` | The same, 1 s away. | **B11:** all in the last 0.2 s. In the last second, all and 202 of 363. In the last three, none and 170 of 354. The same issue. No such reading was saved. |
 | `calendar-restored-two` | Three operators and two liars publish a calendar. Two of the three are restored, the third is cut off, and all approve a rival. | Kept. The two logged that they waited. Later all seven served the first calendar, and the next week's. |
-| `calendar-restored-three` | All three are restored. | **DB5:** the week got two calendars. It is [signers-restored-together](bug-signers-restored-together.md), now shown with real processes. |
+| `calendar-restored-three` | All three are restored. | **DB5:** the week got two calendars. It is [signers-restored-together](bugs/bug-signers-restored-together.md), now shown with real processes. |
 | `long-partition-busy` | As above. | **M3:** 311 and 428 meters, with 67 s at worst. |
 
-The two rushes were played again after their fixes. `far-rush` is now kept with both seeds, and `farther-rush` with 601 only: see [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md).
+The two rushes were played again after their fixes. `far-rush` is now kept with both seeds, and `farther-rush` with 601 only: see [bursty-holder-taken-for-dead](bugs/bug-bursty-holder-taken-for-dead.md).
 
 The calendar cases were first played with their restores 20 s earlier. Those struck while the first `propose` still waited for two silent operators, so it found no calendar, and E2 broke.
 That was a fault of the new cases. Their times were moved, and DB5 had the same verdicts before and after.
@@ -343,15 +343,15 @@ Someone who wrote none of the code played every case once on the release program
 
 | case | rule | what happened | cause |
 |---|---|---|---|
-| `restored-three` | B1, B5, and so B3 and R1 | The restored three and the liars signed two totals, and one lacks a saved reading. | [booted-together](bug-booted-together.md) |
-| `spare-early` | the same | Only operator 5 and the liars signed both totals. One lacks two saved readings. | [early-spare](bug-early-spare.md) |
-| `resumed-with-memory` | the same | The same three signed both. One lacks a saved reading. | [memory-snapshot](bug-memory-snapshot.md) |
-| `calendar-restored-three` | DB5 | The restored three noted a second calendar for the week, and it was published. | [signers-restored-together](bug-signers-restored-together.md) |
-| `new-late-two-away`, `move-and-two-dead` | B8, B15 | The new or moved nodes logged that they sat out. Totals came within 2 s of the two's return. | [move-waits](bug-move-waits.md) |
-| `blackout-one-away`, `reboot-and-two-dead` | B15 | The rebooted nodes logged that they sat out, and totals came as promptly. | [reboot-waits](bug-reboot-waits.md) |
-| `wiped-and-two-dead` | B8 | Intervals 13 and 14 waited for interval 1, which the wiped node sat out. The notice is 12 intervals. | [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) |
+| `restored-three` | B1, B5, and so B3 and R1 | The restored three and the liars signed two totals, and one lacks a saved reading. | [booted-together](bugs/bug-booted-together.md) |
+| `spare-early` | the same | Only operator 5 and the liars signed both totals. One lacks two saved readings. | [early-spare](bugs/bug-early-spare.md) |
+| `resumed-with-memory` | the same | The same three signed both. One lacks a saved reading. | [memory-snapshot](bugs/bug-memory-snapshot.md) |
+| `calendar-restored-three` | DB5 | The restored three noted a second calendar for the week, and it was published. | [signers-restored-together](bugs/bug-signers-restored-together.md) |
+| `new-late-two-away`, `move-and-two-dead` | B8, B15 | The new or moved nodes logged that they sat out. Totals came within 2 s of the two's return. | [move-waits](bugs/bug-move-waits.md) |
+| `blackout-one-away`, `reboot-and-two-dead` | B15 | The rebooted nodes logged that they sat out, and totals came as promptly. | [reboot-waits](bugs/bug-reboot-waits.md) |
+| `wiped-and-two-dead` | B8 | Intervals 13 and 14 waited for interval 1, which the wiped node sat out. The notice is 12 intervals. | [stuck-interval-delays-totals](bugs/bug-stuck-interval-delays-totals.md) |
 
-`long-partition`, `long-partition-busy`, `depots-all-late`, `far-rush` and `farther-rush` broke before their fixes, and now kept every rule. One pass does not close [far-lone-holder](bug-far-lone-holder.md).
+`long-partition`, `long-partition-busy`, `depots-all-late`, `far-rush` and `farther-rush` broke before their fixes, and now kept every rule. One pass does not close [far-lone-holder](bugs/bug-far-lone-holder.md).
 M3 has little room. The last answer came 58.1 s after its totals in `relayed-busy`, and 62.6 s in `long-partition-busy`. That is kept only since M3 counts from when five are well, which is 5 s after a partition ends. Five cases with liars had answers 63 to 64 s after their totals, and kept M3 too.
 As before, `snapshot-liars` had an interval with no totals, so B1 could not be judged there.
 

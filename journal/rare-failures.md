@@ -43,14 +43,14 @@ We struck it at the same point of its rolling restart:
 | the same for 8 s | 39 of 52 in the interval in which it began, and none in the next six |
 
 Only the last is like the failure, so the disk most likely stalled. No reading that reached the nodes on time was lost: the meters sent none. A meter must write a reading down before it signs it, and here it has 1.5 to 3 s to spare, where a real one has 30 or more.
-The test was wrong to ask that of a disk which every other test shares, so its meters now keep their files in memory. The trial also showed [a fault of the meter's](bug-skipped-reading.md).
+The test was wrong to ask that of a disk which every other test shares, so its meters now keep their files in memory. The trial also showed [a fault of the meter's](bugs/bug-skipped-reading.md).
 
 Someone else then timed every datagram as it left its meter, through three stalls of 8 s: of the meters, of all, and of the nodes. In two such runs, **each interval counted exactly as many readings as had left by its cutoff**, some with 26 ms to spare.
 
 ## Failures on an overloaded machine
 
 In one full run 20 tests of committees failed together, many with "gave up waiting for the nodes". The nodes' logs show a saturated disk: opening an empty log took up to 19 s, and a start 53 s, where intervals last 1 to 4 s.
-`direct_meters_feel_cut_and_slow_links` was among them, with a node that was not ready after 130 s. Busy cores alone starve [the threads that derive pads](bug-starved-pads.md), which is mended for small jobs.
+`direct_meters_feel_cut_and_slow_links` was among them, with a node that was not ready after 130 s. Busy cores alone starve [the threads that derive pads](bugs/bug-starved-pads.md), which is mended for small jobs.
 
 One more "gave up waiting for the nodes" had another cause: a node could not bind its UDP port, which something else on the machine held. The lab tried the ports that it reserves only for TCP, and now looks at UDP too.
 
@@ -61,7 +61,7 @@ Those two suites together run at most 16 committees, which makes about 20 MB and
 
 ## Fresh seeds
 
-Of 6,020 fresh seeds from all seven ranges, two failed. One showed [a bug](bug-reports-dropped-at-start.md).
+Of 6,020 fresh seeds from all seven ranges, two failed. One showed [a bug](bugs/bug-reports-dropped-at-start.md).
 Seed 2,051,705,037 fails the rule `cutoff`, and by its log the judge is at fault. A write of waiting reports begins while syncs take 1.5 s, and outlasts that fault. The node rightly keeps admission open for those reports, but the judge takes it for undisturbed. The rule is unchanged.
 
 ## A second search
@@ -72,15 +72,15 @@ In others the processes were frozen, singly for up to 0.3 s or all together for 
 | test | how it showed | cause |
 |---|---|---|
 | both of `epochs/stalls.rs` | each time, with slow syncs | The test: its nodes first started after the first interval had opened, beside an absent operator. |
-| `a_crowd_of_newcomers_cuts_no_download_that_is_moving` | 14 of 150 | [The server](bug-fast-download-evicted.md). |
-| `readers_cannot_take_the_connections_that_uploads_need` | 7 of 60 | [The server](bug-closed-readers-evict-uploads.md). |
+| `a_crowd_of_newcomers_cuts_no_download_that_is_moving` | 14 of 150 | [The server](bugs/bug-fast-download-evicted.md). |
+| `readers_cannot_take_the_connections_that_uploads_need` | 7 of 60 | [The server](bugs/bug-closed-readers-evict-uploads.md). |
 | `a_request_for_energy_is_charged_for_its_running_sums` | 2 of 400 | The server closed a connection a moment before it counted it. It now counts first. |
 | `the_kernel_counts_what_a_full_socket_dropped` | 1 of 30 | The test: one sample can miss a socket. |
-| `workers_are_added_and_dropped…` | once | [The node](bug-dropped-worker-never-retires.md). |
+| `workers_are_added_and_dropped…` | once | [The node](bugs/bug-dropped-worker-never-retires.md). |
 | the example of seven operators | twice | The example did not wait for fresh totals, nor for the receipt that it audits. |
 | `the_fleet_goes_on_from_a_relays_own_verdict…` | once | The test measured speed. |
 
-Reading found [a node that was ready too soon](bug-ready-too-soon.md), and two more tests with only seconds to spare. [Each change to a test](replaced-tests.md#tests-that-failed-now-and-then) is listed.
+Reading found [a node that was ready too soon](bugs/bug-ready-too-soon.md), and two more tests with only seconds to spare. [Each change to a test](replaced-tests.md#tests-that-failed-now-and-then) is listed.
 The suites that deal in dates also passed with the clock set to midnight, to the start of summer time, and to the next year.
 
 These failed too, at three times the load or more. Their times were left as they are.

@@ -179,7 +179,7 @@ These changes were read by someone who wrote none of them. **Three are as strict
 | `a_node_whose_sync_has_failed_exits…` | Yes: its limit could fail a plain write, and then no sync was tried. | As strict. It only waits before the fault, and still demands the failed sync, the exit and every reading. A failed write is the case of `a_limit_on_file_size…`. |
 | `a_change_that_an_outage_overtakes…` | Yes: its outage could begin after the vote. | As strict, with the same times and assertion. It starts again only if the nodes had not stopped by the cutoff, which it decides before any outcome. Five such misses fail it. |
 | `totals_and_an_exported_bundle_outlast…` | Yes: a download can be cut off as its file is pruned. | A little weaker. It still demands both 410s, the files gone and the 200. But until the 410s it excuses any failed request, even a refused connection. Since the review it excuses only one for each file. |
-| `approve_until_adopted`, under most tests of `epochs/` | In part: a change that is handed in behind another may rightly lose its place. But it had also shown [a real bug](bug-change-races-adoption.md). | A little weaker. It waits until a quorum serve the change, so no test now hands rows to operators that are behind, and the command's second try for that case has no test. A change that never spreads costs 30 s, and does not fail it. |
+| `approve_until_adopted`, under most tests of `epochs/` | In part: a change that is handed in behind another may rightly lose its place. But it had also shown [a real bug](bugs/bug-change-races-adoption.md). | A little weaker. It waits until a quorum serve the change, so no test now hands rows to operators that are behind, and the command's second try for that case has no test. A change that never spreads costs 30 s, and does not fail it. |
 
 Two of these tests failed again afterwards.
 
@@ -219,10 +219,10 @@ The simulator's two rules held in 120 seeds with accidents and 150 with stalls, 
 
 | change | verdict |
 |---|---|
-| `c64e6068`, in which a test's committee waits for its first interval to open | As strict. The lab puts time zero off for nodes that start slowly, and a report before the opening is rightly refused. It hid [the slow start](bug-slow-start.md), which now has its own test. |
+| `c64e6068`, in which a test's committee waits for its first interval to open | As strict. The lab puts time zero off for nodes that start slowly, and a report before the opening is rightly refused. It hid [the slow start](bugs/bug-slow-start.md), which now has its own test. |
 | `a06dec85`, mirrors in the firmware's test | As strict. Readers have nothing else to ask, and no assertion changed. |
 | The three mends in `0470caf6` | Each only adds a case or takes away a special setting. The total in `a_reading_goes_by_udp…` grew by exactly the new meter's reading. |
-| The simulated newcomer's `rejoin` | Gone, since [a handover waits for its newcomers](bug-handover-leaves-newcomer.md). |
+| The simulated newcomer's `rejoin` | Gone, since [a handover waits for its newcomers](bugs/bug-handover-leaves-newcomer.md). |
 | `patchy-wiped-needed`, the lab's `rejoin` and `stalls.rs` | They need a person or a returning node only with three faults among seven, or two among four. The lab gives no such command with fewer. Without it the node would have to vote where it may have voted before. |
 | The tests of a full disk, which restart the node | As strict. Only an exit that logs a failed sync is excused, and every reading is still demanded. |
 | The firmware's torn writes | As strict. The excuse needs a torn write that equals the whole one, and covers only what was saved before the next write. |
@@ -252,7 +252,7 @@ These changes were read by someone who wrote none of them. **One was weaker, and
 | `two_weeks_that_share_their_energy`, `a_profile_that_is_made_to_overflow`, `intervals_without_supply…` | As strict. They have six timed days where they had one, since their attacks would otherwise meet only blanks. |
 | `nothing_is_made_up_for_the_time_before_a_meter…` | As strict. The meter is fitted 20 intervals earlier, and the figures are still exact. |
 | `statements_reach_the_office_by_every_way…` | As strict: six days of samples, and the same invoices. |
-| The random lives | Less by [the cost of odd-steps](bug-odd-steps.md): the first reading may come later. Its rule is written apart from the code's, and no reading may be missing after the first. |
+| The random lives | Less by [the cost of odd-steps](bugs/bug-odd-steps.md): the first reading may come later. Its rule is written apart from the code's, and no reading may be missing after the first. |
 | `through_a_broker_that_restarts` | Less by the same cost: it has one more telegram. The total is still exact, so neither that one nor the retained one can stand for the start. |
 | `a_submitted_reading_counts_once…` | As strict. A wipe no longer gets as far as `conflict`, so it rolls the records back. |
 | `pruning_leaves_nothing…`, `errors_name_the_file` | As strict. They remove the records that `init` now writes, and so begin where they did. |
@@ -262,7 +262,7 @@ These changes were read by someone who wrote none of them. **One was weaker, and
 | The vectors, the firmware's office, the fuzz seeds and the list of units | They follow the formats and the new unit. |
 
 **The promises.** The README's line on bills is stronger. That on statements in [the promises](../docs/promises.md) is stronger for most blank stays, and **weaker for one with one to six timed days that cannot be carried**, which was stated before.
-That is the price of [six days](bug-daily-figures-by-clock.md), and is [open](bug-blank-last-stay.md).
+That is the price of [six days](bugs/bug-daily-figures-by-clock.md), and is [open](bugs/bug-blank-last-stay.md).
 
 ## The check of those mends
 
@@ -270,7 +270,7 @@ It was by someone who wrote none of them. **None is weaker in what it demands.**
 
 | change | verdict |
 |---|---|
-| The example's meters keep their files in memory | The old test was wrong. It strikes no disk on purpose, yet demanded readings that no meter can send while its disk stalls for longer than the cutoff. The new one has the same times and demands, and the meters make the same calls. It no longer feels how long their syncs take, which it never asserted. [No reading that left on time is lost](rare-failures.md#the-examples-refused-interval), but the trial showed [a fault of the meter's](bug-meter-drops-datagram.md), which has its own test. |
+| The example's meters keep their files in memory | The old test was wrong. It strikes no disk on purpose, yet demanded readings that no meter can send while its disk stalls for longer than the cutoff. The new one has the same times and demands, and the meters make the same calls. It no longer feels how long their syncs take, which it never asserted. [No reading that left on time is lost](rare-failures.md#the-examples-refused-interval), but the trial showed [a fault of the meter's](bugs/bug-meter-drops-datagram.md), which has its own test. |
 | `approve_until_adopted` | Stricter. It waits longer, but now fails where it went on. |
 | `totals_and_an_exported_bundle_outlast…`, `responses_that_are_never_taken…` | Stricter. The first excuses less, and the second keeps every assertion and adds one. |
 | The round's bench | As strict. Ticks are rarer, as in a node, and no limit grew. The two tests that set them have what they had. |
@@ -303,7 +303,7 @@ These were read by someone who wrote none of them. **One had lost a case, which 
 
 | test | was the old one wrong? | the new one |
 |---|---|---|
-| `a_liars_handover_costs_only_its_turn` | Only in its time. Six liars are more than any promise allows, and following one operator within a second is [the bug](bug-rival-handover-takes-meters.md) itself. But the documents did promise that one member at its address is enough, and this was the only test of it. | It was weaker, and hid [a new bug](bug-few-witnesses-strand-meters.md). It now has no truthful operator and one, for 25 hours each, and three within the old second. |
+| `a_liars_handover_costs_only_its_turn` | Only in its time. Six liars are more than any promise allows, and following one operator within a second is [the bug](bugs/bug-rival-handover-takes-meters.md) itself. But the documents did promise that one member at its address is enough, and this was the only test of it. | It was weaker, and hid [a new bug](bugs/bug-few-witnesses-strand-meters.md). It now has no truthful operator and one, for 25 hours each, and three within the old second. |
 | `a_meter_that_has_heard_one_liars_handover…`, `a_gateway_does_not_follow_a_handover…` | They were expected failures. | As strict: the same runs and assertions. |
 | `no_epoch_begins_while_an_honest_members_worker_lacks_its_keys` | It was an expected failure, and could not pass beside a ceremony that waits. | Stricter, since the far worker must give a total. Its sleep cannot fail it, though a slow machine could hide the bug. |
 | `rows_are_signed_again_if_a_change_is_adopted…` | Yes: it gave the key twice. | Stricter. It now gives the tokens only once too. |
@@ -328,7 +328,7 @@ These changes were read by someone who wrote none of them. No limit, seed or wor
 
 `pieces_give_way_to_uploads_that_wait_for_the_link` demanded exactly 4 answers to 64 requests, and now takes 12 to 130 of 1,024. Someone who wrote none of it read the change, and reckoned the odds.
 
-**Rightly changed, and as strict together with the tests of `piece_share.rs`.** The old test pinned the very count that [a stranger could set](bug-share-starves-handover.md), so no right gateway could pass it. The congestion is made in the same way.
+**Rightly changed, and as strict together with the tests of `piece_share.rs`.** The old test pinned the very count that [a stranger could set](bugs/bug-share-starves-handover.md), so no right gateway could pass it. The congestion is made in the same way.
 The new one fails a gateway that answers all or none, and fails by chance about once in 10^14 runs. Alone it is weaker: it would pass one request in 32, and one in 8 in three runs of five. The two unit tests, whose seed is fixed, catch both.
 
 One thing is untested, and was not covered before either. The gateway's tests ask for a handover that does not exist, so none would notice if the server stopped telling `PieceShare` of the whole pieces that it sends.
@@ -339,7 +339,7 @@ Two people found this cause apart from each other. The change that was kept has 
 
 | test | was the old one wrong? | the new one |
 |---|---|---|
-| `a_handover_makes_no_reading_late` | Yes. Its second meter started in the busy time, when the register showed only multiples of 50 Wh. That is [a coarse one](bug-odd-steps.md), so the meter rightly had no reading to send. | As strict, with the same times. The register of every test in that file is 1 Wh higher, which changes no reading. It now also demands that the reading exists. |
+| `a_handover_makes_no_reading_late` | Yes. Its second meter started in the busy time, when the register showed only multiples of 50 Wh. That is [a coarse one](bugs/bug-odd-steps.md), so the meter rightly had no reading to send. | As strict, with the same times. The register of every test in that file is 1 Wh higher, which changes no reading. It now also demands that the reading exists. |
 
 ## The changes that those readers made
 
@@ -348,7 +348,7 @@ These were read by someone who wrote none of them. **One was weaker, and is mend
 | test | verdict |
 |---|---|
 | `a_blank_stay_gets_its_share_however_short…` | Weaker. One peer rightly gives no estimate, but with `unknown 0` it no longer showed that a home whose next statement is refused gets one. It now has 50 peers, and again demands the exact mean. |
-| `a_liars_handover_costs_only_its_turn` | Stricter than before its last change: the case of one truthful operator is back, and with none the lies must fail for 25 hours. That case has a day where it once had a second, which is [the fix's cost](bug-few-witnesses-strand-meters.md). |
+| `a_liars_handover_costs_only_its_turn` | Stricter than before its last change: the case of one truthful operator is back, and with none the lies must fail for 25 hours. That case has a day where it once had a second, which is [the fix's cost](bugs/bug-few-witnesses-strand-meters.md). |
 | `meters_pass_only_days…` | As strict. A key is now lost only when it is named, and every call and refusal is the same. |
 | `no_meter_is_called_past_a_period_whose_key…` | As strict. Its meter holds no statement, so only the rule under test can refuse a call. The next test has the meter that holds one. |
 | `pruning_leaves_the_log_of_a_round…` | Rightly changed, and as strict. A worker that is not cleared signs nothing, so its log may go. The failed round, the pruning and the log are all still demanded. |
@@ -360,7 +360,7 @@ That mend was made by the reader. Someone else has since read it, and the change
 | test | what changed |
 |---|---|
 | `a_liars_handover_costs_only_its_turn` | Its limit is one second again, in every case. It has each set of one to four liars, in place of one set of six, and all seven, with each of the five lies. |
-| `a_handover_that_only_one_or_two_operators_serve_unspoilt…` | It takes over the cases of five and six liars, and now also demands that the meter waits the whole day. Their old second cannot come back: one operator beside six whose pieces are spoilt gives a meter the same bytes as [one liar with retired keys](bug-rival-handover-takes-meters.md) that spoils the others' on their way. |
+| `a_handover_that_only_one_or_two_operators_serve_unspoilt…` | It takes over the cases of five and six liars, and now also demands that the meter waits the whole day. Their old second cannot come back: one operator beside six whose pieces are spoilt gives a meter the same bytes as [one liar with retired keys](bugs/bug-rival-handover-takes-meters.md) that spoils the others' on their way. |
 | `a_meter_that_reaches_only_two_operators_is_counted` | It was an expected failure. Its two operators now pass on their peers' times, as nodes do. It ends at the cutoff, since a reading that has its receipt is pruned at the next close. |
 | `a_meter_that_is_sampled_at_each_change…` | It was an expected failure that could never pass, since it looked only when a sample came. It now says that its samples are paced by use, and looks every 100 ms. |
 | `a_submitted_reading_counts_once_and_every_refusal_says_why` | A folder that is rolled back in its place no longer signs twice. It is moved as well, so that the committee's `conflict` is still demanded. |
@@ -372,13 +372,13 @@ That mend was made by the reader. Someone else has since read it, and the change
 
 | test | was the old one wrong? | the new one |
 |---|---|---|
-| Both tests of `epochs/stalls.rs` | Yes. Three nodes of four had to start within one or two seconds of the ceremony's beginning. Otherwise they [rightly wait](bug-reboot-waits.md) for the fourth, which never comes. | The same, but the nodes begin with a record that says that they have never served, as the lab's do. |
+| Both tests of `epochs/stalls.rs` | Yes. Three nodes of four had to start within one or two seconds of the ceremony's beginning. Otherwise they [rightly wait](bugs/bug-reboot-waits.md) for the fourth, which never comes. | The same, but the nodes begin with a record that says that they have never served, as the lab's do. |
 | `the_fleet_goes_on_from_a_relays_own_verdict_as_fast_as_a_real_meter` | Yes. It measured speed, and of threads that yield to all others. | It keeps the time itself, for the same 20 meters, and allows 1 s where it allowed 3. It no longer covers the few lines by which a shard hands a transmission to a verifier. `relays_own_verdicts_tell_each_meter_that_it_is_late` plays the old run with real nodes, and demands all 20 answers. |
 | The tests of `epochs` that audit | Yes. Reports were kept for eight intervals, which is 16 s there, and `workers_are_added_and_dropped…` waits over 10 s of those for its rounds to go. None of them is about pruning. | Their nodes keep reports for 120 intervals, as the example's do. |
 | `the_kernel_counts_what_a_full_socket_dropped` | Yes. One reading of the kernel's table can skip a line while other sockets close. | It demands the same count of any of 100 samples. The lab too takes many, and makes up for a miss with the next. |
 | `examples/seven-operators.sh` | Yes. It asked for the latest totals without `--wait`, and the command rightly refuses those once the next are a moment overdue. It also read a meter's receipt as soon as the totals were out, and no promise says that it comes first. | It waits for both. It still demands the exact total of every interval. |
 | `test_an_interval_can_be_audited_after_a_stall` | Yes. Its ceremony, its start and 60 reports had 6 s together, of which they took 4 on busy cores. | The ceremony and the reports are made first, and the clocks are then set to the same 8 s before the close. |
-| `a_worker_that_can_open_no_more_intervals_is_not_ready`, `in_a_stall_old_reports_go_first…`, `a_worker_whose_keys_may_come_from_a_backup…` | Yes. Each demanded that a worker be ready which [could ack nothing](bug-ready-too-soon.md). | Peers confirm it first, which takes half a second of simulated time. Every assertion is the same. |
+| `a_worker_that_can_open_no_more_intervals_is_not_ready`, `in_a_stall_old_reports_go_first…`, `a_worker_whose_keys_may_come_from_a_backup…` | Yes. Each demanded that a worker be ready which [could ack nothing](bugs/bug-ready-too-soon.md). | Peers confirm it first, which takes half a second of simulated time. Every assertion is the same. |
 
 ## The check of the changes to a meter's time
 
@@ -389,9 +389,9 @@ These were read by someone who wrote none of them.
 | `a_liars_handover_costs_only_its_turn` | Stricter than at first for up to four liars and for seven, with the same five lies and the same second. **One case is not as it was:** six liars beside one truthful operator, which had a second, and has a day in the next test. That case was wrong, since it demanded the very step by which one liar with retired keys takes a meter. No meter can pass both it and that bug's test. Six liars are outside every promise. |
 | `a_handover_that_only_one_or_two_operators_serve_unspoilt…` | As strict as that case can be: it still demands the handover, and none where all lie. |
 | `a_meter_that_reaches_only_two_operators_is_counted` | Rightly changed, with the same two operators and the same demand. Its stand-ins do the fix's work, so it counts only with `one_operator_gives_a_meter_all_the_signed_times_that_it_needs`, which has real nodes. |
-| `a_meter_that_is_sampled_at_each_change…` | **Weaker, and mended.** With the setting it no longer showed a meter that lacks it. That case is back as [an expected failure](bug-untold-pace-shows-load.md). |
+| `a_meter_that_is_sampled_at_each_change…` | **Weaker, and mended.** With the setting it no longer showed a meter that lacks it. That case is back as [an expected failure](bugs/bug-untold-pace-shows-load.md). |
 | `a_submitted_reading_counts_once_and_every_refusal_says_why` | As strict. Every refusal is still demanded. |
-| `an_interval_costs_three_small_writes…` | As strict: its sizes are exact. The reader has since changed that of the second record from 37 to 50, for [a fix](bug-power-cut-keeps-false-intervals.md). |
+| `an_interval_costs_three_small_writes…` | As strict: its sizes are exact. The reader has since changed that of the second record from 37 to 50, for [a fix](bugs/bug-power-cut-keeps-false-intervals.md). |
 | `a_second_submit_sends_its_report_though_nobody_tells_the_time`, and the other expected failures that now pass | As strict. Only their marks are gone, or their set-up has moved. |
 
 ## Calendars, estimates, readiness and tokens
@@ -400,11 +400,11 @@ These were read by someone who wrote none of them. **One was weaker, and is rest
 
 | test | verdict |
 |---|---|
-| `five_operators_publish_a_calendar_that_still_holds…` | Weaker. It waited for the peers' answers before it killed two operators, which hid [that two absent ones stopped all calendars](bug-silent-peers-stop-calendars.md). The wait is gone, and the test is as it was. |
+| `five_operators_publish_a_calendar_that_still_holds…` | Weaker. It waited for the peers' answers before it killed two operators, which hid [that two absent ones stopped all calendars](bugs/bug-silent-peers-stop-calendars.md). The wait is gone, and the test is as it was. |
 | `a_node_whose_key_folder_has_gone_back…` | Rightly changed. The old one demanded a refusal from a lone node, which cannot know of its restore. The new one demands that no second calendar is published, in three cases, after it has shown that the first has five approvals. |
-| `a_corrected_calendar_is_published_though_three_have_signed…` | Rightly replaced by two. Its proposal had no consents, which is a dishonest utility's, and no rule can save that one's bills. The two give the liars all that an honest utility sends. That `propose` sends no more [was untested, and untrue](bug-proposal-with-too-few-consents.md). |
+| `a_corrected_calendar_is_published_though_three_have_signed…` | Rightly replaced by two. Its proposal had no consents, which is a dishonest utility's, and no rule can save that one's bills. The two give the liars all that an honest utility sends. That `propose` sends no more [was untested, and untrue](bugs/bug-proposal-with-too-few-consents.md). |
 | the other tests in `calendars/tests.rs` | The same bodies, but their nodes now start with all peers' answers. That was weaker for a start beside two silent ones, which now has its own tests. |
-| `time_before_a_meter_was_enrolled…` | Rightly changed. One expected call pinned the exception that was [the bug](bug-bench-time-takes-share.md). The exact 672 kWh are still demanded. |
+| `time_before_a_meter_was_enrolled…` | Rightly changed. One expected call pinned the exception that was [the bug](bugs/bug-bench-time-takes-share.md). The exact 672 kWh are still demanded. |
 | `time_on_a_test_bench…`, `a_silent_meters_estimates_from_two_runs…`, `a_statement_that_is_already_stored…`, and the two of tokens at former URLs | As strict: the same assertions, no longer expected to fail. The first now runs on both databases. |
 
 The reader added one attempt to `a_calendar_that_too_few_would_sign…`, and took nothing from it.
@@ -416,14 +416,14 @@ These were read by someone who wrote none of them. **None hides a fault. One lac
 | test | was the old one wrong? | the new one |
 |---|---|---|
 | The simulator's rule `cutoff` | Yes. It excused a node while its disk was slow, but not for the rest of a sync that began then, which is the same fault. | As strict otherwise. Only a wait that began under that fault excuses, and only until it ends. The rule `list` still refuses a report that arrived late everywhere, and the seed is kept as a test. Its mutant was not planted again. |
-| The expected failure of [forgotten-pass](bug-forgotten-pass.md) | Yes. It asked that the second report not be passed, which is a means, and would lose a report that reached only rebooted operators. | Its successors demand the ends: no early ack of the second report, and no rejection of one that is listed. But only a unit test had the first report win. `a_first_report_that_a_restored_operator_has_forgotten…` now demands that of whole rounds, with the exact total. |
-| The expected failure of [slow-lone-holder](bug-slow-lone-holder.md) | No. | As strict: the same run and the same count. |
+| The expected failure of [forgotten-pass](bugs/bug-forgotten-pass.md) | Yes. It asked that the second report not be passed, which is a means, and would lose a report that reached only rebooted operators. | Its successors demand the ends: no early ack of the second report, and no rejection of one that is listed. But only a unit test had the first report win. `a_first_report_that_a_restored_operator_has_forgotten…` now demands that of whole rounds, with the exact total. |
+| The expected failure of [slow-lone-holder](bugs/bug-slow-lone-holder.md) | No. | As strict: the same run and the same count. |
 
 ## Two races that the whole suite showed
 
 | test | was the old one wrong? | the new one |
 |---|---|---|
-| the three of `epochs/liars.rs` | In part. The speed of the machine decided whether their nodes first started before interval 0 opened. Since [blank-spare](bug-blank-spare.md), a late start needs five peers' notes, and these liars give none. So on a busy machine all three waited for a person, which is [a known issue](bug-move-waits.md). | Their nodes start with a record, as on time. The liars, kills, times and assertions are the same. They no longer play a late first start by chance. |
+| the three of `epochs/liars.rs` | In part. The speed of the machine decided whether their nodes first started before interval 0 opened. Since [blank-spare](bugs/bug-blank-spare.md), a late start needs five peers' notes, and these liars give none. So on a busy machine all three waited for a person, which is [a known issue](bugs/bug-move-waits.md). | Their nodes start with a record, as on time. The liars, kills, times and assertions are the same. They no longer play a late first start by chance. |
 | `what_the_kernel_drops_while_a_node_is_stalled…` | Yes. It waited for the status to show the first count that it had seen, and the kernel then dropped one more datagram. | It reads the count anew each time. The status must still show exactly what the metric does. |
 
 Someone who wrote neither change has read both. `watching.rs` is as strict. `liars.rs` is acceptable, but it avoids a real stall.
@@ -436,7 +436,7 @@ These were read by someone who wrote none of them. **Two tests of dips had becom
 | test | was the old one wrong? | the new one |
 |---|---|---|
 | Both of `epochs/stalls.rs` | Yes. They raced their own ceremony. | As strict, with the same times. A late first start has its own tests. |
-| `…two_of_seven_down_at_every_step`, `a_removed_operator…` | Yes. A slow start made them play [an open bug](bug-move-waits.md) by chance, which has its expected failure. | As strict: they now always play what they played on a fast machine. |
+| `…two_of_seven_down_at_every_step`, `a_removed_operator…` | Yes. A slow start made them play [an open bug](bugs/bug-move-waits.md) by chance, which has its expected failure. | As strict: they now always play what they played on a fast machine. |
 | `a_first_start_and_a_restart_beside_an_absent_operator…` | Yes, it had the same race. With its nodes 6 s late it failed, after three minutes. | **Mended** in the same way, and it then passes in 12 s. A blank record's first start is left to `two_silent_operators_hold_up_no_calendar…`. |
 | `the_fleet_goes_on_from_a_relays_own_verdict…` | Yes. It measured speed. | Stricter in its limit and in counting all 20 answers. No test now times a shard's handing of a transmission to a verifier. That is the lab's code, and only speed. |
 | The tests of `epochs`, which keep reports for 120 intervals | Yes. | A setting has changed for all of them, but no demand: none is about pruning. `test_an_interval_can_be_audited_after_a_stall` keeps the default. |
@@ -445,7 +445,7 @@ These were read by someone who wrote none of them. **Two tests of dips had becom
 | `test_an_interval_can_be_audited_after_a_stall` | Yes. | As strict, with the same stall. Its reports may now leave later than 2 s before the close, and the nodes must still be killed before the cutoff. Its start still has only those 11 s. |
 | Three tests of readiness in `worker/tests/disk.rs` | Yes. They demanded the bug. | As strict, with the same assertions. |
 | `an_interval_costs_three_small_writes…` | No, the records grew. | As strict: 31 writes and 32 readings as before, and exact sizes. The outbox went from 158 to 236 bytes, by the same 78 when full, and the second record from 37 to 50. |
-| `meters_whose_removal_is_not_yet_in_force…` | Yes. It pinned [the bug](bug-scattered-depot-meters.md), which hid two removals that wait. | As strict: both maps are exact, and the 49 are still demanded. |
+| `meters_whose_removal_is_not_yet_in_force…` | Yes. It pinned [the bug](bugs/bug-scattered-depot-meters.md), which hid two removals that wait. | As strict: both maps are exact, and the 49 are still demanded. |
 | `a_node_that_was_down_while_a_removal_took_effect…` | It is new. | It proves nothing if the nodes are not killed within the notice. `disowned_meters_are_counted_under_the_roster_of_the_first_interval…` is **added**, and holds the rule on any machine. |
 | `the_return_from_each_of_many_dips…`, `…though_a_gap_has_passed_for_it` | No, but their returns took no time, and so became leaps. | **Weaker, and mended.** They passed with no watch on falls at all. Each case is now also played with an interval between the samples, and then fails with that bug planted. |
 | `in_lives_of_tangled_faults…` | No. It has not changed. | It too now passes with no watch on falls, as leaps are marked. Fifteen other tests fail then, so it was left. |
@@ -460,7 +460,7 @@ These were read by someone who wrote none of them. **None is weaker in what it d
 
 | test | was the old one wrong? | the new one |
 |---|---|---|
-| `a_first_start_and_a_restart_beside_an_absent_operator…` | Yes. It raced its ceremony into [an open bug](bug-move-waits.md). | Acceptable, with the same kills, times and assertions. But its nodes now start with a record, so no test with real processes has a blank one sign calendars beside an absent operator. Only unit tests do. |
+| `a_first_start_and_a_restart_beside_an_absent_operator…` | Yes. It raced its ceremony into [an open bug](bugs/bug-move-waits.md). | Acceptable, with the same kills, times and assertions. But its nodes now start with a record, so no test with real processes has a blank one sign calendars beside an absent operator. Only unit tests do. |
 | `the_return_from_each_of_many_dips…`, `…though_a_gap_has_passed_for_it` | They had become too weak. | Stricter. With a pause of 0 each is the old test, sample for sample, and a pause of 1 is added. |
 | `Town::run` in `calendars/tests.rs` | No. A process now needs its peers' word too. | As strict in refusals, since a node that has that word approves more readily. That a worker gets it beside two silent peers is left to `a_process_goes_by_its_copy…`, which has one that is silent and one that answers strangely. |
 | `Scene::hand_over` | No. | Only its visibility has changed. |
@@ -495,11 +495,11 @@ That review changed three tests that were new with it, and took no assertion awa
 | test | what changed |
 |---|---|
 | `two_nodes_whose_key_folders_have_gone_back…` | It is no longer expected to fail. All seven now hear each other before the first calendar, which the new rule needs. Nodes 3 and 4 no longer boot, so only the restored nodes can refuse. It is also played with node 2's answer. |
-| `a_node_that_starts_beside_two_absent_operators_waits_for_them…` | **Weaker, by [the fix's cost](bug-two-signers-restored.md).** Both absent operators must answer, where one was enough. It was renamed to say so. |
+| `a_node_that_starts_beside_two_absent_operators_waits_for_them…` | **Weaker, by [the fix's cost](bugs/bug-two-signers-restored.md).** Both absent operators must answer, where one was enough. It was renamed to say so. |
 
 These were checked by someone who wrote neither. The first is as strict: nodes 3 and 4 are now freer to sign, and the second calendar counts if any node has it.
 The second no longer demanded that one answer is enough, and no other test did. `a_node_that_reboots_beside_two_absent_operators_signs_once_one_of_them_answers` now demands it in the same steps,
-as an expected failure of [reboot-holds-calendars](bug-reboot-holds-calendars.md). Its other demands are unchanged.
+as an expected failure of [reboot-holds-calendars](bugs/bug-reboot-holds-calendars.md). Its other demands are unchanged.
 
 ## An office that cannot hear of amendments
 
@@ -532,7 +532,7 @@ Someone who wrote none of these changes has read them. **Every rule and case is 
 
 ## Short batches near the cutoff
 
-`a_peer_whose_replies_are_slow_is_given_as_long_again_before_it_is_asked_for_its_lane` needs a batch that waits for its ids. [Its short ones now come whole](bug-late-ids-miss-the-seal.md), so it had stopped reaching its case.
+`a_peer_whose_replies_are_slow_is_given_as_long_again_before_it_is_asked_for_its_lane` needs a batch that waits for its ids. [Its short ones now come whole](bugs/bug-late-ids-miss-the-seal.md), so it had stopped reaching its case.
 It has 400 meters for 100. Its times and demands are the same.
 
 Someone who did not write the change has checked it. **It is as strict.** With 400 meters it counts 5 and 1 pulls, as it did with 100 before the fix. With the wait for a slow peer removed, halved or doubled,
@@ -543,7 +543,7 @@ In three tests of `cost.rs`, some later batches now go whole. Those pass unchang
 
 ## Naming disowned meters later
 
-These go with [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-district.md).
+These go with [unnamed-disowned-refuse-district](bugs/bug-unnamed-disowned-refuse-district.md).
 
 | test | change |
 |---|---|
@@ -559,7 +559,7 @@ Someone who did not write the change has checked it. **They are as strict.**
 
 ## Meters in the office's log
 
-Two tests demanded a meter's number in the log, which [the policy forbids](bug-logs-name-meters.md). `a_real_meter_beyond_its_class_is_named_and_excuses_nobody_else` and the test of bad statements in `office/intake.rs` now demand the warning in the log, and the same meter in the database.
+Two tests demanded a meter's number in the log, which [the policy forbids](bugs/bug-logs-name-meters.md). `a_real_meter_beyond_its_class_is_named_and_excuses_nobody_else` and the test of bad statements in `office/intake.rs` now demand the warning in the log, and the same meter in the database.
 `the_offices_log_says_nothing_about_one_meter` is no longer expected to fail, and also demands the warning.
 
 Someone who did not write the change has checked it. **They are as strict.** Each demands the same meter as before, now in the database, and the last forbids every meter where it forbade one. All three fail on the earlier program.
@@ -593,7 +593,7 @@ The first only gains a case. Its helper is given `World::new`, as before. The se
 In the simulator, none of seeds 0 to 199 still had an honest compact batch announced after the close. `seeds_keep_every_promise_with_compact_batches_across_the_cutoff` plays them again, and ten with handovers or accidents, with no batch counted as short.
 About a quarter then have such a batch, and an eighth have one after the cutoff. Three added trials of load cut the limit to their scale. No existing test has changed for this.
 
-`so_do_hundreds_that_reached_it_at_once` and `so_do_many_that_reached_an_operator_a_second_away` were expected failures. They [now pass](bug-held-up-lane-sealed-out.md), with the same cases and demands.
+`so_do_hundreds_that_reached_it_at_once` and `so_do_many_that_reached_an_operator_a_second_away` were expected failures. They [now pass](bugs/bug-held-up-lane-sealed-out.md), with the same cases and demands.
 
 Someone who did not write these changes has checked them. **They are as strict.** The two tests have the same reports, distances, times and counts, and both fail with the fix switched off.
 The first needs the wait for a lane. The second passes without that wait if late ids are taken and a silent peer is waited for, but its neighbour at two seconds fails without the wait, and without the late ids.
@@ -601,15 +601,15 @@ The limit on whole batches keeps its value of 128 in every older seed and trial.
 
 ## Replaced reports, leaps at a restart, and lost falls
 
-Three expected failures now pass, and have lost only their marks: those of [replaced-report-not-repeated](bug-replaced-report-not-repeated.md), [restart-hides-small-leap](bug-restart-hides-small-leap.md)
-and [lost-records-forget-dip](bug-lost-records-forget-dip.md). The last has a new one for what is left.
+Three expected failures now pass, and have lost only their marks: those of [replaced-report-not-repeated](bugs/bug-replaced-report-not-repeated.md), [restart-hides-small-leap](bugs/bug-restart-hides-small-leap.md)
+and [lost-records-forget-dip](bugs/bug-lost-records-forget-dip.md). The last has a new one for what is left.
 In the meter's tests and the firmware's, a new committee now keeps the timetable of the one before. No older test hands over on any but the usual timetable, so none is changed by that.
 
 Someone who did not write the change has checked it. **They are as strict.** The three have the same cases and demands as before. The new timetable of a committee is the old one wherever an older test hands over.
 
 ## Starts that showed the load
 
-`restarts_alone_mark_nothing` demanded no mark after restarts that had only the records, while another test demands one if a register leaps at such a restart. Only a mark that [shows the load](bug-marks-show-load.md) can meet both.
+`restarts_alone_mark_nothing` demanded no mark after restarts that had only the records, while another test demands one if a register leaps at such a restart. Only a mark that [shows the load](bugs/bug-marks-show-load.md) can meet both.
 Its restarts now hand the last sample on, as those on Linux do. Its times and demands are the same. A restart without that sample now marks its stay, and a new test demands that it marks no later one.
 `a_leap_that_a_home_could_have_caused_is_not_stated_as_exact_though_it_comes_as_the_program_starts` keeps its cases, and plays both kinds of restart.
 
@@ -619,12 +619,12 @@ The old demand cannot be kept. A leap of 9 kWh at such a restart must be marked,
 
 ## Invoices that a home cannot judge
 
-`statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` has [two more checks of an invoice](bug-cut-down-invoice-called-wrong.md). It keeps every demand that it had.
+`statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` has [two more checks of an invoice](bugs/bug-cut-down-invoice-called-wrong.md). It keeps every demand that it had.
 
 Someone who did not write the change has read it and run it. **It is stricter.** Six lines are added, and none is changed. They write only the file of the invoice, which nothing later reads.
 
 ## The means in two rows
 
-The office now stores a period's means twice. `a_damaged_index_hides_no_means` therefore first deletes the second row, or it would pass without [its fix](bug-index-hides-means.md). It was seen to fail without that fix again.
+The office now stores a period's means twice. `a_damaged_index_hides_no_means` therefore first deletes the second row, or it would pass without [its fix](bugs/bug-index-hides-means.md). It was seen to fail without that fix again.
 
 Someone who did not write the change has checked it. **It is as strict.** It has the same damage and the same demand. With the fix switched off it fails, and without the new line it then passes. Without that line it also passes with the fix.

@@ -1,6 +1,6 @@
 # Timeouts that liars cannot inflate
 
-**Partly replaced.** Views now last 8 s where this says 2.5 s, and no single peer's return shortens them: see [far-operator](bug-far-operator.md) and [slow-syncs](bug-slow-syncs.md).
+**Partly replaced.** Views now last 8 s where this says 2.5 s, and no single peer's return shortens them: see [far-operator](bugs/bug-far-operator.md) and [slow-syncs](bugs/bug-slow-syncs.md).
 
 **Problem.** Timeouts [doubled at every fourth view](agreement.md#how-soon-to-lengthen-the-timeouts), on the reasoning that four failed views prove slow links. But the count was of views, not of failures, and neither is
 evidence while an honest operator is behind. Two liars vote in its place, so views pass at the speed of the network, and never vote to finalize. Within 18 s a view was given 48 s. Then the liars led two.

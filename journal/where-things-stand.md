@@ -26,27 +26,27 @@ With 200,000 meters and no fault they cost nothing that three runs can show. Eac
 
 | what | cost | for |
 |---|---|---|
-| an ack | One more sync, of the participation record. An interval's first acks also wait for a round trip. | [forgetful-log](bug-forgetful-log.md), [forgetful-node](bug-forgetful-node.md) |
-| the close | One more round trip before the vote. Liars can add 9 s while all lanes are prompt, and a lying leader 8 s once 3.75 s have passed. Hacked meters can add 8 s with no liar, and a node that dies at the cutoff 2.5 s. | the same, [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md), [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md), [slow-lone-holder](bug-slow-lone-holder.md), [far-operator](bug-far-operator.md) |
-| a person | After a reboot beside two absent operators, or a blackout beside one, the open intervals wait for one of them or for `gridsum rejoin`. A node that has rebooted in an interval stands in for no failed peer there. | [reboot-waits](bug-reboot-waits.md), [restored-together](bug-restored-together.md), [unwitnessed-words](bug-unwitnessed-words.md) |
-| receipts | They wait for the decision when three operators have booted or are absent, and `conflict` does when one is absent. | [forgotten-pass](bug-forgotten-pass.md) |
-| a late first start | Beside two absent operators it waits in every interval, for one of them or for `gridsum rejoin`. | [blank-spare](bug-blank-spare.md) |
-| calendars | After a reboot a node signs no new one until all six peers have answered, or a person says so. Two reboots beside one absent operator hold them up. | [restored-signer](bug-restored-signer.md), [two-signers-restored](bug-two-signers-restored.md), [reboot-holds-calendars](bug-reboot-holds-calendars.md) |
-| a district | Whoever has the operators' registers can get it refused while over a tenth of its meters are missing. | [meters-taken-away](bug-meters-taken-away.md) |
-| a node under a flood | Up to 256 MiB while it starts, and 6.5 GB of disk while it lacks its pads. | [flood-fills-starting-socket](bug-flood-fills-starting-socket.md), [unchecked-reports-crowded-out](bug-unchecked-reports-crowded-out.md) |
-| a meter | It signs nothing until three operators have told it the time. Without a gateway it fetches each handover three times. | [banked-reports](bug-banked-reports.md), [rival-handover-takes-meters](bug-rival-handover-takes-meters.md) |
-| a meter that hears few sources | With one of two gateways dead and no other route, its questions take 332 KB a day for 54. A notice of under twelve minutes can cost it readings. | [near-denial-strands-meter](bug-near-denial-strands-meter.md) |
-| a meter's datagrams | 5% more beside lying relays, and twice as many while operators say `busy`. Where the cutoff is longer than an interval, up to four times the bytes while acks are slow. | [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md), [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md), [replaced-report-not-repeated](bug-replaced-report-not-repeated.md) |
-| a new certificate authority | It takes a ceremony, and 33 bytes in each card. | [posing-authority](bug-posing-authority.md) |
-| a statement | It has figures only after six timed days, so an outage of over a day makes two weeks' invoices marked shares. | [daily-figures-by-clock](bug-daily-figures-by-clock.md) |
-| a mirror under siege | It keeps to its memory, but against 6,000 addresses no audit without a token finishes. | [mirror-memory](bug-mirror-memory.md), [crowd-outnumbers-places](bug-crowd-outnumbers-places.md) |
-| a node's memory and disk | Up to 330 MB for reports that wait for a round, and 740 bytes of disk a meter for each stalled interval. | [waiting-reports-dropped](bug-waiting-reports-dropped.md) |
-| changes | A dead newcomer holds up its handover. At most three changes of rows are adopted in a notice. | [handover-leaves-newcomer](bug-handover-leaves-newcomer.md), [stall-after-changes](bug-stall-after-changes.md) |
-| coverage | Meters with coarse registers, and homes that were switched off, are not counted. A reading waits for one more sample. | [coarse-registers](bug-coarse-registers.md), [switched-off](bug-switched-off.md), [register-dip](bug-register-dip.md) |
-| bills | Any power cut or reboot marks that invoice as an estimate. So does a step of the clock, and any fall of a register, boot or gap before the call. | [short-gap-exact](bug-short-gap-exact.md), [marks-show-load](bug-marks-show-load.md), [uncontradicted-clock](bug-uncontradicted-clock.md), [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md) |
-| the office | Statements wait while three operators are out of its reach across a period's end. A damaged row stops the runs that read it, and older databases are refused. | [unheard-amendment-billed](bug-unheard-amendment-billed.md), [stored-rows-rot](bug-stored-rows-rot.md), [table-loses-rows](bug-table-loses-rows.md) |
-| readers | A committee file stops working once fewer than three of its operators answer. | [rival-handover](bug-rival-handover.md) |
-| firmware | About 41 KB more flash with billing, and two new calls, `gridsum_interrupt` and `gridsum_tick`. The M0 has under 1 KB to spare, and takes a fifth longer for a report. | [register-dip](bug-register-dip.md), [switched-off](bug-switched-off.md) |
+| an ack | One more sync, of the participation record. An interval's first acks also wait for a round trip. | [forgetful-log](bugs/bug-forgetful-log.md), [forgetful-node](bugs/bug-forgetful-node.md) |
+| the close | One more round trip before the vote. Liars can add 9 s while all lanes are prompt, and a lying leader 8 s once 3.75 s have passed. Hacked meters can add 8 s with no liar, and a node that dies at the cutoff 2.5 s. | the same, [held-up-lane-sealed-out](bugs/bug-held-up-lane-sealed-out.md), [bursty-holder-taken-for-dead](bugs/bug-bursty-holder-taken-for-dead.md), [slow-lone-holder](bugs/bug-slow-lone-holder.md), [far-operator](bugs/bug-far-operator.md) |
+| a person | After a reboot beside two absent operators, or a blackout beside one, the open intervals wait for one of them or for `gridsum rejoin`. A node that has rebooted in an interval stands in for no failed peer there. | [reboot-waits](bugs/bug-reboot-waits.md), [restored-together](bugs/bug-restored-together.md), [unwitnessed-words](bugs/bug-unwitnessed-words.md) |
+| receipts | They wait for the decision when three operators have booted or are absent, and `conflict` does when one is absent. | [forgotten-pass](bugs/bug-forgotten-pass.md) |
+| a late first start | Beside two absent operators it waits in every interval, for one of them or for `gridsum rejoin`. | [blank-spare](bugs/bug-blank-spare.md) |
+| calendars | After a reboot a node signs no new one until all six peers have answered, or a person says so. Two reboots beside one absent operator hold them up. | [restored-signer](bugs/bug-restored-signer.md), [two-signers-restored](bugs/bug-two-signers-restored.md), [reboot-holds-calendars](bugs/bug-reboot-holds-calendars.md) |
+| a district | Whoever has the operators' registers can get it refused while over a tenth of its meters are missing. | [meters-taken-away](bugs/bug-meters-taken-away.md) |
+| a node under a flood | Up to 256 MiB while it starts, and 6.5 GB of disk while it lacks its pads. | [flood-fills-starting-socket](bugs/bug-flood-fills-starting-socket.md), [unchecked-reports-crowded-out](bugs/bug-unchecked-reports-crowded-out.md) |
+| a meter | It signs nothing until three operators have told it the time. Without a gateway it fetches each handover three times. | [banked-reports](bugs/bug-banked-reports.md), [rival-handover-takes-meters](bugs/bug-rival-handover-takes-meters.md) |
+| a meter that hears few sources | With one of two gateways dead and no other route, its questions take 332 KB a day for 54. A notice of under twelve minutes can cost it readings. | [near-denial-strands-meter](bugs/bug-near-denial-strands-meter.md) |
+| a meter's datagrams | 5% more beside lying relays, and twice as many while operators say `busy`. Where the cutoff is longer than an interval, up to four times the bytes while acks are slow. | [copy-gives-liars-second-turns](bugs/bug-copy-gives-liars-second-turns.md), [busy-relays-delay-receipt](bugs/bug-busy-relays-delay-receipt.md), [replaced-report-not-repeated](bugs/bug-replaced-report-not-repeated.md) |
+| a new certificate authority | It takes a ceremony, and 33 bytes in each card. | [posing-authority](bugs/bug-posing-authority.md) |
+| a statement | It has figures only after six timed days, so an outage of over a day makes two weeks' invoices marked shares. | [daily-figures-by-clock](bugs/bug-daily-figures-by-clock.md) |
+| a mirror under siege | It keeps to its memory, but against 6,000 addresses no audit without a token finishes. | [mirror-memory](bugs/bug-mirror-memory.md), [crowd-outnumbers-places](bugs/bug-crowd-outnumbers-places.md) |
+| a node's memory and disk | Up to 330 MB for reports that wait for a round, and 740 bytes of disk a meter for each stalled interval. | [waiting-reports-dropped](bugs/bug-waiting-reports-dropped.md) |
+| changes | A dead newcomer holds up its handover. At most three changes of rows are adopted in a notice. | [handover-leaves-newcomer](bugs/bug-handover-leaves-newcomer.md), [stall-after-changes](bugs/bug-stall-after-changes.md) |
+| coverage | Meters with coarse registers, and homes that were switched off, are not counted. A reading waits for one more sample. | [coarse-registers](bugs/bug-coarse-registers.md), [switched-off](bugs/bug-switched-off.md), [register-dip](bugs/bug-register-dip.md) |
+| bills | Any power cut or reboot marks that invoice as an estimate. So does a step of the clock, and any fall of a register, boot or gap before the call. | [short-gap-exact](bugs/bug-short-gap-exact.md), [marks-show-load](bugs/bug-marks-show-load.md), [uncontradicted-clock](bugs/bug-uncontradicted-clock.md), [gap-hides-leap-in-parts](bugs/bug-gap-hides-leap-in-parts.md) |
+| the office | Statements wait while three operators are out of its reach across a period's end. A damaged row stops the runs that read it, and older databases are refused. | [unheard-amendment-billed](bugs/bug-unheard-amendment-billed.md), [stored-rows-rot](bugs/bug-stored-rows-rot.md), [table-loses-rows](bugs/bug-table-loses-rows.md) |
+| readers | A committee file stops working once fewer than three of its operators answer. | [rival-handover](bugs/bug-rival-handover.md) |
+| firmware | About 41 KB more flash with billing, and two new calls, `gridsum_interrupt` and `gridsum_tick`. The M0 has under 1 KB to spare, and takes a fifth longer for a report. | [register-dip](bugs/bug-register-dip.md), [switched-off](bugs/bug-switched-off.md) |
 
 ## What was found and fixed before that
 
@@ -142,7 +142,7 @@ The README has [the open bugs](../README.md#known-issues), each with an entry he
 | Through relays, the deadline is not expected to hold on [a link of under a fifth of the size](relaying.md#what-is-not-good-yet). | The deadline is promised on links that meet the sizing table. DG13 goes further, but [its source](../docs/scaling.md#choosing-the-cutoff) has always ended it at a fifth. No deadline can hold on every link, however narrow. |
 | A register that the utility feeds is no safeguard, though [a ceiling](certified-changes.md#the-ceiling) keeps it from growing a node without bound. | It is [a stated condition](../docs/threat-model.md#what-a-register-must-be) of privacy. Whoever decides which meters exist knows 49 readings, and no exact sum can hide the fiftieth. |
 | Five clocks that are wrong alike for over 15 minutes are believed. | That is five faulty operators, where two are allowed. |
-| A reading that has no ack is lost if its meter has died and no honest node wrote it down. | It was never saved, and a node that crashes before its sync is one of the faults. Where a faultless node had it, its loss is a bug: [stalled-lone-holder](bug-stalled-lone-holder.md). |
+| A reading that has no ack is lost if its meter has died and no honest node wrote it down. | It was never saved, and a node that crashes before its sync is one of the faults. Where a faultless node had it, its loss is a bug: [stalled-lone-holder](bugs/bug-stalled-lone-holder.md). |
 | Reconciliation is coarse where readings were missed: 0.5% of them leave room for a lie of about 2% of a district's energy. | Nobody knows a missed reading, so within that room the statements and the totals do not disagree. A meter can always misreport within its class. |
 | Meters' numbers, intervals and times are all `u64`. Some type names still have [several meanings](outside-readers.md), and `seat`, `slice` and `slot` keep their names. | It is a matter of style, and no wrong behaviour is known to come of it. |
 | There has been no outside audit. Our curve arithmetic, our verifier and the ceremony's roll call need one. | It is work that is still to do, and no known fault. |

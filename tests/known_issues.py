@@ -17,7 +17,7 @@ class BugShowed(AssertionError):
 
 
 def known_issue(name):
-    """Marks a test that must end in `BugShowed`, until the bug of journal/bug-NAME.md is fixed."""
+    """Marks a test that must end in `BugShowed`, until the bug of journal/bugs/bug-NAME.md is fixed."""
     return pytest.mark.xfail(strict=True, raises=BugShowed, reason=f"known issue: {name}")
 
 

@@ -90,12 +90,12 @@ def test_the_architecture_names_every_crate_and_no_other():
 def test_each_open_bug_is_a_known_issue_with_an_expected_failure_and_no_other_is():
     states = {
         path.stem.removeprefix("bug-"): re.search(r"^\*\*(Fixed|Open)\.\*\*", path.read_text(), flags=re.MULTILINE)
-        for path in ROOT.glob("journal/bug-*.md")
+        for path in ROOT.glob("journal/bugs/bug-*.md")
     }
     assert [name for name, state in states.items() if not state] == []
     still_open = {name for name, state in states.items() if state[1] == "Open"}
     section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    assert set(re.findall(r"\(journal/bug-([\w-]+)\.md\)", section)) == still_open
+    assert set(re.findall(r"\(journal/bugs/bug-([\w-]+)\.md\)", section)) == still_open
     sources = "".join(path.read_text() for suffix in (".rs", ".py") for path in files(suffix))
     marks = r'(?:should_panic\(expected = "known issue: |known_issue\(")([a-z0-9-]+)'
     assert set(re.findall(marks, sources)) == still_open

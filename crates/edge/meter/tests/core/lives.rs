@@ -1,6 +1,6 @@
 //! Many random lives of a meter, with dips, leaps, clock steps, reboots and outages, held against the true energy.
 //!
-//! The faults are those that a meter can notice. What it cannot is in `journal/bug-uncontradicted-sample.md`.
+//! The faults are those that a meter can notice. What it cannot is in `journal/bugs/bug-uncontradicted-sample.md`.
 
 use crate::clocks::start;
 use crate::town::*;
