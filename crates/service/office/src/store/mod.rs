@@ -13,6 +13,7 @@ mod notices;
 mod periods;
 mod statements;
 mod totals;
+mod upgrade;
 mod warnings;
 mod writer;
 
@@ -33,7 +34,6 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-const SCHEMA_VERSION: &str = "5";
 /// For statements that were taken before the office knew that their key had been replaced. They are only evidence.
 /// It is apart from the schema, so that a backup which lacks it can be restored.
 const SUPERSEDED: &str = "CREATE TABLE IF NOT EXISTS superseded_statements
@@ -68,17 +68,17 @@ impl Store {
         if sqlx::query(store.engine.find_settings()).fetch_optional(writer.sql()).await?.is_none() {
             let schema = include_str!("schema.sql").replace("BYTEA", store.engine.blob());
             writer.sql().execute(AssertSqlSafe(schema)).await.context("cannot create the office's tables")?;
-            writer.set("schema", SCHEMA_VERSION).await?;
+            writer.set("schema", upgrade::SCHEMA_VERSION).await?;
         }
         writer.sql().execute(AssertSqlSafe(SUPERSEDED.replace("BYTEA", store.engine.blob()))).await?;
         writer.sql().execute(notices::TABLE).await?;
         writer.commit().await?;
-        store.checked().await
+        store.upgraded().await
     }
 
     /// Opens a database that an office has made.
     pub async fn open(location: &str) -> anyhow::Result<Self> {
-        Self::connect(location).await?.checked().await
+        Self::connect(location).await?.upgraded().await
     }
 
     /// Ties the database to one deployment, so that a wrong URL cannot mix the meters of two.
@@ -148,15 +148,6 @@ impl Store {
             failures: Default::default(),
             notices: Default::default(),
         })
-    }
-
-    async fn checked(self) -> anyhow::Result<Self> {
-        // Earlier versions have no checksum here.
-        let version = sqlx::query_scalar::<_, String>("SELECT value FROM settings WHERE name = 'schema'");
-        let version =
-            version.fetch_optional(&self.pool).await.context("no office has run on this database")?;
-        ensure!(version.as_deref() == Some(SCHEMA_VERSION), "another version of gridsum made this database");
-        Ok(self)
     }
 
     async fn setting(&self, name: &str) -> anyhow::Result<Option<String>> {

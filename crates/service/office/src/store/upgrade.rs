@@ -1,0 +1,37 @@
+//! Brings a database of an earlier version to the present schema, whichever command opens it first.
+
+use super::Store;
+use super::writer::Writer;
+use anyhow::{Context, bail};
+
+pub(super) const SCHEMA_VERSION: &str = "5";
+
+impl Store {
+    /// All steps are one transaction, so an upgrade that is cut short has changed nothing.
+    pub(super) async fn upgraded(self) -> anyhow::Result<Self> {
+        if version(&self.pool).await? == SCHEMA_VERSION {
+            return Ok(self);
+        }
+        let mut writer = self.writer().await?;
+        let mut version = version(writer.sql()).await?;
+        while version != SCHEMA_VERSION {
+            version = writer.upgrade_from(&version).await?.into();
+        }
+        writer.set("schema", SCHEMA_VERSION).await?;
+        writer.commit().await?;
+        Ok(self)
+    }
+}
+
+impl Writer {
+    /// Takes one step, and returns the version that it has reached.
+    async fn upgrade_from(&mut self, version: &str) -> anyhow::Result<&'static str> {
+        bail!("the database has schema {version}, which this version of gridsum does not know")
+    }
+}
+
+/// Earlier versions have no checksum here.
+async fn version(executor: impl sqlx::Executor<'_, Database = sqlx::Any>) -> anyhow::Result<String> {
+    let query = sqlx::query_scalar("SELECT value FROM settings WHERE name = 'schema'");
+    query.fetch_one(executor).await.context("no office has run on this database")
+}
