@@ -1,5 +1,6 @@
 //! A node's configuration file.
 
+use crate::AnchorSettings;
 use gridsum_http::{Client, Limits, QuotaServer, Tls};
 use gridsum_protocol::Slice;
 use serde::{Deserialize, Serialize};
@@ -54,6 +55,8 @@ pub struct Config {
     pub peer_overrides: BTreeMap<String, String>,
     /// The operator's own CSV of spot prices, if calendars are made from them.
     pub spot_prices: Option<PathBuf>,
+    /// The second machine that remembers what this worker has said.
+    pub anchor: Option<AnchorSettings>,
     /// How long data is kept.
     #[serde(default)]
     pub retention: Retention,
@@ -79,6 +82,9 @@ impl Config {
             *file = folder.join(&*file).to_string_lossy().into_owned();
         }
         config.spot_prices = config.spot_prices.map(|file| folder.join(file));
+        for file in config.anchor.iter_mut().flat_map(|anchor| &mut anchor.key_file) {
+            *file = folder.join(&*file);
+        }
         if let Some(tls) = &mut config.tls {
             tls.anchor(folder);
         }

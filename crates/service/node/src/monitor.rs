@@ -12,7 +12,7 @@ const RETRY_PERIOD: Duration = Duration::from_secs(5);
 
 /// Runs for as long as the node serves. Each change is logged; the state itself is in the metrics.
 pub(crate) async fn run(node: Arc<Node>) -> ! {
-    tokio::join!(probe_own_card(&node), watch_coverage(&node)).0
+    tokio::join!(probe_own_card(&node), watch_coverage(&node), node.anchor.watch()).0
 }
 
 async fn probe_own_card(node: &Node) -> ! {

@@ -1,6 +1,7 @@
 //! What a node's HTTP handlers and its publisher share.
 
 use crate::Config;
+use crate::anchor::{Anchor, Link};
 use crate::calendars::{Calendars, Signer};
 use crate::first_roster::FirstRoster;
 use crate::http::Listeners;
@@ -25,6 +26,7 @@ pub(crate) struct Node {
     /// Its link key, in hex.
     pub name: String,
     pub operator_key: gridsum_protocol::keys::PublicKey,
+    pub anchor: Anchor,
     pub first_roster: FirstRoster,
     pub calendars: Calendars,
     pub calendar_turn: Arc<tokio::sync::Mutex<()>>,
@@ -46,6 +48,7 @@ impl Node {
     pub fn new(
         worker: Arc<Worker<Context>>,
         config: &Config,
+        anchor: Anchor,
         pads_ready: Arc<AtomicBool>,
         findings: watch::Receiver<RegistrarStatus>,
         listeners: &Listeners,
@@ -64,6 +67,7 @@ impl Node {
             name: hex::encode(worker.membership.link_key().0),
             worker,
             operator_key,
+            anchor,
             first_roster,
             calendars: anyhow::Context::context(calendars, "cannot read the calendars in data_dir")?,
             calendar_turn: Arc::default(),
@@ -87,7 +91,9 @@ impl Node {
         let expired = certificate_expires_ms.filter(|expiry| expiry.has_passed(status.now_ms));
         let expired = expired.and_then(|expiry| expiry.warning(status.now_ms));
         let mismatch = self.card().and_then(|card| self.endpoint.matches(&card).err());
-        status.trouble = expired.or(mismatch).or(status.trouble);
+        let unanchored = self.anchor.link().is_some_and(Link::is_unreachable);
+        let unanchored = unanchored.then(|| "its anchor does not answer; see the log".into());
+        status.trouble = expired.or(mismatch).or(unanchored).or(status.trouble);
         if !self.has_caught_up.load(Ordering::Relaxed) {
             status.trouble.get_or_insert("catching up with the totals that its peers have".into());
         }

@@ -298,6 +298,7 @@ impl Host {
         });
         let transport = links.as_ref().map(|links| links.transport.clone());
         let parts = Parts {
+            anchor: None,
             identity,
             transport: Arc::new(Port { network: self.network.clone(), host: self.index, links: transport }),
             cores: Cores::inline(),

@@ -1,5 +1,6 @@
 //! One file for each command.
 
+mod anchor;
 mod audit;
 mod calendar;
 mod ceremony;
@@ -43,6 +44,8 @@ pub enum Command {
     Node(node::Args),
     /// Serve what a node has published, from a process that holds no key.
     Mirror(mirror::Args),
+    /// Remember what your node has said, on a second machine, so that no copy of the node says otherwise.
+    Anchor(anchor::Args),
     /// Ask every node where it stands, and who holds up a late total.
     Status(status::Args),
     /// Make your node seal an overdue interval, at the risk of readings that are not yet saved.
@@ -56,7 +59,7 @@ pub enum Command {
     /// Batch meters' reports to the operators, and hand back receipts.
     Gateway(gateway::Args),
 
-    /// Make the utility's key or its office's, and print the public half.
+    /// Make the utility's key or its office's, and print the public half. Or make an anchor's.
     Key(key::Args),
     /// Change the roster of a running committee, or print it.
     Roster(roster::Args),
@@ -88,6 +91,7 @@ impl Command {
             Self::Ceremony(args) => ceremony::run(args),
             Self::Node(args) => node::run(args),
             Self::Mirror(args) => mirror::run(args),
+            Self::Anchor(args) => anchor::run(args),
             Self::Status(args) => status::run(args),
             Self::ForceSeal(args) => force_seal::run(args),
             Self::Rejoin(args) => rejoin::run(args),

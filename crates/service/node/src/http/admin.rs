@@ -1,6 +1,7 @@
 //! The operator's own listener: `/metrics` and the probes, without TLS or tokens, and the signed command to force a seal.
 
 use super::{Node, Problem};
+use crate::anchor::Anchor;
 use crate::metrics::{about, register};
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -40,7 +41,9 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     snapshot.add_changes(&node, &status);
     snapshot.add_peers(&node, &status);
     snapshot.add_machine(&node, &status);
-    let families = [node.worker.metrics().registry.gather(), snapshot.0.gather()].concat();
+    snapshot.add_anchor(&node.anchor);
+    let anchor = node.anchor.link().map(|link| link.client.metrics()).unwrap_or_default();
+    let families = [node.worker.metrics().registry.gather(), anchor, snapshot.0.gather()].concat();
     let text = TextEncoder.encode_to_string(&families).map_err(|error| error.to_string());
     ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], text)
 }
@@ -133,6 +136,16 @@ impl Snapshot {
         if let Some(expiry) = status.certificate_expires_ms {
             let help = "When the certificate in use expires.";
             self.gauge("certificate_expiry_timestamp_seconds", help, expiry.0 as f64 / 1e3);
+        }
+    }
+
+    fn add_anchor(&self, anchor: &Anchor) {
+        let help = "Whether the settings neither name an anchor nor decline one.";
+        self.gauge("anchor_missing", help, matches!(anchor, Anchor::Missing).into());
+        if let Some(link) = anchor.link() {
+            self.gauge("anchor_up", "Whether the anchor answers in time.", (!link.is_unreachable()).into());
+            let help = "Whether the anchor has set a damaged store aside, which is still there.";
+            self.gauge("anchor_damaged", help, link.is_damaged().into());
         }
     }
 

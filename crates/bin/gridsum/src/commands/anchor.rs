@@ -1,0 +1,34 @@
+//! `gridsum anchor`.
+
+use gridsum_anchor::{Key, PORT, Server};
+use gridsum_cli::Log;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A copy of the file that your nodes' settings name as `anchor.key_file`
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_ANCHOR_KEY_FILE")]
+    key_file: PathBuf,
+    /// Where to keep what the nodes note, a few megabytes. Never back it up or restore it
+    #[arg(long, value_name = "DIR", env = "GRIDSUM_ANCHOR_DATA_DIR")]
+    data_dir: PathBuf,
+    /// Where to listen for your own nodes, over TCP
+    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ANCHOR_LISTEN")]
+    #[arg(default_value_t = (Ipv4Addr::UNSPECIFIED, PORT).into())]
+    listen: SocketAddr,
+    /// Where to serve /metrics, with no TLS and no token [default: 127.0.0.1:7690]
+    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ANCHOR_ADMIN_LISTEN")]
+    admin_listen: Option<SocketAddr>,
+    #[command(flatten)]
+    log: Log,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.log.start()?;
+    let server = Server::open(&args.data_dir, Key::read(&args.key_file)?, args.listen, args.admin_listen)?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async { server.serve(gridsum_http::stop_signal()?).await })?;
+    Ok(ExitCode::SUCCESS)
+}

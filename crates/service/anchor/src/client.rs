@@ -1,0 +1,147 @@
+//! A worker's side of its anchor.
+
+use crate::message::{Answer, Outcome, Request, Write};
+use crate::metrics::ClientMetrics;
+use crate::{About, CONTENT_BYTES_MAX, Cell, Key, Owner, Refusal, Stamp, Topic};
+use futures::future::BoxFuture;
+use gridsum_protocol::Interval;
+use parking_lot::Mutex;
+use prometheus::proto::MetricFamily;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Carries a request to the anchor, and its answer back. It need not be trusted.
+pub trait Transport: Send + Sync {
+    /// Tries once, and gives up after a while. `failures` counts the earlier tries of this request, and unless it is 0,
+    /// the transport pauses first.
+    fn exchange(&self, request: Vec<u8>, failures: u32) -> BoxFuture<'_, io::Result<Vec<u8>>>;
+}
+
+/// Reads and writes one worker's cells. Each call asks until it has an authentic answer, however long that takes.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    transport: Arc<dyn Transport>,
+    key: Key,
+    owner: Owner,
+    nonce: AtomicU64,
+    trouble: Mutex<Option<String>>,
+    metrics: ClientMetrics,
+}
+
+/// What a cell held. For a node that was resumed with its memory this may be a replay, and so out of date. It is sure
+/// only once a write from its stamp has succeeded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Read {
+    /// The cell.
+    pub cell: Cell,
+    /// The worker's floor.
+    pub floor: Interval,
+    /// The anchor.
+    pub about: About,
+}
+
+/// A write that is on the anchor's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Written {
+    /// What the next write must name.
+    pub stamp: Stamp,
+    /// Whether the anchor had lost earlier writes.
+    pub was_behind: bool,
+    /// The anchor.
+    pub about: About,
+}
+
+impl Client {
+    /// Its nonces count up from `nonce`, which should be random.
+    pub fn new(transport: Arc<dyn Transport>, key: Key, owner: Owner, nonce: u64) -> Self {
+        let (nonce, trouble, metrics) = (nonce.into(), Mutex::default(), ClientMetrics::new());
+        Self(Arc::new(Shared { transport, key, owner, nonce, trouble, metrics }))
+    }
+
+    /// Reads a cell.
+    pub async fn read(&self, topic: Topic) -> Read {
+        self.ask(topic, None, |Answer { outcome, about }| match outcome {
+            Outcome::Holds { cell, floor } => Some(Read { cell, floor, about }),
+            _ => None,
+        })
+        .await
+    }
+
+    /// Gives a cell its next version, if it is still as `from` says, or if the anchor has lost that version.
+    ///
+    /// The same write raises the worker's floor to `floor`, at most to the cell's own interval, and removes the cells below.
+    /// If the future is dropped, the write may still happen.
+    pub async fn write(
+        &self,
+        topic: Topic,
+        from: Stamp,
+        content: Vec<u8>,
+        floor: Interval,
+    ) -> Result<Written, Refusal> {
+        let metrics = &self.0.metrics;
+        let cell = Cell { version: from.version.saturating_add(1), content };
+        let (stamp, timer) = (cell.stamp(), metrics.seconds.start_timer());
+        let written = if cell.content.len() > CONTENT_BYTES_MAX {
+            Err(Refusal::TooLarge)
+        } else {
+            let write = Write { from, content: cell.content, floor };
+            self.ask(topic, Some(write), |Answer { outcome, about }| match outcome {
+                Outcome::Written { was_behind } => Some(Ok(Written { stamp, was_behind, about })),
+                Outcome::Refused(refusal) => Some(Err(refusal)),
+                Outcome::Holds { .. } => None,
+            })
+            .await
+        };
+        timer.observe_duration();
+        match written {
+            Ok(Written { was_behind: true, .. }) => self.note_behind(),
+            Ok(_) => {}
+            Err(_) => self.note_ahead(),
+        }
+        written
+    }
+
+    /// Raises the alert for an anchor that is blank or behind. A write does so by itself.
+    pub fn note_behind(&self) {
+        self.0.metrics.fills.inc();
+        tracing::warn!("the anchor has lost what this node wrote, and is filled again; check its disk");
+    }
+
+    /// Raises the alert for an anchor that knows of something which this node does not. A write does so by itself.
+    pub fn note_ahead(&self) {
+        self.0.metrics.refusals.inc();
+    }
+
+    /// Why the last try failed, unless an answer has come since.
+    pub fn trouble(&self) -> Option<String> {
+        self.0.trouble.lock().clone()
+    }
+
+    /// What it has counted, for Prometheus.
+    pub fn metrics(&self) -> Vec<MetricFamily> {
+        self.0.metrics.registry.gather()
+    }
+
+    async fn ask<T>(&self, topic: Topic, write: Option<Write>, take: impl Fn(Answer) -> Option<T>) -> T {
+        let Shared { transport, key, owner, nonce, trouble, metrics } = &*self.0;
+        let nonce = nonce.fetch_add(1, Ordering::Relaxed);
+        let (request, mut failures) = (Request { nonce, owner: *owner, topic, write }.seal(key), 0);
+        loop {
+            let answer = transport.exchange(request.clone(), failures).await;
+            let why = match answer.map(|bytes| Answer::open(key, &request, &bytes).and_then(&take)) {
+                Ok(Some(taken)) => {
+                    *trouble.lock() = None;
+                    return taken;
+                }
+                Ok(None) => "its answer is not authentic".into(),
+                Err(error) => error.to_string(),
+            };
+            metrics.errors.inc();
+            *trouble.lock() = Some(why);
+            failures = failures.saturating_add(1);
+        }
+    }
+}

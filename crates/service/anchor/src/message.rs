@@ -1,0 +1,101 @@
+//! Requests and answers. Each is its encoding, followed by a MAC.
+//!
+//! A nonce cannot show that an answer is fresh, since a node that is resumed with its memory repeats its nonces. So an
+//! answer's MAC covers the whole request, and the answer to a write states a fact that stays true: that this cell had
+//! this content at this version. Replayed, it lets a resumed copy say only what the original has said.
+
+use crate::key::{Key, MAC_BYTES, Purpose};
+use crate::{CONTENT_BYTES_MAX, Cell, Owner, Refusal, Stamp, StoreId, Topic};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_protocol::{Interval, UnixMs, wire};
+
+/// No request or answer is longer.
+pub(crate) const MESSAGE_BYTES_MAX: usize = CONTENT_BYTES_MAX + 256;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Request {
+    pub nonce: u64,
+    pub owner: Owner,
+    pub topic: Topic,
+    /// Without one, the cell is read.
+    pub write: Option<Write>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Write {
+    pub from: Stamp,
+    pub content: Vec<u8>,
+    pub floor: Interval,
+}
+
+impl Request {
+    pub fn seal(&self, key: &Key) -> Vec<u8> {
+        seal(self, key, Purpose::Request, &[])
+    }
+
+    pub fn open(key: &Key, bytes: &[u8]) -> Option<Self> {
+        open(bytes, key, Purpose::Request, &[])
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Answer {
+    pub outcome: Outcome,
+    pub about: About,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Outcome {
+    Holds { cell: Cell, floor: Interval },
+    Written { was_behind: bool },
+    Refused(Refusal),
+}
+
+impl Answer {
+    /// `request` is as it was sent.
+    pub fn seal(&self, key: &Key, request: &[u8]) -> Vec<u8> {
+        seal(self, key, Purpose::Answer, subject(request))
+    }
+
+    pub fn open(key: &Key, request: &[u8], bytes: &[u8]) -> Option<Self> {
+        open(bytes, key, Purpose::Answer, subject(request))
+    }
+}
+
+/// What an answer is bound to: the request's own MAC, which stands for all of it.
+fn subject(request: &[u8]) -> &[u8] {
+    &request[request.len().saturating_sub(MAC_BYTES)..]
+}
+
+/// What an anchor says of itself in every answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct About {
+    /// The name of its store.
+    pub store: StoreId,
+    /// For how long its process has run. Its memory cannot have been restored from a disk in that time.
+    pub up_ms: u64,
+    /// What its wall clock showed.
+    pub now_ms: UnixMs,
+    /// Whether it has set a damaged store aside, which its operator has not yet removed.
+    pub was_damaged: bool,
+}
+
+impl About {
+    /// A time since which the anchor had been up when it answered. `now_ms` is the node's time, read after the answer came.
+    ///
+    /// It goes by the later clock, so that it is too early only if both are behind.
+    pub fn up_since(&self, now_ms: UnixMs) -> UnixMs {
+        now_ms.max(self.now_ms).saturating_sub(self.up_ms)
+    }
+}
+
+fn seal(message: &impl BorshSerialize, key: &Key, purpose: Purpose, subject: &[u8]) -> Vec<u8> {
+    let mut bytes = wire::encode(message);
+    bytes.extend(key.mac(purpose, subject, &bytes).as_bytes());
+    bytes
+}
+
+fn open<T: BorshDeserialize>(bytes: &[u8], key: &Key, purpose: Purpose, subject: &[u8]) -> Option<T> {
+    let (message, mac) = bytes.split_last_chunk::<MAC_BYTES>()?;
+    (key.mac(purpose, subject, message) == *mac).then(|| wire::decode(message).ok())?
+}

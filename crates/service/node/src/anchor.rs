@@ -1,0 +1,136 @@
+//! A node's link to its operator's anchor: the settings, and whether the anchor answers.
+
+use anyhow::{Context, bail};
+use gridsum_anchor::{About, Client, Key, Owner, Tcp, Topic};
+use gridsum_ceremony::Address;
+use gridsum_protocol::Slice;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::keys::PublicKey;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+const PROBE_PERIOD: Duration = Duration::from_secs(1);
+/// An anchor that takes longer than this holds up every receipt as if it were gone.
+const PROBE_PATIENCE: Duration = Duration::from_secs(3);
+const ADVICE: &str = "see \"The anchor\" in docs/operating.md";
+
+/// The table `[anchor]`: either an address and a key, or `declined = true`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AnchorSettings {
+    /// The host and the port of `gridsum anchor`, on another machine.
+    pub address: Option<String>,
+    /// The key that the anchor has a copy of.
+    pub key_file: Option<PathBuf>,
+    /// Whether the operator has chosen to run without an anchor, and so never to resume or clone the node's machine.
+    pub declined: bool,
+}
+
+/// What a node has for an anchor.
+pub(crate) enum Anchor {
+    Linked(Link),
+    Declined,
+    /// The settings say nothing of one. The node runs as if it were declined, but raises an alert.
+    Missing,
+}
+
+pub(crate) struct Link {
+    pub client: Client,
+    pub address: String,
+    /// The last probe's outcome.
+    found: Mutex<Option<Result<About, String>>>,
+}
+
+impl Anchor {
+    /// Reads the key, but does not call the anchor.
+    pub fn new(
+        settings: Option<&AnchorSettings>,
+        first: &Committee,
+        operator: PublicKey,
+        slice: Slice,
+    ) -> anyhow::Result<Self> {
+        let (address, key_file) = match settings {
+            None => return Ok(Self::Missing),
+            Some(AnchorSettings { address: None, declined: true, .. }) => return Ok(Self::Declined),
+            Some(AnchorSettings { address: Some(address), key_file: Some(file), declined: false }) => {
+                (address.clone(), file)
+            }
+            Some(_) => bail!("[anchor] needs either `address` and `key_file`, or `declined = true`"),
+        };
+        Address::parse(&address).with_context(|| {
+            format!(
+                "`anchor.address` is {address:?}, and not a host and a port such as \"anchor.example:7600\""
+            )
+        })?;
+        let key = Key::read(key_file).context("cannot use `anchor.key_file`")?;
+        let owner = Owner { deployment: first.fingerprint(), operator, slice };
+        let client =
+            Client::new(Arc::new(Tcp::new(address.clone(), key.clone())), key, owner, rand::random());
+        Ok(Self::Linked(Link { client, address, found: Mutex::default() }))
+    }
+
+    pub fn link(&self) -> Option<&Link> {
+        if let Self::Linked(link) = self { Some(link) } else { None }
+    }
+
+    pub fn client(&self) -> Option<Client> {
+        self.link().map(|link| link.client.clone())
+    }
+
+    /// Runs for as long as the node serves, and logs each change.
+    pub async fn watch(&self) {
+        match self {
+            Self::Linked(link) => link.watch().await,
+            Self::Declined => {}
+            Self::Missing => tracing::warn!("{}", Self::missing()),
+        }
+    }
+
+    /// What to tell an operator whose settings say nothing of an anchor.
+    pub fn missing() -> String {
+        format!(
+            "this node has no anchor, so a resumed snapshot or a clone of it can vote twice. Give it one, or set \
+             `declined = true` under [anchor]; {ADVICE}"
+        )
+    }
+}
+
+impl Link {
+    /// Asks the anchor how it is.
+    pub async fn probe(&self) -> Result<About, String> {
+        let read = tokio::time::timeout(PROBE_PATIENCE, self.client.read(Topic::Calendars)).await;
+        read.map(|read| read.about).map_err(|_| {
+            self.client.trouble().unwrap_or(format!("it does not answer in {} s", PROBE_PATIENCE.as_secs()))
+        })
+    }
+
+    /// Whether the last probe failed.
+    pub fn is_unreachable(&self) -> bool {
+        matches!(*self.found.lock(), Some(Err(_)))
+    }
+
+    /// Whether the anchor has set a damaged store aside.
+    pub fn is_damaged(&self) -> bool {
+        matches!(*self.found.lock(), Some(Ok(About { was_damaged: true, .. })))
+    }
+
+    async fn watch(&self) {
+        loop {
+            let (found, address) = (self.probe().await, &self.address);
+            match (self.is_unreachable(), &found) {
+                (false, Err(why)) => {
+                    tracing::error!(
+                        "nothing is saved or signed until the anchor at {address} answers: {why}; {ADVICE}"
+                    )
+                }
+                (true, Ok(_)) => tracing::info!("the anchor at {address} answers again"),
+                _ => {}
+            }
+            *self.found.lock() = Some(found);
+            tokio::time::sleep(PROBE_PERIOD).await;
+        }
+    }
+}
