@@ -6,7 +6,7 @@
 use crate::stage::Stage;
 use crate::world::{FOUR, METERS, PLAYERS, SEVEN};
 use arbitrary::{Arbitrary, Unstructured};
-use gridsum_aggregator::Event;
+use gridsum_aggregator::{Event, Past, Standing};
 use gridsum_aggregator::message::{Message, Order, Status};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::compact::Form;
@@ -36,6 +36,13 @@ enum Move {
         liar: u8,
         to: u8,
         lie: Lie,
+    },
+    /// A restart on a whole disk, after which the record says any of what it can.
+    Boot {
+        operator: u8,
+        is_in_doubt: bool,
+        is_cleared: bool,
+        is_first_start: bool,
     },
 }
 
@@ -109,7 +116,7 @@ enum Claim {
 pub fn run(input: &[u8]) {
     let Some((&setting, script)) = input.split_first() else { return };
     let mut play =
-        Play { stage: Stage::new(if setting % 8 == 7 { &SEVEN } else { &FOUR }), forged: Vec::new() };
+        Play { stage: Stage::new(if setting % 8 == 7 { &SEVEN } else { &FOUR }), forged: Vec::new(), booted: OperatorSet::default() };
     if setting >= 240 {
         let crowd = &play.stage.world.crowd;
         play.stage.honest().for_each(|operator| play.stage.upload(operator, crowd));
@@ -133,6 +140,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 struct Play {
     stage: Stage,
     forged: Vec<Batch>,
+    booted: OperatorSet,
 }
 
 impl Play {
@@ -153,6 +161,12 @@ impl Play {
                 }
             }
             Move::Restart(operator) => stage.restart(anyone(operator)),
+            Move::Boot { operator, is_in_doubt, is_cleared, is_first_start } => {
+                let standing = if is_in_doubt { Standing::InDoubt } else { Standing::Sure };
+                stage.restart(anyone(operator));
+                stage.tell(anyone(operator), Event::Past(Past { standing, is_cleared, is_first_start }));
+                self.booted.insert(anyone(operator));
+            }
             Move::Lead(operator) => stage.tell(anyone(operator), Event::Lead),
             Move::Vote => {
                 stage.vote(true);
@@ -297,6 +311,9 @@ impl Play {
     }
 
     fn check(mut self) {
+        // With the liars silent, too few peers are left to end a doubt. So each operator vouches for its own disk.
+        let rejoined = Past { standing: Standing::Rejoined, ..Past::default() };
+        self.booted.iter().for_each(|operator| self.stage.tell(operator, Event::Past(rejoined)));
         self.stage.finish();
         self.stage.step();
         self.stage.check_evidence();

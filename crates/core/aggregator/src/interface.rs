@@ -1,6 +1,6 @@
 //! What a round is told, and what it asks for.
 
-use crate::{Chunk, ChunkId, Done, Message};
+use crate::{Chunk, ChunkId, Done, Message, Past, Standing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Answer;
@@ -33,6 +33,9 @@ pub enum Event {
     /// A person has commanded this operator to seal without waiting for lanes to settle. It is ignored unless the
     /// round has caught up, has ended its lane and is undecided. [`crate::Progress::is_forced`] says if it was obeyed.
     ForceSeal,
+    /// The worker's record says this of its past. It is due before the log is replayed and after every tick, and takes
+    /// effect with the next event.
+    Past(Past),
     /// These changes are certified for this interval, are on disk, and would continue the history as all earlier
     /// intervals left it.
     Amendments {
@@ -106,6 +109,8 @@ pub enum Action {
     Store(ChunkId, Chunk),
     /// Append to the write-ahead log, which is replayed after a restart.
     Record(Record),
+    /// Note in the worker's record that its doubt has ended, and with what standing.
+    Confirm(Standing),
     /// Send a message, which may be lost.
     Send(Vec<Peer>, Message),
     /// Send a new batch, as [`Message::announcing`] words it.

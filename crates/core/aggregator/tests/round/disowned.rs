@@ -3,7 +3,7 @@
 use crate::bench::{ALL, Bench, CUTOFF_MS};
 use crate::figures;
 use gridsum_aggregator::message::Message;
-use gridsum_aggregator::{Event, Record, Standing};
+use gridsum_aggregator::{Event, Past, Record, Standing};
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Declaration, Head, NAMED_SLOTS_MAX, Names, set_slots};
 use gridsum_protocol::list::Part;
@@ -135,7 +135,7 @@ fn counts_are_well_formed_only_in_order_and_at_the_start_of_a_lane() {
 fn the_fullest_honest_lane_is_followed_to_its_seal_and_has_room_for_no_more() {
     let mut bench = Bench::new(&[50]);
     bench.restart(1);
-    bench.node(1).round.as_mut().expect("it is up").set_standing(Standing::InDoubt);
+    bench.tell(1, Event::Past(Past { standing: Standing::InDoubt, ..Past::default() }));
     disown(&mut bench, [9, 0, 0, 0, 0, 0, 0]);
     bench.run_until(500);
     bench.link = |_, _, message| !matches!(message, Message::Fetch { .. });

@@ -25,6 +25,7 @@ static COMMITTEE: LazyLock<(Committee, Vec<OperatorSecrets>)> = LazyLock::new(||
 
 struct Rig {
     sync: Synchronizer,
+    restart: Restart,
     stage: Stage,
     is_admitting: bool,
     has_backlog: bool,
@@ -39,7 +40,8 @@ impl Rig {
     fn new() -> Self {
         let cx = context();
         Self {
-            sync: Synchronizer::new(false, &cx),
+            sync: Synchronizer::new(&cx),
+            restart: Restart::new(false, cx.threshold),
             stage: Stage::Saving,
             is_admitting: true,
             has_backlog: false,
@@ -63,6 +65,7 @@ impl Rig {
     fn with<T>(&mut self, work: impl FnOnce(&mut Synchronizer, &mut Local) -> T) -> T {
         let mut local = Local {
             state: self.state(),
+            restart: &self.restart,
             committee: &COMMITTEE.0,
             lanes: &mut self.lanes,
             table: &mut self.table,
@@ -80,7 +83,13 @@ impl Rig {
             true => vec![Message::Certificate(Bytes::new())],
             false => Vec::new(),
         };
-        self.sync.receive_status(Operator(from), status, missed, (&self.lanes, self.is_decided), &mut self.cx)
+        self.sync.receive_status(
+            Operator(from),
+            status,
+            missed,
+            (&mut self.restart, &self.lanes, self.is_decided),
+            &mut self.cx,
+        )
     }
 
     /// Hears that a peer has got this far in one lane, and nowhere in the others.

@@ -2,14 +2,14 @@ use super::*;
 use crate::message::Order;
 
 fn confirmers(rig: &Rig) -> Vec<u8> {
-    let confirmers = rig.sync.recovery.confirmers(&rig.lanes, rig.is_decided, &rig.cx);
+    let confirmers = rig.restart.confirmers(&rig.lanes, rig.is_decided, &rig.cx);
     confirmers.iter().map(|operator| operator.0).collect()
 }
 
 #[test]
 fn a_peer_confirms_a_restart_once_all_that_it_first_knew_is_known_here() {
     let mut rig = Rig::new();
-    rig.sync.recovery.doubt_disk();
+    rig.restart.doubt_disk();
     let (own, theirs) = (one_by_one(1, 1, 1), one_by_one(3, 1, 1));
     rig.hear_status(2, 1, own[0].1);
     rig.hear_status(3, 3, theirs[0].1);
@@ -20,10 +20,10 @@ fn a_peer_confirms_a_restart_once_all_that_it_first_knew_is_known_here() {
     rig.hear(2, Message::Batches(vec![own[0].0.clone()])).unwrap();
     rig.hear_lane(&theirs);
     rig.hear_status(3, 3, head(9, 9));
-    assert_eq!((confirmers(&rig), rig.sync.recovery.has_caught_up()), (vec![1, 2, 3, 6], false));
+    assert_eq!((confirmers(&rig), rig.restart.has_caught_up()), (vec![1, 2, 3, 6], false));
     rig.lanes.convict(Operator(4));
     rig.hear_status(6, 7, head(1, 1));
-    assert_eq!((confirmers(&rig), rig.sync.recovery.has_caught_up()), (vec![1, 2, 3, 4, 6], true));
+    assert_eq!((confirmers(&rig), rig.restart.has_caught_up()), (vec![1, 2, 3, 4, 6], true));
     rig.is_decided = true;
     assert_eq!(confirmers(&rig), [1, 2, 3, 4, 5, 6]);
 }

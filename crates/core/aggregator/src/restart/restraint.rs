@@ -7,7 +7,7 @@
 //! If more than `f` peers say so, the assumption is false, and the rest are too few to follow. It then acts freely, as all
 //! must after a blackout.
 
-use crate::standing::{Standing, Unwitnessed};
+use super::{Standing, Unwitnessed};
 use crate::{Context, Lanes};
 use gridsum_protocol::{Operator, OperatorSet};
 
@@ -17,11 +17,10 @@ pub(crate) enum Voice {
     Free,
     /// It sends no vote, and takes none from this peer. So its own only ever completes a certificate with `2f` others'.
     Seconding(Operator),
-    Silent,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Restraint {
+pub(super) struct Restraint {
     unwitnessed: Unwitnessed,
     /// The peers that have said that they may have forgotten too.
     booted: OperatorSet,
@@ -56,12 +55,11 @@ impl Restraint {
         !self.binds(false) || covered.count() + self.booted.len() >= cx.threshold.quorum()
     }
 
-    pub fn voice(self) -> Voice {
+    /// `None` if it must be silent.
+    pub fn voice(self) -> Option<Voice> {
         match self.unwitnessed {
-            Unwitnessed::Votes | Unwitnessed::Everything => {
-                self.booted.iter().next().map_or(Voice::Silent, Voice::Seconding)
-            }
-            _ => Voice::Free,
+            Unwitnessed::Votes | Unwitnessed::Everything => self.booted.iter().next().map(Voice::Seconding),
+            _ => Some(Voice::Free),
         }
     }
 }

@@ -2,6 +2,25 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// What a worker's own record says of its past in an interval.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Past {
+    /// Doubt matters only to a round that has yet to catch up.
+    pub standing: Standing,
+    /// Whether it is known that no other machine has served in this worker's name since this one last did. Until then a
+    /// restarted round does not catch up.
+    pub is_cleared: bool,
+    /// Whether the worker had no record at all when it started in this boot. If it is cleared, it has never served.
+    pub is_first_start: bool,
+}
+
+/// What a round assumes until it is told.
+impl Default for Past {
+    fn default() -> Self {
+        Self { standing: Standing::Sure, is_cleared: true, is_first_start: false }
+    }
+}
+
 /// Whether a worker can rely on its disk to show all that it has said in an interval.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Standing {
