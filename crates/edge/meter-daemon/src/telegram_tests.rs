@@ -53,6 +53,7 @@ fn play_with_restarts(name: &str, restarts: &[u64], edit: impl Fn(u64, String) -
     let mut tell = |event| {
         match event {
             SourceEvent::Sample(it, _) => entries.extend(home.with(|meter| meter.sample(it.at_ms, it))?),
+            SourceEvent::Power(_) => {}
             SourceEvent::Interrupted => home.with(|meter| meter.interrupt(0))?,
             SourceEvent::PowerFailures(counts) => crate::power_failures::note(&home, counts, 0)?,
             SourceEvent::Skipped(why) => panic!("{name}: {why}"),
