@@ -171,6 +171,7 @@ def test_a_rolling_upgrade_under_load_keeps_every_promise(machines):
     committee = f"--committee http://{HOSTS[1]}:7400"
     observe = f"gridsum-lab lab observe town {committee} --out record --gather 127.0.0.1:7500 --parts 1"
     fleet = f"gridsum-lab fleet town --part 0/1 --state state {committee} --out part --upload http://127.0.0.1:7500"
+    fleet += " --batched"
     load = [utility.start(observe, log="observe.log"), utility.start(fleet, log="fleet.log")]
 
     # Apt would take the same version for no upgrade.

@@ -30,7 +30,6 @@
 //! # }
 //! ```
 
-pub mod access;
 mod follower;
 mod link;
 mod operator_clients;
@@ -42,5 +41,6 @@ pub mod uploader;
 
 pub use follower::HandoverFollower;
 pub use gridsum_clock::wall_ms as now_ms;
+pub use gridsum_connect::access;
 pub use link::{LinkError, Traffic};
 pub use uploader::{Delivery, SendOptions, SignedTimes, Uploader, UploaderConfig};

@@ -8,8 +8,8 @@ use crate::{Config, data_dir};
 use anyhow::Context;
 use axum::Router;
 use gridsum_ceremony::KeyFolder;
-use gridsum_client::now_ms;
-use gridsum_client::uplink::probe::QUESTION;
+use gridsum_clock::wall_ms;
+use gridsum_connect::probe::QUESTION;
 use gridsum_http::Application;
 use gridsum_protocol::coap;
 use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, Request, Response};
@@ -34,7 +34,7 @@ pub fn check(config: &Config) -> anyhow::Result<Vec<CheckResult>> {
     if let Some(tls) = &config.tls
         && let Some(expiry) = findings.note("the certificate and its key can be used", tls.expiry())
     {
-        let warning = expiry.warning(now_ms()).map(anyhow::Error::msg);
+        let warning = expiry.warning(wall_ms()).map(anyhow::Error::msg);
         findings
             .note(&format!("it lasts over {} more days", Expiry::WARNING_DAYS), warning.map_or(Ok(()), Err));
     }

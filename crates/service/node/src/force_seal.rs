@@ -7,7 +7,7 @@
 use crate::Config;
 use anyhow::{Context, bail};
 use gridsum_ceremony::KeyFolder;
-use gridsum_client::access::Access;
+use gridsum_connect::access::Access;
 use gridsum_protocol::{Hash, Interval, wire};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;

@@ -5,8 +5,8 @@
 //! nothing to it until it is ready, and some networks do not let a machine reach its own public address.
 
 use crate::Config;
-use gridsum_client::access::{Access, authorities_in};
-use gridsum_client::uplink::probe;
+use gridsum_connect::access::{Access, authorities_in};
+use gridsum_connect::probe;
 use gridsum_http::Tls;
 use gridsum_protocol::committee::{Committee, Worker, authority_hash};
 use gridsum_protocol::status::NAME_HEADER;

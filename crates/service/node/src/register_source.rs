@@ -2,7 +2,7 @@
 
 use crate::Config;
 use anyhow::{Context, ensure};
-use gridsum_client::access::Access;
+use gridsum_connect::access::Access;
 use gridsum_register::Register;
 use std::path::PathBuf;
 use std::time::Duration;

@@ -94,7 +94,7 @@ impl Provisions {
         zero: UnixMs,
         addresses: impl Fn(Operator, Slice) -> gridsum_ceremony::Endpoints,
     ) -> Result<Committee> {
-        self.keys.committee(script, zero, self.roster_digest, self.slices, addresses)
+        script.committee(self.keys, zero, self.roster_digest, self.slices, addresses)
     }
 
     /// Gives a worker the roster, as the file `roster`, and its pad cache, in `data_dir`.

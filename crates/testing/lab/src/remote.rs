@@ -178,7 +178,7 @@ impl Detachment<'_> {
             Route::Datagrams(Network {
                 gateways,
                 lossy,
-                relayed: self.transport.relayed,
+                relayed: self.transport.is_relayed(),
                 ..Network::of(&committee)?
             })
         } else {

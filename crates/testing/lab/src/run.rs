@@ -85,7 +85,8 @@ impl Run {
         let (committee, clock) = (testbed.committee().clone(), testbed.clock());
         record::write_committee(out, &committee)?;
         let observer = Observer::start(committee.clone(), script.intervals)?;
-        let network = Network { relayed: self.transport.relayed, ..testbed.network(self.transport.lossy) };
+        let network =
+            Network { relayed: self.transport.is_relayed(), ..testbed.network(self.transport.lossy) };
         let route = if self.transport.uses_datagrams() {
             Route::Datagrams(network.clone())
         } else {

@@ -2,15 +2,18 @@
 
 use crate::fleet::Lossy;
 
-/// How meters reach the committee. By default they share batched uploads.
+/// How meters reach the committee. By default each sends to one aggregator, which relays.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
-#[command(group = clap::ArgGroup::new("datagrams").args(["direct", "relayed", "gateways"]))]
-#[command(group = clap::ArgGroup::new("lossy").args(["lose", "duplicate", "reorder"]).multiple(true).requires("datagrams"))]
+#[command(group = clap::ArgGroup::new("path").args(["batched", "direct", "relayed", "gateways"]))]
+#[command(group = clap::ArgGroup::new("lossy").args(["lose", "duplicate", "reorder"]).multiple(true).conflicts_with("batched"))]
 pub struct Transport {
+    /// Meters share uploads, and send no datagrams
+    #[arg(long)]
+    pub batched: bool,
     /// Each meter sends its own datagrams to every aggregator
     #[arg(long)]
     pub direct: bool,
-    /// Each meter sends its own datagram to one aggregator, which relays it. This is what real meters do
+    /// Each meter sends its own datagram to one aggregator, which relays it. This is what real meters do, and the default
     #[arg(long)]
     pub relayed: bool,
     /// Each meter sends its own datagrams to one of N gateway processes, started on this machine
@@ -24,7 +27,12 @@ pub struct Transport {
 impl Transport {
     /// Whether each meter sends for itself.
     pub fn uses_datagrams(&self) -> bool {
-        self.direct || self.relayed || self.gateways.is_some()
+        !self.batched
+    }
+
+    /// Whether each meter sends to one aggregator.
+    pub fn is_relayed(&self) -> bool {
+        !self.batched && !self.direct && self.gateways.is_none()
     }
 
     /// How many gateways to start.

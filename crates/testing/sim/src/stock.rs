@@ -8,8 +8,7 @@ use crate::town::{
 };
 use gridsum_aggregator::{Peer, Seat};
 use gridsum_crypto::{Scalar, Share, ShareKey};
-use gridsum_lab::fleet::{Flaw, Reading, Signed};
-use gridsum_lab::keys::Keys;
+use gridsum_fixtures::{Flaw, Keys, Reading, Signed};
 use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::SigningKey;

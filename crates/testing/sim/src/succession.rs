@@ -1,7 +1,6 @@
 //! The second epoch of a run that has a handover, and the committees that some operators approve in rivalry to it.
 
-use gridsum_lab::fleet::Maker;
-use gridsum_lab::keys::Keys;
+use gridsum_fixtures::{Keys, Maker};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::rehearsal::Rehearsal;

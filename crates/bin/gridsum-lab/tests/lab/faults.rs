@@ -9,7 +9,7 @@ fn nodes_come_back_from_a_good_an_empty_and_an_old_disk() {
         "kind = 'rollback'; nodes = [2]; snapshot_s = 0.3; at_s = 1.2; until_s = 2",
         "kind = 'kill'; nodes = [1, 2]; at_s = 4.5; until_s = 5",
     ]);
-    played.run("").check().assert_exact();
+    played.run("--batched").check().assert_exact();
     assert_eq!([played.servers(0).len(), played.servers(1).len()], [7, 7]);
 }
 
@@ -20,7 +20,7 @@ fn nodes_that_are_paused_or_isolated_for_good_ack_and_serve_nothing() {
         "kind = 'isolate'; nodes = [6]; at_s = -0.2",
         "kind = 'slow'; nodes = [1]; at_s = -0.2; delay_ms = 100",
     ]);
-    played.run("").check().assert_exact();
+    played.run("--batched").check().assert_exact();
     assert_eq!(played.servers(0), [1, 2, 4, 5, 7]);
     let waits = &played.summary()["ack_ms"];
     assert!(waits["p50"].as_u64().unwrap() >= 200, "every fifth ack needs the slow node: {waits}");
@@ -30,7 +30,7 @@ fn nodes_that_are_paused_or_isolated_for_good_ack_and_serve_nothing() {
 fn a_split_committee_publishes_only_after_it_heals() {
     let fault = "kind = 'partition'; nodes = [1, 2, 3]; at_s = 0.5; until_s = 5";
     let played = Played::generate("--meters 200").with_faults(&[fault]);
-    played.run("").check().assert_exact();
+    played.run("--batched").check().assert_exact();
     assert!(played.summary()["publish_ms"][0].as_u64().unwrap() >= 5000);
 }
 
@@ -38,7 +38,7 @@ fn a_split_committee_publishes_only_after_it_heals() {
 fn skewed_clocks_move_the_cutoff() {
     let fault = "kind = 'skew'; nodes = [1, 2, 3, 4, 5, 6, 7]; at_s = 1.5; offset_ms = -3000";
     let played = Played::generate("--meters 200").with_faults(&[fault]);
-    played.run("").check().assert_exact();
+    played.run("--batched").check().assert_exact();
     assert!(played.summary()["publish_ms"][0].as_u64().unwrap() >= 6000);
 }
 
@@ -46,6 +46,6 @@ fn skewed_clocks_move_the_cutoff() {
 fn the_lab_makes_wiped_nodes_rejoin_when_too_few_others_are_left() {
     let fault = "kind = 'wipe'; nodes = [1, 2, 3]; at_s = 1.5; until_s = 2";
     let played = Played::generate("--meters 200").with_faults(&[fault]);
-    played.run("").check().assert_exact();
+    played.run("--batched").check().assert_exact();
     assert!(played.summary()["publish_ms"][0].as_u64().unwrap() >= 7000, "they did not sit out");
 }

@@ -11,7 +11,7 @@ fn withstands(strategy: &str, intervals: u64) {
     let played =
         Played::generate(&format!("--meters 300 --hostile 0.04 --dying 0.03 --intervals {intervals}"))
             .with_faults(&[&format!("kind = 'lie'; strategy = '{strategy}'; nodes = [4, 6]; at_s = -0.5")]);
-    played.run("").check().assert_exact();
+    played.run("--batched").check().assert_exact();
     played.assert_lies_were_heard();
     for honest in [1, 2, 3, 5, 7] {
         let log = played.text(&format!("record/logs/node-{honest}-0.log"));

@@ -49,7 +49,8 @@ fn machines_that_share_no_disk_make_one_record() {
         for part in 0..3 {
             let play =
                 format!("{} --committee {node_url} --out part-{part} --upload http://{gather}", fleet(part));
-            let mut command = played.gridsum(&format!("{play} {}", ["", "--direct", "--gateways 1"][part]));
+            let mut command =
+                played.gridsum(&format!("{play} {}", ["--batched", "--direct", "--gateways 1"][part]));
             scope.spawn(move || expect(0, &mut command));
         }
         let observe =
@@ -63,7 +64,7 @@ fn machines_that_share_no_disk_make_one_record() {
     assert_eq!(played.summary()["gateways"].as_array().unwrap().len(), 1);
     assert_eq!(played.summary()["readings"], rows);
 
-    let stranger = format!("fleet scenario --part 1/50 --committee {node_url} --out stranger");
+    let stranger = format!("fleet scenario --part 1/50 --batched --committee {node_url} --out stranger");
     assert!(expect(3, &mut played.gridsum(&stranger)).contains("same --seed"));
 }
 

@@ -43,7 +43,7 @@ const ROOM_TO_RELAY: &str = "--meters 200 --all-behaviours --interval-s 30 --cut
 #[test]
 fn one_datagram_to_a_relay_brings_a_receipt() {
     let played = Played::generate("--meters 200 --dying 0 --interval-s 30 --cutoff-s 15");
-    played.run("--relayed --workers 2").check().assert_exact();
+    played.run("--workers 2").check().assert_exact();
     let summary = played.summary();
     assert!(count(&summary["datagrams"]["sent"]) < 5 * count(&summary["readings"]), "{summary}");
 }

@@ -7,7 +7,7 @@ use std::fs;
 
 #[test]
 fn each_behaviour_gets_the_outcome_that_it_earns() {
-    plays_each_behaviour("");
+    plays_each_behaviour("--batched");
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn real_homes_give_exact_totals() {
     let options = format!("scenario --out scenario --cutoff-s 4 --dying 0 --first-row {extreme} --from-csv");
     expect(0, played.gridsum(&options).arg(homes));
     assert!(played.text("scenario/meters.csv").contains("industrial"));
-    played.run("").check().assert_exact();
+    played.run("--batched").check().assert_exact();
 
     let system = played.totals().into_iter().find(|total| total["district"].is_null()).unwrap();
     assert_eq!(system["meters"], 537);
@@ -94,7 +94,7 @@ fn four_operators_are_a_committee() {
 #[test]
 fn so_are_ten() {
     let played = Played::generate("--meters 170 --all-behaviours --operators 10");
-    played.run("--operators 10").assert_exact();
+    played.run("--operators 10 --batched").assert_exact();
     assert_eq!(played.servers(0).len(), 10);
 }
 
@@ -103,7 +103,7 @@ fn three_workers_give_one_list_and_one_total_even_with_one_dead() {
     let fault = "kind = 'kill'; nodes = [2]; worker = 1; at_s = 0.5";
     Played::generate("--meters 250 --all-behaviours")
         .with_faults(&[fault])
-        .run("--workers 3")
+        .run("--workers 3 --batched")
         .check()
         .assert_exact();
 }

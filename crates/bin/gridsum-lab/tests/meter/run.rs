@@ -45,7 +45,7 @@ fn an_old_meter_goes_by_the_hosts_clock() {
     let keys = Keys { seed: 0, threshold: Threshold::new(4).unwrap() };
     let script = Script::new(1.0, 0.5, 1, Vec::new()).unwrap();
     let nowhere = |_, _| gridsum_ceremony::Endpoints::new("127.0.0.1:2".into(), "http://127.0.0.1:1".into());
-    let committee = keys.committee(&script, now_ms(), Hash::default(), 1, nowhere).unwrap();
+    let committee = script.committee(keys, now_ms(), Hash::default(), 1, nowhere).unwrap();
     let home = Home { folder: folder.path().join("meter"), committee: folder.path().join("committee.toml") };
     fs::write(&home.committee, committee.to_toml()).unwrap();
     expect(0, gridsum("meter init --meter 1 --district North --dir").arg(&home.folder));

@@ -1,6 +1,7 @@
 //! How a request fails.
 
 use crate::access::{AccessError, UNKNOWN_ISSUER, is_unknown_issuer};
+use gridsum_connect::url::UnusableUrl;
 use http::StatusCode;
 use std::sync::Arc;
 
@@ -34,6 +35,12 @@ pub enum LinkError {
     /// A response that no honest server gives.
     #[error(transparent)]
     Misconduct(#[from] gridsum_meter::Misconduct),
+}
+
+impl From<UnusableUrl> for LinkError {
+    fn from(UnusableUrl(url): UnusableUrl) -> Self {
+        Self::Url(url)
+    }
 }
 
 impl From<std::io::Error> for LinkError {

@@ -1,6 +1,6 @@
 //! Why a read failed.
 
-use crate::access::{UNKNOWN_ISSUER, is_unknown_issuer};
+use crate::access::cause;
 use crate::server_text::printable;
 use gridsum_protocol::{Interval, Operator, Slice};
 use std::fmt;
@@ -82,11 +82,7 @@ impl Failure {
 
 impl From<reqwest::Error> for Failure {
     fn from(error: reqwest::Error) -> Self {
-        if is_unknown_issuer(&error) {
-            return Self::Unreachable(UNKNOWN_ISSUER.into());
-        }
-        let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-        Self::Unreachable(causes.last().map(ToString::to_string).unwrap_or_default())
+        Self::Unreachable(cause(&error))
     }
 }
 

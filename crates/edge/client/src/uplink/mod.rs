@@ -7,12 +7,11 @@
 
 mod http;
 mod office;
-mod port;
-pub mod probe;
 mod query;
 mod route;
 mod server;
 
+pub use gridsum_connect::probe;
 pub use office::OfficeLink;
 pub use route::{Transport, coap_url};
 

@@ -1,9 +1,9 @@
 //! A link to the utility's office, for one request at a time or for a gateway's batches.
 
-use super::port::UdpPort;
 use super::route::{Endpoints, Transport};
 use crate::access::{Access, bearer};
 use crate::reader::body::Body;
+use gridsum_connect::port::UdpPort;
 use gridsum_protocol::billing::{Request, Response, batch};
 use gridsum_protocol::{coap, datagram};
 use reqwest::header::{AUTHORIZATION, HeaderValue};

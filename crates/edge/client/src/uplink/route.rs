@@ -1,8 +1,8 @@
 //! Which transports a server is reached by, and at which addresses, given its URL.
 
 use crate::link::LinkError;
+use gridsum_connect::url::split;
 use gridsum_protocol::coap;
-use http::Uri;
 
 /// What carries a report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,19 +41,6 @@ impl Endpoints {
             http: (transport != Transport::Udp && !is_coap).then(|| url.trim_end_matches('/').into()),
         })
     }
-}
-
-/// Parses a URL. Returns whether its scheme is `coap`, and its `host:port`.
-pub(super) fn split(url: &str) -> Result<(bool, String), LinkError> {
-    let unusable = || LinkError::Url(url.into());
-    let uri: Uri = url.parse().map_err(|_| unusable())?;
-    let (is_coap, usual_port) = match uri.scheme_str() {
-        Some("http") => (false, 80),
-        Some("https") => (false, 443),
-        Some("coap") => (true, 5683),
-        _ => return Err(unusable()),
-    };
-    Ok((is_coap, format!("{}:{}", uri.host().ok_or_else(unusable)?, uri.port_u16().unwrap_or(usual_port))))
 }
 
 #[cfg(test)]

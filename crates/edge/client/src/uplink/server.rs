@@ -1,11 +1,11 @@
 //! A meter's connection to one server: UDP, and for a gateway or an office also HTTP, when UDP fails.
 
 use super::http::{self, HttpReply};
-use super::port::UdpPort;
 use super::query::Query;
 use super::route::Endpoints;
 use crate::access::Access;
 use futures::future::{OptionFuture, select_all};
+use gridsum_connect::port::UdpPort;
 use gridsum_meter::{Address, Device, Storage};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response, Wanted};

@@ -3,7 +3,6 @@
 mod datagrams;
 mod fates;
 mod hacked;
-mod hostile;
 mod overhear;
 mod plan;
 mod reports;
@@ -11,9 +10,8 @@ mod running;
 mod uploads;
 
 pub use datagrams::{Lossy, Network};
+pub use gridsum_fixtures::{Flaw, Maker, Reading, Signed};
 pub use hacked::{HACKED_AFTERMATH_MS, Hacked};
-pub use plan::{Flaw, Reading};
-pub use reports::{Maker, Signed};
 pub use running::{Route, RunningFleet};
 
 pub(crate) use datagrams::{Tally, Wire};

@@ -3,38 +3,8 @@
 use super::Part;
 use crate::clock::Ms;
 use crate::scenario::{Behaviour, Row, Scenario};
-use gridsum_protocol::roster::Class;
-use gridsum_protocol::{Interval, MeterId, OperatorSet, Threshold};
-
-/// One report to be made. Rows that come to the same report share one, and so one outcome.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Reading {
-    /// Whose.
-    pub meter: MeterId,
-    /// The meter's class.
-    pub class: Class,
-    /// For when.
-    pub interval: Interval,
-    /// The reading, which may be outside the class.
-    pub wh: i64,
-    /// What else is wrong with it.
-    pub flaw: Flaw,
-}
-
-/// What is wrong with a report, besides a reading outside its class.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flaw {
-    /// Nothing.
-    None,
-    /// Its commitments do not fit these operators' shares.
-    BadShare(OperatorSet),
-    /// It is made and ticketed with another key than its meter's.
-    Forged,
-    /// Its meter made it, with the proof of another report.
-    BadProof,
-    /// The same, and signed with another key. Only its tickets are good.
-    BadSignature,
-}
+use gridsum_fixtures::{Flaw, Reading};
+use gridsum_protocol::{OperatorSet, Threshold};
 
 /// One time that a report is sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -111,6 +81,7 @@ fn act(row: &Row, threshold: Threshold, mut send: impl FnMut(Ms, i64, Flaw, Mann
 mod tests {
     use super::*;
     use crate::scenario::{Meter, Script};
+    use gridsum_protocol::roster::Class;
 
     #[test]
     fn rows_that_make_the_same_report_share_one_reading() {

@@ -7,7 +7,7 @@ mod sender;
 mod trickle;
 
 use super::datagrams::{Network, Tally, Wire};
-use super::plan::{Flaw, Reading};
+use super::{Flaw, Reading};
 use super::{Part, Signed, reports};
 use crate::cache::Cache;
 use crate::clock::{Clock, Ms};
@@ -99,7 +99,7 @@ impl Hacked {
         let kind = format!("hacked-{}-of-{}", part.index, part.count);
         let reports = reports::prepare(
             &readings,
-            &reports::Maker::new(keys)?,
+            &super::Maker::new(keys)?,
             cache.map(|cache| (cache, kind.as_str())),
         )?;
         Ok(Self { reports, acts, held_back, script: script.clone() })

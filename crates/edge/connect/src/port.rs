@@ -22,13 +22,14 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 /// The UDP connection to one server. It runs in a task of its own, so that a name that is slow to resolve holds up no
 /// other server.
-pub(super) struct UdpPort {
+pub struct UdpPort {
     outgoing: mpsc::Sender<Vec<u8>>,
     incoming: mpsc::Receiver<io::Result<Vec<u8>>>,
     _task: AbortOnDropHandle<()>,
 }
 
 impl UdpPort {
+    /// `authority` is the server's `host:port`.
     pub fn open(authority: String) -> Self {
         let (outgoing, mut to_send) = mpsc::channel(OUTGOING_DATAGRAMS);
         let (received, incoming) = mpsc::channel(QUEUE_DATAGRAMS);

@@ -1,9 +1,8 @@
 //! Whether a worker can be reached at its URL, by each of the ways that a meter would try.
 
-use super::port::UdpPort;
-use super::route::split;
-use crate::access::Access;
-use crate::reader::Failure;
+use crate::access::{Access, cause};
+use crate::port::UdpPort;
+use crate::url::split;
 use gridsum_protocol::datagram::{Request, Wanted};
 use gridsum_protocol::{Hash, coap};
 use reqwest::header::HeaderMap;
@@ -40,7 +39,7 @@ pub async fn by_http(url: &str, access: &Access, authority: Option<Hash>) -> Res
         let response = client.build()?.get(format!("{}/healthz", url.trim_end_matches('/'))).send().await?;
         Ok::<_, reqwest::Error>(response.error_for_status()?.headers().clone())
     };
-    ask.await.map_err(|error| Failure::from(error).to_string())
+    ask.await.map_err(|error| format!("no answer: {}", cause(&error)))
 }
 
 /// The port that a URL names, or implies by its scheme.

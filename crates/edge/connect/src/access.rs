@@ -51,7 +51,7 @@ impl Access {
     }
 
     /// The same, with no token: for a server that has no use for it, and must not learn it.
-    pub(crate) fn anonymous(&self) -> Self {
+    pub fn anonymous(&self) -> Self {
         Self { ca_pem: self.ca_pem.clone(), token: None }
     }
 
@@ -61,18 +61,20 @@ impl Access {
     }
 
     /// The TLS settings for an operator whose card names this authority. If the file lacks it, they trust nobody.
-    pub(crate) fn operator_tls(&self, authority: Option<Hash>) -> Result<rustls::ClientConfig, AccessError> {
+    pub fn operator_tls(&self, authority: Option<Hash>) -> Result<rustls::ClientConfig, AccessError> {
         let mut all = self.authorities()?;
         let Some(named) = authority else { return trusting(public_authorities()) };
         all.retain(|certificate| authority_hash(certificate) == named);
         trusting(all)
     }
 
-    pub(crate) fn authorization(&self) -> Result<Option<HeaderValue>, AccessError> {
+    /// The header that shows the token.
+    pub fn authorization(&self) -> Result<Option<HeaderValue>, AccessError> {
         self.token.as_deref().map(bearer).transpose()
     }
 
-    pub(crate) fn authorities(&self) -> Result<Vec<CertificateDer<'static>>, AccessError> {
+    /// Those of `ca_pem`.
+    pub fn authorities(&self) -> Result<Vec<CertificateDer<'static>>, AccessError> {
         let Some(pem) = &self.ca_pem else { return Ok(Vec::new()) };
         Some(authorities_in(pem)).filter(|all| !all.is_empty()).ok_or(AccessError::Ca)
     }
@@ -109,7 +111,8 @@ fn trusting(authorities: Vec<CertificateDer<'static>>) -> Result<rustls::ClientC
     Ok(config)
 }
 
-pub(crate) fn bearer(token: &str) -> Result<HeaderValue, AccessError> {
+/// The header that shows a token. It is kept out of logs.
+pub fn bearer(token: &str) -> Result<HeaderValue, AccessError> {
     let mut value = HeaderValue::try_from(format!("Bearer {token}")).map_err(|_| AccessError::Token)?;
     value.set_sensitive(true);
     Ok(value)
@@ -135,11 +138,21 @@ pub enum AccessError {
     Client(String),
 }
 
-pub(crate) const UNKNOWN_ISSUER: &str = "its certificate is from an unknown authority; clients take an operator's ca.pem as --ca or GRIDSUM_CA, if its \
+/// What to tell a person if [`is_unknown_issuer`].
+pub const UNKNOWN_ISSUER: &str = "its certificate is from an unknown authority; clients take an operator's ca.pem as --ca or GRIDSUM_CA, if its \
      card names that, and any other as --utility-ca";
 
-/// Whether that is why a connection failed.
-pub(crate) fn is_unknown_issuer(error: &(dyn Error + 'static)) -> bool {
+/// Why a request failed, in words for a person.
+pub fn cause(error: &reqwest::Error) -> String {
+    if is_unknown_issuer(error) {
+        return UNKNOWN_ISSUER.into();
+    }
+    let causes = std::iter::successors(Some(error as &dyn Error), |&error| error.source());
+    causes.last().map(ToString::to_string).unwrap_or_default()
+}
+
+/// Whether a connection failed because nobody who is trusted has issued the server's certificate.
+pub fn is_unknown_issuer(error: &(dyn Error + 'static)) -> bool {
     // An `io::Error` does not give what it wraps as its source.
     let mut causes =
         std::iter::successors(Some(error), |&error| match error.downcast_ref::<std::io::Error>() {
