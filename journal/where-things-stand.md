@@ -4,7 +4,7 @@ This is the state of version 0.3.0, which is not yet released. [Promises](../doc
 
 ## The search for bugs
 
-A search of 98886d6b reproduced 109 bugs. [Each has an entry](README.md#bugs), as has each that was found in mending them or in attacking the fixes. [The older limits and suspicions](settled-leads.md) have been gone through too.
+A search of 98886d6b reproduced 109 bugs. [Each has an entry](bugs/README.md), as has each that was found in mending them or in attacking the fixes. [The older limits and suspicions](settled-leads.md) have been gone through too.
 
 | bugs | fixed | open |
 |---|--:|--:|
@@ -134,7 +134,7 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 
 ## Still open
 
-The README has [the open bugs](../README.md#known-issues), each with an entry here and a test that is expected to fail. The following are no bugs, and so have neither.
+The README has [the open bugs](../docs/limits.md), each with an entry here and a test that is expected to fail. The following are no bugs, and so have neither.
 
 | what | why it breaks no promise |
 |---|---|

@@ -1,4 +1,4 @@
-"""Strict expected failures for the README's known issues, and the way to run the scripts in reproductions/."""
+"""Strict expected failures for the open bugs, and the way to run the scripts in reproductions/."""
 
 import os
 import subprocess

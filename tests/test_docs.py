@@ -17,7 +17,7 @@ def files(suffix):
 
 DOCUMENTS = sorted(files(".md"))
 # The journal and the changelog tell of the past, so they may name files and tests that are gone.
-GUIDES = [path for path in DOCUMENTS if path.parent.name != "journal" and path.name != "CHANGELOG.md"]
+GUIDES = [path for path in DOCUMENTS if ROOT / "journal" not in path.parents and path.name != "CHANGELOG.md"]
 
 
 def prose(document):
@@ -75,7 +75,7 @@ def test_every_test_that_a_guide_names_exists():
 
 
 def test_every_page_is_in_its_folders_index():
-    for folder in (ROOT / "docs", ROOT / "journal"):
+    for folder in (ROOT / "docs", ROOT / "journal", ROOT / "journal/bugs"):
         index = folder / "README.md"
         pages = [page.name for page in folder.glob("*.md") if page != index]
         assert_none([(index, page) for page in pages if f"]({page}" not in index.read_text()])
@@ -87,15 +87,35 @@ def test_the_architecture_names_every_crate_and_no_other():
     assert sorted(named) == sorted(manifest.parent.name for manifest in ROOT.glob("crates/*/*/Cargo.toml"))
 
 
-def test_each_open_bug_is_a_known_issue_with_an_expected_failure_and_no_other_is():
+def bugs(state):
     states = {
-        path.stem.removeprefix("bug-"): re.search(r"^\*\*(Fixed|Open)\.\*\*", path.read_text(), flags=re.MULTILINE)
+        path.stem.removeprefix("bug-"): re.search(r"^\*\*(Fixed|Open|A limit)\.\*\*", path.read_text(), re.MULTILINE)
         for path in ROOT.glob("journal/bugs/bug-*.md")
     }
-    assert [name for name, state in states.items() if not state] == []
-    still_open = {name for name, state in states.items() if state[1] == "Open"}
-    section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    assert set(re.findall(r"\(journal/bugs/bug-([\w-]+)\.md\)", section)) == still_open
+    assert [name for name, said in states.items() if not said] == []
+    return {name for name, said in states.items() if said[1] == state}
+
+
+def marked(pattern):
     sources = "".join(path.read_text() for suffix in (".rs", ".py") for path in files(suffix))
-    marks = r'(?:should_panic\(expected = "known issue: |known_issue\(")([a-z0-9-]+)'
-    assert set(re.findall(marks, sources)) == still_open
+    return set(re.findall(pattern, sources))
+
+
+def linked_bugs(text):
+    return set(re.findall(r"/bug-([\w-]+)\.md\)", text))
+
+
+def test_each_open_bug_is_listed_and_has_an_expected_failure_and_no_other_has():
+    _, listed = (ROOT / "docs/limits.md").read_text().split("## Open bugs")
+    assert linked_bugs(listed) == bugs("Open")
+    assert marked(r'(?:should_panic\(expected = "known issue: |known_issue\(")([a-z0-9-]+)') == bugs("Open")
+
+
+def test_each_bug_that_became_a_limit_is_on_that_page_and_has_a_test_that_pins_it():
+    limits, _ = (ROOT / "docs/limits.md").read_text().split("## Open bugs")
+    assert bugs("A limit") <= linked_bugs(limits)
+    assert bugs("A limit") <= marked(r"Pins a limit: journal/bugs/bug-([a-z0-9-]+)\.md")
+
+
+def test_the_readme_is_short():
+    assert len((ROOT / "README.md").read_text().split()) <= 800

@@ -1,6 +1,6 @@
 # false-register-refuses-district: a false register can cost a district its total
 
-**Open.** Whoever can alter the registers of three operators, or of one beside two liars, can have a district's total refused as `disowned` while over a tenth of its meters are missing, though fifty real homes reported. Those operators are paged. Guard the register as you guard the roster.
+**A limit.** Whoever can alter the registers of three operators, or of one beside two liars, can have a district's total refused as `disowned` while over a tenth of its meters are missing, though fifty real homes reported. Those operators are paged. Guard the register as you guard the roster.
 
 **How it showed.** It is the price of [meters-taken-away](bug-meters-taken-away.md)'s fix, and it breaks "every other is published" in B7 of [the list of promises](../../tests/promises/LIST.md).
 In the test, 89 homes of 110 report, and the registers falsely say that 40 of them are removed.
@@ -13,3 +13,5 @@ Before that fix they published, and a home could be read, which is worse than a 
 **Test.** `a_false_register_costs_no_total_of_a_district_that_has_its_cover` is expected to fail.
 
 **Cost.** None.
+
+**Closed as a limit.** An operator counts among the two faults while its register is false, while it lacks its pads or its lead worker, and while a retired key of its own is not destroyed. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_false_register_costs_no_total_of_a_district_that_has_its_cover` became `three_false_registers_get_a_district_refused_that_has_its_cover`.

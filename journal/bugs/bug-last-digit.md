@@ -1,6 +1,6 @@
 # last-digit: among meters that count in tens, a total ends in one home's last digit
 
-**Open.** If all the other counted meters count in steps of 10 Wh, a total's last digit is that of the one finer home's reading. It shows no more than that digit.
+**A limit.** If all the other counted meters count in steps of 10 Wh, a total's last digit is that of the one finer home's reading. It shows no more than that digit.
 
 **How it showed.** It is what is left of [coarse-registers](bug-coarse-registers.md). Of the 537 Swiss homes, 416 have such steps.
 
@@ -17,3 +17,5 @@
 **Cost.** None.
 
 **Attack.** The argument was checked by reading, and holds.
+
+**Closed as a limit.** Neighbours hide a reading only as far as their own readings are unknown, and only down to the step of their registers. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `neighbours_that_count_in_tens_hide_a_homes_last_digit` became `a_meter_that_counts_in_tens_gives_its_readings_unchanged`.

@@ -1,6 +1,6 @@
 # long-pause-overflows-socket: datagrams that outgrow a paused node's socket are lost
 
-**Open.** While a node is paused, each of its sockets holds some tens of thousands of datagrams, and the kernel drops the rest. A gateway's connection holds some hundreds of reports, and an upload that is cut short there is late as a whole. A node that is starting keeps 256 MiB more. If five nodes stay so until the cutoff, or three beside two faulty ones, those readings are told `late`, though they reached the machines on time. Restart nodes one at a time, and after the totals.
+**A limit.** While a node is paused, each of its sockets holds some tens of thousands of datagrams, and the kernel drops the rest. A gateway's connection holds some hundreds of reports, and an upload that is cut short there is late as a whole. A node that is starting keeps 256 MiB more. If five nodes stay so until the cutoff, or three beside two faulty ones, those readings are told `late`, though they reached the machines on time. Restart nodes one at a time, and after the totals.
 
 **How it showed.** All seven nodes were paused for 30 s across a cutoff, with 10,000 meters that sent to each. Their repeats filled the sockets, and 2,421 of 27,630 readings that had reached the machines were left out.
 
@@ -21,3 +21,5 @@ The second holds back an upload's last byte itself, so that it depends on no buf
 **Cost.** None.
 
 **Attack.** The argument was read, and holds. Beside two liars, three paused nodes are enough. A stranger's flood fills a socket in a pause of any useful length.
+
+**Closed as a limit.** An unsaved reading is owed a place only if three honest nodes had it by the cutoff, or, with no liar, one faultless node, while at most 0.5% of the meters die mid-send. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `every_datagram_that_comes_during_a_pause_is_read_after_it` became `what_a_pause_overflows_is_counted_as_dropped`; `test_the_whole_reports_of_an_upload_that_a_pause_cuts_short_count` became `test_an_upload_that_a_pause_cuts_short_is_late_as_a_whole_and_costs_no_other_report`.

@@ -1,6 +1,6 @@
 # lost-records-forget-dip: a meter that has lost both its records bills a dip's return as exact
 
-**Open.** If a meter loses both `book` and `spent` while a register is too low, and the register jumps back in a later period no faster than the class allows, that invoice holds the jump and is called exact. On Linux that also takes a reboot or the loss of the copy in memory, and a fall that is no longer in the load profile, since its stay has been stated or the profile is lost too. After such a loss, compare the register with the meter's display.
+**A limit.** If a meter loses both `book` and `spent` while a register is too low, and the register jumps back in a later period no faster than the class allows, that invoice holds the jump and is called exact. On Linux that also takes a reboot or the loss of the copy in memory, and a fall that is no longer in the load profile, since its stay has been stated or the profile is lost too. After such a loss, compare the register with the meter's display.
 
 **How it showed.** It is what is left of [lost-outbox-forgets-dip](bug-lost-outbox-forgets-dip.md). On the meter's core, with one sample in each interval, 692 kWh were stated for 672, with no mark.
 
@@ -30,3 +30,5 @@ One is left. Its register fell in the very sample after a restore, by less than 
 A start that failed [spoilt the copy](bug-failed-start-spoils-copy.md). That is fixed too, and its fix has replaced both rules above for leaving the copy alone.
 
 Reading the falls from the load profile held in the 120 lives of [a fourth attack](bug-restart-hides-small-leap.md), and its test fails if that is taken out. But [a return still gave a reading](bug-lost-dip-returns-as-reading.md). Keep.
+
+**Closed as a limit.** gridsum reports what the register shows, and marks an invoice only if the meter knows of a sample that contradicts it. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost_after_its_week_was_stated` became `the_return_from_a_dip_passes_for_use_if_both_records_were_lost_after_its_week_was_stated`.

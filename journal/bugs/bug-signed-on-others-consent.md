@@ -1,6 +1,6 @@
 # signed-on-others-consent: a node signs a calendar that its own files do not make
 
-**Open.** A node signs a calendar to which five operators have consented, even if its own standing file or prices make another. Beside two liars, three honest operators' files are then enough. So a node's signature does not show that its own operator agreed. To stop a calendar, three honest operators must correct their files before it is proposed.
+**A limit.** A node signs a calendar to which five operators have consented, even if its own standing file or prices make another. Beside two liars, three honest operators' files are then enough. So a node's signature does not show that its own operator agreed. To stop a calendar, three honest operators must correct their files before it is proposed.
 
 **How it showed.** It is the price of [liars-strand-calendar](bug-liars-strand-calendar.md)'s fix, and it breaks DB5 of [the list of promises](../../tests/promises/LIST.md), by which a node signs only what its own files make.
 
@@ -13,3 +13,5 @@ No calendar is published now that two liars and the same three could not have pu
 **Test.** `a_node_signs_no_calendar_that_its_own_file_does_not_make_though_five_have_consented`, which is expected to fail.
 
 **Cost.** None.
+
+**Closed as a limit.** A calendar's signature shows that five operators consented, and no more. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_node_signs_no_calendar_that_its_own_file_does_not_make_though_five_have_consented` became `a_node_signs_a_calendar_that_its_own_file_does_not_make_once_five_have_consented`.

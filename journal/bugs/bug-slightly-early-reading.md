@@ -1,6 +1,6 @@
 # slightly-early-reading: a reading can be shifted by a tenth of an interval
 
-**Open.** Whoever sets a meter's clock can still have a reading taken up to 90 s before its interval closes. A reading can be from any time if its interval is named by hand, if it comes from a recording, or if a virtual machine is frozen before the operators have been heard. Keep the clock set.
+**A limit.** Whoever sets a meter's clock can still have a reading taken up to 90 s before its interval closes. A reading can be from any time if its interval is named by hand, if it comes from a recording, or if a virtual machine is frozen before the operators have been heard. Keep the clock set.
 
 **How it showed.** It is what is left of [banked-reports](bug-banked-reports.md). With a clock that is 50 s ahead, a reading holds 50 s of the interval before. In full:
 
@@ -23,3 +23,5 @@
 
 **Attack.** The suspend is now closed. The recording was missing from the table. Where the caller names the interval, the meter has no moment to date, so no rule of its own can close that.
 The last row was wider than it said, since wrong clocks [added up over time](bug-unconfirmed-time-signed.md). It still holds for keys that were stolen at different times and never replaced.
+
+**Closed as a limit.** The meter's host is trusted. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_clock_that_is_fifty_seconds_ahead_moves_no_energy_between_readings` became `a_clock_that_is_fifty_seconds_ahead_moves_only_those_seconds_between_readings`.

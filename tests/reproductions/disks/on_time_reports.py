@@ -81,8 +81,8 @@ def lie_in_sockets(case):
     total = until("the total is out", lambda: site.total(1, 0), 120)
     print(f"the total counts {total[1]} meters, and {len(ON_TIME)} were on time")
     if case == "cut":
-        # All but the last report were whole on every machine, and so were their tickets.
-        return total[1] < len(ON_TIME) - 1
+        # Only the datagrams are whole, and they are too few for a total.
+        return total[1] != len(ON_TIME[::2])
     return total[:2] != (sum(wh(meter, 0) for meter in ON_TIME), len(ON_TIME))
 
 

@@ -125,12 +125,13 @@ fn a_member_that_shows_two_cards_is_named_and_not_the_one_that_it_deceived() {
     }
 }
 
+/// Pins a limit: journal/bugs/bug-one-operator-blocks-rotation.md.
 #[test]
-#[should_panic(expected = "known issue: one-operator-blocks-rotation")]
-fn a_quorum_can_renew_the_keys_while_one_member_stays_away() {
+fn a_rotation_needs_every_members_card() {
     let site = Site::new();
     let (members, cards) = (site.begin(), site.all::<Card>(RotationFile::Card));
-    assert!(members[0].plan(cards[..3].into()).is_ok(), "known issue: one-operator-blocks-rotation");
+    assert!(members[0].plan(cards[..3].into()).is_err());
+    assert!(members[0].plan(cards).is_ok());
 }
 
 struct Site {

@@ -94,14 +94,16 @@ fn every_datagram_is_read_or_counted_as_dropped() {
 }
 
 /// The reader is paused. Datagrams come in a burst that is sure to be more than the buffer, whatever the kernel grants.
+///
+/// Pins a limit: journal/bugs/bug-long-pause-overflows-socket.md.
 #[test]
-#[should_panic(expected = "known issue: long-pause-overflows-socket")]
-fn every_datagram_that_comes_during_a_pause_is_read_after_it() {
+fn what_a_pause_overflows_is_counted_as_dropped() {
     let (server, client) = (bind("127.0.0.1:0"), bind("127.0.0.1:0"));
     let mut sender = Sender::new(&client);
-    (0..3 * Socket::BUFFER_BYTES / 1000).for_each(|_| sender.push(server.local_addr(), vec![0; 1000]));
+    let sent = 3 * Socket::BUFFER_BYTES / 1000;
+    (0..sent).for_each(|_| sender.push(server.local_addr(), vec![0; 1000]));
     sender.flush();
-    assert!(server.dropped().unwrap() == 0, "known issue: long-pause-overflows-socket");
+    assert!((1..sent).contains(&(server.dropped().unwrap() as usize)));
 }
 
 #[test]

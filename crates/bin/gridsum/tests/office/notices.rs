@@ -86,13 +86,13 @@ fn statements_are_taken_without_the_table_and_the_next_start_makes_it(database: 
     assert_eq!(select(&town, &["meter"], "statements"), [METERS[0].to_string()]);
 }
 
+/// Pins a limit: journal/bugs/bug-logs-name-meters.md.
 #[test]
-#[should_panic(expected = "known issue: logs-name-meters")]
-fn a_commands_error_says_nothing_about_one_meter() {
+fn a_commands_error_names_a_damaged_statements_meter_and_no_figure() {
     let (town, week) = harbour(None);
     town.send(&town.open_office(), [honest(&week, METERS[0])]);
     change(&town, "UPDATE statements SET checksum = 0", None);
     let (_, said) = town.run(3, "invoices --tariff tariff.toml --period 2025-10-20");
     assert!(said.contains("damaged"), "{said}");
-    assert!(!said.contains(&METERS[0].to_string()), "known issue: logs-name-meters");
+    assert!(said.contains(&METERS[0].to_string()) && !said.contains("Wh"), "{said}");
 }

@@ -234,12 +234,13 @@ fn of_the_disowned_meters_just_those_that_are_listed_are_discounted() {
 }
 
 /// Nodes cannot tell this from true registers, and 40 meters in a depot.
+///
+/// Pins a limit: journal/bugs/bug-false-register-refuses-district.md.
 #[test]
-#[should_panic(expected = "known issue: false-register-refuses-district")]
-fn a_false_register_costs_no_total_of_a_district_that_has_its_cover() {
+fn three_false_registers_get_a_district_refused_that_has_its_cover() {
     let is_barred = |disowned| beside_liars(None, disowned, 0..89).statements[0].is_barred();
     assert!(!is_barred([0..0, 0..0, 0..0]));
-    assert!(!is_barred([0..40, 0..40, 0..40]), "known issue: false-register-refuses-district");
+    assert!(is_barred([0..40, 0..40, 0..40]));
 }
 
 #[test]

@@ -233,10 +233,11 @@ fn so_do_those_that_keep_reaching_a_far_operator_whose_clock_is_slow() {
     assert_eq!(bench.finish().statements[0].counted, 50 + 180);
 }
 
+/// Pins a limit: journal/bugs/bug-far-lone-holder.md.
 #[test]
-#[should_panic(expected = "known issue: far-lone-holder")]
-fn so_do_hundreds_that_reached_an_operator_two_seconds_away() {
-    assert_eq!(lone_reports_counted(200, 2_000, 20), 200, "known issue: far-lone-holder");
+fn of_hundreds_that_reached_only_an_operator_two_seconds_away_just_some_count() {
+    let counted = lone_reports_counted(200, 2_000, 20);
+    assert!((100..200).contains(&counted), "{counted}");
 }
 
 /// Operator 7 alone gets 30 reports. Its messages are held back during each of these times, which count from the close,
@@ -491,8 +492,8 @@ fn until_five_lanes_have_ended_a_lagging_operator_checks_no_proof_sooner() {
     assert_eq!([proofs_in_first_job(&[5, 6, 7]), proofs_in_first_job(&[6, 7])], [0, 1]);
 }
 
+/// Pins a limit: journal/bugs/bug-stalled-lone-holder.md.
 #[test]
-#[should_panic(expected = "known issue: stalled-lone-holder")]
-fn a_report_that_reached_only_an_operator_that_lags_by_half_a_minute_counts() {
-    assert_eq!(close_with_lags(0, 30_000).1, 60, "known issue: stalled-lone-holder");
+fn a_report_that_reached_only_an_operator_that_lags_by_half_a_minute_is_left_out() {
+    assert_eq!(close_with_lags(0, 30_000).1, 59);
 }

@@ -494,14 +494,14 @@ fn an_outage_marks_no_hours() {
     assert_eq!([marked(0, 0, honest), marked(0, 0, |_| None), marked(0, 0, stale)], [0; 3]);
 }
 
+/// Pins a limit: journal/bugs/bug-slightly-early-reading.md.
 #[test]
-#[should_panic(expected = "known issue: slightly-early-reading")]
-fn a_clock_that_is_fifty_seconds_ahead_moves_no_energy_between_readings() {
+fn a_clock_that_is_fifty_seconds_ahead_moves_only_those_seconds_between_readings() {
     let mut life = Life::new(ROUTES[0]);
     (life.true_ms, life.ahead_ms) = (close(BUSY - 2) - 100_000, 50_000);
     life.run(close(BUSY) + 60_000, honest);
     let counted = life.device.meter().reading(BUSY).filter(|_| life.on_time.contains(&BUSY));
-    assert!(counted.is_none_or(|wh| wh == 4500), "known issue: slightly-early-reading: {counted:?}");
+    assert!(counted.is_some_and(|wh| (4500 * 850 / 900..4500).contains(&wh)), "{counted:?}");
 }
 
 /// A reading that was taken too soon gives way to the true one, which is signed. Then the outbox loses its last writes.
@@ -526,9 +526,10 @@ fn an_outbox_that_is_rolled_back_brings_back_no_reading_that_gave_way() {
 
 /// Both records are lost after a reading was signed, and the meter is formatted by a clock that is right. Later somebody
 /// puts the clock back, and replays the operators' word of that time.
+///
+/// Pins a limit: journal/bugs/bug-format-taken-back.md.
 #[test]
-#[should_panic(expected = "known issue: format-taken-back")]
-fn a_replayed_time_takes_back_nothing_that_formatting_gave_up() {
+fn a_clock_put_back_and_a_replayed_time_take_back_what_formatting_gave_up() {
     let mut life = Life::new(ROUTES[0]);
     life.run(close(5) + 60_000, honest);
     life.assert_on_time([5]);
@@ -538,7 +539,7 @@ fn a_replayed_time_takes_back_nothing_that_formatting_gave_up() {
     life.behind_ms = close(2);
     life.run(close(6), |it| is_for_time(&it).then(|| (0, it.world.times(it.port, it.true_ms - close(2)))));
     let second = life.device.meter().post(close(6), 5, 1);
-    assert_eq!(second, Err(Error::Forgotten), "known issue: format-taken-back");
+    assert!(second.is_ok(), "{second:?}");
 }
 
 /// They relay its report to the others, and pass on their peers' times where a request has room.

@@ -263,13 +263,14 @@ fn a_meter_that_hears_no_honest_operator_follows_its_gateway() {
 }
 
 /// The same happens to a meter whose network forges the operators' answers.
+///
+/// Pins a limit: journal/bugs/bug-rival-handover-on-the-only-route.md.
 #[test]
-#[should_panic(expected = "known issue: rival-handover-on-the-only-route")]
-fn a_meter_that_has_heard_only_a_lying_gateway_still_reports_to_the_true_committee() {
+fn a_meter_that_has_heard_only_a_gateway_with_a_quorums_retired_keys_is_led_astray() {
     let mut link = behind_with_both_routes(1);
     link.run(close(22), &mut beside_a_rival(&[11], &[]));
     let is_saved = link.saves(40, 60_000, &mut |_, _, response| Some((50, response)));
-    assert!(is_saved, "known issue: rival-handover-on-the-only-route");
+    assert!(!is_saved);
 }
 
 /// The meter starts before its modem does. Nobody jams anything.
@@ -290,10 +291,11 @@ fn a_near_gateway_does_not_outrun_operators_on_a_slow_link() {
 }
 
 /// For one round, they cannot be told from operators that are gone.
+///
+/// Pins a limit: journal/bugs/bug-rival-handover-on-the-only-route.md.
 #[test]
-#[should_panic(expected = "known issue: rival-handover-on-the-only-route")]
-fn a_near_gateway_does_not_outrun_operators_on_the_slowest_link() {
-    assert!(!is_outrun_by_a_rival(40_000), "known issue: rival-handover-on-the-only-route");
+fn such_a_gateway_outruns_operators_on_the_slowest_link() {
+    assert!(is_outrun_by_a_rival(40_000));
 }
 
 fn is_outrun_by_a_rival(operators_round_trip_ms: u64) -> bool {
@@ -492,11 +494,11 @@ fn two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare() {
     assert!(is_on_time_beside(1_900, 350));
 }
 
+/// Pins a limit: journal/bugs/bug-liars-first-turns.md.
 #[test]
-#[should_panic(expected = "known issue: liars-first-turns")]
-fn nor_one_whose_link_is_slower_still() {
+fn they_do_make_one_late_whose_link_is_slower_still() {
     assert!(is_on_time_beside(500, 500));
-    assert!(is_on_time_beside(1_900, 500), "known issue: liars-first-turns");
+    assert!(!is_on_time_beside(1_900, 500));
 }
 
 /// The gateway and two liars are near, and serve their rival at once. A piece from the others takes seven seconds.
@@ -680,11 +682,12 @@ fn on_a_slow_link_sources_that_have_failed_do_not_pass_for_the_quickest() {
 }
 
 /// The liars' quick answers keep the timeouts short, so that for one round no honest operator is heard.
+///
+/// Pins a limit: journal/bugs/bug-rival-handover-on-the-only-route.md.
 #[test]
-#[should_panic(expected = "known issue: rival-handover-on-the-only-route")]
-fn a_near_gateway_and_two_near_liars_do_not_outrun_operators_on_a_slow_link() {
-    let taken = starts_taken_at_the_third_handover(&[1, 2], 7_000);
-    assert!(taken.is_empty(), "known issue: rival-handover-on-the-only-route");
+fn such_a_gateway_and_two_near_liars_outrun_operators_only_on_a_slow_link() {
+    assert!(starts_taken_at_the_third_handover(&[1, 2], 1_000).is_empty());
+    assert!(!starts_taken_at_the_third_handover(&[1, 2], 7_000).is_empty());
 }
 
 /// Whether a meter that has missed a rotation follows it within four hours. It takes its readings by its clock.

@@ -297,15 +297,15 @@ fn the_outbox_of_an_earlier_version_is_read() {
     assert_eq!(home.meter.reading(FIRST), Some(251));
 }
 
+/// Pins a limit: journal/bugs/bug-last-digit.md.
 #[test]
-#[should_panic(expected = "known issue: last-digit")]
-fn neighbours_that_count_in_tens_hide_a_homes_last_digit() {
+fn a_meter_that_counts_in_tens_gives_its_readings_unchanged() {
     let world = World::new();
     let mut neighbour = Home::unseen(&world, 7);
     let tens = |it: Sample| Sample { import_wh: it.import_wh / 10 * 10, ..it };
     show(&mut neighbour, start(FIRST), tens);
     let read = readings(&mut neighbour, FIRST..FIRST + 20, tens);
-    assert!(read.is_empty() || read.iter().any(|wh| wh % 10 != 0), "known issue: last-digit: {read:?}");
+    assert!(!read.is_empty() && read.iter().all(|wh| wh % 10 == 0), "{read:?}");
 }
 
 /// A meter behind a current transformer counts in steps of the transformer's ratio.
@@ -318,11 +318,12 @@ fn a_meter_that_counts_in_steps_of_over_10_wh_gives_no_reading() {
 }
 
 /// This register moves by 250 Wh in every interval, as a fine one does under 1 kW.
+///
+/// Pins a limit: journal/bugs/bug-steps-found-late.md.
 #[test]
-#[should_panic(expected = "known issue: steps-found-late")]
-fn a_coarse_register_with_an_odd_offset_gives_no_reading() {
+fn a_coarse_register_with_an_odd_offset_gives_readings_under_a_steady_load() {
     let read = readings_in_steps(250, 1);
-    assert!(read.is_empty(), "known issue: steps-found-late: {read:?}");
+    assert!(!read.is_empty() && read.iter().all(|&wh| wh == 250), "{read:?}");
 }
 
 /// Lives through these intervals under a load that changes, and returns the readings of a register with these steps.
@@ -456,12 +457,13 @@ fn readings_in_steps(step_wh: u64, offset_wh: u64) -> Vec<i64> {
 }
 
 /// The breaker is opened, and nothing tells the meter's program.
+///
+/// Pins a limit: journal/bugs/bug-unseen-outage.md.
 #[test]
-#[should_panic(expected = "known issue: unseen-outage")]
-fn a_home_that_is_switched_off_unseen_gives_no_reading() {
+fn a_home_that_is_switched_off_unseen_reads_zero() {
     let mut home = Home::after(&World::new(), 4, |_| LOAD);
     let entries = home.sample_after(INTERVAL_MS, close(FIRST + 4));
-    assert!(matches!(entries[..], [Entry::Lost(_)]), "known issue: unseen-outage: {entries:?}");
+    assert!(matches!(entries[..], [Entry::Reading { wh: 0, .. }]), "{entries:?}");
 }
 
 /// Lives on for four intervals at 1 Wh a second, with a sample in every tenth. `shown` is given the seconds since the
@@ -633,9 +635,10 @@ fn a_reset_to_a_value_that_the_profile_holds_costs_only_its_own_intervals() {
 }
 
 /// The register is put back to the value with which the week began, which is over half of its level.
+///
+/// Pins a limit: journal/bugs/bug-shallow-reset.md.
 #[test]
-#[should_panic(expected = "known issue: shallow-reset")]
-fn a_reset_to_over_half_the_level_costs_only_its_own_intervals() {
+fn a_reset_to_over_half_the_level_loses_the_energy_between_and_marks_the_statement() {
     let (world, load) = (World::new(), |_| (1000, 0));
     let mut home = Home::new(&world, 7);
     home.registers.import_wh = 1_000_000;
@@ -644,7 +647,7 @@ fn a_reset_to_over_half_the_level_costs_only_its_own_intervals() {
     home.live(FIRST + 501..FIRST + WEEK, load);
     let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
     let accounted = import_kwh(&statement) + u64::from(statement.unmetered);
-    assert!(accounted == WEEK, "known issue: shallow-reset: {statement:?}");
+    assert!(accounted < WEEK && statement.spread != [0, 0], "{statement:?}");
 }
 
 /// It is reset on the second day, has a gap, and counts back past its old level.

@@ -78,11 +78,12 @@ fn nor_does_a_gap_that_begins_just_before_a_weeks_end() {
     assert_eq!(marks[0], marks[1]);
 }
 
+/// Pins a limit: journal/bugs/bug-idle-restart-shows-load.md.
 #[test]
-#[should_panic(expected = "known issue: idle-restart-shows-load")]
-fn nor_does_a_restart_after_an_idle_interval() {
+fn a_restart_after_an_idle_interval_shows_only_whether_the_home_used_over_1100_wh() {
     for attack in [Attack::WarmRestart, Attack::Restart] {
-        assert_eq!(seen(attack, 0, 1001), seen(attack, 0, 1201), "known issue: idle-restart-shows-load");
+        let [least, under, over, most] = [101, 1001, 1201, 2001].map(|wh| seen(attack, 0, wh));
+        assert!(least == under && under != over && over == most, "{attack:?}");
     }
 }
 

@@ -1,0 +1,380 @@
+# Bugs
+
+One entry for each bug: how it showed, its cause, the fix, its test and its cost. Its first line says whether it is **fixed**, **open** or **a limit**.
+
+- [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
+- [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
+- [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
+- [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
+- [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
+- [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
+- [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
+- [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
+- [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.
+- [bench-time-takes-share](bug-bench-time-takes-share.md): days on a test bench take a share of a new meter's first whole period.
+- [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
+- [blank-last-stay](bug-blank-last-stay.md) (open): a household's last stay is estimated for good if it is blank.
+- [blank-spare](bug-blank-spare.md): a spare with no record passes for a first start.
+- [blank-stay-drops-energy](bug-blank-stay-drops-energy.md): the energy of a blank stay was never billed.
+- [boot-clears-unconfirmed-clock](bug-boot-clears-unconfirmed-clock.md): a boot kept a wrong clock's earlier stays from being marked.
+- [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
+- [booted-together](bug-booted-together.md) (open): a restored machine relies on others that have booted too.
+- [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
+- [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
+- [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md): beside two faulty operators, `busy` kept a relayed meter from its receipt for over a minute.
+- [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
+- [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.
+- [card-stops-gateways](bug-card-stops-gateways.md): one character in a card stopped every gateway.
+- [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
+- [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
+- [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
+- [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
+- [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
+- [clock-steps-hurry-rival](bug-clock-steps-hurry-rival.md): steps of the clock let a gateway outrun the operators.
+- [clock-wrong-from-boot](bug-clock-wrong-from-boot.md) (open): a clock that is wrong from a boot on is believed if the meter has never heard the operators.
+- [closed-readers-evict-uploads](bug-closed-readers-evict-uploads.md): readers that had been closed still crowded uploads out.
+- [coarse-registers](bug-coarse-registers.md): among meters that show whole kWh, a total ended in one home's reading.
+- [common-token-to-former-url](bug-common-token-to-former-url.md): the common token still goes to a URL that its operator has given up.
+- [compose-restart-strands-mirror](bug-compose-restart-strands-mirror.md): under Compose, a restart of the node cut off its mirror and its alerts.
+- [copied-key-names-nobody](bug-copied-key-names-nobody.md): one liar stopped a ceremony by copying a key.
+- [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md) (a limit): three overtaking copies still give two lying relays second turns.
+- [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md): one overtaking copy let two lying relays delay a receipt twice.
+- [copy-without-notes](bug-copy-without-notes.md): a record's copy vouched for notes of votes that were gone.
+- [crash-loses-late-date](bug-crash-loses-late-date.md): a crash at the end of a stall lost an interval's date.
+- [crowd-cuts-downloads](bug-crowd-cuts-downloads.md): a crowd of new connections cut every download.
+- [crowd-ends-audit](bug-crowd-ends-audit.md): one cut connection at each mirror ended an audit.
+- [crowd-outnumbers-places](bug-crowd-outnumbers-places.md) (a limit): a crowd of thousands closes readers that wait for a mirror.
+- [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
+- [daily-figures-by-clock](bug-daily-figures-by-clock.md): whoever set the clock got a figure for each day.
+- [damaged-own-roster](bug-damaged-own-roster.md): a damaged roster spoilt its public copy, and was read without a pause.
+- [damaged-record-loses-statement](bug-damaged-record-loses-statement.md): one damaged record lost a period.
+- [damaged-records](bug-damaged-records.md): one damaged file cost every receipt, or stopped the meter.
+- [damaged-totals-denied](bug-damaged-totals-denied.md): a mirror denied totals that waited for their repair.
+- [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
+- [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
+- [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
+- [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
+- [district-taken-away](bug-district-taken-away.md) (open): nine tenths of a district in a depot still count as cover.
+- [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
+- [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
+- [drip](bug-drip.md): a decided branch was fetched one batch at a time.
+- [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
+- [early-spare](bug-early-spare.md) (open): two machines both pass for an operator's first.
+- [empty-slice-stops-audit](bug-empty-slice-stops-audit.md): one slice's empty list kept an interval from being audited.
+- [enquiry-shows-unmetered-time](bug-enquiry-shows-unmetered-time.md): a stranger could tell that a statement has unmetered time.
+- [equal-reading-sent-again](bug-equal-reading-sent-again.md): a clock that was set back learned which quarter hours were equal.
+- [equal-reading-submitted-again](bug-equal-reading-submitted-again.md): a clock that was set back learned whether two submitted readings were equal.
+- [equal-readings-show](bug-equal-readings-show.md): two reports for a forgotten interval showed whether their readings were equal.
+- [estimate-shows-few-in-a-band](bug-estimate-shows-few-in-a-band.md): an estimate followed the few homes that fed in during one band.
+- [estimate-shows-former-household](bug-estimate-shows-former-household.md): a new household's estimate was the statement of the one before.
+- [estimates-across-restore](bug-estimates-across-restore.md) (open): estimates from before and after a restore show the statement that came between.
+- [estimates-leak](bug-estimates-leak.md): an estimate showed a few neighbours' statements.
+- [estimates-of-two-runs](bug-estimates-of-two-runs.md): two estimates for one period show the statement that came between.
+- [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
+- [export-stale](bug-export-stale.md): a corrected feed looked no newer.
+- [export-without-handover](bug-export-without-handover.md): an export left out the handover.
+- [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
+- [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
+- [fall-before-reset-silences](bug-fall-before-reset-silences.md) (open): a fall before a reset costs readings until the old level is reached.
+- [false-register-refuses-district](bug-false-register-refuses-district.md) (a limit): a false register can cost a district its total.
+- [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
+- [far-lone-holder](bug-far-lone-holder.md) (a limit): hundreds of readings that only a very far operator holds are left out.
+- [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
+- [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
+- [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
+- [fetch-waits-for-disk](bug-fetch-waits-for-disk.md): each round trip for reports waited for the syncs of a slow disk.
+- [few-witnesses-strand-meters](bug-few-witnesses-strand-meters.md): a meter never followed a handover that only one or two operators still served.
+- [firmware-outgrew-flash](bug-firmware-outgrew-flash.md): the Cortex-M0's image no longer fitted 256 KB.
+- [firmware-reset](bug-firmware-reset.md): two liars ran the firmware out of memory.
+- [first-reading-late](bug-first-reading-late.md): the README's first reading could be told `late`.
+- [first-sample-forgets-falls](bug-first-sample-forgets-falls.md): a new meter's wrong first sample has the old one's leap billed as exact.
+- [fleet-slow-verdicts](bug-fleet-slow-verdicts.md): the lab's fleet waited where a meter would not.
+- [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md) (a limit): a stranger can put off the end of admission at a node that lacks pads.
+- [flood-fills-starting-socket](bug-flood-fills-starting-socket.md): a flood kept reports out of a node that was starting.
+- [flood-passes-for-slow-link](bug-flood-passes-for-slow-link.md): a flood lengthened a meter's timeouts to a minute.
+- [floor-lost-at-restart](bug-floor-lost-at-restart.md): a meter's program forgot the time when it was started again.
+- [follower-ends-on-one-fetch](bug-follower-ends-on-one-fetch.md): a command that followed totals ended on one failed fetch.
+- [forced-seal-forgotten](bug-forced-seal-forgotten.md): a restore hides a forced seal, and the votes that followed it.
+- [forged-call-repeats-statements](bug-forged-call-repeats-statements.md): a forged call made a meter send its statements again.
+- [forged-refusal](bug-forged-refusal.md): unsigned hints gave a meter a final refusal.
+- [forged-time-hurries-rival](bug-forged-time-hurries-rival.md): on a slow link, times that do not verify let a gateway outrun the operators.
+- [forged-time-keeps-off-http](bug-forged-time-keeps-off-http.md): a forged answer about the time kept a meter from HTTP.
+- [forgetful-log](bug-forgetful-log.md): a log that loses its end loses a saved reading.
+- [forgetful-node](bug-forgetful-node.md): a restored machine helps two liars to a second total.
+- [forgotten-former-key](bug-forgotten-former-key.md): one start without the old key gave up its periods.
+- [forgotten-pass](bug-forgotten-pass.md): a restored machine can pass a second report of one meter.
+- [forked-and-recovering](bug-forked-and-recovering.md): a node that has forked its lane never catches up after a restart.
+- [format-taken-back](bug-format-taken-back.md) (a limit): a replayed time can undo what formatting gave up.
+- [formatted-ahead](bug-formatted-ahead.md): a meter that was formatted under a fast clock was silent until that date.
+- [former-office-key-stops-bills](bug-former-office-key-stops-bills.md): no calls after a change of the office's key.
+- [fractional-steps](bug-fractional-steps.md): a coarse register whose step is no whole number of Wh passed as cover.
+- [frozen-across-downtime](bug-frozen-across-downtime.md): a thaw just after a missed boundary leaves the earlier week unmarked.
+- [full-disk-pages-nobody](bug-full-disk-pages-nobody.md): a full disk silenced every alert.
+- [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md): a stay that lay in a gap was marked exact.
+- [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
+- [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
+- [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
+- [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
+- [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
+- [grind](bug-grind.md): one liar took all of a round's thread.
+- [hacked-meter-skews-estimates](bug-hacked-meter-skews-estimates.md): one meter moved its neighbours' estimates.
+- [half-promise-fills-mirror](bug-half-promise-fills-mirror.md): half a promise to push held 144 KiB.
+- [handover-leaves-newcomer](bug-handover-leaves-newcomer.md): a handover did not wait for its newcomer.
+- [handover-leaves-workers](bug-handover-leaves-workers.md): a rotation was adopted before remote workers had its keys.
+- [handover-length](bug-handover-length.md): a ceremony could make a handover that firmware cannot follow.
+- [handover-signatures-uncounted](bug-handover-signatures-uncounted.md): a handover could be longer than the ceremony had reckoned.
+- [handshake-flood](bug-handshake-flood.md): a flood kept gateways from a node that had just restarted.
+- [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
+- [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
+- [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
+- [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
+- [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
+- [idle-restart-shows-load](bug-idle-restart-shows-load.md) (a limit): a restart just after an idle interval shows one bit of the load.
+- [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
+- [index-hides-means](bug-index-hides-means.md): one flipped bit in an index let two estimates show a neighbour's statement.
+- [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.
+- [index-repeats-rows](bug-index-repeats-rows.md): one flipped bit in an index billed a statement twice.
+- [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
+- [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
+- [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
+- [keyless-statement-pushed-out](bug-keyless-statement-pushed-out.md): meters were called on while they held the only statement for a key that was left out.
+- [last-digit](bug-last-digit.md) (a limit): among meters that count in tens, a total ends in one home's last digit.
+- [late-answer-spins-meter](bug-late-answer-spins-meter.md): a relay's answer just after the last resort had begun kept a meter awake.
+- [late-calendar-skipped](bug-late-calendar-skipped.md): meters were called past a calendar that was still to come.
+- [late-first-start](bug-late-first-start.md): a committee that first starts late needs all seven.
+- [late-ids-miss-the-seal](bug-late-ids-miss-the-seal.md): a dozen readings that only a far operator held were left out.
+- [late-lane-forgets-discount](bug-late-lane-forgets-discount.md): a node that was down while a removal took effect counted the removed meters as cover.
+- [leap-across-period-end](bug-leap-across-period-end.md): a leap that was undone after the period was billed as exact.
+- [leap-before-swap](bug-leap-before-swap.md): a leap stayed in the statement if its meter was replaced just after.
+- [leap-in-parts](bug-leap-in-parts.md): a leap that came in several steps was billed as exact.
+- [leap-misjudged](bug-leap-misjudged.md): a restart forgot a leap, and a wrong second sample was believed.
+- [leap-passes-for-return](bug-leap-passes-for-return.md): a leap ends the watch for a dip's return.
+- [leap-unnames-large-home](bug-leap-unnames-large-home.md): a sound home beyond its class was no longer named.
+- [leavers-token-to-former-url](bug-leavers-token-to-former-url.md): the token of an operator that has left goes to every URL that it ever had.
+- [liar-paces-history](bug-liar-paces-history.md): one liar set the pace of the history.
+- [liar-spoils-next-authority](bug-liar-spoils-next-authority.md): a liar's part of the file of authorities could hide its neighbour's.
+- [liars-first-turns](bug-liars-first-turns.md) (a limit): a meter that has little time to spare for catching up loses it to the liars' first turns.
+- [liars-pass-hides-lone-report](bug-liars-pass-hides-lone-report.md): one liar could make a slow holder check its lone report last.
+- [liars-slow-catching-up](bug-liars-slow-catching-up.md): two liars made a meter late that had slept through many rotations.
+- [liars-strand-calendar](bug-liars-strand-calendar.md): two liars could strand a calendar.
+- [logs-name-meters](bug-logs-name-meters.md) (a limit): a few errors name single meters.
+- [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
+- [long-pause-overflows-socket](bug-long-pause-overflows-socket.md) (a limit): datagrams that outgrow a paused node's socket are lost.
+- [long-tolerance-shows-load](bug-long-tolerance-shows-load.md) (open): under a long tolerance, an old time still shows when the last sample came.
+- [losses-hide-cut-down](bug-losses-hide-cut-down.md): a share of a statement passed for exact in the losses.
+- [losses-hide-gaps](bug-losses-hide-gaps.md): energy that was spread into another period was a loss.
+- [losses-hide-metered-elsewhen](bug-losses-hide-metered-elsewhen.md): a statement of other intervals than were enrolled passed for exact in the losses.
+- [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
+- [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
+- [lost-dip-returns-as-reading](bug-lost-dip-returns-as-reading.md): after a lost outbox, a dip's return was sent as a reading.
+- [lost-outbox-forgets-dip](bug-lost-outbox-forgets-dip.md): a meter that lost its outbox billed a dip's return as exact.
+- [lost-records-forget-dip](bug-lost-records-forget-dip.md) (a limit): a meter that has lost both its records bills a dip's return as exact.
+- [margin-on-readers-word](bug-margin-on-readers-word.md): the margin rested on the reader's word in the API and on the page.
+- [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
+- [marks-show-load](bug-marks-show-load.md): a power cut or a gap made a statement show whether a home had just used 1.1 kWh.
+- [memory-snapshot](bug-memory-snapshot.md) (open): a machine that is restored with its memory does not know it.
+- [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
+- [metered-elsewhen-exact](bug-metered-elsewhen-exact.md): an invoice was exact if two counts happened to agree.
+- [meters-taken-away](bug-meters-taken-away.md): meters that the utility had taken away still counted as cover.
+- [mirror-holds-port](bug-mirror-holds-port.md): a node of the lab finds its own UDP port taken.
+- [mirror-memory](bug-mirror-memory.md): a besieged mirror took far more than its bounds.
+- [misdated-hours](bug-misdated-hours.md): a clock that stayed wrong gave wrong readings and unmarked bills.
+- [misread-lanes](bug-misread-lanes.md): meters with two reports kept a far operator from following the lanes.
+- [mixed-authorities](bug-mixed-authorities.md): the file of authorities cut off public certificates.
+- [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
+- [move-waits](bug-move-waits.md) (open): a node on a new machine serves nothing beside two absent operators.
+- [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
+- [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
+- [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
+- [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
+- [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
+- [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
+- [office-ready-on-full-disk](bug-office-ready-on-full-disk.md): an office that could store nothing was ready.
+- [office-token-never-sent](bug-office-token-never-sent.md): an office that needed a token got no statement.
+- [offset-steps](bug-offset-steps.md): a coarse register with an odd offset passed as cover.
+- [old-backup-loses-statements](bug-old-backup-loses-statements.md) (open): a statement that no meter holds any more is lost with the database.
+- [old-calendar-not-signed-again](bug-old-calendar-not-signed-again.md): an earlier standing file's calendar was not signed again.
+- [old-device-takes-place](bug-old-device-takes-place.md): a report that waits under old terms keeps out one under the new.
+- [old-evidence-called-false](bug-old-evidence-called-false.md): a true proof from before a rotation was called false.
+- [old-key-wedges-node](bug-old-key-wedges-node.md): a copy of rows with the utility's old key wedged a node.
+- [old-register-on-a-worker](bug-old-register-on-a-worker.md): a further worker's old register undid its lead's discount.
+- [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
+- [older-rows-as-last](bug-older-rows-as-last.md): a worker that was behind gave older rows as the last before a time.
+- [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
+- [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
+- [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
+- [outage-audit](bug-outage-audit.md): what a stall held up was pruned as it was published.
+- [outage-clock-wait](bug-outage-clock-wait.md): after an outage, healthy nodes lose an interval while they doubt their clocks.
+- [outage-during-restart](bug-outage-during-restart.md): a power failure that was counted during a restart went unseen.
+- [outage-memory](bug-outage-memory.md): a round for each interval of an outage.
+- [outage-vouches-for-gateway](bug-outage-vouches-for-gateway.md): a meter took a gateway's rival handover just after an outage.
+- [overtaking-copies](bug-overtaking-copies.md): a stranger's copies denied a meter its receipt.
+- [padded-replies](bug-padded-replies.md): a liar's replies could hold four times the memory that was reckoned.
+- [page-alarms-silenced](bug-page-alarms-silenced.md): a liar's proof against itself stopped the page's alarms.
+- [page-frozen-by-long-answers](bug-page-frozen-by-long-answers.md): one liar froze the page at every poll.
+- [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
+- [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
+- [paused-uploads](bug-paused-uploads.md): an upload that lies in its socket at the cutoff is late.
+- [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
+- [piped-key-read-twice](bug-piped-key-read-twice.md): a second try of `roster change` read the utility's key again.
+- [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
+- [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
+- [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
+- [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
+- [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
+- [ran-elsewhere](bug-ran-elsewhere.md): a machine does not know that its node has served from another.
+- [ready-too-soon](bug-ready-too-soon.md): a node that had restarted said that it was ready before it could save a reading.
+- [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
+- [reboot-holds-calendars](bug-reboot-holds-calendars.md) (open): after reboots beside absent operators, calendars wait.
+- [reboot-waits](bug-reboot-waits.md) (open): after a reboot beside two absent operators, the open intervals wait.
+- [recall-misses-statements](bug-recall-misses-statements.md): a meter dropped statements that a restored office lacked.
+- [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
+- [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.
+- [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
+- [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.
+- [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
+- [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
+- [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
+- [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
+- [renewal-not-retried](bug-renewal-not-retried.md): a renewed certificate that could not be read was not tried again.
+- [repeat-makes-full-office-ready](bug-repeat-makes-full-office-ready.md): a statement that is sent again makes an office on a full disk ready.
+- [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
+- [replaced-report-not-repeated](bug-replaced-report-not-repeated.md): where the cutoff is longer than an interval, a lost datagram could cost a reading.
+- [reports-dropped-at-start](bug-reports-dropped-at-start.md): a node that restarted with a wrong clock gave up an interval's reports.
+- [reread-reports-dropped](bug-reread-reports-dropped.md): good reports were read back from the disk into a full queue.
+- [reset-hides-leap-in-parts](bug-reset-hides-leap-in-parts.md): a leap in parts is billed as exact if the register is reset after its fall.
+- [reset-taken-for-leap](bug-reset-taken-for-leap.md): a young register that is reset loses the energy before.
+- [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
+- [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.
+- [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
+- [restored-meter-signs-twice](bug-restored-meter-signs-twice.md) (a limit): a meter that is restored across a boot can sign twice.
+- [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
+- [restored-together](bug-restored-together.md): two restored machines vouch for each other.
+- [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
+- [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.
+- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
+- [rival-handover-in-history](bug-rival-handover-in-history.md): a history took a handover on one operator's word.
+- [rival-handover-on-the-only-route](bug-rival-handover-on-the-only-route.md) (a limit): a meter that hears only a liar takes its handover.
+- [rival-handover-takes-meters](bug-rival-handover-takes-meters.md): meters and gateways followed the first handover that verified.
+- [rolled-back-records](bug-rolled-back-records.md): a meter whose folder was restored could sign twice.
+- [roster-holds-lookups](bug-roster-holds-lookups.md): two requests with homes_only held up every reader.
+- [roster-never-repaired](bug-roster-never-repaired.md): damage to the public roster stayed.
+- [rot-deletes-neighbour](bug-rot-deletes-neighbour.md): a flipped bit in one stored statement could delete another meter's.
+- [rot-never-repaired](bug-rot-never-repaired.md): damage in the public folder stayed.
+- [rotation-blames-honest](bug-rotation-blames-honest.md): a liar made a rotation fail, and an honest operator was named.
+- [route-grows-long](bug-route-grows-long.md): an operator that had once been near was never taken to be far.
+- [samples-pace-reports](bug-samples-pace-reports.md): samples that came at each change showed the load in a report's timing.
+- [scattered-depot-meters](bug-scattered-depot-meters.md): a few disowned meters in each of many districts filled the pool.
+- [second-route-never-starts](bug-second-route-never-starts.md): a silent gateway cost every reading where the cutoff is long.
+- [seen-leap-billed-as-exact](bug-seen-leap-billed-as-exact.md): a leap that cost a reading is billed as exact.
+- [send-time-shows-load](bug-send-time-shows-load.md): the moment at which a report left showed the home's load.
+- [series-follows-estimates](bug-series-follows-estimates.md): the series overruled a complete total.
+- [series-invents-power-cut-load](bug-series-invents-power-cut-load.md): the series had load in a power cut.
+- [series-misses-bills](bug-series-misses-bills.md) (a limit): the final series alone does not add up to the bills.
+- [series-refused-intervals](bug-series-refused-intervals.md): a refused total was filled in with the band's mean.
+- [shallow-reset](bug-shallow-reset.md) (a limit): a register that is put back to an earlier value loses the energy in between.
+- [share-accuses-district](bug-share-accuses-district.md): honest meters were called under-stated after several blank stays.
+- [share-starves-handover](bug-share-starves-handover.md): a gateway whose uploads waited gave no meter a whole handover.
+- [shelf-time-takes-share](bug-shelf-time-takes-share.md): a new meter's first whole period was billed only in part.
+- [short-gap-exact](bug-short-gap-exact.md): an invoice with short gaps was marked exact.
+- [short-next-stay-drops-carry](bug-short-next-stay-drops-carry.md): energy that was carried and stated was not billed.
+- [short-notice](bug-short-notice.md) (open): a stall that outlasts a change's notice loses readings.
+- [short-unmetered-exact](bug-short-unmetered-exact.md): an invoice that left out some hours was marked exact.
+- [shuttle](bug-shuttle.md): tiny forks cost a far operator three round trips each.
+- [signed-on-others-consent](bug-signed-on-others-consent.md) (a limit): a node signs a calendar that its own files do not make.
+- [signers-restored-together](bug-signers-restored-together.md) (open): three restored key folders vouch for each other's calendars.
+- [silent-database-hangs-office](bug-silent-database-hangs-office.md): one silent connection stopped the office.
+- [silent-disowned-refuse-district](bug-silent-disowned-refuse-district.md): disowned meters that sent nothing could cost a district its total.
+- [silent-peers-stop-calendars](bug-silent-peers-stop-calendars.md): two silent operators stopped all calendars.
+- [silent-works-as-household](bug-silent-works-as-household.md): a silent works was estimated as a household.
+- [skipped-reading](bug-skipped-reading.md): a meter passed over a reading that could still count.
+- [slightly-early-reading](bug-slightly-early-reading.md) (a limit): a reading can be shifted by a tenth of an interval.
+- [slow-after-catching-up](bug-slow-after-catching-up.md) (a limit): beside two liars, the decision takes over 10 s from an operator's catching up.
+- [slow-audit](bug-slow-audit.md): on a slow link two liars could hold an audit until the stubs were pruned.
+- [slow-holder-answers-too-late](bug-slow-holder-answers-too-late.md): a holder with slow jobs only answered requests that had been given up.
+- [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
+- [slow-liar-blinds-follower](bug-slow-liar-blinds-follower.md): one liar kept totals from a reader who waited.
+- [slow-link-handover](bug-slow-link-handover.md): a slow link stranded a meter at the first rotation.
+- [slow-lone-holder](bug-slow-lone-holder.md): a reading that only a lagging operator holds is left out.
+- [slow-rejection](bug-slow-rejection.md): two lying relays kept a meter from its answer for over a minute.
+- [slow-servers-keep-their-turns](bug-slow-servers-keep-their-turns.md): liars that served true handovers slowly made a meter late that slept through many.
+- [slow-start](bug-slow-start.md): a start waits for the whole filesystem.
+- [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.
+- [slower-lone-holder](bug-slower-lone-holder.md): a reading that only a much slower operator holds is left out.
+- [slowest-links-audit](bug-slowest-links-audit.md) (a limit): on a link under 2 Mbit/s two liars can still outlast the stubs.
+- [small-falls-push-out-large](bug-small-falls-push-out-large.md): four small falls make a meter forget a large one.
+- [small-jobs-starve-rounds](bug-small-jobs-starve-rounds.md): a stream of small applications could take the cores from the rounds.
+- [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
+- [spare-hides-calendar](bug-spare-hides-calendar.md): a machine that came back after its spare approved a second calendar.
+- [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
+- [spent-copy-misread](bug-spent-copy-misread.md): a meter read another user's file as its copy of `spent`, and passed over its own.
+- [spent-runs](bug-spent-runs.md): two hours of false times silenced a meter for years.
+- [stale-key-voids-handover](bug-stale-key-voids-handover.md): one liar voided every ceremony with an old key.
+- [stale-sockets](bug-stale-sockets.md): a meter with a new address never reported again.
+- [stale-time-shows-load](bug-stale-time-shows-load.md): an old time showed when a reading's last sample came.
+- [stall-after-changes](bug-stall-after-changes.md): an outage in a roll-out multiplied a node's memory.
+- [stalled-lone-holder](bug-stalled-lone-holder.md) (a limit): a reading that only a stalled operator holds is left out.
+- [stalled-sums-fill-mirror](bug-stalled-sums-fill-mirror.md): running sums were charged to nobody.
+- [starved-handover](bug-starved-handover.md): a stranger kept a rotation from every meter.
+- [starved-pads](bug-starved-pads.md): a few meters' pads waited for an idle machine.
+- [starved-uploads](bug-starved-uploads.md): an upload that was still unread 3 s after the cutoff was late.
+- [steady-load-passes-for-pulses](bug-steady-load-passes-for-pulses.md): a sound meter under a perfectly steady load is taken for a coarse one.
+- [steady-tens-pass-for-pulses](bug-steady-tens-pass-for-pulses.md): a sound register that counts in tens was taken for a coarse one.
+- [step-before-answer-hurries-rival](bug-step-before-answer-hurries-rival.md): a step of the clock just before an answer went unnoticed.
+- [steps-found-late](bug-steps-found-late.md) (a limit): a coarse register with an odd offset is found out only as its load changes.
+- [steps-once-fine](bug-steps-once-fine.md): one fine movement passed a coarse register for good.
+- [stop-hangs](bug-stop-hangs.md): a mirror did not exit while a reader waited.
+- [stored-gaps-rot](bug-stored-gaps-rot.md): a flipped bit in the database could take an invoice's mark away.
+- [stored-rows-rot](bug-stored-rows-rot.md): one changed value beside the statements gave wrong invoices, and leaks.
+- [stored-statement-rot](bug-stored-statement-rot.md): a flipped bit in the database was billed as exact.
+- [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
+- [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (open): one undecided interval later holds up all totals.
+- [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
+- [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
+- [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
+- [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
+- [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
+- [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
+- [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
+- [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
+- [two-signers-restored](bug-two-signers-restored.md): two restored key folders vouched for each other's calendars.
+- [unchecked-reports-crowded-out](bug-unchecked-reports-crowded-out.md): a flood kept out reports whose tickets could not be checked yet.
+- [unconfirmed-time-signed](bug-unconfirmed-time-signed.md): a node signed whatever time it started with.
+- [uncontradicted-clock](bug-uncontradicted-clock.md): a wrong clock is believed while the meter hears no operator.
+- [uncontradicted-sample](bug-uncontradicted-sample.md) (open): a wrong sample is believed if a real home could have given it.
+- [undated-meter-slow-to-follow](bug-undated-meter-slow-to-follow.md): after an outage, a meter that had missed a handover found it too late.
+- [undated-reading-returns](bug-undated-reading-returns.md): an outbox that went back could bring a second reading.
+- [undercut-boundary-billed](bug-undercut-boundary-billed.md): a sample that the next one showed to be too high was billed as exact.
+- [unenrolled-days-charged](bug-unenrolled-days-charged.md): days before enrolment were charged.
+- [unenrolled-time-believed](bug-unenrolled-time-believed.md): a key was believed for time in which it was not enrolled.
+- [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
+- [unheard-amendment-billed](bug-unheard-amendment-billed.md): an office that could not hear of amendments billed a thief's statement as exact.
+- [unheard-seal](bug-unheard-seal.md): a restored operator acks beyond a seal that only liars heard.
+- [unmarked-late-upload](bug-unmarked-late-upload.md) (open): a node that stood still counts a late upload that does not say so.
+- [unmetered-time-exact](bug-unmetered-time-exact.md): a stay that was mostly unmetered was marked exact.
+- [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-district.md) (a limit): silent disowned meters are discounted where workers cannot name them.
+- [unnoted-vote](bug-unnoted-vote.md): a vote whose note cannot be written leaves all the same.
+- [unpublished-pages-nobody](bug-unpublished-pages-nobody.md): a node that could publish nothing said that it was ready.
+- [unread-requests-fill-node](bug-unread-requests-fill-node.md): a burst of requests was read before any was handled.
+- [unreceipted-statement-forgotten](bug-unreceipted-statement-forgotten.md): a meter forgot statements that had no receipt.
+- [unseen-leap-billed-as-exact](bug-unseen-leap-billed-as-exact.md): a leap at a restart, or just after another, was billed as exact.
+- [unseen-outage](bug-unseen-outage.md) (a limit): a meter that is not told of an outage still signs 0 Wh.
+- [untold-pace-shows-load](bug-untold-pace-shows-load.md) (open): samples at each change show the load, unless the meter is told of them.
+- [untold-workers-refuse-district](bug-untold-workers-refuse-district.md): with several workers, silent disowned meters could cost a district its total.
+- [unusable-copy-of-keys](bug-unusable-copy-of-keys.md): a worker vouched for keys that it could not use.
+- [unusable-key-moves-deadline](bug-unusable-key-moves-deadline.md): forgeries in the name of a meter that has no pads held up every node.
+- [unwitnessed-words](bug-unwitnessed-words.md): a snapshot from within an interval can hide the last acks or votes.
+- [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
+- [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
+- [very-late-calendar-skipped](bug-very-late-calendar-skipped.md): a calendar that came a whole period too late was never stated.
+- [votes-rot](bug-votes-rot.md): damaged votes are cut off in silence.
+- [waiting-reports-dropped](bug-waiting-reports-dropped.md): a node that starts or wakes throws away the reports that wait for it.
+- [waiting-reports-lost-at-restart](bug-waiting-reports-lost-at-restart.md): a node without its roster loses what waits when it restarts.
+- [who-stays](bug-who-stays.md): the utility chose who stayed behind in an approved merger.
+- [wiped-records](bug-wiped-records.md): a meter whose records were gone signed twice.
+- [witness-wait-never-ends](bug-witness-wait-never-ends.md): a clock that is corrected each day keeps a meter from its last honest operator.
+- [word-adds-up](bug-word-adds-up.md): keys on the utility's word added up over approvals.
+- [word-moves-house](bug-word-moves-house.md): approved moves gathered keys on the utility's word.
+- [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
+- [wrong-key-told-late](bug-wrong-key-told-late.md): a meter with another signing key was told that it was late.
