@@ -1,1 +1,0 @@
-../edges/deployment.py
