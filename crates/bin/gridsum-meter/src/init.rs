@@ -50,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         row["number"] = meter.0.to_string().into();
         println!("{row}");
     } else {
-        let mut csv = csv::WriterBuilder::new().has_headers(header).from_writer(std::io::stdout());
+        let mut csv = gridsum_sheet::writer(std::io::stdout(), header);
         csv.serialize(row)?;
         csv.flush()?;
     }

@@ -1,8 +1,8 @@
 //! Districts rolled up into areas, by a file. An area only adds up figures that its districts have: it opens no sum.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use gridsum_protocol::totals::{Outcome, Publication, Statement};
-use gridsum_sheet::Sheet;
+use gridsum_sheet::{Sheet, composed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
@@ -38,20 +38,25 @@ impl Areas {
 
     fn parse(path: &Path) -> anyhow::Result<Self> {
         let mut sheet = File::open(path).and_then(Sheet::new)?;
-        let header = sheet.next().transpose()?.unwrap_or_default();
-        let columns = header.column("district").zip(header.column("area"));
-        let (district, area) = columns.context("line 1: the header must name the columns district,area")?;
+        let (header, [district, area]) = sheet.header(["district", "area"])?;
+        let mut spellings = BTreeMap::new();
         let (mut areas, mut seen) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
         for row in sheet {
             let row = row?.under(&header)?;
-            let [district, area] =
-                [district, area].map(|at| row.cells.get(at).unwrap_or_default().to_owned());
+            let (district, area) = (row.cells[district].to_owned(), composed(&row.cells[area]).into_owned());
             ensure!(
                 !district.is_empty() && !area.is_empty(),
                 "line {}: give a district and an area",
                 row.line
             );
             ensure!(seen.insert(district.clone()), "line {}: {district:?} has an area already", row.line);
+            let first = spellings.entry(String::from_iter(area.to_lowercase().split_whitespace()));
+            let first = first.or_insert_with(|| area.clone());
+            ensure!(
+                *first == area,
+                "line {}: {area:?} and {first:?} differ only by case or spaces",
+                row.line
+            );
             areas.entry(area).or_default().insert(district);
         }
         ensure!(!areas.is_empty(), "it names no district");

@@ -109,7 +109,9 @@ impl Standing {
             Some(spot) => {
                 let count = spot.band_count(file, starts.len()).map_err(place)?;
                 let unpriced = || place(at(&spot.bands, "these bands need spot prices, and none are named"));
-                let (bands, means) = Prices::read(prices.ok_or_else(unpriced)?)?.bands(&starts, count)?;
+                let length = SignedDuration::from_millis(calendar.interval_ms as i64);
+                let (bands, means) =
+                    Prices::read(prices.ok_or_else(unpriced)?)?.bands(&starts, length, count)?;
                 (bands, Some(means))
             }
         };

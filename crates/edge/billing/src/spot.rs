@@ -31,23 +31,18 @@ impl Prices {
             SheetError::Row { line, why } => FileError::new(path, Some(line), why),
         };
         let mut sheet = File::open(path).and_then(Sheet::new).map_err(SheetError::Io).map_err(broken)?;
-        let header = sheet.next().transpose().map_err(broken)?.unwrap_or_default();
-        let (Some(start), Some(price)) = (header.column("start"), header.column("price")) else {
-            return Err(FileError::new(
-                path,
-                Some(1),
-                "the header must name the columns `start` and `price`",
-            ));
-        };
+        let (header, [start, price]) = sheet.header(["start", "price"]).map_err(broken)?;
         let mut rows = Vec::<Row>::new();
         for row in sheet {
             let row = row.and_then(|row| row.under(&header)).map_err(broken)?;
-            let (start, price, line) = (&row.cells[start], &row.cells[price], Some(row.line));
+            let (start, price, line) =
+                (&row.cells[start], row.number(price).map_err(broken)?, Some(row.line));
             let wrong = |what| FileError::new(path, line, what);
             let start = start.parse().map_err(|_| {
                 wrong(format!("{start:?} is not a time with an offset, like 2027-03-01T00:00+01:00"))
             })?;
-            let price = (price.parse().ok().filter(|price: &Decimal| price.abs() <= PRICE_MAX.into()))
+            let price = (price.parse().or_else(|_| Decimal::from_scientific(&price)).ok())
+                .filter(|price| price.abs() <= PRICE_MAX.into())
                 .ok_or_else(|| wrong(format!("{price:?} is not a price, like -12.5")))?;
             if rows.last().is_some_and(|before| before.start >= start) {
                 return Err(wrong("the row does not start after the one before it".into()));
@@ -61,9 +56,10 @@ impl Prices {
     pub fn bands(
         &self,
         starts: &[ZonedDateTime],
+        length: SignedDuration,
         count: usize,
     ) -> Result<(Vec<usize>, Vec<Decimal>), FileError> {
-        let prices = starts.iter().map(|start| self.at(start)).collect::<Result<Vec<_>, _>>()?;
+        let prices = starts.iter().map(|start| self.mean(start, length)).collect::<Result<Vec<_>, _>>()?;
         let mut by_price: Vec<_> = (0..prices.len()).collect();
         by_price.sort_by_key(|&position| prices[position]);
         let mut bands = vec![0; prices.len()];
@@ -77,13 +73,23 @@ impl Prices {
         Ok((bands, means))
     }
 
-    fn at(&self, start: &ZonedDateTime) -> Result<Decimal, FileError> {
-        let moment = start.timestamp();
-        let before = self.rows[..self.rows.partition_point(|row| row.start <= moment)].last();
-        let current = before.filter(|row| row.start.duration_until(moment) < PRICE_LASTS_MAX);
-        current.map(|row| row.price).ok_or_else(|| {
-            let what = format!("no price follows for {}", start.strftime("%FT%R%:z"));
-            FileError::new(&self.path, before.map_or(Some(1), |row| row.line), what)
-        })
+    /// An interval's price is the mean over its time, since the market may quote more finely.
+    fn mean(&self, start: &ZonedDateTime, length: SignedDuration) -> Result<Decimal, FileError> {
+        let (mut moment, end) = (start.timestamp(), start.timestamp() + length);
+        let mut sum = Decimal::ZERO;
+        while moment < end {
+            let (before, after) = self.rows.split_at(self.rows.partition_point(|row| row.start <= moment));
+            let current = before.last().filter(|row| row.start.duration_until(moment) < PRICE_LASTS_MAX);
+            let row = current.ok_or_else(|| {
+                let when = moment.to_zoned_datetime(start.time_zone().clone());
+                let what = format!("no price follows for {}", when.strftime("%FT%R%:z"));
+                FileError::new(&self.path, before.last().map_or(Some(1), |row| row.line), what)
+            })?;
+            let until = after.first().map_or(end, |next| next.start.min(end));
+            let until = row.start.checked_add(PRICE_LASTS_MAX).map_or(until, |lapse| lapse.min(until));
+            sum += row.price * Decimal::from(moment.duration_until(until).as_millis());
+            moment = until;
+        }
+        Ok(sum / Decimal::from(length.as_millis()))
     }
 }

@@ -115,6 +115,29 @@ fn spot_prices_make_equal_bands_from_cheap_to_dear() {
 }
 
 #[test]
+fn prices_that_are_finer_than_the_intervals_are_averaged_over_time() {
+    let first: Timestamp = "2027-03-21T23:00Z".parse().unwrap();
+    let means = |interval_ms, minutes_and_prices: &[(i64, i64)]| {
+        let hour = |hour: i64| {
+            let row = move |&(minute, price): &(i64, i64)| {
+                format!(
+                    "{},{}\n",
+                    first + SignedDuration::from_mins(60 * hour + minute),
+                    price + 60 * (hour % 2)
+                )
+            };
+            minutes_and_prices.iter().map(row)
+        };
+        let prices = String::from("start,price\n") + &String::from_iter((0..167).flat_map(hour));
+        let compiled = compiled(interval_ms, &format!("{WEEK}[spot]\nbands = 2\n"), &prices).unwrap();
+        compiled.mean_prices.unwrap()[0].to_string()
+    };
+    assert_eq!(means(3_600_000, &[(0, 70), (15, 50), (30, 30), (45, 10)]), "40");
+    assert_eq!(means(3_600_000, &[(0, 70), (15, 10)]), "25");
+    assert_eq!(means(1_800_000, &[(0, 30), (15, 10), (30, 25), (45, 15)]), "20");
+}
+
+#[test]
 fn a_rehearsal_plays_quarter_hours_from_an_interval_of_its_choosing() {
     let text = format!("first_interval = 3\n{WEEK}{FLAT}");
     assert_eq!(compiled(1000, &text, "").unwrap().calendar.period(), 3..671);

@@ -19,13 +19,9 @@ pub(crate) fn read(
 ) -> Result<(), DaemonError> {
     let unreadable = |error| DaemonError::Input("standard input".into(), error);
     let mut sheet = Sheet::new(input).map_err(unreadable)?;
-    let header = sheet.next().and_then(Result::ok).unwrap_or_default();
-    let column = |name| header.column(name);
-    let [Some(time), Some(import), Some(export)] = ["time", "import_wh", "export_wh"].map(column) else {
-        return Err(DaemonError::Header);
-    };
-    let serial = column("serial");
-    let sample = |Row { line, cells: row }| {
+    let (header, [time, import, export]) = sheet.header(["time", "import_wh", "export_wh"])?;
+    let serial = header.column("serial")?;
+    let sample = |Row { line, cells: row, .. }| {
         let parse = || {
             let at_ms =
                 parse_time(&row[time]).ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?;
@@ -92,7 +88,7 @@ mod tests {
         };
         read(text.as_bytes(), tell).unwrap();
         assert_eq!(told, ["5000 20 1", "line 3", "line 4", "8000 30 2"]);
-        assert!(matches!(read(&b"when,wh\n"[..], |_| Ok(())), Err(DaemonError::Header)));
+        assert!(matches!(read(&b"when,wh\n"[..], |_| Ok(())), Err(DaemonError::Header(_))));
     }
 
     #[test]

@@ -31,8 +31,8 @@ pub enum DaemonError {
     #[error("cannot read {0}: {1}")]
     Input(String, std::io::Error),
     /// The CSV lacks a column.
-    #[error("the first line of the CSV must name the columns time, import_wh and export_wh")]
-    Header,
+    #[error("cannot use the CSV: {0}")]
+    Header(#[from] gridsum_sheet::SheetError),
     /// The CSV has rows, and all are bad.
     #[error("no row of the CSV could be used")]
     NoUsableRow,

@@ -1,47 +1,107 @@
-//! Reads CSV as people's spreadsheets save it: with a byte order mark, either line ending, rows of empty cells, and
-//! headings in capitals. Where the decimal mark is a comma, they put semicolons between cells, and that is read too.
+//! Reads CSV as people's spreadsheets save it, and writes CSV that a spreadsheet will not take for formulas.
+//!
+//! A file may have a byte order mark, any line endings, rows and columns of empty cells, and headings in capitals.
+//! Commas, semicolons or tabs may part its cells.
 
-use csv::{ByteRecord, ByteRecordsIntoIter, ReaderBuilder, StringRecord, Terminator, Trim};
+mod lines;
+mod row;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+pub use row::{Row, composed, names};
+pub use writer::{Guarded, writer};
+
+use csv::{ByteRecord, Reader, ReaderBuilder};
+use lines::Lines;
 use std::io::{self, BufRead, BufReader, Chain, Cursor, Read};
 
-/// The first separator is looked for in so much of the first line.
-const SNIFF_BYTES_MAX: u64 = 1024;
+/// The separator is looked for in so much of the file.
+const SNIFF_BYTES_MAX: u64 = 4096;
+
+type Input<R> = Chain<Cursor<Vec<u8>>, BufReader<Lines<R>>>;
 
 /// The rows that are not empty, each as soon as it is whole. They may differ in length.
 pub struct Sheet<R> {
-    records: ByteRecordsIntoIter<Chain<Cursor<Vec<u8>>, BufReader<R>>>,
-    has_semicolons: bool,
+    reader: Reader<Input<R>>,
+    separator: u8,
+    record: ByteRecord,
 }
 
 impl<R: Read> Sheet<R> {
-    /// Reads as far as the first line, which shows what separates cells.
+    /// Reads as far as the first line that is not blank, which shows what separates cells.
     pub fn new(input: R) -> io::Result<Self> {
-        let (mut input, mut first) = (BufReader::new(input), Vec::new());
-        input.by_ref().take(SNIFF_BYTES_MAX).read_until(b'\n', &mut first)?;
-        if first.contains(&0) || first.starts_with(b"PK\x03\x04") {
+        let (mut input, mut start) = (BufReader::new(Lines::new(input)), Vec::new());
+        let mut head = input.by_ref().take(SNIFF_BYTES_MAX);
+        while without_mark(&start).trim_ascii().is_empty() && head.read_until(b'\n', &mut start)? > 0 {}
+        if start.contains(&0) || start.starts_with(b"PK\x03\x04") || start.starts_with(b"\xd0\xcf\x11\xe0") {
             return Err(io::Error::other("it is a workbook, or UTF-16; save it as \"CSV UTF-8\""));
         }
-        let separator = first.iter().copied().find(|byte| b",;".contains(byte)).unwrap_or(b',');
+        let separator = if let [b's', b'e', b'p', b'=', separator, b'\n'] = *without_mark(&start) {
+            // Excel's own way to name it.
+            start = b"\n".into();
+            separator
+        } else {
+            let mut unquoted = start.split(|&byte| byte == b'"').step_by(2).flatten().copied();
+            unquoted.find(|byte| b",;\t".contains(byte)).unwrap_or(b',')
+        };
         let reader = ReaderBuilder::new()
             .delimiter(separator)
-            // A row that ended at `\r` would leave the next one its `\n`, and with it the wrong line number.
-            .terminator(Terminator::Any(b'\n'))
             .has_headers(false)
             .flexible(true)
-            .trim(Trim::All)
-            .from_reader(Cursor::new(first).chain(input));
-        Ok(Self { records: reader.into_byte_records(), has_semicolons: separator == b';' })
+            .from_reader(Cursor::new(start).chain(input));
+        Ok(Self { reader, separator, record: ByteRecord::new() })
     }
 
-    fn row(&self, record: ByteRecord) -> Result<Row, SheetError> {
-        let line = record.position().map_or(0, csv::Position::line);
-        let bad = |why| SheetError::Row { line, why };
-        let mut cells = StringRecord::from_byte_record(record)
-            .map_err(|_| bad("the row is not UTF-8; save the file as \"CSV UTF-8\"".into()))?;
-        if self.has_semicolons {
-            cells = cells.iter().map(with_decimal_point).collect::<Result<_, _>>().map_err(bad)?;
+    /// Reads the row of headings, and finds these columns in it. It may have others.
+    pub fn header<const N: usize>(&mut self, columns: [&str; N]) -> Result<(Row, [usize; N]), SheetError> {
+        let header = self.next().transpose()?.unwrap_or(Row { line: 1, ..Row::default() });
+        let mut positions = [0; N];
+        for (position, name) in positions.iter_mut().zip(columns) {
+            *position = header.column(name)?.ok_or_else(|| header.lacks(name, &columns))?;
         }
-        Ok(Row { line, cells })
+        Ok((header, positions))
+    }
+
+    fn read(&mut self) -> Result<Option<Row>, SheetError> {
+        loop {
+            if !self.reader.read_byte_record(&mut self.record).map_err(|it| SheetError::Io(it.into()))? {
+                return Ok(None);
+            }
+            let row = self.row();
+            if !row.as_ref().is_ok_and(|row| row.cells.as_slice().is_empty()) {
+                self.lines().start_row();
+                return row.map(Some);
+            }
+        }
+    }
+
+    fn row(&mut self) -> Result<Row, SheetError> {
+        // Every line has an end, so only a row that is still within quotes reaches the end of the file.
+        let is_unclosed = self.lines().has_ended();
+        let count = |text: &[u8], wanted| text.iter().filter(|&&byte| byte == wanted).count();
+        let breaks = count(self.record.as_slice(), b'\n');
+        let line = self.reader.position().line().saturating_sub(breaks as u64 + u64::from(!is_unclosed));
+        // A remark may have several lines. But one that looks like a row was swallowed between two stray quotes.
+        let is_like_row = |text: &[u8]| count(text, self.separator) >= self.record.len().max(2) - 1;
+        let has_rows = |cell: &[u8]| cell.split(|&byte| byte == b'\n').skip(1).any(is_like_row);
+        if is_unclosed || (breaks > 0 && self.record.iter().any(has_rows)) {
+            let why =
+                format!("line {line}: a quotation mark is not closed, so the rows after it are in one cell");
+            return Err(SheetError::Io(io::Error::other(why)));
+        }
+        let cells = self.record.iter().map(|cell| str::from_utf8(cell).map(bare)).collect();
+        match cells {
+            Ok(cells) => Ok(Row { line, cells, separator: self.separator }),
+            Err(_) => Err(SheetError::Row {
+                line,
+                why: "the row is not UTF-8; save the file as \"CSV UTF-8\"".into(),
+            }),
+        }
+    }
+
+    fn lines(&mut self) -> &mut Lines<R> {
+        self.reader.get_mut().get_mut().1.get_mut()
     }
 }
 
@@ -49,53 +109,20 @@ impl<R: Read> Iterator for Sheet<R> {
     type Item = Result<Row, SheetError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let record = self.records.find(|record| !record.as_ref().is_ok_and(|it| it.as_slice().is_empty()))?;
-        Some(record.map_err(|error| SheetError::Io(error.into())).and_then(|record| self.row(record)))
+        self.read().transpose()
     }
 }
 
-/// A cell from between semicolons, where a point may be a decimal mark or may set off thousands.
-fn with_decimal_point(cell: &str) -> Result<String, String> {
-    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
-    let fraction = |mark| {
-        let (whole, fraction) = cell.trim_start_matches(['-', '+']).split_once(mark)?;
-        (is_digits(whole) && is_digits(fraction)).then_some(fraction)
-    };
-    if fraction('.').is_some_and(|fraction| fraction.len() == 3) {
-        return Err(format!("between semicolons, {cell:?} may be in thousands; write it without the point"));
-    }
-    Ok(if fraction(',').is_some() { cell.replace(',', ".") } else { cell.into() })
+fn without_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
 }
 
-/// One row.
-#[derive(Debug, Default)]
-pub struct Row {
-    /// Where it starts, counted from 1.
-    pub line: u64,
-    /// Its cells, without the spaces around them.
-    pub cells: StringRecord,
-}
-
-impl Row {
-    /// In a row of headings, the position of the one that [`names`] this column.
-    pub fn column(&self, name: &str) -> Option<usize> {
-        self.cells.iter().position(|heading| names(heading, name))
-    }
-
-    /// Refuses a row that has not a cell for each heading.
-    pub fn under(self, header: &Self) -> Result<Self, SheetError> {
-        let (values, headings) = (self.cells.len(), header.cells.len());
-        if values == headings {
-            return Ok(self);
-        }
-        let why = format!("the row has {values} values, and the header {headings}");
-        Err(SheetError::Row { line: self.line, why })
-    }
-}
-
-/// Whether a heading, such as `Signing key`, stands for a column, such as `signing_key`.
-pub fn names(heading: &str, column: &str) -> bool {
-    heading.replace(' ', "_").eq_ignore_ascii_case(column)
+/// A cell without the blanks around it, the quotes that came after a space, or the guard that [`writer`] gave it.
+fn bare(cell: &str) -> &str {
+    let text = cell.trim_matches(|c: char| c.is_whitespace() || matches!(c, '\u{200b}' | '\u{feff}'));
+    let unquoted = || text.strip_prefix('"')?.strip_suffix('"').filter(|_| !cell.starts_with('"'));
+    let text = unquoted().unwrap_or(text);
+    text.strip_prefix('\'').filter(|rest| writer::needs_guard(rest.as_bytes())).unwrap_or(text)
 }
 
 /// Why there is no row.
@@ -112,44 +139,4 @@ pub enum SheetError {
         /// What is wrong with it.
         why: String,
     },
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn read(bytes: &[u8]) -> Vec<String> {
-        let show = |row: Row| format!("{}: {}", row.line, Vec::from_iter(&row.cells).join("|"));
-        Sheet::new(bytes).unwrap().map(|row| row.map_or_else(|error| error.to_string(), show)).collect()
-    }
-
-    #[test]
-    fn a_belgian_spreadsheet_reads_as_a_plain_file_does() {
-        let plain = read(b"district,kwh\n\"Hill, north\",-81.20\n,\n1.5,7");
-        assert_eq!(plain, ["1: district|kwh", "2: Hill, north|-81.20", "4: 1.5|7"]);
-        assert_eq!(read(b"\xef\xbb\xbfdistrict;kwh\r\nHill, north;\"-81,20\"\r\n;\r\n1.5;7\r\n\r\n"), plain);
-    }
-
-    #[test]
-    fn a_number_that_could_be_two_is_refused() {
-        assert!(read(b"a;798.113")[0].contains("may be in thousands"));
-        assert_eq!(read(b"a,798.113"), ["1: a|798.113"]);
-    }
-
-    #[test]
-    fn another_encoding_is_met_with_what_to_do() {
-        assert_eq!(
-            read(b"1,Li\xe8ge\n2,Hill"),
-            ["line 1: the row is not UTF-8; save the file as \"CSV UTF-8\"", "2: 2|Hill"]
-        );
-        for start in [&b"\xff\xfem\0e\0"[..], b"PK\x03\x04\x14"] {
-            assert!(Sheet::new(start).err().unwrap().to_string().contains("CSV UTF-8"));
-        }
-    }
-
-    #[test]
-    fn headings_are_found_whatever_their_case() {
-        let header = Sheet::new(&b"Meter,Signing key"[..]).unwrap().next().unwrap().unwrap();
-        assert_eq!(["signing_key", "meter", "day"].map(|name| header.column(name)), [Some(1), Some(0), None]);
-    }
 }

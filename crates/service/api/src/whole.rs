@@ -44,7 +44,7 @@ pub async fn table<T: Serialize>(
         };
         let mut text = Vec::new();
         if let Format::Csv(_) = format {
-            let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(&mut text);
+            let mut writer = gridsum_sheet::writer(&mut text, false);
             rows.iter().try_for_each(|row| writer.serialize(row))?;
         } else {
             for row in rows {

@@ -1,6 +1,6 @@
 //! Reading a CSV file in which a bad row costs nothing but itself.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow};
 use gridsum_sheet::{Row, Sheet, SheetError};
 use std::fmt;
 use std::fs::File;
@@ -24,6 +24,8 @@ impl fmt::Display for BadRow {
 }
 
 /// Gives `take` each row's line and its values in these columns, and returns the rows that it, or the syntax, refused.
+///
+/// A column whose name ends in `wh` holds numbers, which are given with a decimal point.
 pub(crate) fn read<const N: usize>(
     path: &Path,
     columns: [&str; N],
@@ -31,15 +33,15 @@ pub(crate) fn read<const N: usize>(
 ) -> anyhow::Result<Vec<BadRow>> {
     let unreadable = || format!("cannot read {}", path.display());
     let mut sheet = File::open(path).and_then(Sheet::new).with_context(unreadable)?;
-    let header = sheet.next().transpose().with_context(unreadable)?.unwrap_or_default();
-    let positions = columns.map(|name| header.column(name));
-    if positions.contains(&None) {
-        bail!("{}, line 1: the header must name the columns {}", path.display(), columns.join(","));
-    }
+    let (header, positions) =
+        sheet.header(columns).map_err(|error| anyhow!("{}, {error}", path.display()))?;
     let mut bad = Vec::new();
-    let mut take = |Row { line, cells }| {
-        let values = positions.map(|at| at.and_then(|at| cells.get(at)).unwrap_or_default());
-        take(line, values).map_err(|why| SheetError::Row { line, why })
+    let mut take = |row: Row| {
+        let value = |(name, at): (&str, usize)| {
+            if name.ends_with("wh") { row.number(at) } else { Ok(row.cells[at].into()) }
+        };
+        let values: Vec<_> = columns.into_iter().zip(positions).map(value).collect::<Result<_, _>>()?;
+        take(row.line, std::array::from_fn(|at| &*values[at])).map_err(|why| row.error(why))
     };
     for row in sheet {
         match row.and_then(|row| take(row.under(&header)?)) {

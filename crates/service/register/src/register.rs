@@ -7,6 +7,7 @@ use gridsum_protocol::MeterId;
 use gridsum_protocol::application::Objection;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::{DISTRICTS_MAX, Enrolment};
+use gridsum_sheet::composed;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
@@ -52,8 +53,13 @@ impl Register {
                         districts.len() <= 2 * DISTRICTS_MAX,
                         "it has far more districts than a roster can"
                     );
-                    let next = districts.len() as u16;
-                    Entry::Installed(*districts.entry(district.to_owned()).or_insert(next), enrolment)
+                    let number = districts.get(district).copied().unwrap_or_else(|| {
+                        // A roster's names have composed accents, unless it is an old one that spells them as this does.
+                        let next = districts.len() as u16;
+                        let number = *districts.entry(composed(district).into_owned()).or_insert(next);
+                        *districts.entry(district.to_owned()).or_insert(number)
+                    });
+                    Entry::Installed(number, enrolment)
                 }
                 Err(_) => Entry::Incomplete,
             };

@@ -60,6 +60,9 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
     assert!(
         it.run(3, "roster change --utility-key utility.key --enrol bad.csv").contains("the key is unusable")
     );
+    it.write("slip.csv", "meter,reason\n1,stolen\n541448820012345000,rounded\n".into());
+    let said = it.run(1, "roster change --utility-key utility.key --remove slip.csv");
+    assert!(said.contains("slip.csv, line 3: meter 541448820012345000 was never enrolled"), "{said}");
 
     // Whoever steals the utility's key can hold a ceremony of its own, but no operator votes for the result.
     it.ceremony("thief", &[11, 12, 13, 14], 1, "--after epoch0");

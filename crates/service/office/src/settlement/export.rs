@@ -20,7 +20,7 @@ const FLOWS: [Flow; 2] = [Flow::Import, Flow::Export];
 impl Settlement {
     /// Writes a row for each figure of each household, in order of meter. Returns the meters that exceed their class.
     pub async fn export_csv(&self, out: impl Write) -> anyhow::Result<Vec<Label>> {
-        let (calendar, mut csv) = (&self.period.calendar, csv::Writer::from_writer(out));
+        let (calendar, mut csv) = (&self.period.calendar, gridsum_sheet::writer(out, true));
         csv.write_record(COLUMNS)?;
         let over_class = self
             .each_household(|account, usage| {

@@ -49,7 +49,7 @@ pub(super) async fn file(
 
 async fn balances(settlement: &Settlement) -> anyhow::Result<Vec<u8>> {
     let (balances, mut csv) =
-        (settlement.reconcile(ALLOWANCE_DEFAULT).await?, csv::Writer::from_writer(Vec::new()));
+        (settlement.reconcile(ALLOWANCE_DEFAULT).await?, gridsum_sheet::writer(Vec::new(), true));
     balances.iter().try_for_each(|balance| csv.serialize(balance))?;
-    Ok(csv.into_inner()?)
+    Ok(csv.into_inner()?.into_inner())
 }

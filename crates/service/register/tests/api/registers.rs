@@ -37,7 +37,14 @@ fn a_register_that_cannot_be_read_whole_is_an_error_that_says_where() {
         ("1,,,,,removed\n2,,,,,remov", "line 2, column `status`"),
         ("1,,,,,removed\n1,Harbour", "meter 1 twice"),
         ("meter,status\n", "no meter"),
-        ("<html>", "there is no column"),
+        ("<html>", "the header must name the columns"),
+        ("meter,district\n1,Harbour\n2,Harbour,removed", "line 3: the row has 3 values, and the header 2"),
+        ("meter,district,\n1,Hill, north", "line 2: the row has 3 values"),
+        ("1,Harbour,,,,,removed", "line 1: the row has 7 values"),
+        ("meter,district,Zustand\n1,Harbour,Removed", "line 2: it says `removed`, but not in"),
+        ("meter,district,state\n1,Harbour,gone", "name it `status`"),
+        ("meter,district,Meter status\n1,Harbour,gone", "name it `status`"),
+        ("meter,status,note\n1,,\"5 inch\n2,removed,", "line 2: a quotation mark is not closed"),
     ] {
         let error = format!("{:#}", Register::parse(csv.as_bytes()).unwrap_err());
         assert!(error.contains(why), "{error}");
@@ -71,4 +78,21 @@ fn a_signature_states_its_ground_and_there_is_none_by_default() {
     assert_eq!(verdict(Basis::UtilitysWord), Ok(Ground::UtilitysWord));
     assert_eq!(verdict(Basis::UnreadableRegister), Err(Some(RegisterUnreadable)));
     assert_eq!(verdict(Basis::Nothing), Err(Some(NoRegister)));
+}
+
+#[test]
+fn a_register_as_an_authority_exports_it_confirms_what_a_plain_one_does() {
+    let row = enrolment(500, 2);
+    let keys = format!("{},{}", hex::encode(row.signing_key.0), hex::encode(row.exchange_key.0));
+    let csv = format!(
+        ",Meter,District,Class,Signing key,Exchange key,Status,Remarks,\n\
+         0,500,Lie\u{300}ge,HOUSEHOLD,{keys},Installed,1.234,\n1,9,,,,,REMOVED,stolen,\n"
+    );
+    for csv in [csv.replace(',', ";"), csv.replace(',', "\t").replace('\n', "\r"), csv] {
+        let register = Register::parse(csv.as_bytes()).unwrap();
+        for district in ["Li\u{e8}ge", "Lie\u{300}ge"] {
+            assert_eq!(register.confirms(RowChange::Enrol(district, &row)), Ok(()));
+        }
+        assert_eq!(register.confirms(RowChange::Remove(9)), Ok(()));
+    }
 }

@@ -25,9 +25,9 @@ impl Format {
                 println!("{}", serde_json::to_string(row)?);
             }
         } else if self.csv {
-            let mut csv = csv::Writer::from_writer(Vec::new());
+            let mut csv = gridsum_sheet::writer(Vec::new(), true);
             rows.iter().try_for_each(|row| csv.serialize(row))?;
-            print!("{}", String::from_utf8(csv.into_inner()?)?);
+            print!("{}", String::from_utf8(csv.into_inner()?.into_inner())?);
         } else {
             print_table(&Vec::from_iter(rows.iter().map(cells)));
         }

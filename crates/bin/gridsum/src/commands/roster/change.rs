@@ -12,7 +12,7 @@ use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::roster::{District, Roster, RosterError};
 use gridsum_protocol::row::nearest_district;
-use gridsum_register::roster_csv::{self, Row};
+use gridsum_register::roster_csv::{self, MeterList, Row};
 use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -43,11 +43,11 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let read = |path: &Option<PathBuf>| path.as_deref().map_or(Ok(Vec::new()), roster_csv::read_rows);
-    let (enrol, remove) = (read(&args.enrol)?, read(&args.remove)?);
+    let mut enrol = args.enrol.as_deref().map(roster_csv::read_rows).transpose()?.unwrap_or_default();
+    let remove = args.remove.as_deref().map(MeterList::read).transpose()?.unwrap_or_default();
     let (reader, mut key) = (args.waiting.connection.reader()?, None);
     for _ in 0..ATTEMPTS {
-        match attempt(&args, &reader, &enrol, &remove, &mut key).await {
+        match attempt(&args, &reader, &mut enrol, &remove, &mut key).await {
             Err(error) if error.is::<Overtaken>() => eprintln!("{error}."),
             outcome => return outcome,
         }
@@ -59,12 +59,16 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn attempt(
     args: &Args,
     reader: &Reader,
-    enrol: &[Row],
-    remove: &[Row],
+    enrol: &mut [Row],
+    remove: &MeterList,
     key: &mut Option<SigningKey>,
 ) -> anyhow::Result<ExitCode> {
     let (reader, history, first) = super::fetch(reader).await?;
     let mut registry = history.registry(&first, u64::MAX);
+    if let Err(unknown) = remove.check(|meter| registry.find(meter).is_some(), "was never enrolled") {
+        return refused(&unknown);
+    }
+    enrol.iter_mut().for_each(|row| row.compose_district(|name| registry.sizes().contains_key(name)));
     let (before, (pieces, tally)) = (registry.roster(), changes(&registry, enrol, remove)?);
     let changes: Vec<_> = pieces.iter().cloned().map(Change::Roster).collect();
     changes.iter().for_each(|change| registry.apply(change));
@@ -101,15 +105,21 @@ async fn attempt(
 
 /// What it takes to bring the registry into line with these rows. Rows that it meets already are left out, so
 /// handing in the same files twice does no harm.
-fn changes(registry: &Registry, enrol: &[Row], remove: &[Row]) -> anyhow::Result<(Vec<RosterChange>, Tally)> {
+fn changes(
+    registry: &Registry,
+    enrol: &[Row],
+    remove: &MeterList,
+) -> anyhow::Result<(Vec<RosterChange>, Tally)> {
     let mut named = HashSet::new();
-    if let Some(row) = enrol.iter().chain(remove).find(|row| !named.insert(row.meter)) {
-        bail!("meter {} is named twice", Label(row.meter));
+    if let Some(meter) =
+        enrol.iter().map(|row| row.meter).chain(remove.meters()).find(|it| !named.insert(*it))
+    {
+        bail!("meter {} is named twice", Label(meter));
     }
     let (mut tally, mut removals, mut enrolments) = (Tally::default(), Vec::new(), Vec::new());
-    for (row, old) in remove.iter().filter_map(|row| Some((row, registry.find(row.meter)?))) {
+    for (meter, old) in remove.meters().filter_map(|meter| Some((meter, registry.find(meter)?))) {
         tally.removed += usize::from(old.row.is_some());
-        removals.extend(old.row.is_some().then_some(row.meter));
+        removals.extend(old.row.is_some().then_some(meter));
     }
     for row in enrol {
         let old = registry.find(row.meter);

@@ -9,7 +9,8 @@ use gridsum_protocol::Hash;
 use gridsum_protocol::application::Objection;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::quoted::Quoted;
-use gridsum_register::{ApprovalFolder, Review, WaitingRow, roster_csv};
+use gridsum_register::roster_csv::MeterList;
+use gridsum_register::{ApprovalFolder, Review, WaitingRow};
 use serde_json::json;
 use std::collections::{BTreeMap, HashSet};
 use std::fmt::Write;
@@ -79,9 +80,11 @@ impl Args {
     fn read(&self) -> anyhow::Result<(Config, Option<Review>)> {
         let config = Config::load(&self.config)?;
         ensure!(config.worker == 0, "only an operator's first worker judges rows; give its settings");
-        let leave_out = self.leave_out.as_deref().map_or(Ok(Vec::new()), roster_csv::read_rows)?;
-        let leave_out: HashSet<_> = leave_out.iter().map(|row| row.meter).collect();
+        let leave_out = self.leave_out.as_deref().map(MeterList::read).transpose()?.unwrap_or_default();
         let mut review = Review::read(&config.data_dir)?;
+        let waiting: HashSet<_> = review.iter().flat_map(|it| &it.rows).map(|row| row.meter).collect();
+        leave_out.check(|meter| waiting.is_empty() || waiting.contains(&meter), "has no row that waits")?;
+        let leave_out: HashSet<_> = leave_out.meters().collect();
         if let Some(advice) = review.as_ref().and_then(|review| review.ceiling.advice()) {
             eprintln!("warning: {advice}.");
         }

@@ -134,7 +134,7 @@ fn write_sums(
         return Ok(writeln!(out, "{}", serde_json::json!({ "totals": sums }))?);
     }
     if args.csv {
-        let mut csv = csv::Writer::from_writer(out);
+        let mut csv = gridsum_sheet::writer(out, true);
         return Ok(sums.iter().try_for_each(|row| csv.serialize(row))?);
     }
     let zone = zone.iana_name().unwrap_or("this machine's zone");

@@ -1,0 +1,114 @@
+//! Which cell of a line holds which column.
+
+use anyhow::{Context, bail, ensure};
+use gridsum_protocol::MeterId;
+use gridsum_protocol::label::Label;
+use gridsum_sheet::{Row as Record, Sheet, SheetError};
+use std::io::Read;
+use std::iter::Peekable;
+
+/// In the order of a file that has no header. The last is for a register, which also says which meters are gone.
+pub(super) const COLUMNS: [&str; 6] = ["meter", "district", "class", "signing_key", "exchange_key", "status"];
+/// A heading that is so few letters from an absent column's name is taken for a slip.
+const SLIPS_MAX: usize = 2;
+
+/// The header, if the file has one, and the lines after it.
+pub(super) fn open<R: Read>(csv: R) -> anyhow::Result<(Option<Record>, Peekable<Sheet<R>>)> {
+    let mut records = Sheet::new(csv)?.peekable();
+    let header = records.next_if(|first| first.as_ref().is_ok_and(is_header)).transpose()?;
+    Ok((header, records))
+}
+
+/// Every meter's id has a digit.
+fn is_header(record: &Record) -> bool {
+    match &record.cells[0] {
+        "" => record.cells.iter().any(|heading| gridsum_sheet::names(heading, "meter")),
+        first => !first.contains(|c: char| c.is_ascii_digit()),
+    }
+}
+
+pub(super) struct Layout {
+    /// Where each of [`COLUMNS`] is.
+    pub positions: [Option<usize>; COLUMNS.len()],
+    /// How many columns the file has, with those that are not read.
+    pub width: usize,
+}
+
+impl Layout {
+    /// Passes over other columns, unless one may be meant for ours: an absent column is no error, so a slip would be unseen.
+    pub fn new(header: Option<&Record>) -> Result<Self, SheetError> {
+        let mut layout = Self { positions: std::array::from_fn(Some), width: COLUMNS.len() };
+        let Some(header) = header else { return Ok(layout) };
+        layout.width = header.width();
+        for (position, name) in layout.positions.iter_mut().zip(COLUMNS) {
+            *position = header.column(name)?;
+        }
+        if layout.positions[0].is_none() {
+            return Err(header.lacks("meter", &COLUMNS[..5]));
+        }
+        let absent = Vec::from_iter(COLUMNS.into_iter().filter(|name| layout.position(name).is_none()));
+        for heading in layout.unread(header).filter(|heading| !heading.is_empty()) {
+            let lowered: String = heading.to_lowercase().chars().take(40).collect();
+            let is_meant =
+                |name: &&&str| lowered.contains(**name) || strsim::osa_distance(&lowered, name) <= SLIPS_MAX;
+            let advice = match absent.iter().find(is_meant) {
+                Some(name) => format!("name it `{name}` if that is meant, and otherwise less like it"),
+                None if absent.len() + 1 == COLUMNS.len() => format!("the columns are {}", COLUMNS.join(",")),
+                None => continue,
+            };
+            return Err(header.error(format!("there is no column {lowered:?}; {advice}")));
+        }
+        Ok(layout)
+    }
+
+    fn position(&self, column: &str) -> Option<usize> {
+        COLUMNS.iter().zip(self.positions).find(|(name, _)| **name == column)?.1
+    }
+
+    fn unread<'a>(&self, record: &'a Record) -> impl Iterator<Item = &'a str> {
+        let is_unread = |(at, _): &(usize, _)| !self.positions.contains(&Some(*at));
+        record.cells.iter().enumerate().take(self.width).filter(is_unread).map(|(_, text)| text)
+    }
+}
+
+pub(super) struct Line<'a> {
+    pub record: &'a Record,
+    pub layout: &'a Layout,
+}
+
+impl Line<'_> {
+    /// None if the cell is empty or absent.
+    pub fn cell<T>(
+        &self,
+        column: &str,
+        parse: impl Fn(&str) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Option<T>> {
+        let text = self.layout.position(column).and_then(|at| self.record.cells.get(at));
+        let text = text.filter(|text| !text.is_empty());
+        text.map(|text| parse(text).with_context(|| self.place(column))).transpose()
+    }
+
+    pub fn meter(&self) -> anyhow::Result<MeterId> {
+        let meter = self.cell("meter", |id| Ok(id.parse::<Label>()?.0))?;
+        meter.with_context(|| format!("{} is empty", self.place("meter")))
+    }
+
+    pub fn is_removed(&self) -> anyhow::Result<bool> {
+        let is_removed = |text: &str| text.eq_ignore_ascii_case("removed");
+        let status = self.cell("status", |text| {
+            ensure!(
+                is_removed(text) || text.eq_ignore_ascii_case("installed"),
+                "expected installed or removed, or nothing"
+            );
+            Ok(is_removed(text))
+        })?;
+        if status.is_none() && self.layout.unread(self.record).any(is_removed) {
+            bail!("line {}: it says `removed`, but not in a column named `status`", self.record.line);
+        }
+        Ok(status == Some(true))
+    }
+
+    fn place(&self, column: &str) -> String {
+        format!("line {}, column `{column}`", self.record.line)
+    }
+}

@@ -1,0 +1,216 @@
+//! Rosters and changes to them as CSV: `meter,district,class,signing_key,exchange_key`.
+
+mod layout;
+
+use anyhow::{Context, anyhow, ensure};
+use gridsum_crypto::Point;
+use gridsum_protocol::MeterId;
+use gridsum_protocol::label::{LETTERED_FIRST, Label};
+use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, District, Enrolment, Roster};
+use gridsum_sheet::{Row as Record, composed};
+use layout::{COLUMNS, Layout, Line, open};
+use rayon::prelude::*;
+use serde::Deserialize;
+use serde::de::IntoDeserializer;
+use serde::de::value::Error;
+use std::fs::File;
+use std::io::{ErrorKind, Read};
+use std::path::{Path, PathBuf};
+
+/// Keys are slow to check, so lines are parsed on all cores, this many at a time.
+const BATCH_LINES: usize = 50_000;
+
+/// One line. In a change, an empty field keeps what the roster has.
+pub struct Row {
+    /// The meter.
+    pub meter: MeterId,
+    /// Its district, if the line gives one.
+    pub district: Option<String>,
+    class: Option<Class>,
+    signing_key: Option<Point>,
+    exchange_key: Option<Point>,
+}
+
+impl Row {
+    /// The meter's district and enrolment, given what they have been so far.
+    pub fn resolve<'a>(&'a self, old: Option<(&'a str, &Enrolment)>) -> anyhow::Result<(&'a str, Enrolment)> {
+        let missing =
+            |column| format!("meter {} is not enrolled yet, so it needs a {column}", Label(self.meter));
+        let (district, old) = old.unzip();
+        let key = |new: Option<Point>, old, column| new.or(old).with_context(|| missing(column));
+        let enrolment = Enrolment {
+            meter: self.meter,
+            class: self.class.or(old.map(|old| old.class)).with_context(|| missing("class"))?,
+            signing_key: key(self.signing_key, old.map(|old| old.signing_key), "signing_key")?,
+            exchange_key: key(self.exchange_key, old.map(|old| old.exchange_key), "exchange_key")?,
+        };
+        Ok((self.district.as_deref().or(district).with_context(|| missing("district"))?, enrolment))
+    }
+
+    /// Spells its district with composed accents, so that a name which looks the same is the same. One that `is_known`
+    /// as it is written stays so.
+    pub fn compose_district(&mut self, is_known: impl Fn(&str) -> bool) {
+        if let Some(name) = self.district.as_mut().filter(|name| !is_known(name)) {
+            *name = composed(name).into_owned();
+        }
+    }
+
+    fn parse(line: &Line<'_>, checks_keys: bool) -> anyhow::Result<Self> {
+        line.record.within(line.layout.width)?;
+        let district = |name: &str| {
+            ensure!(name.len() <= DISTRICT_NAME_MAX, "a name has at most {DISTRICT_NAME_MAX} bytes");
+            Ok(name.to_owned())
+        };
+        let key = |hex: &str| {
+            let key = hex::FromHex::from_hex(hex).map(Point);
+            let key = key.map_err(|_| anyhow!("expected 64 hex digits; was the row copied whole?"))?;
+            ensure!(!checks_keys || key.is_usable(), "the key is unusable; was the row copied whole?");
+            Ok(key)
+        };
+        let class = |name: &str| {
+            let class = Class::deserialize(IntoDeserializer::<Error>::into_deserializer(name.to_lowercase()));
+            class.map_err(|_| anyhow!("expected household or industrial, not {name:?}"))
+        };
+        Ok(Self {
+            meter: line.meter()?,
+            district: line.cell("district", district)?,
+            class: line.cell("class", class)?,
+            signing_key: line.cell("signing_key", key)?,
+            exchange_key: line.cell("exchange_key", key)?,
+        })
+    }
+}
+
+/// Reads a file in which every row is complete.
+pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
+    let mut rows = read_rows(path)?;
+    rows.iter_mut().for_each(|row| row.compose_district(|_| false));
+    let roster = || {
+        let meters: Vec<_> = rows.iter().map(|row| row.resolve(None)).collect::<anyhow::Result<_>>()?;
+        anyhow::Ok(Roster::new(meters)?)
+    };
+    roster().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Reads meters to enrol. A first line that names columns is optional. With one, they may come in any order, only
+/// `meter` must, and others are passed over.
+pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
+    let read = || {
+        let (header, mut records) = open(File::open(path)?)?;
+        let layout = Layout::new(header.as_ref())?;
+        let parse = |record: Record| {
+            let line = Line { record: &record, layout: &layout };
+            ensure!(!line.is_removed()?, "line {}: a removed meter cannot be enrolled", record.line);
+            Row::parse(&line, true)
+        };
+        let mut rows = Vec::new();
+        loop {
+            let batch: Vec<_> = records.by_ref().take(BATCH_LINES).collect::<Result<_, _>>()?;
+            if batch.is_empty() {
+                return anyhow::Ok(rows);
+            }
+            let parsed: Vec<_> = batch.into_par_iter().map(parse).collect();
+            // Only now, so that the error is always the first line's.
+            rows.extend(parsed.into_iter().collect::<anyhow::Result<Vec<_>>>()?);
+        }
+    };
+    read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// A file that only names meters.
+#[derive(Default)]
+pub struct MeterList {
+    path: PathBuf,
+    /// Each one's line, and the meter.
+    meters: Vec<(u64, MeterId)>,
+}
+
+impl MeterList {
+    /// Reads the column `meter`, or else the first.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let read = || {
+            let (header, records) = open(File::open(path)?)?;
+            let column = |name| header.as_ref().map_or(Ok(None), |header| header.column(name));
+            let (meter, status) = (column("meter")?, column("status")?);
+            // The first column may only number the rows.
+            let mut later = header.iter().flat_map(|header| header.cells.iter().skip(1));
+            let is_doubtful =
+                meter.is_none() && later.any(|heading| heading.to_lowercase().contains("meter"));
+            ensure!(!is_doubtful, "it is unclear which column holds the meters; name that one `meter`");
+            let width = header.as_ref().map_or(usize::MAX, Record::width);
+            let layout = Layout { positions: [meter.or(Some(0)), None, None, None, None, None], width };
+            let parse = |record: Result<Record, _>| {
+                let record = &record?;
+                record.within(width)?;
+                // It may be a whole register, given by mistake.
+                let status = status.and_then(|at| record.cells.get(at)).unwrap_or_default();
+                ensure!(
+                    !status.eq_ignore_ascii_case("installed"),
+                    "line {}: its status is installed",
+                    record.line
+                );
+                Ok((record.line, Line { record, layout: &layout }.meter()?))
+            };
+            records.map(parse).collect::<anyhow::Result<_>>()
+        };
+        Ok(Self {
+            path: path.into(),
+            meters: read().with_context(|| format!("cannot use {}", path.display()))?,
+        })
+    }
+
+    /// The meters, in the file's order.
+    pub fn meters(&self) -> impl Iterator<Item = MeterId> {
+        self.meters.iter().map(|(_, meter)| *meter)
+    }
+
+    /// Names the lines whose meters are unknown, since a slip would leave out the meter that was meant.
+    pub fn check(&self, is_known: impl Fn(MeterId) -> bool, otherwise: &str) -> anyhow::Result<()> {
+        const NAMED_MAX: usize = 10;
+        let unknown = Vec::from_iter(self.meters.iter().filter(|(_, meter)| !is_known(*meter)));
+        let name = |&&(line, meter): &&(u64, MeterId)| {
+            let is_rounded = (10u64.pow(15)..LETTERED_FIRST).contains(&meter) && meter.is_multiple_of(10);
+            let hint = if is_rounded { "; has a spreadsheet rounded its id?" } else { "" };
+            format!("{}, line {line}: meter {} {otherwise}{hint}", self.path.display(), Label(meter))
+        };
+        let more = (unknown.len() > NAMED_MAX).then(|| format!("and {} more", unknown.len() - NAMED_MAX));
+        let lines = Vec::from_iter(unknown.iter().take(NAMED_MAX).map(name).chain(more));
+        ensure!(lines.is_empty(), "{}", lines.join("\n"));
+        Ok(())
+    }
+}
+
+/// Gives each line of a register, and whether it says that the meter is removed.
+///
+/// A register's keys are only ever compared with keys that have been checked, so a node spends no time on them.
+pub(crate) fn read_register(
+    csv: impl Read,
+    mut take: impl FnMut(Row, bool) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (header, records) = open(csv)?;
+    let layout = Layout::new(header.as_ref())?;
+    for record in records {
+        let line = Line { record: &record?, layout: &layout };
+        take(Row::parse(&line, false)?, line.is_removed()?)?;
+    }
+    Ok(())
+}
+
+/// Prints a roster in the form that [`read_roster`] reads.
+pub fn print(roster: &Roster) -> anyhow::Result<()> {
+    let mut csv = gridsum_sheet::writer(std::io::stdout().lock(), false);
+    let mut write = || {
+        csv.write_record(&COLUMNS[..5])?;
+        for (district, e) in roster.districts().iter().flat_map(District::enrolments) {
+            csv.serialize((Label(e.meter), district, e.class, e.signing_key, e.exchange_key))?;
+        }
+        csv::Result::Ok(csv.flush()?)
+    };
+    match write() {
+        // Whoever reads the output, such as `head`, has had enough.
+        Err(error) if matches!(error.kind(), csv::ErrorKind::Io(io) if io.kind() == ErrorKind::BrokenPipe) => {
+            Ok(())
+        }
+        written => Ok(written?),
+    }
+}
