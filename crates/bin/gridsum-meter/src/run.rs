@@ -3,7 +3,7 @@
 use clap::value_parser;
 use gridsum_cli::Log;
 use gridsum_meter::Address;
-use gridsum_meter_daemon::{Framing, HomeAssistant, SampleSource, TimeSource, Timing, Topic};
+use gridsum_meter_daemon::{HomeAssistant, Ratio, SampleSource, TimeSource, Timing, Topic};
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -14,11 +14,14 @@ pub struct Args {
     #[command(flatten)]
     input: Input,
     /// The serial port's speed: 115200 from DSMR 4 on, 9600 before
-    #[arg(long, default_value_t = 115_200)]
+    #[arg(long, default_value_t = 115_200, conflicts_with_all = ["tcp", "mqtt", "file", "csv", "home_assistant"])]
     baud: u32,
-    /// The serial port's data bits, parity and stop bits: 8n1 from DSMR 4 on, 7e1 before
-    #[arg(long, default_value = "8n1", value_parser = ["8n1", "7e1"])]
-    framing: String,
+    /// The meter's data bits, parity and stop bits: 8n1 from DSMR 4 on, 7e1 before. Both are recognised without this
+    #[arg(long, value_parser = ["8n1", "7e1"], ignore_case = true, conflicts_with_all = ["csv", "home_assistant"])]
+    framing: Option<String>,
+    /// Multiply the meter's figures, if it is behind transformers and shows a fraction of the energy: 40, or 200/5
+    #[arg(long, default_value = "1")]
+    ratio: Ratio,
     /// The topic on which the dongle publishes raw telegrams
     #[arg(long, value_name = "TOPIC", requires = "mqtt")]
     mqtt_topic: Option<String>,
@@ -36,7 +39,7 @@ pub struct Args {
     /// Whose clock places a live telegram in time. Telegrams that carry no time go by the host's
     #[arg(long, default_value = "meter", value_parser = ["meter", "host"], conflicts_with_all = ["file", "csv", "home_assistant"])]
     clock: String,
-    /// How many hours the meter's winter time is ahead of UTC: 1 in most of Europe, 0 in Ireland, 2 in Finland
+    /// How many hours the meter's winter time is ahead of UTC: 1 in most of Europe, 2 in Finland
     #[arg(long, value_name = "HOURS", default_value_t = 1, allow_negative_numbers = true)]
     #[arg(value_parser = value_parser!(i8).range(-12..=14))]
     utc_offset: i8,
@@ -120,9 +123,8 @@ impl Sensors {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
-    let framing = if args.framing == "7e1" { Framing::SevenEvenOne } else { Framing::EightNoneOne };
     let source = match args.input {
-        Input { serial: Some(path), .. } => SampleSource::Serial { path, baud: args.baud, framing },
+        Input { serial: Some(path), .. } => SampleSource::Serial { path, baud: args.baud },
         Input { tcp: Some(address), .. } => SampleSource::Tcp(address),
         Input { mqtt: Some(Address { host, port }), .. } => {
             let (name, login) =
@@ -152,7 +154,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tracing::info!("reading {source}");
         tokio::select! {
-            ended = daemon.run(source, timing, |outcome| worst = worst.max(args.reporting.announce(&outcome))) => ended?,
+            ended = daemon.run(source, timing, args.ratio, |outcome| worst = worst.max(args.reporting.announce(&outcome))) => ended?,
             // Whatever is on its way is in the outbox, and the next run sends it again.
             _ = interrupt.recv() => return Ok(ExitCode::SUCCESS),
             _ = terminate.recv() => return Ok(ExitCode::SUCCESS),

@@ -21,7 +21,10 @@ pub(crate) fn read(
     let mut sheet = Sheet::new(input).map_err(unreadable)?;
     let (header, [time, import, export]) = sheet.header(["time", "import_wh", "export_wh"])?;
     let serial = header.column("serial")?;
-    let sample = |Row { line, cells: row, .. }| {
+    let sample = |row: Row| {
+        let [import_wh, export_wh] =
+            [row.number(import)?, row.number(export)?].map(|text| parse_whole(&text));
+        let (line, row) = (row.line, row.cells);
         let parse = || {
             let at_ms =
                 parse_time(&row[time]).ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?;
@@ -31,8 +34,8 @@ pub(crate) fn read(
                 at_ms,
                 // A script may be stamping live rows with this machine's clock.
                 uptime_ms: arrival.uptime_at(at_ms),
-                import_wh: row[import].parse().map_err(|_| "import_wh must be a whole number, 0 or more")?,
-                export_wh: row[export].parse().map_err(|_| "export_wh must be a whole number, 0 or more")?,
+                import_wh: import_wh.ok_or("import_wh must be a whole number, 0 or more")?,
+                export_wh: export_wh.ok_or("export_wh must be a whole number, 0 or more")?,
                 device: Sample::device_of(serial.map_or("", |column| &row[column])),
             };
             Ok(SourceEvent::Sample(sample, arrival.until(at_ms)))
@@ -59,6 +62,11 @@ fn correct(at_ms: UnixMs, arrival: ClockReading) -> UnixMs {
         true => at_ms.saturating_add(arrival.now_ms).saturating_sub(arrival.wall_ms),
         false => at_ms,
     }
+}
+
+/// Scripts write a whole number as `12.0`. But `12.000` may be in thousands, or in kWh.
+fn parse_whole(text: &str) -> Option<u64> {
+    [".0", ".00"].iter().find_map(|zeros| text.strip_suffix(zeros)).unwrap_or(text).parse().ok()
 }
 
 fn parse_time(text: &str) -> Option<UnixMs> {

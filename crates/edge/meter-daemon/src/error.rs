@@ -36,6 +36,9 @@ pub enum DaemonError {
     /// The CSV has rows, and all are bad.
     #[error("no row of the CSV could be used")]
     NoUsableRow,
+    /// A recording or a CSV has ended.
+    #[error("the input gave no reading: {0}")]
+    NoReading(String),
     /// Nobody takes readings any more.
     #[error("the meter was stopped")]
     Stopped,

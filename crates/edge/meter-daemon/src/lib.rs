@@ -6,6 +6,8 @@
 
 mod backlog;
 mod clock;
+mod complaints;
+mod coverage;
 mod csv;
 mod daemon;
 mod error;
@@ -20,10 +22,12 @@ mod sample;
 mod source;
 #[cfg(test)]
 mod telegram_tests;
+mod transformers;
 
 pub use daemon::{MeterDaemon, ReportOutcome, Undelivered};
 pub use error::DaemonError;
 pub use home_assistant::HomeAssistant;
 pub use mqtt::Topic;
 pub use sample::{TimeSource, Timing};
-pub use source::{Framing, SampleSource};
+pub use source::SampleSource;
+pub use transformers::Ratio;

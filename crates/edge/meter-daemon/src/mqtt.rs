@@ -1,5 +1,6 @@
 //! Telegrams from an MQTT broker, where a P1 dongle publishes them.
 
+use crate::p1::Framer;
 use rumqttc::{Client, Connection, Event, MqttOptions, Packet, QoS, SubscribeReasonCode};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read};
@@ -60,7 +61,8 @@ impl Read for Subscription {
                 // A retained message may be days old.
                 Event::Incoming(Packet::Publish(message)) if !message.retain => {
                     self.unread.extend(&message.payload);
-                    if lacks_last_line_break(&message.payload) {
+                    // Many dongles end a message with the checksum, or where an old meter sends none, with the `!`.
+                    if Framer::lacks_last_line_break(&message.payload) {
                         self.unread.extend(b"\r\n");
                     }
                 }
@@ -74,9 +76,4 @@ impl Read for Subscription {
         }
         self.unread.read(buffer)
     }
-}
-
-/// Many dongles end a message with the checksum, or where an old meter sends none, with the `!` before it.
-fn lacks_last_line_break(message: &[u8]) -> bool {
-    matches!(message, [.., b'\n', b'!', _, _, _, _] | [b'/', .., b'\n', b'!'])
 }

@@ -56,7 +56,7 @@ fn play_with_restarts(name: &str, restarts: &[u64], edit: impl Fn(u64, String) -
             SourceEvent::Power(_) => {}
             SourceEvent::Interrupted => home.with(|meter| meter.interrupt(0))?,
             SourceEvent::PowerFailures(counts) => crate::power_failures::note(&home, counts, 0)?,
-            SourceEvent::Skipped(why) => panic!("{name}: {why}"),
+            SourceEvent::Skipped(why) => assert!(why.contains("TRIPPED"), "{name}: {why}"),
         }
         Ok(())
     };
@@ -115,6 +115,17 @@ fn an_open_breaker_costs_every_interval_that_it_is_open_in() {
             });
             assert_eq!(entries, expected, "{name} {open:?}");
         }
+    }
+}
+
+#[test]
+fn so_does_a_breaker_whose_state_is_in_words_or_unknown() {
+    for state in ["96.3.10(OFF)", "96.50.68(OFF)", "96.3.10(TRIPPED)"] {
+        let entries = play("belgium-fluvius", |step, text| {
+            use_wh(text, 3 * step)
+                .replace("96.3.10(1)", if step == 2 * STEPS + 40 { state } else { "96.3.10(ON)" })
+        });
+        assert_eq!(entries, [reading(1), Entry::Lost(Loss::SwitchedOff), reading(3)], "{state}");
     }
 }
 

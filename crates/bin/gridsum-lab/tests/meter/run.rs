@@ -175,18 +175,18 @@ fn through_a_broker_that_restarts(running: &Running, span: Span) {
 }
 
 fn from_a_file(running: &Running, span: Span) {
-    let replay = |meter, text: String| {
+    let replay = |code, meter, text: String| {
         let home = Home::new(running, meter);
         fs::write(home.folder.join("recording"), text).unwrap();
-        expect(0, home.meter("run --file recording").current_dir(&home.folder))
+        expect(code, home.meter("run --file recording").current_dir(&home.folder))
     };
     let whole = telegrams(span.first..=span.last, "AA");
-    assert!(replay(53, whole.clone()).contains("interval 0: saved"));
-    assert!(replay(53, whole).contains("interval 0: saved"), "the same recording gives the same reading");
+    assert!(replay(0, 53, whole.clone()).contains("interval 0: saved"));
+    assert!(replay(0, 53, whole).contains("interval 0: saved"), "the same recording gives the same reading");
 
     let swapped = telegram(span.first, "AA") + &telegram(span.last, "BB");
-    assert!(replay(55, swapped).contains("the meter was replaced"));
-    assert!(!replay(56, telegrams(span.first + 40..=span.last, "AA")).contains("saved"));
+    assert!(replay(3, 55, swapped).contains("the meter was replaced"));
+    assert!(replay(3, 56, telegrams(span.first + 40..=span.last, "AA")).contains("gave no reading"));
 }
 
 fn from_csv(running: &Running, span: Span) {

@@ -1,0 +1,158 @@
+//! What `run` makes of inputs that are odd, or hold nothing. No operator is up, so readings stay in the outbox.
+
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
+
+use gridsum_client::now_ms;
+use gridsum_meter::home::Home;
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::row::utc;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Hash, Threshold};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+use tempfile::TempDir;
+
+struct Meter {
+    folder: TempDir,
+    rehearsal: Rehearsal,
+    /// When interval 0 began, in Unix seconds.
+    start_s: u64,
+}
+
+impl Meter {
+    fn new() -> Self {
+        let nowhere = |_, _| ("127.0.0.1:1".into(), "http://127.0.0.1:1".into());
+        let mut rehearsal =
+            Rehearsal::new(Threshold::new(4).unwrap(), 1, Hash::default(), nowhere, &mut rand::rng());
+        let (start_s, folder) = (now_ms() / 1000 - 7200, tempfile::tempdir().unwrap());
+        rehearsal.terms.schedule = Schedule::new((start_s + 900) * 1000, 900_000, 60_000);
+        std::fs::write(folder.path().join("committee.toml"), rehearsal.sign().unwrap().to_toml()).unwrap();
+        let meter = Self { folder, rehearsal, start_s };
+        assert!(meter.command("init --meter 1 --district North").output().unwrap().status.success());
+        meter
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum-meter"));
+        command
+            .env_clear()
+            .env("GRIDSUM_COMMITTEE", "committee.toml")
+            .env("RUNTIME_DIRECTORY", self.folder.path());
+        command.current_dir(&self.folder).args(arguments.split_whitespace());
+        command
+    }
+
+    /// Returns whether it succeeded, and its log. The input is the file `input`, and standard input too.
+    fn run(&self, options: &str, input: impl AsRef<[u8]>) -> (bool, String) {
+        let path = self.folder.path().join("input");
+        std::fs::write(&path, input).unwrap();
+        let mut command = self.command(&format!("run --timeout 1 {options}"));
+        let output = command.stdin(std::fs::File::open(path).unwrap()).output().unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    }
+
+    fn first_reading(&self) -> Option<i64> {
+        let committee = self.rehearsal.sign().unwrap().into();
+        Home::open(&self.folder.path().join("meter"), committee, |_| {})
+            .unwrap()
+            .peek(|meter| meter.reading(0))
+    }
+
+    /// Telegrams 30 s apart, from a minute before interval 0. The register rises by 1 Wh with each.
+    fn recording(&self, count: u64, time: impl Fn(u64) -> String) -> String {
+        let telegram = |step| {
+            let time = time(self.start_s - 60 + 30 * step);
+            format!("/ABC5 test\r\n\r\n0-0:1.0.0({time})\r\n1-0:1.8.0({}*Wh)\r\n!\r\n", 5001 + step)
+        };
+        (0..count).map(telegram).collect()
+    }
+}
+
+fn winter(second: u64) -> String {
+    utc((second + 3600) * 1000).strftime("%y%m%d%H%M%SW").to_string()
+}
+
+#[test]
+fn a_recording_that_gives_no_reading_fails_and_says_why() {
+    type Clock = fn(u64) -> String;
+    let cases: [(u64, Clock, &str); 6] = [
+        (40, |_| "000101010000W".into(), "clock stands still"),
+        (40, |second| winter(second - 800_000_000), "the committee's intervals start at"),
+        (40, |second| winter(second).replace('W', ""), "with S or W"),
+        (40, |second| winter(second + 86_400), "dated in the future"),
+        (20, winter, "cover no whole interval"),
+        (40, |second| winter(second + 300), "within --tolerance of both its ends"),
+    ];
+    for (count, time, why) in cases {
+        let meter = Meter::new();
+        let (has_succeeded, log) = meter.run("--file input", meter.recording(count, time));
+        let error = log.lines().last().unwrap();
+        assert!(!has_succeeded && error.contains("gave no reading") && error.contains(why), "{why}: {log}");
+    }
+}
+
+#[test]
+fn rows_may_come_one_in_each_run_but_not_from_another_age() {
+    let meter = Meter::new();
+    let run = |second, wh| meter.run("--csv", format!("time,import_wh,export_wh\n{second},{wh}.0,0.0"));
+    assert!(run(meter.start_s, 1001).0);
+    run(meter.start_s + 900, 1252);
+    assert_eq!(meter.first_reading(), Some(251));
+    let (has_succeeded, log) = run(46_063, 1300);
+    assert!(!has_succeeded && log.contains("its times end at 1970"), "{log}");
+}
+
+#[test]
+fn a_transformers_ratio_multiplies_the_readings() {
+    // At 200/5, this register moves in steps of 40 Wh, which would not hide a neighbour's last digit.
+    for (options, expected) in [("", Some(30)), ("--ratio 50/5", Some(300)), ("--ratio 200/5", None)] {
+        let meter = Meter::new();
+        let (_, log) = meter.run(&format!("--file input {options}"), meter.recording(40, winter));
+        assert_eq!(meter.first_reading(), expected, "{log}");
+        assert_eq!(log.contains("steps of 10 Wh"), expected.is_none(), "{log}");
+    }
+    for ratio in ["0", "5/200", "75/10", "5/0"] {
+        assert!(Meter::new().run(&format!("--csv --ratio {ratio}"), "").1.contains("a whole ratio"));
+    }
+}
+
+#[test]
+fn another_ratio_counts_as_another_meter() {
+    let meter = Meter::new();
+    meter.run("--csv", format!("time,import_wh,export_wh\n{},1001,0", meter.start_s));
+    let (_, log) =
+        meter.run("--csv --ratio 3", format!("time,import_wh,export_wh\n{},1002,0", meter.start_s + 900));
+    assert!(meter.first_reading().is_none() && log.contains("the meter was replaced"), "{log}");
+}
+
+#[test]
+fn parity_bits_are_dropped_on_every_way_in() {
+    let meter = Meter::new();
+    let with_parity = |byte: u8| byte | (byte.count_ones() as u8 % 2) << 7;
+    meter.run(
+        "--file input --framing 7e1",
+        Vec::from_iter(meter.recording(40, winter).bytes().map(with_parity)),
+    );
+    assert_eq!(meter.first_reading(), Some(30));
+    assert!(meter.run("--file input --baud 9600", "").1.contains("cannot be used with"));
+}
+
+#[test]
+fn a_live_input_that_holds_no_telegram_is_named_long_before_it_has_filled_a_buffer() {
+    let (meter, bridge) = (Meter::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let mut command = meter.command(&format!("run --tcp {}", bridge.local_addr().unwrap()));
+    let mut run = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut socket = bridge.accept().unwrap().0;
+    std::thread::spawn(move || {
+        for _ in 0..120 {
+            let _ = socket.write_all(br#"{"energy":1.5}"#);
+            std::thread::sleep(Duration::from_secs(1));
+        }
+    });
+    let mut log = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let warning = log.find(|line| line.contains("telegram")).unwrap();
+    run.kill().and_then(|()| run.wait()).unwrap();
+    assert!(warning.contains("data comes, but holds no telegram: this is JSON"), "{warning}");
+}
