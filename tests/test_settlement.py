@@ -160,6 +160,45 @@ def test_a_bill_is_the_commands_and_only_estimates_are_marked(page, week):
         expect(page.locator(".bills")).to_contain_text(answer)
 
 
+def test_a_meter_is_found_within_three_tabs_and_kept_in_the_address(page, week):
+    page.goto(week.url)
+    expect(page.locator(".bill")).to_be_visible()
+    for _ in range(3):
+        if not page.evaluate("document.activeElement.name === 'meter'"):
+            page.keyboard.press("Tab")
+    expect(page.get_by_role("searchbox", name="Meter")).to_be_focused()
+    find(page, meter := week.meter("solar"))
+    expect(page).to_have_url(re.compile(f"#period=2025-10-20&meter={meter}$"))
+    page.reload()
+    expect(page.locator(".bill")).to_contain_text(f"Meter {meter}")
+    page.evaluate(f"location.hash = 'period=2025-10-21&meter={meter}'")
+    expect(page.locator("main")).to_have_text(re.compile("^No period begins on 2025-10-21"))
+
+
+def test_invoices_are_filtered_by_district(page, week):
+    page.goto(week.url)
+    bills = list(map(json.loads, week.gridsum("office invoices --tariff tariff.toml --json").stdout.splitlines()))
+    for district in ("Harbour", "Hill"):
+        page.get_by_label("District of the invoices").select_option(district)
+        meters = [str(it["meter"]) for it in bills if it["district"] == district and not it["estimated"]]
+        page.get_by_role("button", name=f"From statements · {len(meters)}").click()
+        expect(page.locator(".invoices tbody th")).to_have_text(meters)
+
+
+def test_with_the_office_down_a_search_and_a_download_say_so_and_old_figures_are_marked(page, week):
+    with week.view("--tariff tariff.toml") as (url, view):
+        page.goto(url)
+        expect(page.locator(".bill")).to_be_visible()
+        view.kill()
+        for card in (".bills", ".reconciliation"):
+            expect(page.locator(card)).to_contain_text("may be out of date")
+        find(page, meter := week.meter("dead"))
+        expect(page.locator(".bills")).to_contain_text(f"Could not fetch the bill of meter {meter}")
+        expect(page.locator(".bill")).to_have_count(0)
+        page.get_by_role("button", name="invoices.csv").click()
+        expect(page.locator(".downloads")).to_contain_text("The download failed: the office does not answer")
+
+
 def test_downloads_are_what_the_commands_print(page, week):
     page.goto(week.url)
     for name, command in [

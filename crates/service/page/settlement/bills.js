@@ -4,25 +4,33 @@ import { count, plural } from "../static/app/view/format.js";
 import { Icon } from "../static/app/view/icon.js";
 import { html } from "../static/vendor/preact.js";
 import { save, useAnswer } from "./office.js";
-import { ESTIMATES, Tag, days, money } from "./words.js";
+import { ESTIMATES, Standing, Tag, days, money } from "./words.js";
 
-export function Bills({ day, meter, choose }) {
-  const { value: bills, error } = useAnswer(meter && `/${day}/meters/${encodeURIComponent(meter)}`);
+/** It is in the top bar, since the tables between there and the bill have hundreds of stops for the Tab key. */
+export function MeterSearch({ choose }) {
   const find = (event) => {
     event.preventDefault();
-    choose(event.target.meter.value.trim() || null);
+    choose({ meter: event.target.meter.value.trim() });
     event.target.reset();
+    document.querySelector(".bills").focus();
   };
   return html`
-    <section class="card bills">
-      <div class="heading">
-        <h2>A home's bill</h2>
-        <form class="search" onSubmit=${find}>
-          <${Icon} name="search" /><input type="search" name="meter" aria-label="Meter" placeholder="Find a meter" />
-        </form>
-      </div>
-      ${error?.status && html`<p class="empty" role="status">No bill: ${error.message}.</p>`}
-      ${bills?.map((bill) => html`<${Bill} bill=${bill} />`)}
+    <form class="search" onSubmit=${find}>
+      <${Icon} name="search" /><input type="search" name="meter" aria-label="Meter" placeholder="Find a meter" />
+    </form>
+  `;
+}
+
+export function Bills({ day, meter }) {
+  const answer = useAnswer(meter && `/${day}/meters/${encodeURIComponent(meter)}`);
+  const standing = [400, 404].includes(answer.error?.status)
+    ? html`<p class="empty" role="status">No bill: ${answer.error.message}.</p>`
+    : html`<${Standing} answer=${answer} subject=${`the bill of meter ${meter}`} />`;
+  return html`
+    <section class="card bills" tabindex="-1" aria-labelledby="bills-title">
+      <h2 id="bills-title">A home's bill</h2>
+      ${meter ? standing : html`<p class="empty">Find a meter in the top bar.</p>`}
+      ${answer.value?.map((bill) => html`<${Bill} bill=${bill} />`)}
     </section>
   `;
 }

@@ -2,39 +2,48 @@
 
 import { count } from "../static/app/view/format.js";
 import { html, useState } from "../static/vendor/preact.js";
-import { ESTIMATES, Tag, money } from "./words.js";
+import { useAnswer } from "./office.js";
+import { ESTIMATES, Standing, Tag, money } from "./words.js";
 
 const KINDS = { estimated: "Estimated", stated: "From statements" };
 
-export function Invoices({ invoices, meter, choose }) {
+/** `all` are the period's. The office is asked for a district's, since the first of all may have none of those. */
+export function Invoices({ day, all, districts, district, meter, choose }) {
   const [choice, setKind] = useState(null);
-  const kind = choice ?? (invoices.estimated.count ? "estimated" : "stated");
-  const { first, count: all } = invoices[kind];
+  const answer = useAnswer(district && `/${day}/invoices?${new URLSearchParams({ district })}`);
+  const invoices = district ? answer.value : all;
+  const kind = choice ?? (invoices?.estimated.count ? "estimated" : "stated");
+  const pile = invoices?.[kind];
   return html`
     <section class="card invoices">
       <div class="heading">
-        <h2>Invoices ${first.length < all && html`<span>the first ${first.length}</span>`}</h2>
+        <h2>Invoices ${pile?.first.length < pile?.count && html`<span>the first ${pile.first.length}</span>`}</h2>
+        <select aria-label="District of the invoices" value=${district ?? ""} onChange=${(event) => choose({ district: event.target.value })}>
+          <option value="">All districts</option>
+          ${[...new Set([...districts, district ?? []].flat())].map((name) => html`<option value=${name}>${name}</option>`)}
+        </select>
         <div class="choice">
           ${Object.entries(KINDS).map(([it, name]) => html`
-            <button aria-pressed=${it === kind} onClick=${() => setKind(it)}>${name} · ${count(invoices[it].count)}</button>
+            <button aria-pressed=${it === kind} onClick=${() => setKind(it)}>${name}${invoices && ` · ${count(invoices[it].count)}`}</button>
           `)}
         </div>
       </div>
-      ${all === 0
-        ? html`<p class="empty">There are none.</p>`
-        : html`<div class="scroll" tabindex="0"><table>
-            <thead><tr><th>Meter</th><th class="left">District</th><th class="left">Basis</th><th>${invoices.currency}</th></tr></thead>
-            <tbody>
-              ${first.map((it) => html`
-                <tr aria-current=${it.meter === meter}>
-                  <th scope="row"><button class="link" onClick=${() => choose(it.meter)}>${it.meter}</button></th>
-                  <td class="left">${it.district}</td>
-                  <td class="left">${it.basis in ESTIMATES ? html`<${Tag} tone="warn">${ESTIMATES[it.basis][0]}<//>` : "Statement"}</td>
-                  <td>${money(it.total)}</td>
-                </tr>
-              `)}
-            </tbody>
-          </table></div>`}
+      ${district && html`<${Standing} answer=${answer} subject=${`the invoices of ${district}`} />`}
+      ${pile?.count === 0 && html`<p class="empty">There are none.</p>`}
+      ${pile?.count > 0 &&
+      html`<div class="scroll" tabindex="0"><table>
+        <thead><tr><th>Meter</th><th class="left">District</th><th class="left">Basis</th><th>${invoices.currency}</th></tr></thead>
+        <tbody>
+          ${pile.first.map((it) => html`
+            <tr aria-current=${it.meter === meter}>
+              <th scope="row"><button class="link" onClick=${() => choose({ meter: it.meter })}>${it.meter}</button></th>
+              <td class="left">${it.district}</td>
+              <td class="left">${it.basis in ESTIMATES ? html`<${Tag} tone="warn">${ESTIMATES[it.basis][0]}<//>` : "Statement"}</td>
+              <td>${money(it.total)}</td>
+            </tr>
+          `)}
+        </tbody>
+      </table></div>`}
     </section>
   `;
 }

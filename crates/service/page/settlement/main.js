@@ -1,9 +1,10 @@
 // The settlement view: how far a period has come, whether it reconciles, and what each home owes.
 
+import { useAddress } from "../static/app/view/address.js";
 import { useTheme } from "../static/app/view/header.js";
 import { Icon } from "../static/app/view/icon.js";
 import { html, render, useState } from "../static/vendor/preact.js";
-import { Bills } from "./bills.js";
+import { Bills, MeterSearch } from "./bills.js";
 import { Downloads } from "./downloads.js";
 import { Invoices } from "./invoices.js";
 import { hasToken, signIn, useAnswer } from "./office.js";
@@ -16,18 +17,21 @@ const NAMED_MAX = 10;
 
 function App() {
   const [theme, toggleTheme] = useTheme();
-  const [day, setDay] = useState(null);
+  const [choices, choose] = useAddress();
   const [, redraw] = useState();
   const { value: periods, error } = useAnswer("");
-  const period =
-    periods?.find((it) => it.first_day === day) ?? periods?.find((it) => it.is_default) ?? periods?.[0];
+  const usual = periods?.find((it) => it.is_default) ?? periods?.[0];
+  const period = choices.period ? periods?.find((it) => it.first_day === choices.period) : usual;
+  // A meter's link must open the same bill after the next period has begun.
+  const chooseHere = (changes) => choose({ period: period.first_day, ...changes });
   const needsToken = error?.status === 401;
   return html`
     <header>
       <h1><img src="../static/icon.svg" alt="" />gridsum <span>Settlement</span></h1>
       <p class="muted">For the utility only</p>
-      ${period &&
-      html`<select aria-label="Period" value=${period.first_day} onChange=${(event) => setDay(event.target.value)}>
+      ${period && html`<${MeterSearch} choose=${chooseHere} />`}
+      ${usual &&
+      html`<select aria-label="Period" value=${period?.first_day ?? ""} onChange=${(event) => choose({ period: event.target.value })}>
         ${periods.map((it) => html`<option value=${it.first_day}>${days(it)}</option>`)}
       </select>`}
       <button class="square" aria-label=${`Switch to the ${theme === "dark" ? "light" : "dark"} theme`} onClick=${toggleTheme}>
@@ -36,21 +40,22 @@ function App() {
     </header>
     <main>
       ${needsToken && html`<${SignIn} done=${() => redraw({})} />`}
-      ${error && !needsToken && html`<${Alarm} title="These figures may be out of date" reason=${error.message} />`}
+      ${error && !needsToken && html`<${Alarm} title=${periods ? "These figures may be out of date" : "Could not fetch the periods"} reason=${error.message} />`}
       ${periods?.length === 0 && html`<p class="empty">No calendar has been published yet, so there is no period to settle.</p>`}
-      ${period && html`<${Period} key=${period.first_day} period=${period} />`}
+      ${usual && !period && html`<p class="empty">No period begins on ${choices.period}. Choose one in the top bar.</p>`}
+      ${period && html`<${Period} key=${period.first_day} period=${period} choices=${choices} choose=${chooseHere} />`}
     </main>
   `;
 }
 
-function Period({ period }) {
+function Period({ period, choices, choose }) {
   const day = period.first_day;
-  const { value: overview, error } = useAnswer(`/${day}`);
-  const [chosen, choose] = useState(null);
+  const answer = useAnswer(`/${day}`);
+  const { value: overview, error } = answer;
   const invoices = overview?.invoices;
   const overClass = overview?.balances.flatMap((it) => (it.over_class_meters ? it.over_class_meters.split(" ") : []));
   const unnamed = overClass?.length > NAMED_MAX ? ` and ${overClass.length - NAMED_MAX} more, all in reconciliation.csv` : "";
-  const meter = chosen ?? (invoices?.stated.first[0] ?? invoices?.estimated.first[0])?.meter ?? null;
+  const meter = choices.meter ?? (invoices?.stated.first[0] ?? invoices?.estimated.first[0])?.meter ?? null;
   return html`
     ${error?.status && html`<${Alarm} title="This period cannot be settled" reason=${error.message} />`}
     ${overview?.tariff_error && html`<${Alarm} title="The tariff cannot be used" reason=${overview.tariff_error} />`}
@@ -62,11 +67,13 @@ function Period({ period }) {
     <${Progress} period=${period} overview=${overview} />
     <div class="panels">
       <div class="side">
-        <${Reconciliation} overview=${overview} />
-        ${invoices && html`<${Invoices} invoices=${invoices} meter=${meter} choose=${choose} />`}
+        <${Reconciliation} answer=${answer} />
+        ${invoices &&
+        html`<${Invoices} day=${day} all=${invoices} districts=${overview.balances.map((it) => it.district)}
+          district=${choices.district ?? null} meter=${meter} choose=${choose} />`}
       </div>
       <div class="side">
-        ${invoices && html`<${Bills} day=${day} meter=${meter} choose=${choose} />`}
+        <${Bills} day=${day} meter=${meter} />
         ${overview && html`<${Downloads} day=${day} hasInvoices=${Boolean(invoices)} />`}
       </div>
     </div>

@@ -5,6 +5,9 @@ import { useEffect, useState } from "../static/vendor/preact.js";
 /** The pause between questions. It grows with the time that they take, which is seconds for millions of meters. */
 const REFRESH_MS = { min: 3000, max: 60_000, factor: 10 };
 
+/** Settling a period may take minutes, but the list of periods comes sooner, or the office has hung. */
+const LIST_PATIENCE_MS = 30_000;
+
 /** Kept in memory alone, so that it ends with the page. */
 let token = null;
 
@@ -16,11 +19,12 @@ export const hasToken = () => token !== null;
 
 const locate = (path) => new URL(`../v1/periods${path}`, location);
 
-/** Fails with the office's own words, and its `status` if it answered. */
-async function ask(path) {
+/** Gives the `body` of the answer, as "json" or "blob". Fails with the office's own words, and its `status` if it answered. */
+async function ask(path, body) {
   const headers = token ? { authorization: `Bearer ${token}` } : {};
-  const response = await fetch(locate(path), { headers }).catch(() => null);
-  if (response?.ok) return response;
+  const signal = path === "" ? AbortSignal.timeout(LIST_PATIENCE_MS) : null;
+  const response = await fetch(locate(path), { headers, signal }).catch(() => null);
+  if (response?.ok) return response[body]().catch(() => Promise.reject(new Error("the office's answer was cut off")));
   const problem = await response?.json().catch(() => null);
   throw Object.assign(new Error(problem?.detail ?? "the office does not answer"), { status: response?.status });
 }
@@ -32,9 +36,7 @@ export function useAnswer(path) {
     let [timer, isWanted] = [null, true];
     const refresh = async () => {
       const began = performance.now();
-      const news = await ask(path)
-        .then(async (response) => ({ value: await response.json() }))
-        .catch((error) => ({ error }));
+      const news = await ask(path, "json").then((value) => ({ value }), (error) => ({ error }));
       if (!isWanted) return;
       setAnswer((old) => ({ path, value: old.path === path && !news.error?.status ? old.value : undefined, ...news }));
       const { min, max, factor } = REFRESH_MS;
@@ -49,14 +51,13 @@ export function useAnswer(path) {
   return answer.path === path ? answer : {};
 }
 
-/** A link streams a file to disk, but cannot show a token. With one, the file is fetched first. */
+/** The file is fetched first. A link could show no token, and would not tell the page that it had failed. */
 export async function download(day, name) {
-  const path = `/${day}/files/${name}`;
-  save(`${day}-${name}`, token ? await (await ask(path)).blob() : locate(path));
+  save(`${day}-${name}`, await ask(`/${day}/files/${name}`, "blob"));
 }
 
-export function save(name, source) {
-  const href = source instanceof Blob ? URL.createObjectURL(source) : source;
+export function save(name, blob) {
+  const href = URL.createObjectURL(blob);
   Object.assign(document.createElement("a"), { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }

@@ -3,7 +3,7 @@
 import { count, plural } from "../static/app/view/format.js";
 import { Icon } from "../static/app/view/icon.js";
 import { html, useState } from "../static/vendor/preact.js";
-import { Tag, clock, kwh } from "./words.js";
+import { Standing, Tag, clock, kwh } from "./words.js";
 
 const VERDICTS = {
   closes: ["good", "Closes"],
@@ -28,7 +28,8 @@ export function districtsOf(balances) {
   return districts.sort((one, other) => STATES.indexOf(one.state) - STATES.indexOf(other.state));
 }
 
-export function Reconciliation({ overview }) {
+export function Reconciliation({ answer }) {
+  const overview = answer.value;
   const balances = overview?.balances;
   const [search, setSearch] = useState("");
   const all = districtsOf(balances ?? []);
@@ -42,8 +43,9 @@ export function Reconciliation({ overview }) {
           <input type="search" placeholder="Find a district" onInput=${(event) => setSearch(event.target.value)} />
         </label>
       </div>
+      <${Standing} answer=${answer} subject="the reconciliation" />
       ${found.length === 0
-        ? html`<p class="empty">${balances ? "No such district." : "Reading every statement…"}</p>`
+        ? balances && html`<p class="empty">No such district.</p>`
         : html`<div class="scroll" tabindex="0"><table>
             <thead><tr>
               <th>District</th><th class="left">Verdict</th><th>Stated</th><th>Estimated</th><th>Counted</th><th>Missed</th>

@@ -26,4 +26,12 @@ export const ESTIMATES = {
   unknown: ["Unknown", "No statement has come that can be used, there is no earlier one, and under 50 of its class have stated. No energy is billed, so estimate it by hand."],
 };
 
+/** How an answer from `useAnswer` stands, unless it is fresh. */
+export function Standing({ answer: { value, error }, subject }) {
+  if (!error) return !value && html`<p class="empty">Fetching ${subject}…</p>`;
+  return value
+    ? html`<p class="caution" role="status">Could not refresh ${subject}, so this may be out of date: ${error.message}.</p>`
+    : html`<p class="empty bad" role="status">Could not fetch ${subject}: ${error.message}. Trying again…</p>`;
+}
+
 export const Tag = ({ tone, children }) => html`<span class=${`tag ${tone}`}>${children}</span>`;

@@ -8,7 +8,7 @@ mod overview;
 use crate::settlement::{Bill, Settlement, Tariffs};
 use crate::store::{Progress, Store};
 use anyhow::ensure;
-use axum::extract::{Path, Request, State};
+use axum::extract::{Path, Query, Request, State};
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, HOST};
 use axum::http::{HeaderValue, StatusCode, uri::Authority};
 use axum::middleware::{map_request, map_response};
@@ -18,7 +18,7 @@ use axum::{Json, Router};
 use gridsum_http::{Problem, Server, Settings};
 use gridsum_protocol::label::Label;
 use jiff::civil::Date;
-use overview::{Overview, Overviews};
+use overview::{Invoices, Overview, Overviews};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
@@ -57,6 +57,7 @@ impl View {
         let mut router = Router::new()
             .route("/v1/periods", get(periods))
             .route("/v1/periods/{day}", get(overview))
+            .route("/v1/periods/{day}/invoices", get(invoices))
             .route("/v1/periods/{day}/meters/{meter}", get(bills))
             .route("/v1/periods/{day}/files/{name}", get(downloads::file))
             .with_state(Arc::new(ViewState { store, tariff, overviews: Overviews::default(), downloads }))
@@ -102,6 +103,20 @@ async fn overview(
     Path(day): Path<Date>,
 ) -> Result<Json<Overview>, Problem> {
     Ok(Json(state.settled(day).await?.overview.clone()))
+}
+
+#[derive(serde::Deserialize)]
+struct Filter {
+    district: String,
+}
+
+async fn invoices(
+    State(state): State<Arc<ViewState>>,
+    Path(day): Path<Date>,
+    Query(Filter { district }): Query<Filter>,
+) -> Result<Json<Invoices>, Problem> {
+    let invoices = state.settled(day).await?.by_district.get(&district).cloned();
+    invoices.map(Json).ok_or_else(|| Problem::not_found("no district had this name during this period"))
 }
 
 async fn bills(

@@ -22,6 +22,8 @@ const KEEP_FACTOR: u32 = 10;
 const KEEP_MIN: Duration = Duration::from_secs(1);
 /// How many invoices of each kind are listed. The downloads have all.
 const LISTED_MAX: usize = 200;
+/// How many of each kind all the districts' own lists share, and the fewest that each may have.
+const LISTED_BY_DISTRICT: (usize, usize) = (200_000, 5);
 
 #[derive(Clone, Serialize)]
 pub(super) struct Overview {
@@ -34,7 +36,7 @@ pub(super) struct Overview {
 }
 
 #[derive(Clone, Default, Serialize)]
-struct Invoices {
+pub(super) struct Invoices {
     currency: String,
     stated: Pile,
     estimated: Pile,
@@ -61,6 +63,7 @@ struct Listed {
 pub(super) struct Settled {
     pub settlement: Settlement,
     pub overview: Overview,
+    pub by_district: BTreeMap<String, Invoices>,
     expires: Instant,
 }
 
@@ -97,25 +100,36 @@ impl Settled {
             invoices: None,
             tariff_error: tariff.as_ref().err().map(|error| format!("{error:#}")),
         };
+        let mut by_district = BTreeMap::from_iter(
+            overview.balances.iter().map(|balance| (balance.district.clone(), Invoices::default())),
+        );
         if let Ok(tariff) = &tariff {
-            let add =
-                |sums, page: Vec<Bill>| std::future::ready(Ok(page.into_iter().fold(sums, Invoices::add)));
-            overview.invoices = Some(settlement.invoices(tariff).try_fold(Invoices::default(), add).await?);
+            let (shared, fewest) = LISTED_BY_DISTRICT;
+            let listed_max = (shared / by_district.len().max(1)).clamp(fewest, LISTED_MAX);
+            let (mut all, mut pages) = (Invoices::default(), std::pin::pin!(settlement.invoices(tariff)));
+            while let Some(page) = pages.try_next().await? {
+                for bill in &page {
+                    all.add(bill, LISTED_MAX);
+                    by_district.entry(bill.district.clone()).or_default().add(bill, listed_max);
+                }
+            }
+            overview.invoices = Some(all);
         }
         let expires = Instant::now() + KEEP_MIN.max(began.elapsed() * KEEP_FACTOR);
-        Ok(Self { settlement, overview, expires })
+        Ok(Self { settlement, overview, by_district, expires })
     }
 }
 
 impl Invoices {
-    fn add(mut self, bill: Bill) -> Self {
-        self.summary.add(&bill);
+    fn add(&mut self, bill: &Bill, listed_max: usize) {
+        self.summary.add(bill);
         let Bill { invoice, district, basis, .. } = bill;
         let pile = if invoice.estimated { &mut self.estimated } else { &mut self.stated };
         (pile.count, pile.total) = (pile.count + 1, pile.total.saturating_add(invoice.total));
-        if pile.first.len() < LISTED_MAX {
-            pile.first.push(Listed { meter: Label(invoice.meter), district, basis, total: invoice.total });
+        if pile.first.len() < listed_max {
+            let (meter, district) = (Label(invoice.meter), district.clone());
+            pile.first.push(Listed { meter, district, basis: *basis, total: invoice.total });
         }
-        Self { currency: invoice.currency, ..self }
+        self.currency.clone_from(&invoice.currency);
     }
 }

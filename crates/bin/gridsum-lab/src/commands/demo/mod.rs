@@ -1,6 +1,7 @@
 //! `gridsum-lab demo`.
 
 mod bills;
+mod verdict;
 
 use crate::lab;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -190,20 +191,27 @@ fn show_progress(saved: usize, readings: usize) {
     }
 }
 
-fn show_briefly(Round { fleet, audit, .. }: &Round) {
-    let (interval, end) =
-        (audit.publication.interval(), if std::io::stdout().is_terminal() { "\r" } else { "\n" });
-    print!("Interval {interval}: {} readings saved, every total exact, audit passed.  {end}", fleet.saved);
+fn show_briefly(Round { fleet, audit, true_wh, .. }: &Round) {
+    // On a terminal, each line takes the place of the last, which may be longer.
+    let end = if std::io::stdout().is_terminal() { "\x1b[K\r" } else { "\n" };
+    let (publication, saved, readings) = (&audit.publication, fleet.saved, fleet.readings);
+    let totals = verdict::of_totals(publication.statements.iter().map(|it| it.wh()).zip(true_wh.clone()));
+    print!("Interval {}: {saved} of {readings} readings saved; {totals}.{end}", publication.interval());
     let _ = std::io::stdout().flush();
 }
 
 fn show_round(round: &Round) {
     let Round { fleet, after_cutoff_ms, true_wh, audit } = round;
     println!(
-        "\nInterval {}: {} of {} readings were saved; a few meters died mid-send or cheated.",
+        "\nInterval {}: {} of {} readings were saved; {}.",
         audit.publication.interval(),
         fleet.saved,
-        fleet.readings
+        fleet.readings,
+        if 10 * fleet.saved >= 9 * fleet.readings {
+            "a few meters died mid-send or cheated"
+        } else {
+            "this machine was too busy to send the rest in time"
+        }
     );
     println!(
         "Totals came {after_cutoff_ms} ms after the cutoff, signed by aggregators {}.\n",

@@ -1,45 +1,37 @@
 // The page's layout, and what the viewer has chosen to look at.
 
-import { html, useEffect, useMemo, useRef, useState } from "../../vendor/preact.js";
+import { html, useMemo } from "../../vendor/preact.js";
 import { freshness } from "../data/freshness.js";
 import { outage } from "../data/outage.js";
+import { useAddress } from "./address.js";
 import { Aggregators } from "./aggregators.js";
 import { Days } from "./days.js";
 import { DemoBar } from "./demo.js";
 import { District, Refusals } from "./district.js";
 import { Districts } from "./districts.js";
+import { usePublication } from "./fetching.js";
 import { count, coverage, duration, plural } from "./format.js";
 import { Header, useTheme } from "./header.js";
 import { Icon } from "./icon.js";
 import { Liars } from "./liars.js";
 import { OpenInterval } from "./open-interval.js";
-import { System, spans } from "./system.js";
+import { stretchOf } from "./stretch.js";
+import { System, Waiting } from "./system.js";
 
-/** An interval that the slider only passes over is not fetched. */
-const SCRUB_PAUSE_MS = 80;
 /** An alarm names so many districts. */
 const NAMES_MAX = 5;
 
 export function App({ feed, demo, timeline, pin }) {
   const [theme, toggleTheme] = useTheme();
-  const [span, setSpan] = useState(spans(timeline)[0]);
-  const [past, setPast] = useState(null);
-  const [name, select] = useSelection();
-
+  const [choices, choose] = useAddress();
   const { latest } = feed;
-  const publication = usePublication(feed, past);
-  const largest = publication?.districts.reduce((a, b) => (b.enrolled > a.enrolled ? b : a), publication.districts[0]);
-  const district = publication?.districts.find((total) => total.district === name) ?? largest;
-  // Both return at once unless there is a gap to fill.
-  useEffect(() => void (latest && feed.recall(null, span)), [latest, span]);
-  useEffect(() => void (district && feed.recall(district.district, span)), [latest, span, district?.district]);
-
-  const visit = (interval) => setPast(interval === null || interval >= latest.interval ? null : interval);
-  const view = { feed, demo, timeline, theme, span, publication, district, select, visit };
+  const stretch = latest && stretchOf(timeline, latest.interval, choices);
+  const view = { feed, demo, timeline, theme, pin, stretch, choices, choose };
   const fresh = freshness(feed);
   const loss = useMemo(() => latest && outage(latest), [latest]);
   return html`
-    <${Header} feed=${feed} state=${fresh.state} isOutage=${loss?.isOutage} pin=${pin} theme=${theme} toggleTheme=${toggleTheme} />
+    <${Header} feed=${feed} state=${fresh.state} isOutage=${loss?.isOutage} isPast=${latest && stretch.interval !== latest.interval}
+      pin=${pin} theme=${theme} toggleTheme=${toggleTheme} />
     <main>
       ${fresh.state === "stale" && html`<${Stale} ...${fresh} label=${timeline.label(latest.interval)} />`}
       ${loss?.isOutage && html`<${Outage} ...${loss} label=${timeline.label(latest.interval)} />`}
@@ -47,26 +39,37 @@ export function App({ feed, demo, timeline, pin }) {
       ${["stale", "waiting"].includes(fresh.state) && html`<${Certificates} feed=${feed} />`}
       <${Forgeries} feed=${feed} />
       ${demo && html`<${DemoBar} feed=${feed} demo=${demo} />`}
-      <div class="panels">
-        <${System} ...${view} pin=${pin} past=${past} setSpan=${setSpan} />
-        <div class="side">
-          <${OpenInterval} ...${view} />
-          <${Aggregators} ...${view} />
-        </div>
-        ${district &&
-        html`
-          <${Districts} ...${view} />
-          <div class="side">
-            <${District} ...${view} />
-            <${Refusals} ...${view} />
-          </div>
-          <${Days} ...${view} />
-          <div class="side"><${Liars} ...${view} /></div>
-        `}
-      </div>
+      <div class="panels">${latest ? html`<${Panels} ...${view} />` : html`<${Waiting} /><${Nodes} ...${view} />`}</div>
     </main>
   `;
 }
+
+/** Each panel has the figures of the interval that is chosen, or says why it has none. */
+function Panels(props) {
+  const { feed, stretch, choices, choose } = props;
+  const { publication, absence, retry } = usePublication(feed, stretch.interval);
+  const { districts } = publication ?? feed.latest;
+  const wanted = choices.district ?? districts.reduce((a, b) => (b.enrolled > a.enrolled ? b : a), districts[0])?.district;
+  const find = (totals) => totals?.find((total) => total.district === wanted);
+  const name = find(districts) || find(feed.latest.districts) ? wanted : null;
+  const select = (district) => choose({ district });
+  const visit = (interval, from = stretch.from) =>
+    choose(interval === null || interval >= feed.latest.interval ? { interval: null, from: null } : { interval, from });
+  const view = { ...props, publication, absence, retry, wanted, name, district: find(publication?.districts), select, visit };
+  return html`
+    <${System} ...${view} />
+    <${Nodes} ...${view} />
+    ${wanted !== undefined &&
+    html`
+      <${Districts} ...${view} />
+      <div class="side"><${District} ...${view} /><${Refusals} ...${view} /></div>
+      <${Days} ...${view} />
+      <div class="side"><${Liars} ...${view} /></div>
+    `}
+  `;
+}
+
+const Nodes = (view) => html`<div class="side"><${OpenInterval} ...${view} /><${Aggregators} ...${view} /></div>`;
 
 export const Failure = ({ reason }) => html`
   <main>
@@ -152,25 +155,4 @@ function Forgeries({ feed }) {
     </div>
   `;
   return feed.sources.filter(({ forgery }) => forgery && !forgery.dismissed).map(alarm);
-}
-
-/** The latest totals, or a past interval's. Until those have come, the ones on show stay. */
-function usePublication(feed, past) {
-  const shown = useRef(null);
-  shown.current = past === null ? feed.latest : (feed.publications.get(past) ?? shown.current);
-  useEffect(() => {
-    const timer = past !== null && setTimeout(() => feed.load(past), SCRUB_PAUSE_MS);
-    return () => clearTimeout(timer);
-  }, [past]);
-  return shown.current;
-}
-
-/** The chosen district is kept in the address, so that it can be bookmarked. */
-function useSelection() {
-  const [name, setName] = useState(() => new URLSearchParams(location.hash.slice(1)).get("district"));
-  const select = (district) => {
-    setName(district);
-    history.replaceState(null, "", `#${new URLSearchParams({ district })}`);
-  };
-  return [name, select];
 }

@@ -2,27 +2,22 @@
 
 import { uPlot } from "../../vendor/charts.js";
 import { html, useLayoutEffect, useRef, useState } from "../../vendor/preact.js";
+import { range } from "../data/history.js";
+import { Lacks } from "./fetching.js";
 import { coverage, power, refusal } from "./format.js";
 
 /** A history that has only begun is drawn with room to grow. */
 const WIDTH_MIN_INTERVALS = 12;
 
-/** The totals of the last `span` intervals, oldest first; one that is missing is undefined. */
-export function recent(feed, district, span) {
-  const end = feed.latest.interval + 1;
-  const first = Math.max(0, end - span);
-  const history = feed.histories.get(district);
-  return { first, totals: Array.from({ length: end - first }, (_, index) => history?.get(first + index)) };
-}
-
-export function Chart({ feed, timeline, theme, span, publication, visit, name = null }) {
+/** `fetched` is what `useHistory` gives for the stretch. */
+export function Chart({ feed, timeline, theme, stretch: { interval, first, end }, fetched, visit }) {
   const [frame, plot, shown] = [useRef(), useRef(), useRef()];
   const [cursor, setCursor] = useState(null);
-  const { first, totals } = recent(feed, name, span);
+  const totals = range(first, end).map((interval) => fetched.history.totals.get(interval));
   const times = totals.map((_, index) => timeline.startMs(first + index + 0.5) / 1000);
   const watts = totals.map((total) => (total ? timeline.watts(total) : null));
-  const range = [first, first + Math.max(totals.length, WIDTH_MIN_INTERVALS)].map((at) => timeline.startMs(at) / 1000);
-  shown.current = { first, range, visit, marked: publication.interval - first };
+  const limits = [first, first + Math.max(totals.length, WIDTH_MIN_INTERVALS)].map((at) => timeline.startMs(at) / 1000);
+  shown.current = { first, limits, visit, marked: interval - first };
 
   useLayoutEffect(() => {
     const chart = new uPlot(options(frame.current, timeline, shown, setCursor), [times, watts], frame.current);
@@ -32,13 +27,13 @@ export function Chart({ feed, timeline, theme, span, publication, visit, name = 
     plot.current = chart;
     return () => (observer.disconnect(), chart.destroy());
   }, [theme]);
-  useLayoutEffect(() => plot.current.setData([times, watts]), [`${first} ${publication.interval} ${watts}`]);
+  useLayoutEffect(() => plot.current.setData([times, watts]), [`${first} ${interval} ${watts}`]);
 
   const known = watts.filter((value) => value !== null);
   const extent = known.length ? `from ${power(Math.min(...known))} to ${power(Math.max(...known))}` : "no totals";
   const hovered = totals[cursor?.index];
   return html`
-    <div class="chart" role="img" aria-label=${`Load of ${name ?? "the system"} over ${totals.length} intervals: ${extent}`}>
+    <div class="chart" role="img" aria-label=${`Load of ${fetched.history.district ?? "the system"} over ${totals.length} intervals: ${extent}`}>
       <div ref=${frame}></div>
       ${hovered &&
       html`<div class=${cursor.isLeft ? "tip" : "tip flipped"} style=${{ left: `${cursor.left}px`, top: "8px" }}>
@@ -47,6 +42,7 @@ export function Chart({ feed, timeline, theme, span, publication, visit, name = 
         <span>${coverage(hovered)} of meters counted</span>
       </div>`}
     </div>
+    <p class="caption">${timeline.label(first, end)}. <${Lacks} ...${fetched} /></p>
   `;
 }
 
@@ -78,7 +74,7 @@ function options(element, timeline, shown, setCursor) {
     legend: { show: false },
     cursor: { y: false, drag: { x: false, y: false }, points: { size: 9, fill: line } },
     scales: {
-      x: { range: () => shown.current.range },
+      x: { range: () => shown.current.limits },
       y: { range: (_, min, max) => [1.1 * Math.min(0, min ?? 0), 1.08 * Math.max(max ?? 1000, 0) || 1] },
     },
     axes: [

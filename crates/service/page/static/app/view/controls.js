@@ -1,13 +1,11 @@
 // Small parts that several panels use.
 
-import { html, useEffect, useState } from "../../vendor/preact.js";
+import { html, useState } from "../../vendor/preact.js";
 import { isOfHomes } from "../data/classes.js";
 import { estimate } from "../data/estimate.js";
+import { ABSENCES, useFetch } from "./fetching.js";
 import { Icon } from "./icon.js";
 import { count, power, scaled } from "./format.js";
-
-/** Operators that have not confirmed something may only have been slow. */
-const ASK_AGAIN_MS = 30_000;
 
 /** `options` is a list of `[value, label]`. */
 export const Choice = ({ label, options, value, onChange }) => html`
@@ -20,10 +18,11 @@ export const Choice = ({ label, options, value, onChange }) => html`
 
 export const Fact = ({ name, children }) => html`<div><dt>${name}</dt><dd>${children}</dd></div>`;
 
-/** A total's power in large figures. */
-export function Figure({ watts }) {
-  const [number, unit] = watts === null ? ["Refused", ""] : scaled(watts, "W");
-  return html`<p class=${watts === null ? "figure muted" : "figure"}>${number} <span>${unit}</span></p>`;
+/** A total's power in large figures, or a word for its `absence`. */
+export function Figure({ watts, absence }) {
+  const word = absence ? ABSENCES[absence][0] : watts === null && "Refused";
+  const [number, unit] = word ? [word, ""] : scaled(watts, "W");
+  return html`<p class=${word ? "figure muted" : "figure"}>${number} <span>${unit}</span></p>`;
 }
 
 /** The signed energy to the last digit, and in the demo the true sum beside it. */
@@ -41,20 +40,9 @@ export function Energy({ total, demo }) {
 /** The load of all enrolled meters, if the total lacks some. `parts` are the system's districts. Its margin waits for the reader's word, and the operators'. */
 export function Estimate({ feed, total, parts, timeline }) {
   const [homesOnly, setHomesOnly] = useState(false);
-  const [checked, setChecked] = useState(null);
-  useEffect(() => {
-    if (!homesOnly) return;
-    let isWanted = true;
-    const check = async () => {
-      const holds = isWanted && (await isOfHomes(feed, timeline, total));
-      if (isWanted) setChecked({ interval: total.interval, holds });
-      if (isWanted && !holds) setTimeout(check, ASK_AGAIN_MS);
-    };
-    check();
-    return () => (isWanted = false);
-  }, [homesOnly, total.interval]);
-  if (total.wh === null || total.counted === total.enrolled) return null;
-  const holds = homesOnly && checked?.interval === total.interval ? checked.holds : null;
+  const isAsked = Boolean(homesOnly && total);
+  const { outcome: holds } = useFetch(isAsked && total.interval, null, () => (isAsked ? isOfHomes(feed, total) : undefined));
+  if (!total || total.wh === null || total.counted === total.enrolled) return null;
   const { wh, marginWh, withheld } = estimate(total, parts, holds === true);
   const load = (wh) => power(timeline.watts({ wh }));
   return html`
@@ -71,6 +59,7 @@ export function Estimate({ feed, total, parts, timeline }) {
               </label>
             </small>
             ${holds === false && html`<small>The operators do not confirm that.</small>`}
+            ${holds === null && html`<small class="bad">Could not ask the operators. Trying again…</small>`}
           `}
     <//>
   `;

@@ -4,31 +4,46 @@ import { html } from "../../vendor/preact.js";
 import { isSilenced } from "../data/outage.js";
 import { Chart } from "./chart.js";
 import { Energy, Estimate, Fact, Figure } from "./controls.js";
+import { ABSENCES, useHistory } from "./fetching.js";
 import { count, coverage, explainRefusal, power, refusal } from "./format.js";
 
 export function District(view) {
-  const { feed, demo, timeline, district: total } = view;
-  const { terms } = feed.committeeChain.at(total.interval);
-  const each = timeline.wattsPerMeter(total);
+  const { timeline, stretch, wanted, name } = view;
   return html`
     <section class="card district" aria-labelledby="district-title">
-      <h2 id="district-title">${total.district} <span>${timeline.label(total.interval)}</span></h2>
-      <div class="heading">
-        <${Figure} watts=${timeline.watts(total)} />
-        ${each !== null && html`<span class="muted">${each < 0 && "exporting "}${power(Math.abs(each))} a meter</span>`}
-      </div>
-      ${total.refusal && html`<p><b>${refusal(total, terms)}.</b> ${explainRefusal(total, terms)}</p>`}
-      <${Chart} ...${view} name=${total.district} />
-      <dl class="facts">
-        <${Energy} total=${total} demo=${demo} />
-        <${Fact} name="Coverage">${coverage(total)} <small>${count(total.counted)} of ${count(total.enrolled)}</small><//>
-        <${Estimate} key=${total.district} feed=${feed} total=${total} timeline=${timeline} />
-      </dl>
+      <h2 id="district-title">${wanted} <span>${timeline.label(stretch.interval)}</span></h2>
+      ${name === null ? html`<p class="empty">No district has this name. Choose one under Districts.</p>` : html`<${Load} ...${view} />`}
     </section>
   `;
 }
 
-export function Refusals({ publication, select }) {
+function Load(view) {
+  const { feed, demo, timeline, stretch, publication, name, district: total } = view;
+  const fetched = useHistory(feed, name, stretch.first, stretch.end);
+  // A district may be younger than the interval.
+  const absence = total ? null : (view.absence ?? "unpublished");
+  const each = total ? timeline.wattsPerMeter(total) : null;
+  const terms = publication?.committee.terms;
+  return html`
+    <div class="heading">
+      <${Figure} watts=${total && timeline.watts(total)} absence=${absence} />
+      ${each !== null && html`<span class="muted">${each < 0 && "exporting "}${power(Math.abs(each))} a meter</span>`}
+    </div>
+    ${total?.refusal && html`<p><b>${refusal(total, terms)}.</b> ${explainRefusal(total, terms)}</p>`}
+    <${Chart} ...${view} fetched=${fetched} />
+    <dl class="facts">
+      ${total &&
+      html`
+        <${Energy} total=${total} demo=${demo} />
+        <${Fact} name="Coverage">${coverage(total)} <small>${count(total.counted)} of ${count(total.enrolled)}</small><//>
+      `}
+      <${Estimate} key=${name} feed=${feed} total=${total} timeline=${timeline} />
+    </dl>
+  `;
+}
+
+export function Refusals({ publication, absence, select }) {
+  if (!publication) return html`<section class="card refusals"><h2>Refused</h2><p class="muted">${ABSENCES[absence][1]}</p></section>`;
   const { terms } = publication.committee;
   const silenced = publication.districts.filter((total) => isSilenced(terms, total));
   const small = publication.districts.filter((total) => total.refusal && !isSilenced(terms, total));

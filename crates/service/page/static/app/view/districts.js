@@ -2,16 +2,19 @@
 
 import { html, useMemo, useState } from "../../vendor/preact.js";
 import { Choice } from "./controls.js";
+import { ABSENCES } from "./fetching.js";
 import { count, coverage, power, refusal } from "./format.js";
 import { Icon } from "./icon.js";
 import { Treemap } from "./treemap.js";
 
 const fold = (text) => text.normalize("NFD").replace(/\p{Mark}/gu, "").toLowerCase();
 
-export function Districts({ timeline, publication, district, select }) {
+export function Districts({ feed, timeline, stretch, publication, absence, name, select }) {
   const [query, setQuery] = useState("");
   const [form, setForm] = useState("load");
-  const { districts } = publication;
+  const [order, setOrder] = useState({ column: 1, sign: -1 });
+  // Without the interval's totals, the latest give the names to search.
+  const { districts, committee } = publication ?? feed.latest;
   const find = (text) => districts.filter((total) => fold(total.district).includes(fold(text.trim())));
   const matches = useMemo(() => new Set(find(query)), [districts, query]);
   const search = ({ target: { value } }) => {
@@ -20,18 +23,19 @@ export function Districts({ timeline, publication, district, select }) {
     const best = found.find((total) => fold(total.district).startsWith(fold(value.trim()))) ?? found[0];
     if (value.trim() && best) select(best.district);
   };
-  const view = { timeline, terms: publication.committee.terms, districts, matches, chosen: district.district, select };
+  const view = { timeline, terms: committee.terms, districts, matches, chosen: name, select, order, setOrder };
   // The page is redrawn several times a second, and hundreds of tiles seldom need to be.
   const body = useMemo(
     () => (form === "table" ? html`<${Table} ...${view} />` : html`<${Treemap} ...${view} measure=${form} />`),
-    [matches, district, form],
+    [matches, name, form, order],
   );
   const forms = [["load", "Load"], ["coverage", "Coverage"], ["table", "Table"]];
   return html`
     <section class="card districts" aria-labelledby="districts-title">
       <div class="heading">
         <h2 id="districts-title">
-          Districts <span role="status">${query.trim() && `${count(matches.size)} of `}${count(districts.length)}</span>
+          Districts <span role="status">${publication && query.trim() && `${count(matches.size)} of `}${publication && count(districts.length)}</span>
+          <span>${publication && "· "}${timeline.label(stretch.interval)}</span>
         </h2>
         <label class="search">
           <${Icon} name="search" />
@@ -39,13 +43,12 @@ export function Districts({ timeline, publication, district, select }) {
         </label>
         <${Choice} label="View" options=${forms} value=${form} onChange=${setForm} />
       </div>
-      ${body}
+      ${publication ? body : html`<p class="empty">${ABSENCES[absence][1]}</p>`}
     </section>
   `;
 }
 
-function Table({ timeline, terms, matches, chosen, select }) {
-  const [{ column, sign }, setOrder] = useState({ column: 1, sign: -1 });
+function Table({ timeline, terms, matches, chosen, select, order: { column, sign }, setOrder }) {
   const watts = (value) => (value === null ? "" : power(value));
   const columns = [
     { name: "District", key: (total) => total.district },

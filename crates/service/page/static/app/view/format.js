@@ -23,10 +23,11 @@ export class Timeline {
     return Math.ceil((ms - this.firstStartMs) / this.intervalMs);
   }
 
-  /** As in "Mon 21 Jun 18:00–18:15". */
-  label(interval) {
-    const [start, end] = [this.startMs(interval), this.startMs(interval + 1)];
-    return `${this.day.format(start)} ${this.clock.format(start)}–${this.clock.format(end)}`;
+  /** As in "Mon 21 Jun 18:00–18:15". Several intervals, up to `after`, have both days. */
+  label(interval, after = interval + 1) {
+    const [start, end] = [this.startMs(interval), this.startMs(after)];
+    const until = after === interval + 1 ? "–" : ` to ${this.day.format(end)} `;
+    return `${this.day.format(start)} ${this.clock.format(start)}${until}${this.clock.format(end)}`;
   }
 
   /** A total's mean power in watts, or null if it was refused. */

@@ -12,13 +12,14 @@ const UNPINNED = "It is not pinned: it came from a node, which could have made u
 
 const STATES = { waiting: ["idle", "No totals yet"], checking: ["warn", "Checking"], live: ["good", "Live"], stale: ["bad", "Stale"] };
 
-export function Header({ feed, state, isOutage, pin, theme, toggleTheme }) {
+export function Header({ feed, state, isOutage, isPast, pin, theme, toggleTheme }) {
   const dialog = useRef();
   const { trusted, newest } = feed.committeeChain;
   const groups = trusted.fingerprint.match(/.{4}/g);
   const [tone, word] =
     (state === "waiting" && !feed.statuses.length && ["bad", "No node answers"]) ||
     (state === "live" && isOutage && ["bad", "Readings missing"]) ||
+    (state === "live" && isPast && ["warn", "Not the latest"]) ||
     STATES[state];
   const pinned = new URL(location);
   pinned.searchParams.set("fingerprint", trusted.fingerprint);

@@ -6,6 +6,8 @@ import { count, coverage, plural, power, refusal } from "./format.js";
 
 /** A hamlet must be seen beside a city, so no tile is smaller than this share of the mean. */
 const AREA_MIN_SHARE = 0.15;
+/** A tile's text, in pixels. A character's width is an average. */
+const [LINE, CHARACTER, MARGIN, CAPTION] = [15, 6.3, 8, 54];
 const DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
 export function Treemap({ timeline, terms, districts, matches, chosen, select, measure }) {
@@ -23,7 +25,8 @@ export function Treemap({ timeline, terms, districts, matches, chosen, select, m
 
   const move = (event) => {
     const direction = DIRECTIONS[event.key];
-    const next = direction && neighbour(tiles[current], tiles.filter((tile) => matches.has(tile.data)), direction);
+    const shown = tiles.filter((tile) => matches.has(tile.data));
+    const next = direction && (current < 0 ? shown[0] : neighbour(tiles[current], shown, direction));
     if (direction) event.preventDefault();
     if (next) select(next.data.district);
   };
@@ -32,14 +35,17 @@ export function Treemap({ timeline, terms, districts, matches, chosen, select, m
   const draw = ({ data: total, x0, y0, x1, y1 }, index) => {
     const shade = scale.shade(total);
     const style = { left: `${x0}px`, top: `${y0}px`, width: `${x1 - x0}px`, height: `${y1 - y0}px` };
-    const hasRoom = x1 - x0 > 10 + 6.3 * Math.max(7, total.district.length) && y1 - y0 > 24;
+    // A name wraps, and goes before its caption.
+    const [letters, lines] = [Math.floor((x1 - x0 - MARGIN) / CHARACTER), Math.floor((y1 - y0 - MARGIN) / LINE)];
+    const hasName = lines > 0 && letters >= Math.min(5, total.district.length);
+    const hasCaption = hasName && x1 - x0 > CAPTION && lines > Math.ceil(total.district.length / letters);
     return html`
       <div id=${`tile-${index}`} key=${total.district} role="option" aria-selected=${index === current} style=${style}
         class=${`tile ${shade}${matches.has(total) ? "" : " dimmed"}`}
         aria-label=${`${total.district} ${load(total)}, ${coverage(total)} counted`}
         onClick=${() => select(total.district)} onMouseEnter=${() => setHovered(index)}>
-        ${hasRoom && html`<b>${total.district} </b>`}
-        ${hasRoom && y1 - y0 > 38 && html`<span>${caption(total)}</span>`}
+        ${hasName && html`<b style=${{ "-webkit-line-clamp": String(lines - hasCaption) }}>${total.district} </b>`}
+        ${hasCaption && html`<span>${caption(total)}</span>`}
       </div>
     `;
   };
@@ -54,7 +60,7 @@ export function Treemap({ timeline, terms, districts, matches, chosen, select, m
   return html`
     <div class="treemap" onMouseLeave=${() => setHovered(null)}>
       <div ref=${frame} role="listbox" tabindex="0" aria-label="Districts; the arrow keys move between them"
-        aria-activedescendant=${`tile-${current}`} onKeyDown=${move}>${drawn}</div>
+        aria-activedescendant=${current < 0 ? null : `tile-${current}`} onKeyDown=${move}>${drawn}</div>
       ${tiles[hovered] && tip(tiles[hovered])}
     </div>
     <div class="legend">
