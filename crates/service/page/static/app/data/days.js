@@ -67,7 +67,9 @@ export function rowOf(timeline, history, interval) {
 }
 
 export function csv(rows) {
-  const cell = (value) => (/[",\r\n]/.test(value) ? `"${value.replaceAll('"', '""')}"` : (value ?? ""));
+  // A spreadsheet would run a name that begins like a formula.
+  const plain = (value) => (/^['\s]*[=+\-@]/.test(value) && !/^-[\d.]+$/.test(value) ? `'${value}` : String(value ?? ""));
+  const cell = (value) => (/[",\r\n]/.test(value) ? `"${plain(value).replaceAll('"', '""')}"` : plain(value));
   return [Object.keys(rows[0]), ...rows.map(Object.values)].map((cells) => `${cells.map(cell).join()}\n`).join("");
 }
 
