@@ -43,6 +43,7 @@ enum Move {
         is_in_doubt: bool,
         is_cleared: bool,
         is_first_start: bool,
+        is_vouched: bool,
     },
 }
 
@@ -161,10 +162,10 @@ impl Play {
                 }
             }
             Move::Restart(operator) => stage.restart(anyone(operator)),
-            Move::Boot { operator, is_in_doubt, is_cleared, is_first_start } => {
+            Move::Boot { operator, is_in_doubt, is_cleared, is_first_start, is_vouched } => {
                 let standing = if is_in_doubt { Standing::InDoubt } else { Standing::Sure };
                 stage.restart(anyone(operator));
-                stage.tell(anyone(operator), Event::Past(Past { standing, is_cleared, is_first_start }));
+                stage.tell(anyone(operator), Event::Past(Past { standing, is_cleared, is_first_start, is_vouched }));
                 self.booted.insert(anyone(operator));
             }
             Move::Lead(operator) => stage.tell(anyone(operator), Event::Lead),

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::lane::{Batch, Entry, Proposal};
+use gridsum_protocol::lane::{Batch, Entry, Head, Proposal};
 use gridsum_protocol::list::List;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Hash, Operator, ProposalDigest, Slice, UnixMs};
@@ -36,6 +36,9 @@ pub enum Event {
     /// The worker's record says this of its past. It is due before the log is replayed and after every tick, and takes
     /// effect with the next event.
     Past(Past),
+    /// The log is lost, and had followed these heads, by the worker's anchor. This is the first event after the replay. The
+    /// round fetches them from peers, its own lane too, and replies [`Action::Recovered`].
+    Recover(Vec<Head>),
     /// These changes are certified for this interval, are on disk, and would continue the history as all earlier
     /// intervals left it.
     Amendments {
@@ -111,6 +114,8 @@ pub enum Action {
     Record(Record),
     /// Note in the worker's record that its doubt has ended, and with what standing.
     Confirm(Standing),
+    /// Reply to [`Event::Recover`]. No action before this may take effect before it has.
+    Recovered,
     /// Send a message, which may be lost.
     Send(Vec<Peer>, Message),
     /// Send a new batch, as [`Message::announcing`] words it.

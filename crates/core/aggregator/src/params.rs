@@ -15,6 +15,10 @@ pub(crate) const SLACK_MS_MAX: u64 = 1_000;
 /// How long before the cutoff a round goes from its relaxed ticks to the short ones. What is then on its way to a
 /// certificate has about time to get there.
 pub(crate) const SHORT_TICKS_LEAD_MS: u64 = 1_000;
+/// How long after the cutoff a worker that has booted still only follows its peers, although its anchor vouches for it.
+/// Most intervals are decided by then, without resting on the anchor's word.
+pub(crate) const VOUCHED_RESTRAINT_MS: u64 = 5_000;
+
 /// How much longer than its patience an operator waits to step in, while its peers have not had its own passes.
 pub(crate) const UNFOLLOWED_WAIT_MS: u64 = 4_000;
 /// How long before the cutoff a relay stops waiting for its peers, and verifies the reports that none has passed.

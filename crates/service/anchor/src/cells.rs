@@ -52,6 +52,15 @@ impl Cells {
         self.workers.get(owner)?.cells.get(&topic)
     }
 
+    /// All of a worker's cells.
+    pub fn of(&self, owner: &Owner) -> impl Iterator<Item = (Topic, &Cell)> {
+        self.workers
+            .get(owner)
+            .into_iter()
+            .flat_map(|worker| &worker.cells)
+            .map(|(topic, cell)| (*topic, cell))
+    }
+
     pub(crate) fn about(&self, up_ms: u64, now_ms: UnixMs) -> About {
         About { store: self.id, up_ms, now_ms, was_damaged: self.was_damaged }
     }
@@ -156,6 +165,8 @@ pub enum Topic {
     Interval(Interval),
     /// The billing calendars that it has backed. The cell is kept for good.
     Calendars,
+    /// Which machine last used this anchor, and since when without a break. The cell is kept for good.
+    Machine,
 }
 
 impl Topic {

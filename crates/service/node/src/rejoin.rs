@@ -1,7 +1,7 @@
 //! How an operator makes its worker take part in the intervals that it sits out.
 //!
 //! The request is an empty file in the data folder, so only whoever owns the node's files can make one. The worker
-//! removes the file once it has obeyed. It ignores requests from before its start, since the disk may have lost more
+//! removes the file once it has obeyed, or has written another that says why it cannot. It ignores requests from before its start, since the disk may have lost more
 //! since they were made.
 
 use crate::worker::Worker;
@@ -11,22 +11,43 @@ use gridsum_protocol::Interval;
 use std::convert::Infallible;
 use std::fs;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const FOLDER: &str = "rejoin";
 const PERIOD: Duration = Duration::from_millis(250);
 const TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a worker tries to recover its logs before it answers that it has not yet.
+const RECOVERY: Duration = Duration::from_secs(15);
+
 /// Asks the worker that runs on this data folder to rejoin, if it sits out this interval, and waits until it has.
 pub fn rejoin(data_dir: &Path, interval: Interval) -> anyhow::Result<()> {
-    let (folder, start) = (data_dir.join(FOLDER), Instant::now());
-    let request = folder.join(interval.to_string());
-    fs::create_dir_all(&folder)
-        .and_then(|()| fs::write(&request, ""))
+    ask(&data_dir.join(FOLDER).join(interval.to_string()), interval, TIMEOUT)
+}
+
+/// Asks it instead to recover its logs from its anchor and its peers. Returns why it has not, if it has not.
+pub fn recover(data_dir: &Path, interval: Interval) -> anyhow::Result<Option<String>> {
+    let (request, refusal) = recovery_files(data_dir, interval);
+    let _ = fs::remove_file(&refusal);
+    ask(&request, interval, TIMEOUT + RECOVERY)?;
+    match fs::read_to_string(&refusal) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        why => Ok(Some(why.with_context(|| format!("cannot read {}", refusal.display()))?)),
+    }
+}
+
+fn recovery_files(data_dir: &Path, interval: Interval) -> (PathBuf, PathBuf) {
+    ["recover", "refused"].map(|kind| data_dir.join(FOLDER).join(format!("{interval}.{kind}"))).into()
+}
+
+fn ask(request: &Path, interval: Interval, timeout: Duration) -> anyhow::Result<()> {
+    let start = Instant::now();
+    fs::create_dir_all(gridsum_files::folder_of(request))
+        .and_then(|()| fs::write(request, ""))
         .with_context(|| format!("cannot write {}", request.display()))?;
     while request.try_exists()? {
-        if start.elapsed() > TIMEOUT && fs::remove_file(&request).is_ok() {
+        if start.elapsed() > timeout && fs::remove_file(request).is_ok() {
             bail!("nothing was changed: the node is not running, or does not sit out interval {interval}");
         }
         std::thread::sleep(PERIOD / 5);
@@ -44,6 +65,10 @@ pub(crate) async fn obey<E: Runtime>(data_dir: &Path, worker: &Worker<E>) -> Inf
     loop {
         tokio::time::sleep(PERIOD).await;
         for interval in worker.sitting_out() {
+            let (request, refusal) = recovery_files(data_dir, interval);
+            if request.exists() && try_recovery(worker).await.or_else(|why| fs::write(refusal, why)).is_ok() {
+                let _ = fs::remove_file(request);
+            }
             let request = data_dir.join(FOLDER).join(interval.to_string());
             if !request.exists() {
                 continue;
@@ -54,4 +79,18 @@ pub(crate) async fn obey<E: Runtime>(data_dir: &Path, worker: &Worker<E>) -> Inf
             }
         }
     }
+}
+
+async fn try_recovery<E: Runtime>(worker: &Worker<E>) -> Result<(), String> {
+    let deadline = tokio::time::Instant::now() + RECOVERY;
+    let begun =
+        tokio::time::timeout_at(deadline, worker.recover()).await.or(Err("its anchor does not answer"))?;
+    begun.map_err(|why| why.to_string())?;
+    while !worker.sitting_out().is_empty() {
+        if tokio::time::Instant::now() > deadline {
+            return Err("its peers have not sent all that it had followed; it goes on asking".into());
+        }
+        tokio::time::sleep(PERIOD).await;
+    }
+    Ok(())
 }

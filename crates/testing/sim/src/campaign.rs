@@ -29,9 +29,14 @@ pub struct Failure {
 
 /// Plays seeds on the current thread pool, lowest first, until `failures_max` of them have failed.
 pub fn campaign(seeds: Range<u64>, failures_max: usize) -> Summary {
+    campaign_of(Plan::from_seed, seeds, failures_max)
+}
+
+/// The same, with the plans that `draw` makes of the seeds.
+pub fn campaign_of(draw: impl Fn(u64) -> Plan + Sync, seeds: Range<u64>, failures_max: usize) -> Summary {
     let failed = AtomicUsize::new(0);
     let play = |seed| {
-        let summary = Summary::of(seed, run(&Plan::from_seed(seed), false));
+        let summary = Summary::of(seed, run(&draw(seed), false));
         failed.fetch_add(summary.failures.len(), Ordering::Relaxed);
         summary
     };

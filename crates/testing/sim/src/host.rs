@@ -5,15 +5,16 @@ use crate::judge::Rule;
 use crate::machine::{Machine, Process, elapsed_ms};
 use crate::meters::Datagram;
 use crate::network::{Event, Network, Port};
-use crate::plan::{Effect, Plan};
+use crate::plan::{Anchors, Effect, Plan};
 use crate::record::KeptRecord;
 use crate::socket::{self, Socket};
 use crate::stock::{self, Pick, Stock};
 use crate::town::Term;
-use crate::{amending, liar, log, tcp};
+use crate::{amending, anchor, liar, log, tcp};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use gridsum_aggregator::{Counters, Phase, Progress};
+use gridsum_anchor::Owner;
 use gridsum_node::net::{Inbox, Links};
 use gridsum_node::worker::{MembershipWriter, Parts, Worker, WorkerIdentity};
 use gridsum_node::{BackgroundPool, Cores, Retention};
@@ -110,6 +111,7 @@ impl Host {
                 Effect::SlowDisk { sync_ms: slow_ms } => sync_ms = sync_ms.max(slow_ms),
                 Effect::Skew { ahead_ms } => skew_ms = ahead_ms,
                 Effect::ForceSeal
+                | Effect::Anchor(_)
                 | Effect::Rejoin(_)
                 | Effect::Corrupt
                 | Effect::LoseReports(_)
@@ -297,8 +299,15 @@ impl Host {
             Links::new(machine.child("links"), &identity.key.link_key(peer.slice), tcp::address(self.index))
         });
         let transport = links.as_ref().map(|links| links.transport.clone());
+        let owner = Owner {
+            deployment: identity.first.fingerprint(),
+            operator: identity.key.public(),
+            slice: peer.slice,
+        };
+        let anchor = (self.plan.anchors != Anchors::Declined)
+            .then(|| anchor::client(machine.child("anchor"), self.network.clone(), self.index, owner));
         let parts = Parts {
-            anchor: None,
+            anchor,
             identity,
             transport: Arc::new(Port { network: self.network.clone(), host: self.index, links: transport }),
             cores: Cores::inline(),

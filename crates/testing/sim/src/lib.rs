@@ -1,7 +1,7 @@
 //! A deterministic simulator: the node's own code, engine included, on a simulated clock, network and disk.
 //!
 //! A seed makes a [`Plan`]: the committee, what its meters do, who lies, and which faults strike. The `world`
-//! plays it. Each worker runs on a `host`, whose `machine` and `disk` can fail; a `network` joins them, in some runs through `tcp`, and
+//! plays it. Each worker runs on a `host`, whose `machine` and `disk` can fail, as can its `anchor`; a `network` joins them, in some runs through `tcp`, and
 //! `meters` send them reports from a `stock` that all seeds share, in uploads or to a `socket`. Some get a `liar` around them, and now and
 //! then the utility is `amending` the roster, or brings about a `succession` of committees. A `judge` watches from outside and holds what it sees against
 //! the promises. The `log` counts the rare paths that were reached. A [`history`] of what honest nodes did can be replayed against the formal model.
@@ -9,6 +9,7 @@
 //! Nothing depends on the real time, on threads or on the system's randomness, so a seed replays exactly.
 
 mod amending;
+mod anchor;
 mod campaign;
 mod disk;
 pub mod history;
@@ -30,10 +31,12 @@ mod town;
 mod waking;
 mod world;
 
-pub use campaign::{Failure, Summary, campaign};
+pub use campaign::{Failure, Summary, campaign, campaign_of};
 pub use judge::{Rule, Violation};
 pub use log::Counts;
-pub use plan::{ACCIDENT_SEEDS, HANDOVER_SEEDS, Lag, Plan, RELAY_SEEDS, RESTORE_SEEDS, STALL_SEEDS};
+pub use plan::{
+    ACCIDENT_SEEDS, ANCHOR_SEEDS, Anchors, HANDOVER_SEEDS, Lag, Plan, RELAY_SEEDS, RESTORE_SEEDS, STALL_SEEDS,
+};
 
 use commonware_runtime::{Runner as _, deterministic};
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -24,6 +24,9 @@ const MARKS: &[(&str, &str)] = &[
     ("a file is damaged", "store.files_refetched"),
     ("cannot write to the data folder", "store.write_failures"),
     ("sitting out", "round.sat_out"),
+    ("stopped by the anchor", "round.refused_by_the_anchor"),
+    ("the anchor has lost what this node wrote", "anchor.fills"),
+    ("fetching from peers what its anchor says", "anchor.recoveries"),
     ("the engine stopped", "engine.failures"),
 ];
 

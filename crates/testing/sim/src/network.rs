@@ -1,5 +1,6 @@
 //! The links between workers, and the agenda on which their messages wait among the datagrams and the faults.
 
+use crate::anchor::Call;
 use crate::judge::Judge;
 use crate::machine::elapsed_ms;
 use crate::meters::Datagram;
@@ -37,6 +38,8 @@ pub(crate) enum Event {
     Response(usize, Bytes),
     /// A meter of the fleet may have something to send.
     Alarm(usize),
+    /// A request reaches an anchor.
+    Call(Call),
     Snapshot(usize),
     Strike(usize),
     Heal(usize),
@@ -55,7 +58,7 @@ pub(crate) struct Network {
     pub bell: Notify,
     /// The hosts that take connections, by address.
     pub listeners: Mutex<BTreeMap<SocketAddr, (usize, Backlog)>>,
-    plan: Arc<Plan>,
+    pub plan: Arc<Plan>,
     state: Mutex<State>,
 }
 

@@ -1,12 +1,13 @@
 //! Playing a plan: delivering messages, striking and healing, until all that is owed has come.
 
+use crate::anchor::Anchor;
 use crate::disk::Image;
 use crate::host::Host;
 use crate::judge::{Judge, Rule, Violation};
 use crate::machine::{elapsed_ms, moment};
 use crate::meters::{self, ActiveUpload, Fleet};
 use crate::network::{Event, Network};
-use crate::plan::{Effect, Loss, Plan, Start};
+use crate::plan::{AnchorFault, Effect, Fault, Loss, Plan, Start};
 use crate::stock::Stock;
 use crate::{Rng, history, log};
 use commonware_runtime::deterministic::Context;
@@ -25,6 +26,8 @@ struct World {
     rng: Rng,
     network: Arc<Network>,
     hosts: Vec<Arc<Host>>,
+    /// By host.
+    anchors: Vec<Anchor>,
     active_uploads: Vec<Arc<ActiveUpload>>,
     fleet: Fleet,
     /// By fault and host.
@@ -77,7 +80,9 @@ impl World {
         let hosts: Vec<_> = (0..plan.hosts.len()).map(host).collect();
         hosts.iter().for_each(Host::adjust);
         for (index, fault) in plan.faults.iter().enumerate() {
-            if let Effect::Kill(Loss::Since(since_ms) | Loss::Machine { since_ms, .. }) = fault.effect {
+            if let Effect::Kill(Loss::Since(since_ms) | Loss::Machine { since_ms, .. })
+            | Effect::Anchor(AnchorFault::Restore { since_ms, .. }) = fault.effect
+            {
                 network.schedule(since_ms, Event::Snapshot(index));
             }
             if let Start::At(at_ms) = fault.start {
@@ -92,6 +97,7 @@ impl World {
             fleet: Fleet::new(plan.clone(), stock, network.clone()),
             calm_ms: sent_ms.fold(plan.schedule.cutoff(plan.intervals - 1), u64::max),
             rng: Rng::from_rng(context),
+            anchors: hosts.iter().map(|_| Anchor::default()).collect(),
             snapshots: BTreeMap::new(),
             last_fault_ms: 0,
             last_fault_of_all_ms: 0,
@@ -110,14 +116,25 @@ impl World {
             Event::Respond(meter, bytes) => self.fleet.respond(now_ms, meter, bytes),
             Event::Response(meter, bytes) => self.fleet.receive(now_ms, meter, &bytes),
             Event::Alarm(meter) => self.fleet.wake(now_ms, meter),
+            Event::Call(call) => {
+                let (host, owner) = (call.host, call.owner);
+                let cells = self.anchors[self.plan.anchor_of(host)].take(call, &self.network, &mut self.rng);
+                self.network.judge.note_cells(host, &owner, cells);
+            }
             Event::Snapshot(fault) => {
                 for host in self.plan.faults[fault].hosts.iter() {
+                    self.anchors[host].take_snapshot(fault);
                     self.snapshots.insert((fault, host), self.hosts[host].disk.lock().image());
                     self.hosts[host].record.lock().take_snapshot(fault);
                 }
             }
             Event::Strike(fault) => self.strike(now_ms, fault),
-            Event::Heal(fault) => self.set_active(now_ms, fault, false),
+            Event::Heal(index) => {
+                self.set_active(now_ms, index, false);
+                if let Fault { hosts, effect: Effect::Anchor(fault), .. } = self.plan.faults[index] {
+                    hosts.iter().for_each(|host| self.anchors[host].heal(index, fault, &self.network));
+                }
+            }
             Event::Exit(host) => {
                 self.hosts[host].set_exited(true);
                 self.network.schedule(now_ms + RESTART_MS, Event::Restart(host));
@@ -153,6 +170,9 @@ impl World {
                 Effect::Kill(Loss::Everything) => {
                     disk.restore(Image::new());
                     host.lose_pads();
+                }
+                Effect::Anchor(fault) => {
+                    self.anchors[host.index].strike(index, fault, &self.network, &mut self.rng)
                 }
                 Effect::ForceSeal => host.force_seal(0),
                 Effect::Rejoin(interval) => host.rejoin(interval),

@@ -1,7 +1,7 @@
 //! `gridsum-lab simulate`: plays seeds in the deterministic simulator.
 
 use anyhow::{Context, ensure};
-use gridsum_sim::{Failure, Plan, Summary};
+use gridsum_sim::{Anchors, Failure, Plan, Summary};
 use std::io::Write;
 use std::ops::Range;
 use std::process::ExitCode;
@@ -20,19 +20,27 @@ pub struct Args {
     /// Stop once this many seeds have failed.
     #[arg(long, default_value_t = 100)]
     failures_max: usize,
+    /// Give every operator such an anchor, in place of what the seed says.
+    #[arg(long, value_parser = ["kept", "forgetful"])]
+    anchors: Option<String>,
     /// Print the summary as JSON.
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let draw = |seed| match args.anchors.as_deref() {
+        None => Plan::from_seed(seed),
+        Some("kept") => Plan::from_seed(seed).with_anchors(Anchors::Kept),
+        Some(_) => Plan::from_seed(seed).with_anchors(Anchors::Forgetful),
+    };
     let summary = match args.replay {
-        Some(seed) => replay(seed),
+        Some(seed) => replay(seed, &draw(seed)),
         None => rayon::ThreadPoolBuilder::new()
             .num_threads(args.threads.unwrap_or(0))
             .stack_size(8 << 20)
             .build()?
-            .install(|| gridsum_sim::campaign(args.seeds, args.failures_max)),
+            .install(|| gridsum_sim::campaign_of(draw, args.seeds, args.failures_max)),
     };
     let mut out = std::io::stdout().lock();
     if args.json {
@@ -47,10 +55,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn replay(seed: u64) -> Summary {
-    let plan = Plan::from_seed(seed);
+fn replay(seed: u64, plan: &Plan) -> Summary {
     eprintln!("{plan}");
-    let outcome = gridsum_sim::run(&plan, true);
+    let outcome = gridsum_sim::run(plan, true);
     eprintln!("fingerprint {}", outcome.fingerprint);
     Summary::of(seed, outcome)
 }

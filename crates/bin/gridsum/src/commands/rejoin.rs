@@ -18,6 +18,10 @@ After a mere reboot nothing is forgotten, but only you can know that no disk or 
 rejoin only if those intervals cannot be published without this node, and every other operator has told you, in person,
 that it has no total for any of them. If any of them is away and can come back, wait for it.";
 
+const RECOVERED: &str = "\
+The node has fetched from its peers all that its anchor says it had followed, and takes part again. It cannot contradict
+itself. A reading that it had not yet passed, and that few others hold, may be left out.";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The running node's settings
@@ -26,7 +30,7 @@ pub struct Args {
     /// Any interval that it sits out, as `gridsum status` shows
     #[arg(long, value_name = "K")]
     interval: Interval,
-    /// Go ahead. Without this, the risk is printed, nothing is changed, and the exit code is 1
+    /// Go ahead even if the anchor cannot rule out the risk. Without this, the risk is then printed, and the exit code is 1
     #[arg(long)]
     accept_risk: bool,
 }
@@ -34,6 +38,13 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = Config::load(&args.config)?;
     crate::files::refuse_root_in(&config.key_file)?;
+    if config.anchor.as_ref().is_some_and(|anchor| !anchor.declined) {
+        let Some(why) = gridsum_node::recover(&config.data_dir, args.interval)? else {
+            println!("{RECOVERED}");
+            return Ok(ExitCode::SUCCESS);
+        };
+        println!("The node cannot rejoin without risk: {why}.\n");
+    }
     println!("{RISK}\n");
     if !args.accept_risk {
         println!("Nothing was changed. To go ahead, add --accept-risk.");

@@ -10,16 +10,23 @@
 //! That is enough while the participation record shows the disk to be whole. A worker that is [`Standing::InDoubt`] has
 //! no such sign, and `f` of that quorum may be liars, and the rest peers that never heard it. So it needs one peer more.
 //! A peer that has booted may have forgotten what it witnessed, so it counts only if every peer confirms, as after a blackout.
+//!
+//! None of that helps where a whole machine goes back with its memory, or three go back together. An anchor on another
+//! machine does, by the rule in `anchored`. It comes on top of these rules, since it may go back too.
 
+mod anchored;
 mod restraint;
 mod standing;
 
+pub use anchored::{Anchored, Remembered, Vote};
 pub(crate) use restraint::Voice;
 pub(crate) use standing::Witnessed;
 pub use standing::{Past, Standing, Unwitnessed};
 
 use crate::message::Status;
+use crate::params::VOUCHED_RESTRAINT_MS;
 use crate::{Action, Context, Lanes};
+use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Operator, OperatorSet, Threshold};
 use restraint::Restraint;
 
@@ -30,6 +37,8 @@ pub(crate) struct Restart {
     first_statuses: Vec<Option<Status>>,
     /// The peers that have ever said that they have booted.
     booted: OperatorSet,
+    /// The heads that a lost log had followed, until this one has too.
+    owed: Option<Vec<Head>>,
     has_caught_up: bool,
     /// Whether the record has been told that the doubt has ended.
     is_confirmed: bool,
@@ -44,6 +53,7 @@ impl Restart {
             past: Past::default(),
             first_statuses: vec![None; threshold.size()],
             booted: OperatorSet::default(),
+            owed: None,
             has_caught_up: !restarted,
             is_confirmed: false,
             witnessed: Witnessed::Nothing,
@@ -53,6 +63,22 @@ impl Restart {
     /// Notes that this run began with a log, which may be an old one.
     pub fn doubt_disk(&mut self) {
         self.has_caught_up = false;
+    }
+
+    /// Notes that the log is lost, and what the anchor says that it had followed.
+    pub fn owe(&mut self, heads: Vec<Head>) {
+        (self.owed, self.has_caught_up) = (Some(heads), false);
+    }
+
+    /// Tells the worker once all that is owed has been followed again, or its operator has waived that.
+    pub fn review_owed(&mut self, lanes: &Lanes, cx: &mut Context) {
+        let is_paid = |heads: &mut Vec<Head>| {
+            self.past.standing == Standing::Rejoined
+                || cx.threshold.operators().zip(heads).all(|(author, head)| lanes.lane(author).contains(head))
+        };
+        if self.owed.take_if(is_paid).is_some() {
+            cx.act(Action::Recovered);
+        }
     }
 
     /// Takes what the record says. If that is still in doubt and the round has caught up, the record is told so.
@@ -79,7 +105,7 @@ impl Restart {
         if status.booted {
             self.booted.insert(from);
         }
-        if self.has_caught_up || !self.past.is_cleared {
+        if self.has_caught_up || !self.past.is_cleared || self.owed.is_some() {
             return;
         }
         let confirmers = self.confirmers(lanes, is_decided, cx);
@@ -90,6 +116,8 @@ impl Restart {
         let reliable = confirmers.iter().filter(|&peer| peer != cx.me && !self.booted.contains(peer));
         if reliable.count() >= cx.threshold.quorum() || confirmers.len() == cx.threshold.size() {
             (self.has_caught_up, self.past.standing) = (true, Standing::Confirmed(unwitnessed(lanes, cx)));
+        } else if self.past.is_vouched && confirmers.len() >= cx.threshold.quorum() {
+            (self.has_caught_up, self.past.standing) = (true, Standing::Sure);
         }
     }
 
@@ -143,9 +171,10 @@ impl Restart {
     }
 
     /// Whether this operator's own batches are taken from peers. One that is in doubt and lacks any has forgotten, and
-    /// its lane would not tell it what it has acked or how it has voted.
+    /// its lane would not tell it what it has acked or how it has voted. Only its anchor can.
     pub fn may_take_own_lane(&self) -> bool {
-        !self.has_caught_up && self.past.is_cleared && self.past.standing != Standing::InDoubt
+        self.owed.is_some()
+            || !self.has_caught_up && self.past.is_cleared && self.past.standing != Standing::InDoubt
     }
 
     /// Whether it may send statuses. One that may yet find that it has run elsewhere must not pass for a reliable witness.
@@ -185,7 +214,8 @@ impl Restart {
     }
 
     fn restraint(&self, cx: &Context) -> Restraint {
-        Restraint::new(self.past.standing, self.booted, cx)
+        let is_lifted = self.past.is_vouched && cx.clock.since_cutoff_ms() >= VOUCHED_RESTRAINT_MS;
+        Restraint::new(if is_lifted { Standing::Sure } else { self.past.standing }, self.booted, cx)
     }
 }
 

@@ -12,12 +12,14 @@ pub struct Past {
     pub is_cleared: bool,
     /// Whether the worker had no record at all when it started in this boot. If it is cleared, it has never served.
     pub is_first_start: bool,
+    /// Whether its anchor, which has missed nothing of this interval, has found the disk whole. That stands in for a peer.
+    pub is_vouched: bool,
 }
 
 /// What a round assumes until it is told.
 impl Default for Past {
     fn default() -> Self {
-        Self { standing: Standing::Sure, is_cleared: true, is_first_start: false }
+        Self { standing: Standing::Sure, is_cleared: true, is_first_start: false, is_vouched: false }
     }
 }
 

@@ -1,17 +1,24 @@
 //! The network as one Simplex instance sees it: three channels inside the worker's envelopes.
 
 use crate::Participation;
+use crate::gate::Gate;
 use crate::net::links::link_key;
 use crate::net::{EngineChannel, Envelope, Outbox};
 use crate::store::votes;
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
+use commonware_codec::DecodeExt;
+use commonware_consensus::Viewable;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types;
 use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::sha256::Digest;
 use commonware_p2p::{BlockedSubscription, Blocker, CheckedSender, LimitedSender, Message, Recipients};
 use commonware_runtime::IoBufs;
 use commonware_utils::NZUsize;
 use commonware_utils::channel::ring;
 use commonware_utils::ordered::Set;
+use gridsum_aggregator::Vote;
 use gridsum_protocol::{Interval, keys};
 use parking_lot::Mutex;
 use std::num::NonZeroUsize;
@@ -21,27 +28,33 @@ use tokio::sync::{mpsc, watch};
 
 const CAPACITY: NonZeroUsize = NZUsize!(1024);
 
+/// The engine's only way out for what may hold a vote of this worker's.
 #[derive(Clone)]
-pub(super) struct ChannelSender {
-    outbox: Outbox,
-    participation: Participation,
-    /// While this names a peer, no vote is sent.
-    seconding: watch::Receiver<Option<keys::PublicKey>>,
-    interval: Interval,
-    channel: EngineChannel,
-    recipients: Vec<PublicKey>,
+pub(super) struct Outlet {
+    pub outbox: Outbox,
+    pub gate: Option<Arc<Gate>>,
+    pub interval: Interval,
 }
 
-impl ChannelSender {
-    pub fn new(
-        outbox: Outbox,
-        (participation, seconding): (Participation, watch::Receiver<Option<keys::PublicKey>>),
-        interval: Interval,
-        channel: EngineChannel,
-        recipients: Vec<PublicKey>,
-    ) -> Self {
-        Self { outbox, participation, seconding, interval, channel, recipients }
+impl Outlet {
+    pub fn send(&self, to: Vec<keys::PublicKey>, channel: EngineChannel, bytes: Bytes) {
+        let (outbox, envelope) = (self.outbox.clone(), Envelope::Engine(self.interval, channel, bytes));
+        let send = move || outbox.send(to, &envelope);
+        match &self.gate {
+            Some(gate) => gate.after_votes(send),
+            None => send(),
+        }
     }
+}
+
+#[derive(Clone)]
+pub(super) struct ChannelSender {
+    pub outlet: Outlet,
+    pub participation: Participation,
+    /// While this names a peer, no vote is sent.
+    pub seconding: watch::Receiver<Option<keys::PublicKey>>,
+    pub channel: EngineChannel,
+    pub recipients: Vec<PublicKey>,
 }
 
 impl LimitedSender for ChannelSender {
@@ -69,13 +82,19 @@ impl CheckedSender for ChannelSender {
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let bytes: Bytes = message.into().coalesce().into();
         if self.channel == EngineChannel::Votes {
+            let id = votes::id(&bytes);
+            // Simplex has counted it already, so it is anchored even if it is not sent.
+            if let Some(gate) = &self.outlet.gate {
+                let vote = types::Vote::<Scheme, Digest>::decode(bytes.clone())
+                    .expect("Simplex has just encoded it");
+                gate.note_vote(Vote { view: vote.view().get(), id });
+            }
             let is_seconding = self.seconding.borrow().is_some();
-            if is_seconding || self.participation.note_vote(self.interval, votes::id(&bytes)).is_err() {
+            if is_seconding || self.participation.note_vote(self.outlet.interval, id).is_err() {
                 return Unreliable::Outcome(Feedback::Ok);
             }
         }
-        let envelope = Envelope::Engine(self.interval, self.channel, bytes);
-        self.outbox.send(self.recipients.iter().map(link_key), &envelope);
+        self.outlet.send(self.recipients.iter().map(link_key).collect(), self.channel, bytes);
         Unreliable::Outcome(Feedback::Ok)
     }
 }

@@ -26,6 +26,7 @@ pub(crate) use interval_store::IntervalStore;
 pub(crate) use lists::list_path;
 pub use lists::{Lists, NoList};
 pub(crate) use report_log::{Extent, ReportLog};
+pub use votes::id as vote_id;
 pub use wal::records;
 pub(crate) use wal::{WalEntry, WriteAheadLog};
 

@@ -13,7 +13,7 @@ use commonware_utils::{NZU16, NZUsize};
 use gridsum_aggregator::message::MESSAGE_BYTES_MAX;
 use gridsum_aggregator::{ChunkId, Record};
 use gridsum_protocol::wire::DecodeError;
-use gridsum_protocol::{Interval, wire};
+use gridsum_protocol::{Hash, Interval, wire};
 
 /// An open write-ahead log. Each write consumes it, and returns it only on success, since after a failure only opening
 /// it again shows what reached the disk.
@@ -24,6 +24,12 @@ pub(crate) enum WalEntry {
     Record(Record),
     /// Where in the report log a chunk is.
     Chunk(ChunkId, Extent),
+}
+
+impl WalEntry {
+    pub fn digest(&self) -> Hash {
+        wire::digest("gridsum/1 log entry", self)
+    }
 }
 
 impl<E: Runtime> WriteAheadLog<E> {

@@ -22,7 +22,7 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -65,17 +65,30 @@ struct Clearances {
     by_epoch: BTreeMap<u32, Clearance>,
     /// What it has in every epoch, because its operator says so or because no machine can have served before.
     least: Clearance,
+    /// The epochs in which `2f` peers have noted its life.
+    nearly_noted: BTreeSet<u32>,
+    /// Whether `f + 1` peers have named a life that it has not had.
+    has_rival: bool,
 }
 
 impl Clearing {
     pub fn clearance(&self, committee: &Committee) -> Clearance {
-        let Clearances { by_epoch, least } = &*self.0.lock();
+        let Clearances { by_epoch, least, .. } = &*self.0.lock();
         by_epoch.get(&committee.terms().epoch).copied().unwrap_or_default().max(*least)
     }
 
     /// Whether it waits for more peers than any restart does.
     pub fn is_doubtful(&self, committee: &Committee) -> bool {
         matches!(self.clearance(committee), Clearance::Challenged | Clearance::Moving)
+    }
+
+    /// Whether one more note would clear it even if it is in doubt.
+    pub fn lacks_one_note_at_most(&self, committee: &Committee) -> bool {
+        self.0.lock().nearly_noted.contains(&committee.terms().epoch)
+    }
+
+    pub fn has_rival(&self) -> bool {
+        self.0.lock().has_rival
     }
 
     /// Takes the operator's word.
@@ -165,7 +178,7 @@ impl<E: Runtime> LifeKeeper<E> {
     }
 
     fn may_claim(&self) -> bool {
-        let Clearances { by_epoch, least } = &*self.services.lives.0.lock();
+        let Clearances { by_epoch, least, .. } = &*self.services.lives.0.lock();
         self.has_moved || by_epoch.values().chain([least]).any(|it| *it >= Clearance::Moving)
     }
 
@@ -245,8 +258,11 @@ impl<E: Runtime> LifeKeeper<E> {
         }
         let claim = self.claim();
         for (_, committee) in &committees {
-            let is_noted =
-                self.naming(committee, |life| Some(life) == claim) >= committee.threshold().quorum();
+            let notes = self.naming(committee, |life| Some(life) == claim);
+            if notes >= 2 * committee.threshold().faults() {
+                lives.0.lock().nearly_noted.insert(committee.terms().epoch);
+            }
+            let is_noted = notes >= committee.threshold().quorum();
             if is_noted || lives.is_waived() {
                 record.end_move(committee).await?;
             }
@@ -265,7 +281,9 @@ impl<E: Runtime> LifeKeeper<E> {
         for (first, committee) in committees.iter().filter(|(_, it)| lives.clearance(it) < Clearance::Cleared)
         {
             let threshold = committee.threshold();
-            has_moved |= self.naming(committee, |life| !record.has_had(life)) >= threshold.witnesses();
+            let has_rival = self.naming(committee, |life| !record.has_had(life)) >= threshold.witnesses();
+            lives.0.lock().has_rival |= has_rival;
+            has_moved |= has_rival;
             if record.is_blank() {
                 is_late |= self.naming(committee, |life| record.has_had(life)) >= 2 * threshold.faults();
             } else if record.is_unknown_to(committee) {
@@ -278,6 +296,7 @@ impl<E: Runtime> LifeKeeper<E> {
         }
         // Rounds that are open must be in doubt before any can be cleared. The supervisor sees to later ones.
         lives.0.lock().by_epoch.clear();
+        lives.0.lock().nearly_noted.clear();
         record.doubt_through(services.clock.trusted_ms().and_then(|ms| self.membership.last_opened(ms)));
         match has_moved {
             true => record.begin_move(services.monotonic_ms()).await?,

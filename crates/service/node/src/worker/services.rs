@@ -1,5 +1,6 @@
 //! What every part of a worker uses, and none owns: the clock, the threads, the way out to peers, and the disk.
 
+use super::anchoring::Anchoring;
 use super::clock::{MonotonicMs, WorkerClock};
 use super::ingress::Waiting;
 use super::lives::Clearing;
@@ -26,6 +27,7 @@ pub(super) struct Services<E: Runtime> {
     pub archive: Archive<E>,
     pub participation: Participation,
     pub lives: Clearing,
+    pub anchor: Anchoring,
     pub disk: Arc<dyn DiskGauge>,
     /// The reports that no round could take yet.
     pub waiting: Waiting,

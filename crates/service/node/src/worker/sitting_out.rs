@@ -31,6 +31,11 @@ impl SittingOut {
         self.short_logs.insert(interval);
     }
 
+    /// A round that is to recover its log starts afresh.
+    pub fn forget_short_log(&mut self, interval: Interval) {
+        self.short_logs.remove(&interval);
+    }
+
     /// Works out whether the participation record may be out of date, and forgets short logs that no longer matter.
     ///
     /// A machine that is rebuilt gets its key folder, and so the record, from a backup. The signs are an empty data

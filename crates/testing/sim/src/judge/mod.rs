@@ -1,9 +1,10 @@
 //! Holds what can be seen from outside the nodes against the promises.
 //!
 //! It sees the meters' answers (`readings`, `admission`), what readers fetch (`totals`), and every message between workers
-//! (`wire`, `lanes`, `restarts`). It knows every reading and every share, and uses none of the node's code to work out what is right.
+//! (`wire`, `lanes`, `restarts`, `anchors`). It knows every reading and every share, and uses none of the node's code to work out what is right.
 
 mod admission;
+mod anchors;
 mod lanes;
 mod readings;
 mod restarts;
@@ -62,6 +63,8 @@ pub enum Rule {
     Lane,
     /// A restarted node neither writes to its lane nor votes until it has caught up with `2f` peers.
     Restart,
+    /// No status, batch or vote leaves a node before its anchor has it.
+    Anchor,
     /// Once faults are within bounds, every node serves all totals and lists, and every meter has its answer.
     Liveness,
     /// No node panics or gives up.
@@ -89,6 +92,7 @@ pub(crate) struct Judge {
     wire: Mutex<wire::Wire>,
     lanes: Mutex<lanes::Lanes>,
     restarts: Mutex<restarts::Restarts>,
+    anchored: Mutex<anchors::Notes>,
 }
 
 impl Judge {
@@ -105,6 +109,7 @@ impl Judge {
             wire: Mutex::default(),
             lanes: Mutex::default(),
             restarts: Mutex::default(),
+            anchored: Mutex::default(),
             plan,
             stock,
         }

@@ -81,7 +81,7 @@ impl Judge {
                 Rule::List,
                 format!("it serves other reports than interval {interval} lists"),
             );
-        } else if self.plan.role(operator) == Role::Honest {
+        } else if self.plan.role(operator) == Role::Honest || self.plan.clones == Some(operator) {
             totals.keepers.entry((interval, slice)).or_default().insert(operator);
         }
     }

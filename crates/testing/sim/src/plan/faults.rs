@@ -64,6 +64,7 @@ pub(crate) enum Effect {
     /// The engine's journal for this interval is damaged.
     LoseVotes(Interval),
     Pause,
+    Anchor(AnchorFault),
     /// The host's operator commands it to seal interval 0.
     ForceSeal,
     /// The host's operator commands it to take part in the open intervals, if it sits out this one.
@@ -105,6 +106,23 @@ pub(crate) enum Effect {
     },
 }
 
+/// What befalls a host's anchor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum AnchorFault {
+    /// It refuses every call, and restarts when the fault ends.
+    Kill,
+    /// It answers every call, however old, when the fault ends.
+    Pause,
+    /// It restarts at once, on an empty disk.
+    Wipe,
+    /// Each round trip takes this much longer.
+    Slow { ms: u64 },
+    /// Its machine goes back to this time.
+    Restore { since_ms: u64, with_memory: bool },
+    /// Until the fault ends the host uses another: a copy that starts now, or a blank one that has long been up.
+    Replace { is_copy: bool },
+}
+
 /// What a killed process finds gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Loss {
@@ -140,6 +158,12 @@ impl Effect {
             Self::LoseReports(_) => "fault.lost_reports",
             Self::LoseVotes(_) => "fault.lost_votes",
             Self::Pause => "fault.pauses",
+            Self::Anchor(AnchorFault::Kill) => "fault.killed_anchors",
+            Self::Anchor(AnchorFault::Pause) => "fault.paused_anchors",
+            Self::Anchor(AnchorFault::Wipe) => "fault.wiped_anchors",
+            Self::Anchor(AnchorFault::Slow { .. }) => "fault.slow_anchors",
+            Self::Anchor(AnchorFault::Restore { .. }) => "fault.restored_anchors",
+            Self::Anchor(AnchorFault::Replace { .. }) => "fault.replaced_anchors",
             Self::Busy { .. } => "fault.busy_readers",
             Self::FullDisk => "fault.full_disks",
             Self::FailingSyncs => "fault.failing_syncs",

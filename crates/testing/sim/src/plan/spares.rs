@@ -67,7 +67,7 @@ impl Plan {
 }
 
 impl Draft {
-    fn stand_in(&mut self, hosts: Hosts, spare: Loss, spare_ms: u64, back_ms: u64) {
+    pub(super) fn stand_in(&mut self, hosts: Hosts, spare: Loss, spare_ms: u64, back_ms: u64) {
         self.strike(hosts, Effect::Kill(spare), Start::At(spare_ms), Some(200));
         let first = Loss::Machine { since_ms: spare_ms - 1, with_memory: true };
         self.strike(hosts, Effect::Kill(first), Start::At(back_ms), Some(200));

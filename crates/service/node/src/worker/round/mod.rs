@@ -1,12 +1,14 @@
 //! One open interval. The `driver` feeds the state machine its events, and starts its `jobs`. The `writer` carries out
-//! its actions once the writes before them are synced, and sends its answers to the open `requests`.
+//! its actions once the writes before them are synced and in its `cell` at the anchor, and sends its answers to the open `requests`.
 
+mod cell;
 mod chunk_cache;
 mod driver;
 mod jobs;
 mod requests;
 mod writer;
 
+pub(super) use cell::Refused;
 pub(super) use driver::spawn;
 
 use super::ingress::AdmissionQueue;

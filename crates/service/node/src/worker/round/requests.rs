@@ -27,6 +27,11 @@ impl Requests {
         }
     }
 
+    /// Hangs up on a request.
+    pub fn abandon(&mut self, request: RequestId) {
+        self.open.remove(&request);
+    }
+
     /// Sends a request some of its answers, each with the position of its report in that request.
     pub fn answer(&mut self, request: RequestId, answers: Vec<(u16, Answer)>) {
         let Some((sender, remaining)) = self.open.get_mut(&request) else { return };

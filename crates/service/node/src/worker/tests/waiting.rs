@@ -603,15 +603,19 @@ fn in_a_stall_no_flood_keeps_out_a_report_that_needs_a_change_which_waits() {
     });
 }
 
-/// No change has been applied for, so the stuck interval can adopt none.
+/// The stuck interval may adopt a change, so no node knows the terms of one a whole notice later.
+///
+/// Pins a limit: journal/bugs/bug-stuck-interval-delays-totals.md.
 #[test]
-#[should_panic(expected = "known issue: stuck-interval-delays-totals")]
-fn one_undecided_interval_holds_up_no_later_one() {
+fn one_undecided_interval_holds_up_those_beyond_the_notice() {
     Runner::default().start(async |context| {
         let site = Site::new(context, Arc::new(Unmeasured)).await;
         (1..BEYOND).for_each(|interval| site.publish(interval));
         site.wait_until(site.schedule().cutoff(BEYOND)).await;
-        assert!(site.worker.progress().contains_key(&BEYOND), "known issue: stuck-interval-delays-totals");
+        assert!(!site.worker.progress().contains_key(&BEYOND));
+        site.publish(0);
+        site.wait(1_000).await;
+        assert!(site.worker.progress().contains_key(&BEYOND));
     });
 }
 

@@ -1,0 +1,135 @@
+//! What a worker makes of its anchor, beyond each round's own cell.
+//!
+//! An anchor's *no* always holds. Its *yes* counts only while it is known to have missed nothing, which `voucher` finds
+//! out. Then it can stand in for a fifth peer, and give a worker that has lost its log the heads to follow again.
+
+mod voucher;
+
+pub(super) use voucher::Voucher;
+
+use super::{Membership, Services};
+use crate::Runtime;
+use crate::store::StoreError;
+use gridsum_aggregator::Anchored;
+use gridsum_anchor::{Client, Stamp, Topic};
+use gridsum_protocol::lane::Head;
+use gridsum_protocol::{Interval, UnixMs, wire};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+
+/// How long after a start the anchor may stand in for a peer. Peers that are there have answered by then, and their word
+/// does not rest on one machine.
+pub(super) const STAND_IN_MS: u64 = 5_000;
+
+#[derive(Default)]
+pub(super) struct Anchoring {
+    /// `None` if the operator has no anchor.
+    pub client: Option<Client>,
+    /// The anchor has seen all that this worker has said since then, on any machine.
+    whole_since: Mutex<Option<UnixMs>>,
+    /// When the process started, by the monotonic clock.
+    started_ms: u64,
+    lapses: Mutex<BTreeMap<Interval, Lapse>>,
+}
+
+/// What becomes of an interval whose cell the disk does not account for.
+#[derive(Clone)]
+pub(super) enum Lapse {
+    /// It is sat out, for this reason.
+    Refused(String),
+    /// Its round follows the heads that the cell had at this stamp, and says nothing until it has.
+    Following(Stamp, Vec<Head>),
+}
+
+/// Why an interval cannot be rejoined without risk.
+#[derive(Debug, thiserror::Error)]
+pub enum Unfollowable {
+    /// The settings name no anchor.
+    #[error("it has no anchor")]
+    NoAnchor,
+    /// It may have missed a write.
+    #[error(
+        "its anchor cannot vouch for interval {0}: it is new to this machine, or has not been up since that opened"
+    )]
+    Unvouched(Interval),
+    /// Heads do not tell how it voted.
+    #[error("it has voted in interval {0}, and peers cannot tell it how")]
+    Voted(Interval),
+    /// Its disk is not known to lack anything.
+    #[error("in interval {0} it waits for peers, and has no lost log to recover")]
+    Waits(Interval),
+    /// The record cannot be written.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl Anchoring {
+    pub fn new(client: Option<Client>, started_ms: u64) -> Self {
+        Self { client, started_ms, ..Self::default() }
+    }
+
+    pub fn lapse(&self, interval: Interval) -> Option<Lapse> {
+        self.lapses.lock().get(&interval).cloned()
+    }
+
+    pub fn note_refusal(&self, interval: Interval, reason: String) {
+        self.lapses.lock().insert(interval, Lapse::Refused(reason));
+    }
+
+    /// Notes that a round has followed the cell's heads.
+    pub fn end_lapse(&self, interval: Interval) {
+        self.lapses.lock().remove(&interval);
+    }
+
+    /// Takes the operator's word. A round that is following hears of it from the record.
+    pub fn waive(&self, intervals: &[Interval]) {
+        self.lapses.lock().retain(|interval, _| !intervals.contains(interval));
+    }
+
+    pub fn forget_before(&self, oldest_live: Interval) {
+        self.lapses.lock().retain(|interval, _| *interval >= oldest_live);
+    }
+
+    pub fn has_missed_nothing_since(&self, opening: UnixMs) -> bool {
+        self.whole_since.lock().is_some_and(|since| since <= opening)
+    }
+}
+
+/// Whether the anchor stands in for the fifth peer in an interval, if it finds the round's disk whole.
+pub(super) fn may_stand_in<E: Runtime>(
+    services: &Services<E>,
+    membership: &Membership,
+    interval: Interval,
+) -> bool {
+    services.anchor.has_missed_nothing_since(membership.opening(interval))
+        && services.monotonic_ms() >= services.anchor.started_ms + STAND_IN_MS
+        && services.lives.lacks_one_note_at_most(&membership.committee_at(interval))
+}
+
+/// Has a round opened for an interval that is sat out, to fetch from peers all that the cell says was followed.
+///
+/// Every ack rested on those batches, and the own lane is among them. So the round cannot contradict itself, unless it has
+/// voted. But it has lost any reports that it had not yet passed, and its lane will end without them.
+pub(super) async fn follow<E: Runtime>(
+    services: &Services<E>,
+    membership: &Membership,
+    interval: Interval,
+) -> Result<(), Unfollowable> {
+    let (anchor, opening) = (&services.anchor, membership.opening(interval));
+    let client = anchor.client.as_ref().ok_or(Unfollowable::NoAnchor)?;
+    if matches!(anchor.lapse(interval), Some(Lapse::Following(..))) {
+        return Ok(());
+    }
+    let read = client.read(Topic::Interval(interval)).await;
+    let is_vouched =
+        anchor.has_missed_nothing_since(opening) && read.about.up_since(services.now()) <= opening;
+    let cell = wire::decode_versioned::<Anchored>(&read.cell.content).ok().filter(|_| is_vouched);
+    let Anchored { heads, votes, .. } = cell.ok_or(Unfollowable::Unvouched(interval))?;
+    if !votes.is_empty() {
+        return Err(Unfollowable::Voted(interval));
+    }
+    services.participation.disown_log(interval).await?;
+    anchor.lapses.lock().insert(interval, Lapse::Following(read.cell.stamp(), heads));
+    tracing::warn!(interval, "fetching from peers what its anchor says that it had followed");
+    Ok(())
+}

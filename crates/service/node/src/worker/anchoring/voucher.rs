@@ -1,0 +1,120 @@
+//! Finds out since when the anchor has seen all that this worker has said.
+//!
+//! That it has been up is not enough. A spare's own anchor can have been up all along and know nothing, and one that was
+//! copied or restored with its site knows only the past. So the worker keeps a cell that names its life and the anchor's
+//! start. Only a machine that peers have cleared begins that cell, and any break begins it anew.
+
+use super::follow;
+use crate::worker::clock::MonotonicMs;
+use crate::worker::lives::{Clearance, committees};
+use crate::worker::supervisor::Withheld;
+use crate::worker::{Membership, Services};
+use crate::{Life, Runtime};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_anchor::{Client, Topic};
+use gridsum_protocol::{Interval, UnixMs, wire};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// How often the cell is renewed while nothing changes.
+const RENEW_MS: u64 = 10_000;
+/// The anchor's start is worked out from its uptime, and so seems to move by a round trip and by the clocks' differences.
+/// One that was resumed from a snapshot seems to have started later by all the time that it has lost.
+const START_SLACK_MS: u64 = 2_000;
+
+/// The content of the cell.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Acquaintance {
+    /// The last machine to have used this anchor without a break.
+    life: Life,
+    since: UnixMs,
+    /// An anchor that seems to have started after this is not the one that took the write.
+    started_by: UnixMs,
+}
+
+/// What the worker knows of its own machine.
+#[derive(Clone, Copy, PartialEq)]
+struct Machine {
+    life: Option<Life>,
+    is_cleared: bool,
+    /// Peers have told of another machine, which may have had another anchor.
+    has_rival: bool,
+}
+
+pub(in crate::worker) struct Voucher<E: Runtime> {
+    pub services: Arc<Services<E>>,
+    pub membership: Membership,
+    pub withheld: watch::Receiver<Withheld>,
+}
+
+impl<E: Runtime> Voucher<E> {
+    pub async fn run(self, context: E, client: Client) {
+        let mut last: Option<(Machine, MonotonicMs)> = None;
+        let mut recovering = None;
+        loop {
+            let (machine, now) = (self.machine(), self.services.monotonic_ms());
+            let is_due = last.is_none_or(|(before, at)| before != machine || now >= at + RENEW_MS);
+            if is_due && self.services.clock.trusted_ms().is_some() {
+                let is_broken = machine.has_rival && last.is_none_or(|(before, _)| !before.has_rival);
+                let since = self.renew(&client, machine, is_broken).await;
+                *self.services.anchor.whole_since.lock() = since;
+                last = Some((machine, now));
+                recovering = self.recover(recovering).await;
+            }
+            context.sleep(PERIOD).await;
+        }
+    }
+
+    /// Starts to recover an interval that holds up later ones, unless it has `begun` to. Returns the last that it began.
+    ///
+    /// It waits so long because its lane will end without the reports that it has lost, and liars could use that lane to
+    /// leave out a reading that two slow honest peers hold.
+    async fn recover(&self, begun: Option<Interval>) -> Option<Interval> {
+        let Some(interval) = self.withheld.borrow().holding_up.filter(|it| Some(*it) != begun) else {
+            return begun;
+        };
+        let Err(why) = follow(&self.services, &self.membership, interval).await else {
+            return Some(interval);
+        };
+        tracing::warn!(
+            interval,
+            "it holds up later intervals, and only `gridsum rejoin --accept-risk` can end that: {why}"
+        );
+        begun
+    }
+
+    fn machine(&self) -> Machine {
+        let (record, lives) = (&self.services.participation, &self.services.lives);
+        let least = committees(&self.membership, record).iter().map(|(_, it)| lives.clearance(it)).min();
+        Machine {
+            life: record.life(),
+            is_cleared: least >= Some(Clearance::Cleared),
+            has_rival: lives.has_rival(),
+        }
+    }
+
+    /// Writes the cell again, and returns since when it has had no break.
+    async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<UnixMs> {
+        let read = client.read(Topic::Machine).await;
+        let now = self.services.now();
+        let up_since = read.about.up_since(now);
+        let own = wire::decode_versioned::<Acquaintance>(&read.cell.content).ok();
+        let own = own.filter(|it| self.services.participation.has_had(it.life));
+        let unbroken = own.filter(|it| up_since <= it.started_by && !is_broken);
+        let started_by = now.min(up_since + START_SLACK_MS);
+        let next = match (unbroken, machine.life) {
+            (Some(known), life) => {
+                Some(Acquaintance { life: life.unwrap_or(known.life), started_by, ..known })
+            }
+            (None, Some(life)) if machine.is_cleared => Some(Acquaintance { life, since: now, started_by }),
+            // The break must outlast this process.
+            (None, _) if own.is_some() => None,
+            (None, _) => return None,
+        };
+        let content = next.as_ref().map(wire::encode_versioned).unwrap_or_default();
+        let written = client.write(Topic::Machine, read.cell.stamp(), content, 0).await.ok()?;
+        next.filter(|_| written.about.store == read.about.store && !written.was_behind).map(|it| it.since)
+    }
+}

@@ -1,0 +1,166 @@
+//! The themes in which every operator has an anchor. They have seeds of their own, and any other plan can be given anchors too.
+
+use super::attacks::{self, Theme};
+use super::restores::PUBLISHED_MS;
+use super::{
+    AnchorFault, Anchors, Cue, Draft, Effect, Hosts, Loss, Plan, Role, Start, one_of, restores, weighted,
+};
+use crate::stock::{Kind, NOTICE_INTERVALS, Pick};
+use crate::town::METERS;
+use rand::RngExt;
+
+/// Each with its weight.
+pub(super) const THEMES: &[(Theme, u32)] = &[
+    (("plan.failing_anchors", Draft::failing_anchors), 8),
+    (("plan.crash_ahead_of_the_anchor", Draft::crash_ahead_of_the_anchor), 1),
+    (("plan.resumed_machine", Draft::resumed_machine), 2),
+    (("plan.restored_together", Draft::restored_together), 2),
+    (("plan.live_clones", Draft::live_clones), 2),
+    (("plan.restored_site", Draft::restored_site), 1),
+    (("plan.spare_with_its_own_anchor", Draft::spare_with_its_own_anchor), 1),
+    (("plan.boot_beside_absent", Draft::boot_beside_absent), 2),
+];
+
+impl Plan {
+    /// The same plan with other anchors, or with none.
+    pub fn with_anchors(self, anchors: Anchors) -> Self {
+        Self { anchors, ..self }
+    }
+
+    /// The same plan, with every anchor's round trip this much longer throughout.
+    pub fn with_slow_anchors(mut self, ms: u64) -> Self {
+        self.anchor_ms = ms;
+        self.with_anchors(Anchors::Kept)
+    }
+
+    /// `f` operators are gone for good, and one more loses its data amid interval 0. Nobody helps, and the run goes on until
+    /// that interval would hold up later ones. Its anchor may have restarted meanwhile.
+    pub fn wiped_beside_absent(seed: u64, has_anchor_restarted: bool) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, NOTICE_INTERVALS + 2);
+        [0, NOTICE_INTERVALS + 1].into_iter().for_each(|interval| draft.add_every_meter(interval));
+        let gone = draft.cast_all(Role::Unreliable);
+        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (wiped, at_ms) = (draft.split_honest(1).0, draft.plan.schedule.cutoff(0) - 100);
+        draft.strike(wiped, Effect::Kill(Loss::Everything), Start::At(at_ms), Some(200));
+        if has_anchor_restarted {
+            draft.strike(wiped, Effect::Anchor(AnchorFault::Kill), Start::At(at_ms), Some(100));
+        }
+        draft.plan
+    }
+}
+
+impl Draft {
+    /// Any other theme, and meanwhile any number of anchors die, hang, crawl or lose their disks.
+    fn failing_anchors(&mut self) {
+        let themes = weighted(&mut self.rng, &[(attacks::THEMES, 3), (&restores::THEMES[1..2], 1)]);
+        weighted(&mut self.rng, themes).1(self);
+        self.plan.owes_receipts = false;
+        for _ in 0..self.rng.random_range(1..=3) {
+            let hosts = if self.rng.random_bool(0.2) { self.plan.everyone() } else { self.some_sites(0.4) };
+            let slow = AnchorFault::Slow { ms: one_of(&mut self.rng, &[40, 300, 1_500]) };
+            let fault =
+                one_of(&mut self.rng, &[AnchorFault::Kill, AnchorFault::Pause, AnchorFault::Wipe, slow]);
+            let (start, lasts_ms) = (self.some_start(hosts), self.rng.random_range(1..12_000));
+            self.strike(hosts, Effect::Anchor(fault), start, Some(lasts_ms));
+        }
+    }
+
+    /// Nodes crash while their anchors are down, so that their disks have what the anchors lack.
+    fn crash_ahead_of_the_anchor(&mut self) {
+        self.busy_intervals().into_iter().for_each(|interval| self.add_every_meter(interval));
+        let count = self.rng.random_range(1..=self.plan.threshold.size());
+        let (hosts, cue) = (self.split_honest(count).0, one_of(&mut self.rng, &Cue::STEPS[..6]));
+        let after = |after_ms| Start::On { cue, interval: 0, by: self.plan.everyone(), after_ms };
+        let (down, crash) = (after(0), after(self.rng.random_range(0..1_000)));
+        self.strike(hosts, Effect::Anchor(AnchorFault::Kill), down, Some(1_100));
+        self.strike(hosts, Effect::Kill(Loss::Unsynced), crash, Some(1_100));
+    }
+
+    /// As `restored_machine`, but with its memory, and from any moment up to the vote. Only its anchor can tell.
+    fn resumed_machine(&mut self) {
+        let (resumed, resume_ms) = self.two_sides(0, 0);
+        let since_ms = self.rng.random_range(0..self.plan.schedule.cutoff(0) + 200);
+        let loss = Loss::Machine { since_ms, with_memory: true };
+        self.strike(resumed, Effect::Kill(loss), Start::At(resume_ms), Some(200));
+    }
+
+    /// `f + 1` honest operators publish with `f` liars, and are all restored. The liars deny everything for a while.
+    fn restored_together(&mut self) {
+        let twins = self.cast_all(Role::Twins);
+        let (restored, unaware) = self.split_honest(self.plan.threshold.witnesses());
+        let (first_copies, second_copies) = self.copies(self.plan.hosts_of(twins));
+        let earlier = restored.with(first_copies);
+        let (restore_ms, later) = (self.split_readings(earlier) + PUBLISHED_MS, unaware.with(second_copies));
+        self.partition(earlier, later, Start::At(0), Some(restore_ms));
+        let others = self.plan.everyone().without(first_copies);
+        self.partition(first_copies, others, Start::At(restore_ms), Some(PUBLISHED_MS));
+        let since_ms = self.rng.random_range(0..self.plan.schedule.close(0));
+        let loss = Loss::Machine { since_ms, with_memory: false };
+        self.strike(restored, Effect::Kill(loss), Start::At(restore_ms), Some(200));
+    }
+
+    /// Two copies of an honest operator run at once with one anchor, each with `f` honest operators and the `f` liars.
+    fn live_clones(&mut self) {
+        let twins = self.cast_all(Role::Twins);
+        let clones = self.cast(Role::Twins);
+        self.plan.clones = Some(clones);
+        let (first_copies, _) = self.copies(self.plan.hosts_of(twins.iter().chain([clones]).collect()));
+        let one_side = self.split_honest(self.plan.threshold.faults()).0.with(first_copies);
+        let heal_ms = self.split_readings(one_side) + PUBLISHED_MS;
+        self.partition(one_side, self.plan.everyone().without(one_side), Start::At(0), Some(heal_ms));
+    }
+
+    /// The anchor goes back with the machine, and says yes. The other rules must stop it.
+    fn restored_site(&mut self) {
+        let (restored, restore_ms) = self.two_sides(0, 0);
+        let since_ms = self.rng.random_range(0..self.plan.schedule.cutoff(0) - 500);
+        let anchor = AnchorFault::Restore { since_ms, with_memory: self.rng.random() };
+        self.strike(
+            restored,
+            Effect::Kill(Loss::Machine { since_ms, with_memory: false }),
+            Start::At(restore_ms),
+            Some(200),
+        );
+        self.strike(restored, Effect::Anchor(anchor), Start::At(restore_ms), Some(0));
+    }
+
+    /// A spare that one side never hears has a blank anchor that has been up all along, or a copy of the first. It must not
+    /// serve, since the first machine and its anchor would know nothing of that.
+    fn spare_with_its_own_anchor(&mut self) {
+        let (hosts, back_ms) = self.two_sides(1, 0);
+        let anchor = AnchorFault::Replace { is_copy: self.rng.random() };
+        self.stand_in(hosts, Loss::Move, 1_000, back_ms);
+        self.strike(hosts, Effect::Anchor(anchor), Start::At(1_100), Some(back_ms - 1_000));
+    }
+
+    /// `f` operators are gone for good, and one more reboots or moves at any moment. That needs nobody.
+    fn boot_beside_absent(&mut self) {
+        self.busy_intervals().into_iter().for_each(|interval| self.add_meters(interval));
+        let gone = self.cast_all(Role::Unreliable);
+        self.strike(self.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (booted, loss) = (self.split_honest(1).0, one_of(&mut self.rng, &[Loss::Boot, Loss::Move]));
+        let (start, down_ms) = (self.some_start(booted), self.rng.random_range(1..3_000));
+        self.strike(booted, Effect::Kill(loss), start, Some(down_ms));
+    }
+
+    /// The first and the second copies among these hosts.
+    fn copies(&self, hosts: Hosts) -> (Hosts, Hosts) {
+        let second = hosts.iter().filter(|host| self.plan.is_second(*host)).collect();
+        (hosts.without(second), second)
+    }
+
+    /// Has all meters report once, and one only to these hosts, so that two sides would sign two totals. Returns the cutoff.
+    fn split_readings(&mut self, side: Hosts) -> u64 {
+        let (lone, schedule) = (Pick { interval: 0, ..self.lone_report() }, self.plan.schedule);
+        self.plan.intervals = 1;
+        let crowd = (0..METERS).filter(|&meter| meter != lone.meter);
+        self.send_to_all(
+            schedule.close(0),
+            0,
+            crowd.map(|meter| Pick { meter, kind: Kind::Honest, ..lone }).collect(),
+        );
+        self.send_once(schedule.cutoff(0) - 500, lone, side);
+        schedule.cutoff(0)
+    }
+}

@@ -1,0 +1,138 @@
+//! Operators with anchors: what those stop, what they spare a person, and that no fault of theirs costs more than time.
+
+use gridsum_sim::{
+    ACCIDENT_SEEDS, ANCHOR_SEEDS, Anchors, HANDOVER_SEEDS, Outcome, Plan, RELAY_SEEDS, RESTORE_SEEDS, Rule,
+    STALL_SEEDS, campaign, run,
+};
+use rayon::prelude::*;
+
+fn has_reached(outcome: &Outcome, path: &str) -> bool {
+    outcome.counts.get(path).is_some_and(|count| *count > 0)
+}
+
+fn broken_rule(plan: Plan, anchors: Anchors) -> Option<Rule> {
+    run(&plan.with_anchors(anchors), false).violation.map(|violation| violation.rule)
+}
+
+/// The first plans of a theme.
+fn plans(theme: &str, count: usize) -> Vec<Plan> {
+    ANCHOR_SEEDS.map(Plan::from_seed).filter(|plan| plan.theme() == theme).take(count).collect()
+}
+
+/// Plays each plan with anchors, which must keep every promise and stop a node, and without, which must give some a second total.
+fn only_anchors_stop(plans: Vec<Plan>) {
+    let play = |plan: Plan| {
+        let outcome = run(&plan.clone().with_anchors(Anchors::Kept), false);
+        assert_eq!(outcome.violation, None, "{plan}");
+        let is_stopped = has_reached(&outcome, "round.refused_by_the_anchor");
+        is_stopped
+            && broken_rule(plan.without_blame_for_returns(), Anchors::Declined) == Some(Rule::Agreement)
+    };
+    assert!(plans.into_par_iter().map(play).filter(|has_struck| *has_struck).count() > 0);
+}
+
+#[test]
+fn seeds_with_anchors_keep_every_promise() {
+    let summary = campaign(ANCHOR_SEEDS.start..ANCHOR_SEEDS.start + 60, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    let faults =
+        ["killed", "paused", "wiped", "slow", "restored", "replaced"].map(|it| format!("fault.{it}_anchors"));
+    for path in
+        faults.iter().map(String::as_str).chain(["anchor.deeds_checked", "anchor.fills", "anchor.retries"])
+    {
+        assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
+    }
+}
+
+#[test]
+fn a_machine_that_is_restored_with_its_memory_helps_to_no_second_total() {
+    let restored = RESTORE_SEEDS.map(Plan::from_seed).filter(|plan| plan.theme() == "plan.restored_machine");
+    only_anchors_stop(restored.take(3).map(Plan::with_memory_in_snapshots).collect());
+    only_anchors_stop(plans("plan.resumed_machine", 3));
+}
+
+#[test]
+fn three_operators_that_are_restored_together_help_to_no_second_total() {
+    only_anchors_stop(plans("plan.restored_together", 3));
+}
+
+#[test]
+fn two_live_clones_help_to_no_second_total() {
+    only_anchors_stop(plans("plan.live_clones", 3));
+}
+
+#[test]
+fn a_spare_that_starts_early_with_no_record_helps_to_no_second_total() {
+    only_anchors_stop(vec![Plan::unheard_spare(1, true, true)]);
+}
+
+#[test]
+fn an_anchor_that_is_restored_with_its_site_or_is_a_spares_own_stands_in_for_nobody() {
+    let plans = [plans("plan.restored_site", 4), plans("plan.spare_with_its_own_anchor", 4)].concat();
+    plans.into_par_iter().for_each(|plan| {
+        let outcome = run(&plan, false);
+        assert_eq!(outcome.violation, None, "{plan}");
+        assert!(has_reached(&outcome, "round.sat_out"), "{plan}");
+    });
+}
+
+#[test]
+fn what_holds_without_anchors_holds_with_them_and_with_ones_that_forget_everything() {
+    let ranges = [
+        (0, 30),
+        (RESTORE_SEEDS.start, 12),
+        (STALL_SEEDS.start, 6),
+        (RELAY_SEEDS.start, 3),
+        (ACCIDENT_SEEDS.start, 3),
+        (HANDOVER_SEEDS.start, 2),
+    ];
+    let mut plans = Vec::from_iter(
+        ranges.into_iter().flat_map(|(first, count)| first..first + count).map(Plan::from_seed),
+    );
+    plans.extend([false, true].map(|it| Plan::served_elsewhere(0, it)));
+    plans.extend([false, true].map(|it| Plan::unheard_spare(1, it, !it)));
+    plans.extend([false, true].map(|it| Plan::restart_in_the_vote(0, it)));
+    plans.extend([
+        Plan::spare_across_a_handover(1),
+        Plan::rollback_between_acks(0),
+        Plan::reboots_before_the_vote(0),
+    ]);
+    plans.extend([Plan::late_first_start(3), Plan::boot_between_intervals(0, true, true)]);
+    let plans = plans
+        .iter()
+        .flat_map(|plan| [Anchors::Kept, Anchors::Forgetful].map(|it| plan.clone().with_anchors(it)));
+    let failure = |plan: Plan| run(&plan, false).violation.map(|violation| format!("{violation}\n{plan}"));
+    let failures: Vec<_> =
+        Vec::from_iter(plans).into_par_iter().with_max_len(1).filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn beside_absent_operators_a_reboot_or_a_move_needs_nobody_unless_the_anchor_has_forgotten() {
+    let plans =
+        [plans("plan.boot_beside_absent", 4), vec![Plan::boot_between_intervals(0, true, false)]].concat();
+    let play = |plan: Plan| {
+        assert_eq!(broken_rule(plan.clone(), Anchors::Kept), None, "{plan}");
+        broken_rule(plan, Anchors::Forgetful)
+    };
+    assert_eq!(plans.into_par_iter().map(play).collect::<Vec<_>>(), [Some(Rule::Liveness); 5]);
+}
+
+/// The anchor has never known this machine, and might be a spare's own.
+#[test]
+fn beside_two_absent_operators_a_late_first_start_waits_even_with_an_anchor() {
+    for anchors in [Anchors::Kept, Anchors::Declined] {
+        let broken = |late, absent| broken_rule(Plan::late_first_start_beside(late, absent), anchors);
+        assert_eq!([broken(0, 2), broken(1, 1), broken(1, 2)], [None, None, Some(Rule::Liveness)]);
+    }
+}
+
+#[test]
+fn a_lost_log_that_holds_up_later_intervals_is_recovered_if_the_anchor_has_stayed_up() {
+    (0..3).into_par_iter().for_each(|seed| {
+        let outcome = run(&Plan::wiped_beside_absent(seed, false), false);
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        assert!(has_reached(&outcome, "anchor.recoveries"), "seed {seed}");
+    });
+    assert_eq!(broken_rule(Plan::wiped_beside_absent(0, true), Anchors::Kept), Some(Rule::Liveness));
+}
