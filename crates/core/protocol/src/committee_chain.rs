@@ -11,7 +11,7 @@ use core::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 /// Totals are promised within this long of the cutoff.
-const PUBLISHING_MS: u64 = 60_000;
+pub const PUBLISHING_MS: u64 = 60_000;
 /// A change may take this much of that time.
 const ADOPTING_MS: u64 = PUBLISHING_MS / 2;
 /// A reader's clock may be this slow before totals seem to come from the future.

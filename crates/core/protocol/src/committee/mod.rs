@@ -4,7 +4,7 @@
 mod prepared;
 mod terms;
 
-pub use terms::{Member, Terms, WORKERS_MAX, Worker, authority_hash};
+pub use terms::{Member, OPEN_INTERVALS_MAX, Terms, WORKERS_MAX, Worker, authority_hash};
 
 use crate::keys::{Endorsement, OperatorSecrets, PublicKey, Signature};
 use crate::schedule::Schedule;

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most workers that one operator may run.
 pub const WORKERS_MAX: usize = 64;
+/// The most unpublished intervals that operators work on at once, however long the notice is.
+pub const OPEN_INTERVALS_MAX: Interval = 64;
 
 /// What the members of a committee agree to for one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

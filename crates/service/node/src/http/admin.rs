@@ -10,6 +10,7 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use gridsum_http::Refusal;
+use gridsum_protocol::committee::OPEN_INTERVALS_MAX;
 use gridsum_protocol::outage::Coverage;
 use gridsum_protocol::status::Status;
 use gridsum_protocol::totals::Publication;
@@ -68,6 +69,7 @@ impl Snapshot {
         self.gauge("sat_out_intervals", help, status.sitting_out.len() as f64);
         let opened = node.worker.membership.last_opened(status.now_ms).map_or(0, |last| last + 1);
         let left = node.worker.membership.configuration().horizon().saturating_sub(opened);
+        let left = left.min(OPEN_INTERVALS_MAX.saturating_sub(undecided as u64));
         let help = "How many more intervals can open before the oldest unpublished one holds up all others.";
         self.gauge("intervals_left", help, left as f64);
         self.gauge("backlog_reports", "Reports that have arrived and are not yet judged.", backlog as f64);

@@ -5,6 +5,7 @@ use super::{Worker, neighbours};
 use crate::Runtime;
 use crate::store::Held;
 use gridsum_aggregator::{Peer, Progress};
+use gridsum_protocol::committee_chain::PUBLISHING_MS;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::status::{Dropped, OpenInterval, PeerStatus, Status};
 use gridsum_protocol::{Interval, Operator};
@@ -102,13 +103,16 @@ impl<E: Runtime> Worker<E> {
 
     /// Fails if any interval that is due a round has none. An operator takes `ready` to mean that the others can count
     /// on this worker.
-    fn has_its_rounds(&self) -> Result<(), String> {
+    pub(super) fn has_its_rounds(&self) -> Result<(), String> {
         let (configuration, withheld) = (self.membership.configuration(), self.withheld.borrow());
         if withheld.settled + 1 < configuration.settled {
             return Err(format!("catching up from interval {}", withheld.settled));
         }
         let schedule = *self.membership.committee_at(configuration.settled).schedule();
-        if self.now() >= schedule.close(configuration.horizon()) {
+        let horizon = configuration.horizon().min(withheld.first_without_place.unwrap_or(Interval::MAX));
+        // Under a cutoff that outlasts the notice, some interval always waits. That is a fault only once totals are late.
+        let (full, cutoff) = (schedule.close(horizon), schedule.cutoff(configuration.settled));
+        if self.now() >= if full > cutoff { full } else { cutoff.saturating_add(PUBLISHING_MS) } {
             return Err(format!(
                 "it can open no more intervals until interval {} is published; run `gridsum status`",
                 configuration.settled

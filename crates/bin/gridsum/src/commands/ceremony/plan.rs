@@ -67,7 +67,7 @@ pub struct Terms {
     /// How long after the close meters spread their sends over [default: half of a new cutoff, or as in the epoch before]
     #[arg(long, value_name = "DURATION")]
     window: Option<SignedDuration>,
-    /// How many intervals after its adoption a change takes effect. Also how many may be undecided at once
+    /// How many intervals after its adoption a change takes effect. Also how many may be undecided at once, up to 64
     #[arg(long, value_name = "INTERVALS", default_value_t = 12)]
     notice: Interval,
     /// The fewest meters that a total may cover [default: 50, or as in the epoch before]
@@ -101,6 +101,7 @@ impl Terms {
             "a coverage below {COVERAGE_DEFAULT_PERCENT}% needs --allow-low-coverage"
         );
         Flaw::check_plan(plan, &draft.roster, now_ms()).map_err(CeremonyError::from)?;
+        Flaw::check_cutoff(plan, draft.earlier.last()).map_err(CeremonyError::from)?;
         if plan.epoch == 0 && !self.allow_off_grid {
             Flaw::check_grid(&plan.schedule).map_err(CeremonyError::from)?;
         }

@@ -17,6 +17,7 @@ const DISTRICTS_PER_LINE: usize = 4;
 /// The host has checked most of this too, but may not be honest.
 pub fn check(folder: &Folder, plan: &Plan, roster: &Roster, earlier: &[Committee]) -> anyhow::Result<()> {
     Flaw::check_plan(plan, roster, now_ms()).map_err(CeremonyError::from)?;
+    Flaw::check_cutoff(plan, earlier.last()).map_err(CeremonyError::from)?;
     if let Some(previous) = earlier.last() {
         plan.draft()?.may_follow(previous).map_err(CeremonyError::from)?;
     }

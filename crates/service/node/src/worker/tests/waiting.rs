@@ -12,6 +12,7 @@ use gridsum_aggregator::{Phase, Seat};
 use gridsum_crypto::Point;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::Notice;
+use gridsum_protocol::committee::{OPEN_INTERVALS_MAX, Terms};
 use gridsum_protocol::datagram::{Credential, Request};
 use gridsum_protocol::lane::{Batch, Body, Head};
 use gridsum_protocol::manifest::{Item, Manifest};
@@ -62,7 +63,22 @@ impl Site {
     }
 
     async fn with_hook(context: Context, disk: Arc<dyn DiskGauge>, hook: Arc<dyn FaultHook>) -> Self {
-        let (all, roster, secrets) = rehearsal();
+        Self::of(context, rehearsal(), disk, hook).await
+    }
+
+    /// With these terms changed, and with its pads.
+    async fn with_terms(context: Context, change: impl FnOnce(&mut Terms)) -> Self {
+        let mut parts = rehearsal();
+        change(&mut parts.0.terms);
+        Self::of(context, parts, Arc::new(Unmeasured), Arc::new(NoFaults)).await.with_pads()
+    }
+
+    async fn of(
+        context: Context,
+        (all, roster, secrets): (Rehearsal, Roster, Vec<MeterSecret>),
+        disk: Arc<dyn DiskGauge>,
+        hook: Arc<dyn FaultHook>,
+    ) -> Self {
         let recipient = Recipient::new(&all.terms).unwrap();
         let dealer = |(secret, id)| Dealer::new(id, Class::Household, secret, &recipient);
         let meters = Arc::new(secrets.into_iter().zip(0..).map(dealer).collect());
@@ -235,6 +251,42 @@ fn reports_beyond_the_horizon_outlast_a_restart_and_count_once_the_stuck_interva
         site.publish(BEYOND);
         site.wait(1_000).await;
         assert_eq!(site.files().await, 0);
+    });
+}
+
+#[test]
+fn a_long_notice_opens_only_so_many_rounds_and_the_reports_of_later_intervals_wait_for_theirs() {
+    Runner::default().start(async |context| {
+        let mut site = Site::with_terms(context, |terms| {
+            (terms.notice_intervals, terms.schedule) = (Interval::MAX, Schedule::new(6_000, 100, 50));
+        })
+        .await;
+        let (most, late) = (OPEN_INTERVALS_MAX, OPEN_INTERVALS_MAX + 2);
+        site.wait_until(site.schedule().close(late)).await;
+        site.send_by_each_route(0, late).await;
+        site.wait(1_000).await;
+        assert_eq!(Vec::from_iter(site.worker.progress().into_keys()), Vec::from_iter(0..most));
+        assert!(site.worker.has_its_rounds().is_err_and(|why| why.contains("can open no more")));
+
+        // Interval 0 stays undecided, and takes only its own place.
+        (1..=3).for_each(|interval| site.publish(interval));
+        assert_eq!(site.admitted(late).await, 4);
+        assert_eq!(site.worker.progress().keys().last(), Some(&late));
+    });
+}
+
+#[test]
+fn a_cutoff_that_outlasts_the_notice_makes_a_worker_unready_only_once_totals_are_late() {
+    Runner::default().start(async |context| {
+        let site = Site::with_terms(context, |terms| {
+            (terms.notice_intervals, terms.schedule) =
+                (1, Schedule::new(INTERVAL_MS, INTERVAL_MS, 2 * INTERVAL_MS));
+        })
+        .await;
+        site.wait_until(site.schedule().cutoff(0) + 1_000).await;
+        assert_eq!(site.worker.has_its_rounds(), Ok(()));
+        site.wait(60_000).await;
+        assert!(site.worker.has_its_rounds().is_err_and(|why| why.contains("can open no more")));
     });
 }
 
