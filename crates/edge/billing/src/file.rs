@@ -22,6 +22,7 @@ use toml::Spanned;
 const FILE_BYTES_MAX: u64 = 16 << 10;
 /// Twenty years of weeks.
 const PERIODS_MAX: u32 = 1040;
+const PERIODS_IN_A_YEAR_MAX: u32 = 53;
 const WEEKDAYS: [&str; 7] = ["mon", "tue", "wed", "thu", "fri", "sat", "sun"];
 
 /// A calendar, and what its file says besides.
@@ -116,12 +117,38 @@ impl Standing {
             }
         };
         calendar.bands = bands.into_iter().collect();
-        calendar.names = match &mean_prices {
-            Some(means) => (1..=means.len()).map(|rank| format!("spot-{rank}")).collect(),
-            None => file.names().into_iter().map(|name| name.get_ref().clone()).collect(),
-        };
+        calendar.names = file.band_names(mean_prices.as_ref().map(Vec::len));
         calendar.check(committee).map_err(|error| place(file.explain(error, &calendar)))?;
         Ok(Compiled { calendar, mean_prices })
+    }
+
+    /// Checks that a meter can hold every period's calendar. That does not depend on prices.
+    pub fn check_length(&self, committee: &Committee) -> Result<(), FileError> {
+        let file = &self.file;
+        // A year has the longest month, and the day on which the clocks go back.
+        for number in 0..if self.repeats() { PERIODS_IN_A_YEAR_MAX } else { 1 } {
+            let (mut calendar, starts) = file.period(number, committee).map_err(|it| self.place(it))?;
+            let spot = file.spot.as_ref().map(|spot| spot.band_count(file, starts.len()));
+            calendar.names = file.band_names(spot.transpose().map_err(|it| self.place(it))?);
+            let fits = |days: &usize| {
+                let bands = (calendar.first..calendar.midnight(*days)).map(|_| 0).collect();
+                Calendar { days: calendar.days[..*days].into(), bands, ..calendar.clone() }.fits_a_meter()
+            };
+            let (days, most) = (calendar.days.len(), (1..=calendar.days.len()).rev().find(fits).unwrap_or(0));
+            if most < days {
+                let remedy = match PERIOD_DAYS.contains(&most) {
+                    true => "shorten the period".into(),
+                    false => format!("{}, so intervals this short cannot be billed", CalendarError::Period),
+                };
+                let span =
+                    file.every.as_ref().map(Spanned::span).or(file.last_day.as_ref().map(Spanned::span));
+                let what = format!(
+                    "a period of {days} days is too long for a meter, which holds {most} at most; {remedy}"
+                );
+                return Err(self.place(Mistake(span, what)));
+            }
+        }
+        Ok(())
     }
 
     fn place(&self, mistake: Mistake) -> FileError {
@@ -148,6 +175,13 @@ struct File {
 }
 
 impl File {
+    fn band_names(&self, spot_bands: Option<usize>) -> Vec<String> {
+        match spot_bands {
+            Some(count) => (1..=count).map(|rank| format!("spot-{rank}")).collect(),
+            None => self.names().into_iter().map(|name| name.get_ref().clone()).collect(),
+        }
+    }
+
     /// A period's first day, and the day after its last.
     fn days(&self, number: u32) -> Result<Range<Date>, Mistake> {
         let first_day = date(&self.first_day)?;

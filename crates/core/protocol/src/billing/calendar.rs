@@ -130,6 +130,11 @@ impl Calendar {
         }
     }
 
+    /// Whether it is short enough, with every signature that it may come to have.
+    pub fn fits_a_meter(&self) -> bool {
+        wire::encode(self).len() <= CALENDAR_BYTES_MAX - Approval::COUNT_MAX * 96 - 69
+    }
+
     /// Names end up in tables, terminals and web pages, so they are kept plain.
     fn check_names(&self) -> Result<(), CalendarError> {
         let is_plain = |name: &str, most, extra: &[u8]| {
@@ -234,7 +239,7 @@ impl SignedCalendar {
     /// Checks all but the operators' approvals.
     pub fn verify_proposal(&self, committee: &Committee) -> Result<(), CalendarError> {
         self.calendar.check(committee)?;
-        if wire::encode(&self.calendar).len() > CALENDAR_BYTES_MAX - Approval::COUNT_MAX * 96 - 69 {
+        if !self.calendar.fits_a_meter() {
             return Err(CalendarError::TooLong);
         }
         let is_signed = committee.terms().utility.verify(&self.calendar.digest(), &self.utility);
