@@ -87,6 +87,9 @@ def test_an_area_is_the_sum_of_its_districts_and_is_refused_with_any_of_them(pas
         area = pd.read_csv(io.StringIO(printed), dtype={"net_wh": "Int64"})
         assert set(area.district) == {"North"} and parts.isna().any()
         assert area.net_wh.equals(parts.reset_index(drop=True))
+    dark = everywhere(past, None, day(-19), day(-5), [DARK])
+    said = run(past, "--areas", file, "--interval", str(dark[dark.net_wh.isna()].interval.iloc[0])).stdout
+    assert f"{DARK} is refused, with " in said and WELL not in said
     for row, complaint in [("Distrct 004,North", 'is it "District 004"'), (f"{WELL},South", "line 3")]:
         file.write_text(f"district,area\n{WELL},North\n{row}\n")
         assert complaint in run(past, "--areas", file).stderr

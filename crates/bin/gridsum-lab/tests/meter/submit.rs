@@ -81,7 +81,8 @@ fn a_home_learns_its_district_from_its_audit_and_is_warned_of_another() {
     let (said, warning) =
         (audit(""), r#"WARNING: meter 51 is enrolled in district "North", and not in "City""#);
     assert!(said.contains(r#"on the list of district "North""#) && !said.contains("WARNING"), "{said}");
-    assert!(audit("--district City").contains(warning));
+    let said = audit("--district City");
+    assert!(said.contains(warning) && !said.contains("smaller"), "{said}");
 
     // The home had asked for another district than the one that its row was given.
     let key_file = home.folder.join("key.json");

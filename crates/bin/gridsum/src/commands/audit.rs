@@ -69,9 +69,10 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         let fetched = online::audit(runtime.handle(), &reader, &publication, claims, None)?;
         (fetched, runtime.block_on(args.flapping.watch(&reader, publication.interval())))
     };
+    let sizes = audit.district_sizes();
     let conclusion = audit.conclude();
     let code = print(&conclusion, &complaints, watched.as_ref(), args.json);
-    warn_of_other_districts(&args, &conclusion.receipts);
+    warn_of_other_districts(&args, &conclusion.receipts, &sizes);
     if let Some(watched) = watched.filter(|_| conclusion.passed()) {
         watched.ensure_complete()?;
     }
@@ -79,15 +80,17 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
 }
 
 /// The totals are right all the same, so this fails no audit.
-fn warn_of_other_districts(args: &Args, receipts: &[Receipted]) {
+fn warn_of_other_districts(args: &Args, receipts: &[Receipted], sizes: &BTreeMap<String, u64>) {
     let homes = Vec::from_iter(args.receipt.iter().filter_map(|path| Home::around(path)));
     for Receipted { meter, district, .. } in receipts {
         let at_init = homes.iter().find(|home| home.meter == *meter).map(|home| &home.district);
         if let (Some(expected), Some(district)) = (args.district.as_ref().or(at_init), district)
             && expected != district
         {
+            // The move still calls for a warning, since a large district may be full of an attacker's meters.
+            let sizes = sizes.get(district).zip(sizes.get(expected)).map_or_else(String::new, compare);
             eprintln!(
-                "WARNING: meter {} is enrolled in district {}, and not in {}. A smaller district hides a home less well. \
+                "WARNING: meter {} is enrolled in district {}, and not in {}.{sizes} \
                  Ask the utility and an operator why; `gridsum history --json` shows any move.",
                 Label(*meter),
                 Quoted(district),
@@ -95,6 +98,11 @@ fn warn_of_other_districts(args: &Args, receipts: &[Receipted]) {
             );
         }
     }
+}
+
+fn compare((new, old): (&u64, &u64)) -> String {
+    let loss = if new < old { ", and a smaller district hides a home less well" } else { "" };
+    format!(" It has {new} meters against {old}{loss}.")
 }
 
 fn read_receipt(path: &Path) -> anyhow::Result<Receipt> {
@@ -206,4 +214,13 @@ fn to_json(
         "findings_omitted": conclusion.findings_omitted,
         "notes": complaints.iter().map(ToString::to_string).collect::<Vec<_>>(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_smaller_district_is_called_so() {
+        assert_eq!(super::compare((&66, &64)), " It has 66 meters against 64.");
+        assert!(super::compare((&64, &66)).contains("smaller"));
+    }
 }
