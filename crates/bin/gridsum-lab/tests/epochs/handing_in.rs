@@ -73,7 +73,12 @@ fn rows_are_handed_in_again_if_the_operators_were_behind_the_history() {
             let request = client.post(format!("http://{node}/v1/amendments")).headers(headers).body(body);
             request.send().await.unwrap().status()
         };
-        let router = axum::Router::new().route("/v1/amendments", axum::routing::post(take));
+        let pass_on = async move |uri: axum::http::Uri, headers: HeaderMap| {
+            let client = Access::default().client().unwrap().build().unwrap();
+            let response = client.post(format!("http://{node}{uri}")).headers(headers).send().await.unwrap();
+            (response.status(), response.bytes().await.unwrap())
+        };
+        let router = axum::Router::new().route("/v1/amendments", axum::routing::post(take)).fallback(pass_on);
         let listener = it.runtime.block_on(TcpListener::bind(it.upload_address((operator, 0)))).unwrap();
         it.runtime.spawn(axum::serve(listener, router).into_future());
     }

@@ -156,6 +156,17 @@ impl TokenHolder {
         self.quota.number
     }
 
+    /// Whether the token is the utility's, at a server that takes tokens.
+    pub fn is_utility(&self) -> bool {
+        self.quota.number == 0
+    }
+
+    /// Charges for a long response, until that has left the process.
+    pub fn reserve(&self, bytes: usize) -> Result<(), Refusal> {
+        self.charge.lock().merge(self.quota.charge(bytes).map_err(|refusal| self.counts.note(refusal))?);
+        Ok(())
+    }
+
     /// Reads a body of at most `bytes_max`.
     pub async fn receive(&self, body: Body, bytes_max: usize) -> Result<Payload, Refusal> {
         Ok(self.receive_marked(body, bytes_max).await?.0)

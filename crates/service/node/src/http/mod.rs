@@ -23,6 +23,8 @@ fn router(node: Arc<Node>) -> Router {
         .route("/v1/manifests", post(ingress::vet))
         .route(gridsum_protocol::signed_time::PATH, post(ingress::time))
         .route("/v1/amendments", post(amendments::submit))
+        .route("/v1/application", post(amendments::application))
+        .route("/v1/application/{digest}", post(amendments::applied))
         .route("/v1/calendars", post(calendars::submit))
         .with_state(node)
 }

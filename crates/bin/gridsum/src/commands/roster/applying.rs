@@ -1,5 +1,6 @@
 //! The utility's side of a change: it applies for every row, asks which a quorum would sign for, and has those adopted.
 
+use super::backlog::Backlog;
 use crate::amending::{POLL_PAUSE, SPREAD_PATIENCE, Waiting, refused};
 use anyhow::{Context, bail};
 use gridsum_client::now_ms;
@@ -38,6 +39,7 @@ pub struct Applicant<'a> {
     pub reader: &'a Reader,
     pub key: SigningKey,
     pub history: History,
+    pub backlog: Backlog,
 }
 
 impl Applicant<'_> {
@@ -45,6 +47,7 @@ impl Applicant<'_> {
     pub async fn pursue(mut self, pieces: &[RosterChange]) -> anyhow::Result<ExitCode> {
         let rows: Vec<_> = pieces.iter().flat_map(RowChange::all_of).collect();
         let Some(whole) = self.apply_first(pieces).await? else { return Ok(ExitCode::FAILURE) };
+        self.backlog.forget();
         eprintln!(
             "Handed in. Waiting for the operators to sign for it, and to adopt it with an interval's totals."
         );
@@ -61,6 +64,9 @@ impl Applicant<'_> {
         // A liar may promise its signature and withhold it, so each choice is tried in turn. One is the honest five's.
         for chosen in &choices {
             let is_whole = chosen.iter().all(|chosen| *chosen);
+            if !is_whole {
+                self.backlog.note(self.history.next_place(), pieces);
+            }
             let applied =
                 if is_whole { Some(whole.clone()) } else { self.apply(rows_where(chosen, true)).await? };
             let Some(Application { head, run, .. }) = applied else { return Ok(ExitCode::FAILURE) };
@@ -76,13 +82,26 @@ impl Applicant<'_> {
             if is_whole {
                 return Ok(ExitCode::SUCCESS);
             }
-            self.apply(rows_where(chosen, false)).await?;
+            if self.apply(rows_where(chosen, false)).await?.is_some() {
+                self.backlog.forget();
+            }
             return Ok(explain(&rows, chosen, &opinions));
         }
         if choices.is_empty() {
             return Ok(explain(&rows, &vec![false; rows.len()], &opinions));
         }
         bail!("it is not adopted yet, and still may be; see `gridsum history`, and the operators' logs")
+    }
+
+    /// Takes back all that waits. An application cannot be empty, so this has one amendment of no rows, for which no
+    /// node signs.
+    pub async fn withdraw(self) -> anyhow::Result<ExitCode> {
+        if self.apply_first(&[RosterChange::default()]).await?.is_none() {
+            return Ok(ExitCode::FAILURE);
+        }
+        self.backlog.forget();
+        eprintln!("No row waits any more.");
+        Ok(ExitCode::SUCCESS)
     }
 
     /// Operators adopt a change a moment apart, so those who refuse may be ahead of the history that was read, or behind.
@@ -205,7 +224,10 @@ fn explain(rows: &[RowChange], chosen: &[bool], opinions: &Opinions) -> ExitCode
         let reasons = objectors.iter().map(|(why, who)| format!("{why} (operator {})", who.join(", ")));
         eprintln!("  meter {}: {}", Label(rows[row].meter()), Vec::from_iter(reasons).join("; "));
     }
-    eprintln!("Operators see them with `gridsum roster review`. Once enough have approved, run this again.");
+    eprintln!(
+        "Operators see them with `gridsum roster review`. Each later change carries them on, until you give \
+         --drop-waiting. Once enough have approved, run this again."
+    );
     ExitCode::FAILURE
 }
 

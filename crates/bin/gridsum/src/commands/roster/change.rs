@@ -1,6 +1,7 @@
 //! `gridsum roster change`.
 
 use super::applying::{Applicant, Overtaken};
+use super::backlog::Backlog;
 use crate::amending::{Waiting, refused};
 use anyhow::{bail, ensure};
 use gridsum_ceremony::files::read_secrets;
@@ -12,6 +13,7 @@ use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::roster::{District, Roster, RosterError};
 use gridsum_protocol::row::nearest_district;
+use gridsum_register::RowChange;
 use gridsum_register::roster_csv::{self, MeterList, Row};
 use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
@@ -32,6 +34,9 @@ pub struct Args {
     /// A CSV whose first column is the meters to remove
     #[arg(long, value_name = "FILE", group = "rows")]
     remove: Option<PathBuf>,
+    /// Give up the rows that wait from earlier changes. Otherwise they are kept, but for meters that these files name
+    #[arg(long, group = "rows")]
+    drop_waiting: bool,
     /// Only say what would change
     #[arg(long)]
     dry_run: bool,
@@ -65,11 +70,27 @@ async fn attempt(
 ) -> anyhow::Result<ExitCode> {
     let (reader, history, first) = super::fetch(reader).await?;
     let mut registry = history.registry(&first, u64::MAX);
-    if let Err(unknown) = remove.check(|meter| registry.find(meter).is_some(), "was never enrolled") {
+    let key = match key {
+        Some(key) => key.clone(),
+        None => key.insert(read_secrets(&args.utility_key)?.signing).clone(),
+    };
+    if key.public() != history.committee_chain().newest().terms().utility {
+        return refused(&AmendmentError::Unsigned);
+    }
+    let backlog = Backlog::beside(&args.utility_key);
+    let waiting = if args.drop_waiting { Vec::new() } else { backlog.fetch(&reader, &key, &history).await? };
+    let waiting_rows = waiting.iter().flat_map(RowChange::all_of);
+    let awaited: HashSet<_> = waiting_rows.clone().map(RowChange::meter).collect();
+    let is_known = |meter| registry.find(meter).is_some() || awaited.contains(&meter);
+    if let Err(unknown) = remove.check(is_known, "was never enrolled") {
         return refused(&unknown);
     }
     enrol.iter_mut().for_each(|row| row.compose_district(|name| registry.sizes().contains_key(name)));
-    let (before, (pieces, tally)) = (registry.roster(), changes(&registry, enrol, remove)?);
+    let (before, (pieces, mut tally)) = (registry.roster(), changes(&registry, enrol, remove)?);
+    let in_files: HashSet<_> = enrol.iter().map(|row| row.meter).chain(remove.meters()).collect();
+    let kept = waiting_rows.filter(|row| !in_files.contains(&row.meter()));
+    tally.still_waiting = kept.clone().count();
+    let pieces = RowChange::pack(kept.chain(pieces.iter().flat_map(RowChange::all_of)));
     let changes: Vec<_> = pieces.iter().cloned().map(Change::Roster).collect();
     changes.iter().for_each(|change| registry.apply(change));
     let after = registry.roster();
@@ -87,20 +108,14 @@ async fn attempt(
     for name in without_cover(rule, &after).difference(&without_cover(rule, &before)) {
         eprintln!("warning: {name:?} would be in no total, however many of its meters report");
     }
-    let key = match key {
-        Some(key) => key.clone(),
-        None => key.insert(read_secrets(&args.utility_key)?.signing).clone(),
-    };
-    if key.public() != history.committee_chain().newest().terms().utility {
-        return refused(&AmendmentError::Unsigned);
+    if (args.dry_run || pieces.is_empty()) && args.waiting.json {
+        println!("{}", serde_json::to_string(&tally)?);
     }
-    if args.dry_run || changes.is_empty() {
-        if args.waiting.json {
-            println!("{}", serde_json::to_string(&tally)?);
-        }
+    if args.dry_run || (pieces.is_empty() && waiting.is_empty() && !args.drop_waiting) {
         return Ok(ExitCode::SUCCESS);
     }
-    Applicant { waiting: &args.waiting, reader: &reader, key, history }.pursue(&pieces).await
+    let applicant = Applicant { waiting: &args.waiting, reader: &reader, key, history, backlog };
+    if pieces.is_empty() { applicant.withdraw().await } else { applicant.pursue(&pieces).await }
 }
 
 /// What it takes to bring the registry into line with these rows. Rows that it meets already are left out, so
@@ -158,12 +173,23 @@ struct Tally {
     moved: usize,
     reclassed: usize,
     rekeyed: usize,
+    /// The rows that are kept from earlier changes.
+    #[serde(skip_serializing_if = "is_zero")]
+    still_waiting: usize,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 impl std::fmt::Display for Tally {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { added, removed, moved, reclassed, rekeyed } = self;
+        let Self { added, removed, moved, reclassed, rekeyed, still_waiting } = self;
         write!(f, "{added} added, {removed} removed, {moved} moved, ")?;
-        write!(f, "{reclassed} in another class, {rekeyed} with new keys")
+        write!(f, "{reclassed} in another class, {rekeyed} with new keys")?;
+        if *still_waiting > 0 {
+            write!(f, ", and {still_waiting} row(s) that still wait from earlier changes")?;
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! `gridsum roster`.
 
 mod applying;
+mod backlog;
 mod change;
 mod review;
 
