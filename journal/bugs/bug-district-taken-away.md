@@ -1,18 +1,13 @@
 # district-taken-away: nine tenths of a district in a depot still count as cover
 
-**Open.** A utility that takes away nine tenths of a district's meters, and at least 49 in all, can read a home, as can one whose taking the registers have yet to record. Operators with a register are paged within a day of its knowing, and five of them can replace the utility's key and remove the meters.
+**Fixed.** A utility that took away nine tenths of a district's meters, and at least 49 in all, could read a home. What is left is a limit: it must now have over 5% of the whole roster, and over 1,000 meters, report from its depots.
 
-**How it showed.** It is what is left of [meters-taken-away](bug-meters-taken-away.md). With 49 of 55 meters in a depot and one home listed, the total is opened. A small district that is taken away whole also fills the pool.
-Beside two liars, so does any district if one honest operator has no register, is kept from fetching it, or has one that drops a removed meter's line.
+**How it showed.** It was what was left of [meters-taken-away](bug-meters-taken-away.md). With 49 of 55 meters in a depot and one home listed, the total was opened.
 
-**Cause.** A district that lists 90% of its meters has no discount.
+**Cause.** A district that listed 90% of its meters never had a discount, so that a bad register which all operators share could not stop every total. Nodes cannot tell such a register from a true one.
 
-**Tried.** No fix is possible that gives a stolen register no veto. Take a district of 50 in which all report, and a register that says that 49 are removed. Either that is true and the utility holds them, or the register is stolen and all is well.
-Nodes see the same in both cases, so a rule that refuses the first total lets the thief stop the second, and in that way every total. Only the figure is a choice: a higher one than 90% leaves the utility less, and lets a thief stop districts with fewer meters missing.
-Nor can fewer than three sealers' counts decide, or two liars could stop totals. And a meter that no register knows to be gone looks like any other.
+**Fix.** They can tell its size. The exemption now holds only in an interval whose discounts add up to over 5% of the roster and over 1,000 meters. [The options, and the readers' rule](../mass-disowning.md).
 
-**Test.** `meters_give_no_cover_if_the_utility_has_taken_away_nine_tenths_of_a_district` is expected to fail.
+**Test.** `meters_give_no_cover_if_the_utility_has_taken_away_nine_tenths_of_a_district`, and `a_district_that_is_taken_away_whole_but_for_one_home_is_in_no_total`. `only_a_mass_disowning_spares_the_districts_that_are_nearly_whole` pins the limit's edge.
 
-**Cost.** None.
-
-**Attack.** The argument holds, by reading. It rests on a choice: that a register which all operators share must not be able to stop totals. Without the exemption this bug would go, and whoever stole such a register could stop every total.
+**Cost.** A false register at three operators, or at one beside two liars, can now stop the totals of whole districts, as long as it disowns less than that mass. In a deployment of up to 1,000 meters that is every total. Readers of the rule's first version reject an interval with such a refusal.

@@ -407,6 +407,11 @@ def a_whole_district_is_refused_as_disowned(it):
     it.publish()
 
 
+@breaks("E3")
+def a_whole_district_in_a_depot_is_opened(it):
+    it.files.plan["disowned"] = [meter for meter, district in it.files.plan["meters"] if district == "Fifty"][1:]
+
+
 def disown_one(it, district):
     """One listed meter of 60 is disowned, which is too few to expose its district."""
     it.files.plan["disowned"] = [next(meter for meter, name in it.files.plan["meters"] if name == district)]

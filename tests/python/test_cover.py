@@ -35,11 +35,19 @@ def test_the_vectors_outcomes_pass_and_no_others(case):
             cover.verify_system(TERMS, statement(None, case["system"], wrong), districts)
 
 
-def test_only_a_district_with_over_a_tenth_missing_may_be_refused_for_disowned_meters():
-    cover.verify_alone(TERMS, [statement("A", {"counted": 89, "enrolled": 100}, "disowned")])
-    for name, counted in (("A", 90), (None, 0)):
-        with pytest.raises(Invalid):
-            cover.verify_alone(TERMS, [statement(name, {"counted": counted, "enrolled": 100}, "disowned")])
+def test_only_a_district_may_be_refused_for_disowned_meters_and_no_whole_one_in_a_mass_disowning():
+    def verify(counted):
+        districts = [statement("A", {"counted": counted, "enrolled": 1400}, "disowned")]
+        cover.verify_alone(TERMS, districts)
+        cover.verify_system(TERMS, statement(None, {"counted": 0, "enrolled": 1400}, "low_coverage"), districts)
+
+    assert COVER["version"] == cover.RULE_VERSION
+    verify(1259)
+    verify(1349)
+    with pytest.raises(Invalid, match="nearly whole"):
+        verify(1350)
+    with pytest.raises(Invalid):
+        cover.verify_alone(TERMS, [statement(None, {"counted": 0, "enrolled": 100}, "disowned")])
 
 
 def test_a_refusal_for_disowned_meters_is_read_alike_in_json_and_in_bulk():

@@ -14,6 +14,10 @@ _REFUSAL: Final = 2
 _COUNTED: Final = 3
 _ENROLLED: Final = 4
 _NEARLY_WHOLE_PERCENT: Final = 90
+_MASS_PERCENT: Final = 5
+_MASS_METERS: Final = 1000
+
+RULE_VERSION: Final = 2
 
 
 class Breach(Invalid):
@@ -33,7 +37,7 @@ def verify_alone(terms: Terms, rows: Sequence[Row]) -> None:
         if district is not None:
             due: Refusal | None = "low_coverage" if 100 * counted < percent * enrolled else None
             due = "too_few_meters" if counted < meters_min else due
-            if refusal != due and not (refusal == "disowned" and 100 * counted < _NEARLY_WHOLE_PERCENT * enrolled):
+            if refusal != due and refusal != "disowned":
                 raise Breach(district, _wrong_outcome(refusal, due))
         elif refusal == "disowned":
             raise Breach(district, "only a district can be refused for disowned meters")
@@ -45,6 +49,7 @@ def verify_alone(terms: Terms, rows: Sequence[Row]) -> None:
 
 def verify_system(terms: Terms, system: Row, districts: Sequence[Row]) -> list[Row]:
     """Returns the districts that the system's total covers. They must have passed `verify_alone`."""
+    _verify_disowned(terms, districts)
     covered = [row for row in districts if row[_REFUSAL] is None]
     refused = (row for row in districts if row[_REFUSAL] not in (None, "disowned"))
     pool = [
@@ -66,6 +71,18 @@ def verify_system(terms: Terms, system: Row, districts: Sequence[Row]) -> list[R
         enrolled=sum([row[_ENROLLED] for row in districts]),
     )
     return covered
+
+
+def _verify_disowned(terms: Terms, districts: Sequence[Row]) -> None:
+    """Districts that are nearly whole cannot be refused, if that would have taken a mass disowning."""
+    barred = [row for row in districts if row[_REFUSAL] == "disowned"]
+    least = 0
+    for district, _, _, counted, enrolled in barred:
+        if 100 * counted >= _NEARLY_WHOLE_PERCENT * enrolled:
+            needed = max(terms.meters_min, -(-terms.coverage_min_percent * enrolled // 100))
+            least += min(counted, max(1, counted - needed + 1))
+            if least > _MASS_METERS and 100 * least > _MASS_PERCENT * sum(row[_ENROLLED] for row in districts):
+                raise Breach(district, "too many districts that are nearly whole are refused for disowned meters")
 
 
 def _wrong_outcome(given: Refusal | None, due: Refusal | None) -> str:

@@ -13,9 +13,15 @@ use core::ops::Add;
 pub const METERS_MIN: u32 = 50;
 /// The coverage that a committee asks for unless it says otherwise, in percent.
 pub const COVERAGE_DEFAULT_PERCENT: u8 = 25;
-/// A district that lists this share of its meters is never refused for what registers say. So a stolen register stops
-/// no total that is nearly whole.
-pub const NEARLY_WHOLE_PERCENT: u8 = 90;
+/// The version of the rule that readers apply. Version 1 never let a district that is nearly whole be refused as
+/// [`Refusal::Disowned`], so every total that it allowed is still allowed.
+pub const RULE_VERSION: u8 = 2;
+/// In a mass disowning, a district that lists this share of its meters has no discount. So one bad export of a register
+/// that all operators share does not stop every total.
+const NEARLY_WHOLE_PERCENT: u8 = 90;
+/// A mass disowning discounts over this share of the whole roster, and over [`MASS_METERS`].
+const MASS_PERCENT: u8 = 5;
+const MASS_METERS: u64 = 1_000;
 
 /// A committee's two minimums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,10 +41,13 @@ impl Rule {
 
     /// The same for aggregators, which also know how many of each district's listed meters registers may disown.
     ///
-    /// Those hide nobody, so a set is opened only if it would have cover without them.
+    /// Those hide nobody, so a set is opened only if it would have cover without them. The exception is a district that
+    /// is nearly whole in a mass disowning, which is likelier to be a register's mistake.
     pub fn apply_discounting(self, districts: impl IntoIterator<Item = (Count, u64)>) -> Ruling {
+        let districts = Vec::from_iter(districts);
+        let is_mass = is_mass_disowning(districts.iter().copied());
         let rest = |(count, disowned): (Count, u64)| {
-            let discount = if count.is_nearly_whole() { 0 } else { disowned };
+            let discount = if is_mass && count.is_nearly_whole() { 0 } else { disowned };
             (count, Count { counted: count.counted.saturating_sub(discount), ..count })
         };
         let (counts, rests): (Vec<_>, Vec<_>) = districts.into_iter().map(rest).unzip();
@@ -58,11 +67,18 @@ impl Rule {
     }
 
     /// The same for readers, which see only whether a district is refused as [`Refusal::Disowned`]. Such a one is in no
-    /// set, unless it is nearly whole, and so cannot be refused for that.
+    /// set. But those that are nearly whole cannot be refused for that, if it would have taken a mass disowning.
     pub fn apply_barring(self, districts: impl IntoIterator<Item = (Count, bool)>) -> Ruling {
+        let districts = Vec::from_iter(districts);
+        let least_discount = |&(count, is_barred): &(Count, bool)| match is_barred && count.is_nearly_whole()
+        {
+            true => (count, count.counted.saturating_sub(self.attacker_needs(count.enrolled)).max(1)),
+            false => (count, 0),
+        };
+        let is_mass = is_mass_disowning(districts.iter().map(least_discount));
         let (districts, barred): (Vec<_>, Vec<_>) = districts
             .into_iter()
-            .map(|(count, is_barred)| (count, is_barred && !count.is_nearly_whole()))
+            .map(|(count, is_barred)| (count, is_barred && !(is_mass && count.is_nearly_whole())))
             .unzip();
         let may_pool =
             |count: &Count| self.alone(*count).is_err() && count.enrolled > 0 && self.is_covered(*count);
@@ -117,6 +133,15 @@ impl Rule {
         let least = (u128::from(size) * u128::from(self.coverage_min_percent)).div_ceil(100);
         least.try_into().unwrap_or(u64::MAX)
     }
+}
+
+/// Each district comes with how many of its listed meters are disowned. Silent ones do not count, so a utility cannot
+/// make a mass of the meters that it has scrapped.
+fn is_mass_disowning(districts: impl Iterator<Item = (Count, u64)>) -> bool {
+    let all: Count =
+        districts.map(|(count, disowned)| Count { counted: disowned.min(count.counted), ..count }).sum();
+    all.counted > MASS_METERS
+        && 100 * u128::from(all.counted) > u128::from(MASS_PERCENT) * u128::from(all.enrolled)
 }
 
 /// The meters of one district in one interval, or of several districts together.
@@ -233,10 +258,25 @@ mod tests {
     }
 
     #[test]
-    fn a_district_needs_its_cover_beside_the_disowned_meters_unless_it_is_nearly_whole() {
+    fn a_district_needs_its_cover_beside_the_disowned_meters_even_if_it_is_nearly_whole() {
         let fates = discounted(&[(98, 150, 49), (99, 150, 49), (299, 800, 100), (300, 800, 100)]).fates;
         assert_eq!(fates, [Withheld(Disowned), Published, Withheld(Disowned), Published]);
-        assert_eq!(discounted(&[(89, 100, 100), (90, 100, u64::MAX)]).fates, [Withheld(Disowned), Published]);
+        assert_eq!(discounted(&[(89, 100, 100), (100, 100, u64::MAX)]).fates, [Withheld(Disowned); 2]);
+    }
+
+    #[test]
+    fn only_a_mass_disowning_spares_the_districts_that_are_nearly_whole() {
+        let beside = |other| discounted(&[(89, 100, 89), (90, 100, 90), other]).fates[..2].to_vec();
+        let (barred, spared) = ([Withheld(Disowned); 2], [Withheld(Disowned), Published]);
+        assert_eq!([821, 822].map(|gone| beside((2_000, 2_000, gone))), [barred, spared]);
+        assert_eq!([1_821, 1_822].map(|gone| beside((39_800, 39_800, gone))), [barred, spared]);
+        assert_eq!(beside((0, 2_000, 2_000)), barred, "silent meters make no mass");
+    }
+
+    #[test]
+    fn readers_take_no_refusals_of_whole_districts_that_only_a_mass_disowning_would_explain() {
+        let barred = |counted| RULE.apply_barring([(Count { counted, enrolled: 1_400 }, true)]).fates[0];
+        assert_eq!([1_259, 1_349, 1_350].map(barred), [Withheld(Disowned), Withheld(Disowned), Published]);
     }
 
     #[test]
@@ -264,8 +304,13 @@ mod tests {
             let counts = districts.map(|(counted, enrolled, _)| Count { counted, enrolled });
             let barred = stated.fates.iter().map(|fate| *fate == Withheld(Disowned));
             assert_eq!(RULE.apply_barring(counts.into_iter().zip(barred)), stated, "{districts:?}");
+            // What version 1 of the rule published still verifies.
+            let first =
+                discounted(&districts.map(|it| if 10 * it.0 >= 9 * it.1 { (it.0, it.1, 0) } else { it }));
+            let barred = first.fates.iter().map(|fate| *fate == Withheld(Disowned));
+            assert_eq!(RULE.apply_barring(counts.into_iter().zip(barred)), first, "{districts:?}");
             for ((counted, enrolled, gone), fate) in districts.into_iter().zip(stated.fates) {
-                let rest = if 10 * counted >= 9 * enrolled { counted } else { counted.saturating_sub(gone) };
+                let rest = counted.saturating_sub(gone);
                 assert!(!fate.is_in_system_total() || 4 * rest >= enrolled, "{districts:?}");
                 assert!(fate != Published || rest >= 50, "{districts:?}");
                 pool = if let Pooled(_) = fate { Some(pool.unwrap_or(0) + rest) } else { pool };

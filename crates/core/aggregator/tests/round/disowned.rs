@@ -63,8 +63,18 @@ fn registers_that_all_differ_give_one_total_of_every_listed_reading() {
 }
 
 #[test]
+fn a_district_that_is_taken_away_whole_but_for_one_home_is_in_no_total() {
+    assert!(totals([99; 7], 100).statements[0].is_barred());
+}
+
+#[test]
 fn a_stolen_register_that_all_share_stops_no_total_that_is_nearly_whole() {
-    assert_eq!(figures(&totals([100; 7], 90))[0], (Some((0..90).sum()), 90));
+    let mut bench = Bench::new(&[1_112]);
+    disown(&mut bench, [1_112; 7]);
+    (bench.node(6).round, bench.node(7).round) = (None, None);
+    bench.send_own_numbers(0..1_001);
+    assert_eq!(bench.finish().statements[0].counted, 1_001);
+    assert!(bench.finish().statements[0].wh().is_some());
 }
 
 #[test]

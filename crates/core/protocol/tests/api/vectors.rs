@@ -289,9 +289,12 @@ fn cover() {
             "system": show(ruling.system_count, ruling.system.err(), None),
         })
     };
-    let cases =
-        Vec::from_iter(cases.map(|it| (it, 0)).into_iter().chain(discounted.map(|it| (it, 49))).map(case));
-    pin("cover", json!({ "meters_min": 50, "coverage_min_percent": 25, "cases": cases }));
+    let cases = cases.map(|it| (it, 0)).into_iter().chain(discounted.map(|it| (it, 49)));
+    // The most that is no mass disowning, and the least that is one.
+    let whole: [(&[(u64, u64)], u64); 2] = [(&[(1349, 1400)], 1000), (&[(1349, 1400)], 1001)];
+    let cases = Vec::from_iter(cases.chain(whole).map(case));
+    let version = gridsum_protocol::cover::RULE_VERSION;
+    pin("cover", json!({ "version": version, "meters_min": 50, "coverage_min_percent": 25, "cases": cases }));
 }
 
 /// Each offence of an operator, and the nearest thing to it that an honest one signs.

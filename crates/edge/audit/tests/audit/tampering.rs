@@ -121,7 +121,7 @@ fn refused_for_the_wrong_reason() {
 }
 
 #[test]
-fn a_district_may_be_refused_for_disowned_meters_only_if_a_tenth_is_missing_and_is_then_in_no_total() {
+fn a_district_may_be_refused_for_disowned_meters_and_is_then_in_no_total() {
     let disowned = Outcome::Refused { reason: Refusal::Disowned };
     let mut world = World::new(&[60, 8, 22, 20]);
     world.statement(1).outcome = disowned;
@@ -131,7 +131,10 @@ fn a_district_may_be_refused_for_disowned_meters_only_if_a_tenth_is_missing_and_
     assert_eq!(world.signed_findings(), []);
 
     world.statement(0).outcome = disowned;
-    assert!(world.signed_findings().contains(&in_district(0, Flaw::MustPublish)));
+    assert!(!world.signed_findings().is_empty(), "the system has no total without it");
+    let refused = Outcome::Refused { reason: Refusal::LowCoverage };
+    (world.statement(SYSTEM).outcome, world.statement(SYSTEM).counted) = (refused, 0);
+    assert_eq!(world.signed_findings(), []);
 }
 
 #[test]

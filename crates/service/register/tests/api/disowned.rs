@@ -156,15 +156,23 @@ fn a_few_disowned_meters_in_each_of_many_districts_give_the_pool_no_cover() {
     assert!(ruling.system.is_err(), "49 meters in a depot and one home get a total");
 }
 
-/// Nodes cannot tell this from a stolen register beside a district in which all is well.
 #[test]
-#[should_panic(expected = "known issue: district-taken-away")]
 fn meters_give_no_cover_if_the_utility_has_taken_away_nine_tenths_of_a_district() {
     let register = register(&[removals(0..49), rows(49..55, "Harbour", OWN_KEYS)].concat());
     let discount =
         check(&Operator::new(&[("Harbour", 55)]), &register).discounts(None)["Harbour"].len() as u64;
     let fates = RULE.apply_discounting([(Count { counted: 50, enrolled: 55 }, discount)]).fates;
-    assert!(!fates[0].is_in_system_total(), "known issue: district-taken-away: one home and 49 in a depot");
+    assert!(!fates[0].is_in_system_total(), "one home and 49 in a depot get a total");
+}
+
+/// Pins a limit: journal/bugs/bug-district-taken-away.md.
+#[test]
+fn over_a_twentieth_of_all_meters_in_depots_are_cover_in_a_district_that_is_nearly_whole() {
+    let whole = |meters| Count { counted: meters, enrolled: meters };
+    let is_opened = |others| {
+        RULE.apply_discounting([(whole(50), 49), (whole(39_950), others)]).fates[0].is_in_system_total()
+    };
+    assert_eq!([1_951, 1_952].map(is_opened), [false, true]);
 }
 
 #[test]
