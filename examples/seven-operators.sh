@@ -71,7 +71,7 @@ ceremony() {
             details=(--name "Operator $i" --url "$(url "$i")" --peer-address "127.0.0.1:${PORTS[2 * i]}")
             details+=(--upload-url "https://127.0.0.1:${PORTS[17 + i]}")
             mkdir "operator$i"
-            gridsum certificate --host 127.0.0.1 --out "$PWD/operator$i/tls" >"operator$i/tls.toml" 2>/dev/null
+            gridsum certificate --host 127.0.0.1 --out "$PWD/operator$i/tls" >/dev/null 2>&1
             details+=(--authority "operator$i/tls/ca.pem")
             newcomers+=("$i")
         fi
@@ -104,13 +104,12 @@ rotate() {
 # What a party has on its screen after these words. Real operators read their codes to each other on a call.
 heard() { eventually grep -q "$2" "logs/$1.log" && sed -n "s/.*$2//p" "logs/$1.log"; }
 
-# A new operator names its register, turns on TLS, and gives the gateway a token.
+# A new operator gives the gateway a token. The ceremony tells its node of the register and the certificate.
 introduce() {
     local config=operator$1/settings card=$2/cards/operator-$1.toml key
     eventually test -e "$card"
     key=$(grep -A2 '^\[member\]' "$card" | grep -Eo '[0-9a-f]{64}')
-    printf 'register = "../authority/register.csv"\nthreads = 2\n' >"$config"
-    cat "operator$1/tls.toml" >>"$config"
+    echo 'threads = 2' >"$config"
     cat "operator$1/tls/ca.pem" >>authorities.pem
     gridsum token gateway --may-upload --out "gateway/token$1" >>"$config" 2>/dev/null
     echo "$key = \"$(cat "gateway/token$1")\"" >>gateway/tokens.toml

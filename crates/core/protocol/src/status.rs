@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// `/healthz` names the worker's link key in this header. That shows a wrong address; it proves nothing.
 pub const NAME_HEADER: &str = "gridsum-worker";
+/// The header in which a worker's port for uploads shows the operator's other workers whether they take the same tokens.
+pub const TOKENS_HEADER: &str = "gridsum-tokens";
 
 /// One worker's view of itself, its open intervals and its peers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

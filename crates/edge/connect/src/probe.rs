@@ -3,7 +3,7 @@
 use crate::access::{Access, cause};
 use crate::port::UdpPort;
 use crate::url::split;
-use gridsum_protocol::datagram::{Request, Wanted};
+use gridsum_protocol::datagram::{Request, Response, Wanted};
 use gridsum_protocol::{Hash, coap};
 use reqwest::header::HeaderMap;
 use std::time::Duration;
@@ -18,13 +18,24 @@ const DATAGRAMS: u32 = 5;
 
 /// Sends datagrams to the URL's host and port until one is answered.
 pub async fn by_datagram(url: &str) -> Result<(), String> {
+    ask(url, QUESTION).await.map(drop)
+}
+
+/// Whether the worker there says that an epoch has been adopted. Nothing is verified.
+pub async fn knows_epoch(url: &str, epoch: u32) -> Result<bool, String> {
+    Ok(matches!(ask(url, Wanted { epoch, ..QUESTION }).await?, Response::Piece { total: 1.., .. }))
+}
+
+async fn ask(url: &str, wanted: Wanted) -> Result<Response, String> {
     let (_, authority) = split(url).map_err(|error| error.to_string())?;
     let (mut port, token) = (UdpPort::open(authority), rand::random::<[u8; 8]>());
     for _ in 0..DATAGRAMS {
-        port.send(coap::request(rand::random(), &token, Request::handover(QUESTION)));
+        port.send(coap::request(rand::random(), &token, Request::handover(wanted)));
         if let Ok(Some(answer)) = timeout(TIMEOUT / DATAGRAMS, port.receive()).await {
             let answer = coap::read_response(&answer.map_err(|error| error.to_string())?);
-            return answer.map(drop).ok_or_else(|| "another program answers there".into());
+            return answer
+                .map(|(_, response)| response)
+                .ok_or_else(|| "another program answers there".into());
         }
     }
     Err(format!("no answer within {} s", TIMEOUT.as_secs()))

@@ -34,6 +34,6 @@ pub use precedence::{Enrolment, Precedence};
 pub use problem::Problem;
 pub use quota::{Application, Mark, Marks, Payload, QuotaServer, TokenHolder};
 pub use refusal::Refusal;
-pub use settings::{Access, Client, Limits, Settings, Tls, load};
+pub use settings::{Access, Client, Limits, Settings, Tls, load, load_worker};
 pub use signal::stop_signal;
 pub use token::{Token, TokenHash};

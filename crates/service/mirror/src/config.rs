@@ -27,7 +27,7 @@ pub struct Config {
 impl Config {
     /// Reads a node's settings, under the same variables of the environment as the node does.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let mut config: Self = gridsum_http::load(Some(path), "GRIDSUM_NODE_")?;
+        let mut config: Self = gridsum_http::load_worker(path)?;
         let folder = path.parent().unwrap_or(Path::new("."));
         config.data_dir = folder.join(&config.data_dir);
         config.tls.iter_mut().for_each(|tls| tls.anchor(folder));

@@ -4,7 +4,7 @@ use crate::epochs::Epochs;
 use crate::first_roster::FirstRoster;
 use crate::reach::{Card, Endpoint, Probe};
 use crate::register_source::RegisterSource;
-use crate::{Config, data_dir};
+use crate::{Config, data_dir, secrets_check};
 use anyhow::Context;
 use axum::Router;
 use gridsum_ceremony::KeyFolder;
@@ -12,10 +12,12 @@ use gridsum_clock::wall_ms;
 use gridsum_connect::probe::QUESTION;
 use gridsum_http::Application;
 use gridsum_protocol::coap;
+use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, Request, Response};
 use gridsum_protocol::status::Expiry;
 use std::io;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 use tokio::net::{TcpListener, UdpSocket};
 
 /// One thing that was checked.
@@ -38,16 +40,21 @@ pub fn check(config: &Config) -> anyhow::Result<Vec<CheckResult>> {
         findings
             .note(&format!("it lasts over {} more days", Expiry::WARNING_DAYS), warning.map_or(Ok(()), Err));
     }
-    if let Some(source) = RegisterSource::of(config).transpose() {
+    // Only the first worker reads the register, and the others may be on machines that lack it.
+    if let Some(source) = RegisterSource::of(config).transpose().filter(|_| config.worker == 0) {
         findings.note("the register can be read whole", source.and_then(|source| source.read()));
     }
-    let Some(card) = findings.note("the committee file, the roster and the keys agree", card(config)) else {
+    let Some((card, first)) =
+        findings.note("the committee file, the roster and the keys agree", card(config))
+    else {
         return Ok(findings.0);
     };
     let endpoint = Endpoint::of(config);
     findings
         .note("the ports and the scheme match the card", endpoint.matches(&card).map_err(anyhow::Error::msg));
     tokio::runtime::Runtime::new()?.block_on(async {
+        let secrets = secrets_check::check(&KeyFolder::around(&config.key_file), &first).await;
+        findings.note("it has the secrets of the newest epoch", secrets);
         let claim = "its addresses are free, or its own";
         let Some(_peers) = findings.note(claim, stand_in(config, &card).await) else { return };
         for Probe { description, outcome, .. } in endpoint.probe(&card).await {
@@ -68,8 +75,8 @@ impl CheckResults {
     }
 }
 
-/// The card in the newest committee file that this operator has approved, or else in the first.
-fn card(config: &Config) -> anyhow::Result<Card> {
+/// The card in the newest committee file that this operator has approved, or else in the first. And the first.
+fn card(config: &Config) -> anyhow::Result<(Card, Arc<Committee>)> {
     let (_, identity) = Epochs::new(config, NonZeroUsize::MIN)?;
     data_dir::check_owner(&config.data_dir, &identity.first, config.worker)?;
     FirstRoster::new(config, &identity.first).check()?;
@@ -79,7 +86,7 @@ fn card(config: &Config) -> anyhow::Result<Card> {
         Some((committee.terms().epoch, card))
     });
     let (_, card) = cards.max_by_key(|(epoch, _)| *epoch).context("no committee file has a card for it")?;
-    Ok(card)
+    Ok((card, identity.first))
 }
 
 /// Answers probes in the place of the node and of its mirror, each unless something is listening already. The probes

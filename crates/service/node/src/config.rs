@@ -1,10 +1,11 @@
 //! A node's configuration file.
 
 use crate::AnchorSettings;
+use gridsum_ceremony::KeyFolder;
 use gridsum_http::{Client, Limits, QuotaServer, Tls};
 use gridsum_protocol::Slice;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -15,6 +16,9 @@ const ADMIN_PORT: u16 = 7390;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Another file of settings. This worker has each of those that it does not give itself, but for its number, its
+    /// data folder and its addresses.
+    pub inherit: Option<PathBuf>,
     /// The committee file.
     pub committee: PathBuf,
     /// Whether to accept a committee that the lab made, whose keys protect nothing.
@@ -73,7 +77,7 @@ pub struct Config {
 impl Config {
     /// Reads a configuration file under the environment: `GRIDSUM_NODE_LIMITS__IDLE_S` sets `limits.idle_s`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let mut config: Self = gridsum_http::load(Some(path), "GRIDSUM_NODE_")?;
+        let mut config: Self = gridsum_http::load_worker(path)?;
         let folder = path.parent().unwrap_or(Path::new("."));
         for file in [&mut config.committee, &mut config.roster, &mut config.key_file, &mut config.data_dir] {
             *file = folder.join(&*file);
@@ -104,7 +108,21 @@ impl Config {
 
     /// Binds a server with the certificate, the tokens and the limits of the one for uploads.
     pub(crate) fn bind(&self, address: SocketAddr) -> anyhow::Result<QuotaServer> {
-        QuotaServer::bind(address, self.tls.clone(), &self.access.clients, self.limits)
+        let server = QuotaServer::bind(address, self.tls.clone(), &self.access.clients, self.limits)?;
+        Ok(server.with_tokens_tag(self.tokens_tag()?))
+    }
+
+    /// It is the same for those of an operator's workers that take uploads with the same tokens. It is keyed with the
+    /// operator's secret, so nobody else can try guesses of a token against it.
+    pub(crate) fn tokens_tag(&self) -> anyhow::Result<String> {
+        let uploaders = self.access.clients.values().filter(|client| client.may_upload);
+        let hashes = BTreeSet::from_iter(uploaders.map(|client| client.token_sha256.to_string()));
+        let key = KeyFolder::around(&self.key_file).identity()?;
+        Ok(gridsum_crypto::hash(
+            "gridsum/1 upload tokens",
+            &[&key.seed()[..], String::from_iter(hashes).as_bytes()],
+        )
+        .to_string())
     }
 }
 

@@ -5,11 +5,12 @@
 //! nothing to it until it is ready, and some networks do not let a machine reach its own public address.
 
 use crate::Config;
+use axum::http::HeaderValue;
 use gridsum_connect::access::{Access, authorities_in};
 use gridsum_connect::probe;
 use gridsum_http::Tls;
 use gridsum_protocol::committee::{Committee, Worker, authority_hash};
-use gridsum_protocol::status::NAME_HEADER;
+use gridsum_protocol::status::{NAME_HEADER, TOKENS_HEADER};
 use gridsum_protocol::{Hash, Operator, Slice};
 use std::time::Duration;
 use tokio::net::TcpStream;
@@ -20,13 +21,16 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// What a committee file tells others of one worker.
 pub(crate) struct Card {
     pub worker: Worker,
+    /// The operator's first worker, if this is another.
+    lead: Option<Worker>,
     authority: Option<Hash>,
 }
 
 impl Card {
     pub fn of(committee: &Committee, operator: Operator, slice: Slice) -> Option<Self> {
         let worker = committee.worker(operator, slice)?.clone();
-        Some(Self { worker, authority: committee.member(operator)?.authority })
+        let lead = committee.worker(operator, 0).filter(|_| slice > 0).cloned();
+        Some(Self { worker, lead, authority: committee.member(operator)?.authority })
     }
 }
 
@@ -37,6 +41,8 @@ pub(crate) struct Endpoint {
     peer_port: u16,
     tls: Option<Tls>,
     is_forwarded: bool,
+    tokens_tag: Option<String>,
+    inherits: bool,
 }
 
 /// One way to a worker, and whether it works.
@@ -58,6 +64,8 @@ impl Endpoint {
             peer_port,
             tls: config.tls.clone(),
             is_forwarded: config.forwarded,
+            tokens_tag: config.tokens_tag().ok(),
+            inherits: config.inherit.is_some(),
         }
     }
 
@@ -89,15 +97,16 @@ impl Endpoint {
     }
 
     /// Calls the card's addresses as a reader, a meter, a peer and a gateway would.
-    pub async fn probe(&self, card: &Card) -> [Probe; 4] {
+    pub async fn probe(&self, card: &Card) -> Vec<Probe> {
         let Worker { url, upload_url, peer_address, .. } = &card.worker;
-        let (tcp, udp, peer, upload) = tokio::join!(
+        let (tcp, udp, peer, upload, tokens) = tokio::join!(
             self.call(url, card),
             probe::by_datagram(url),
             connect(peer_address),
-            self.call(upload_url, card)
+            self.call(upload_url, card),
+            self.compare_tokens(card)
         );
-        [
+        let ways = [
             Probe {
                 path: "tcp",
                 description: format!("over TCP at {url}, through its mirror"),
@@ -106,19 +115,48 @@ impl Endpoint {
             Probe { path: "udp", description: format!("over UDP at {url}"), outcome: udp },
             Probe { path: "peer", description: format!("by peers at {peer_address}"), outcome: peer },
             Probe { path: "upload", description: format!("by gateways at {upload_url}"), outcome: upload },
-        ]
+        ];
+        let description = "with the tokens that gateways show to the first worker".into();
+        ways.into_iter().chain(tokens.map(|outcome| Probe { path: "tokens", description, outcome })).collect()
+    }
+
+    /// A gateway has one token for all of an operator's workers, so one that lacks it loses its slice's readings. There is
+    /// no outcome for the first worker, nor while that does not answer one that has inherited its settings.
+    async fn compare_tokens(&self, card: &Card) -> Option<Result<(), String>> {
+        let (lead, remedy) =
+            (card.lead.as_ref()?, "name that worker's settings as `inherit`, or a fresh copy of them");
+        let headers = probe::by_http(&lead.upload_url, &self.access(), card.authority).await.ok();
+        let headers =
+            headers.filter(|headers| headers.get(NAME_HEADER).is_some_and(|name| is_named(name, lead)));
+        match headers.as_ref().and_then(|headers| headers.get(TOKENS_HEADER)) {
+            Some(tag) if tag.to_str().ok() == self.tokens_tag.as_deref() => Some(Ok(())),
+            Some(_) => Some(Err(format!(
+                "the first worker takes uploads with other tokens; {remedy}, and restart both after a change"
+            ))),
+            None if self.inherits => None,
+            None => Some(Err(format!(
+                "the first worker does not say which tokens it takes; start it, or {remedy}"
+            ))),
+        }
+    }
+
+    fn access(&self) -> Access {
+        Access { ca_pem: self.tls.as_ref().and_then(|tls| std::fs::read(tls.authority()).ok()), token: None }
     }
 
     async fn call(&self, url: &str, card: &Card) -> Result<(), String> {
-        let ca_pem = self.tls.as_ref().and_then(|tls| std::fs::read(tls.authority()).ok());
+        let access = self.access();
         if url.starts_with("https:") {
-            check_authority(card.authority, ca_pem.as_deref())?;
+            check_authority(card.authority, access.ca_pem.as_deref())?;
         }
-        let headers = probe::by_http(url, &Access { ca_pem, token: None }, card.authority).await?;
-        let is_this_one =
-            headers.get(NAME_HEADER).is_some_and(|name| *name == hex::encode(card.worker.link_key.0));
+        let headers = probe::by_http(url, &access, card.authority).await?;
+        let is_this_one = headers.get(NAME_HEADER).is_some_and(|name| is_named(name, &card.worker));
         is_this_one.then_some(()).ok_or_else(|| "another server answers there".into())
     }
+}
+
+fn is_named(name: &HeaderValue, worker: &Worker) -> bool {
+    *name == hex::encode(worker.link_key.0)
 }
 
 /// A client would only say that the authority is unknown. Here it can be said why.

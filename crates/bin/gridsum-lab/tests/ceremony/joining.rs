@@ -1,8 +1,10 @@
 //! An honest relay, with operators that crash, mishear or stay offline.
 
 use crate::parties::{FIRST, Site, appears, carry_through, details, roll_call};
+use crate::support::{expect, gridsum};
 use gridsum_ceremony::{encode, files};
 use gridsum_client::access::Access;
+use gridsum_node::Config;
 use std::process::Command;
 
 const FOUR: [usize; 4] = [1, 2, 3, 4];
@@ -175,4 +177,27 @@ fn strangers_can_neither_take_a_seat_nor_spoil_a_file_nor_read_the_utilitys_fold
         [404, 404, 200]
     );
     carry_through(host, operators.into());
+}
+
+#[test]
+fn the_node_serves_the_certificate_and_reads_the_register_that_join_was_given() {
+    let site = Site::new();
+    let (host, relay) = site.host(&format!("--exchange epoch0 --operators 4 {FIRST}"));
+    expect(0, gridsum("certificate --host op1.example --out").arg(site.path("op1/tls")));
+    let card = details(1).replace("public", "op1/tls/ca.pem");
+    let first = site.start(&format!("join {relay} --register meters.csv {card}"));
+    let screens =
+        carry_through(host, [first].into_iter().chain([2, 3, 4].map(|it| site.join(&relay, it))).collect());
+    let advice = |screen: &String| ["needs a [tls]", "names your `register`"].map(|it| screen.contains(it));
+    assert_eq!([advice(&screens[0]), advice(&screens[1])], [[false; 2], [true; 2]]);
+
+    // The folder can be moved, and its own settings come first.
+    std::fs::rename(site.path("op1"), site.path("moved")).unwrap();
+    let file = site.path("moved/node.toml");
+    let config = Config::load(&file).unwrap();
+    assert_eq!(config.tls.unwrap().key, site.path("moved/tls/key.pem"));
+    assert_eq!(config.register.as_deref(), site.path("meters.csv").to_str());
+    let text = std::fs::read_to_string(&file).unwrap();
+    std::fs::write(&file, format!("register = 'r'\n{text}\n[tls]\ncertificate = 'c'\nkey = 'k'")).unwrap();
+    assert_eq!(Config::load(&file).unwrap().tls.unwrap().key, site.path("moved/k"));
 }

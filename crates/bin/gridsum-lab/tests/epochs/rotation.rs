@@ -175,3 +175,27 @@ fn has_metric(it: &Deployment, admin: &Port, line: &str) -> bool {
     let text = it.runtime.block_on(async { request.send().await.ok()?.text().await.ok() });
     text.is_some_and(|text| text.lines().any(|other| other == line))
 }
+
+#[test]
+fn the_check_fails_for_keys_that_were_backed_up_before_the_last_handover() {
+    let mut it = Deployment::start();
+    let copy = |it: &Deployment, from, to| {
+        let _ = std::fs::remove_dir_all(it.path(to));
+        let copied = std::process::Command::new("cp").arg("-a").args([it.path(from), it.path(to)]).status();
+        assert!(copied.unwrap().success());
+    };
+    let check = |it: &Deployment, code| it.run(code, "node --check --config op3/node.toml");
+    copy(&it, "op3/keys", "backup");
+    it.ceremony("epoch1", &FOUR, 1, "--after epoch0");
+    it.publication(it.handover("epoch1"));
+    check(&it, 0);
+
+    // Only its peers can tell, until the node has run again.
+    it.kill_node((3, 0));
+    copy(&it, "backup", "op3/keys");
+    std::fs::remove_dir_all(it.path("op3/data")).unwrap();
+    assert!(check(&it, 1).contains("the operators have adopted epoch 1"));
+    it.start_node((3, 0));
+    eventually("the adoption", || it.keys(3).adopted().unwrap().is_some());
+    assert!(check(&it, 1).contains("it lacks the secrets of epoch 1"));
+}

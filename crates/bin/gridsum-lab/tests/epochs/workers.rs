@@ -1,7 +1,8 @@
 //! The number of workers changes at a boundary.
 
-use crate::deployment::{Deployment, METERS, eventually, own_keys, reports};
+use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row};
 use gridsum_client::{Delivery, now_ms};
+use gridsum_http::TokenHash;
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
@@ -45,6 +46,33 @@ fn workers_are_added_and_dropped_with_no_reading_lost_or_counted_twice() {
     it.run(0, &format!("audit {later} --bundle later.bundle"));
     operators.into_iter().for_each(|operator| it.kill_node((operator, 1)));
     it.publication(it.next_interval());
+}
+
+#[test]
+fn an_added_worker_takes_the_tokens_of_the_first_and_the_check_fails_if_it_would_not() {
+    let (operators, rows) = ([1, 2, 3, 4], (1..=METERS).map(|meter| row(meter, "Harbour", meter)));
+    let mut it = Deployment::found(&operators, rows.collect(), "--interval 2s --cutoff 2s --notice 6");
+    let hash = TokenHash::of(b"gateway");
+    for operator in operators {
+        it.set(operator, &format!("access.clients.north = {{ token_sha256 = '{hash}', may_upload = true }}"));
+        it.start_node_without_token((operator, 0));
+    }
+    eventually("the nodes", || operators.iter().all(|&operator| it.is_ready((operator, 0))));
+    let two = it.ceremony("epoch1", &operators, 2, "--after epoch0");
+
+    let settings = std::fs::read_to_string(it.path("op1/node-1.toml")).unwrap();
+    it.write("op1/alone.toml", settings.replace("inherit =", "# inherit ="));
+    assert!(it.run(1, "node --check --config op1/alone.toml").contains("takes uploads with other tokens"));
+    assert!(
+        it.run(0, "node --check --config op1/node-1.toml").contains("with the tokens that gateways show")
+    );
+
+    operators.into_iter().for_each(|operator| it.start_node_without_token((operator, 1)));
+    let interval = it.handover("epoch1") + 1;
+    let reports = reports(&two, interval, own_keys(1..=METERS));
+    let deliveries = it.deliver_with("gateway", &two, reports);
+    assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
+    assert_eq!(it.publication(interval).districts()[0].counted, METERS);
 }
 
 /// Every meter reports in the last interval of one committee and in the first of the next. Returns an old receipt.

@@ -93,6 +93,7 @@ fn successor(path: &Path, text: &str) -> anyhow::Result<Draft> {
     draft().with_context(|| format!("cannot replace {}", path.display()))
 }
 
-fn files_in(folder: &Path) -> Tls {
+/// Where a folder has its certificate and key.
+pub fn files_in(folder: &Path) -> Tls {
     Tls { certificate: folder.join("certificate.pem"), key: folder.join("key.pem") }
 }

@@ -53,6 +53,7 @@ pub struct QuotaServer {
     precedence: Precedence,
     marks: Marks,
     address_file: Option<PathBuf>,
+    tokens_tag: String,
 }
 
 /// What a [`QuotaServer`] serves.
@@ -85,8 +86,17 @@ impl QuotaServer {
     }
 
     fn new(listener: Listener, clients: Clients, limits: Limits) -> Self {
-        let (precedence, marks) = Default::default();
-        Self { listener, clients, limits, threads: NonZeroUsize::MIN, precedence, marks, address_file: None }
+        let (precedence, marks, address_file, tokens_tag) = Default::default();
+        Self {
+            listener,
+            clients,
+            limits,
+            threads: NonZeroUsize::MIN,
+            precedence,
+            marks,
+            address_file,
+            tokens_tag,
+        }
     }
 
     /// How many threads it has. By default, one.
@@ -97,6 +107,11 @@ impl QuotaServer {
     /// Where it keeps the addresses that have shown a token, for its next start.
     pub fn with_address_file(self, file: PathBuf) -> Self {
         Self { address_file: Some(file), ..self }
+    }
+
+    /// What `GET /healthz` says of its clients' tokens.
+    pub fn with_tokens_tag(self, tokens_tag: String) -> Self {
+        Self { tokens_tag, ..self }
     }
 
     /// Where it listens, with its scheme.
@@ -147,12 +162,13 @@ impl QuotaServer {
         mut mark: ListenerMark,
         stopping: CancellationToken,
     ) -> io::Result<()> {
-        let Self { mut listener, clients, limits, address_file, .. } = self;
+        let Self { mut listener, clients, limits, address_file, tokens_tag, .. } = self;
         let (socket, counts) = (listener.take_socket()?, listener.counts.clone());
         let mut screen = Screen::new(raise_file_limit());
         let mut address_file = address_file.map(|path| AddressFile::restore(path, &clients, &mut screen));
         let screen = Mutex::new(screen);
-        let service = Arc::new(Service { application, clients, limits, screen, counts, stopping });
+        let service =
+            Arc::new(Service { application, tokens_tag, clients, limits, screen, counts, stopping });
         let (connections, mut maintenance) = (TaskTracker::new(), interval(MAINTENANCE_PERIOD));
         loop {
             mark.review(&socket);

@@ -1,8 +1,11 @@
 //! `gridsum ceremony card`, and what an operator says of itself.
 
+use super::settings;
+use crate::commands::certificate;
 use anyhow::{Context, bail, ensure};
 use gridsum_ceremony::{Address, CeremonyError, Endpoints, Flaw, KeyFolder};
 use gridsum_client::access::authorities_in;
+use gridsum_http::Tls;
 use gridsum_protocol::Hash;
 use gridsum_protocol::committee::{Member, authority_hash};
 use serde_json::json;
@@ -25,6 +28,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let keys = args.folder.keys();
     let (name, addresses, authority) = args.details.resolve(&keys)?;
     let participant = keys.begin_ceremony(&mut rand::rng())?;
+    args.details.note_certificate(&args.folder)?;
     let card = participant.naming_authority(participant.card(name, addresses), authority);
     Flaw::check_cards(std::slice::from_ref(&card)).map_err(CeremonyError::from)?;
     let (path, key) = (args.step.exchange().put_card(&card)?, hex::encode(card.member.key.0));
@@ -57,10 +61,10 @@ pub struct Details {
 
 impl Details {
     /// The name, where each worker is, and the authority behind their certificates.
-    pub fn resolve(self, keys: &KeyFolder) -> anyhow::Result<(String, Vec<Endpoints>, Option<Hash>)> {
+    pub fn resolve(&self, keys: &KeyFolder) -> anyhow::Result<(String, Vec<Endpoints>, Option<Hash>)> {
         let last = last_entry(keys);
         let authority = self.authority(last.as_ref())?;
-        let name = self.name.or(last.as_ref().map(|last| last.name.clone()));
+        let name = self.name.clone().or(last.as_ref().map(|last| last.name.clone()));
         let name = name.context("an operator's first ceremony needs --name and --url")?;
         if self.url.is_empty() {
             let workers = last.context("an operator's first ceremony needs --url")?.workers;
@@ -70,7 +74,7 @@ impl Details {
             |(url, port): (&String, u16)| Some(Address { port, ..Address::of_url(url)? }.to_string());
         let peers = match self.peer_address.is_empty() {
             true => self.url.iter().zip(PEER_PORT..u16::MAX).filter_map(beside).collect(),
-            false => self.peer_address,
+            false => self.peer_address.clone(),
         };
         ensure!(peers.len() == self.url.len(), "give one --peer-address for each --url");
         ensure!(
@@ -78,11 +82,22 @@ impl Details {
             "give one --upload-url for each --url, or none"
         );
         let mut workers: Vec<_> =
-            peers.into_iter().zip(self.url).map(|(peer, url)| Endpoints::new(peer, url)).collect();
-        for (worker, upload_url) in workers.iter_mut().zip(self.upload_url) {
+            peers.into_iter().zip(self.url.clone()).map(|(peer, url)| Endpoints::new(peer, url)).collect();
+        for (worker, upload_url) in workers.iter_mut().zip(self.upload_url.clone()) {
             worker.upload_url = upload_url;
         }
         Ok((name, workers, authority))
+    }
+
+    /// Has the nodes serve the certificate that `gridsum certificate` left beside the authority.
+    pub fn note_certificate(&self, folder: &super::Folder) -> anyhow::Result<()> {
+        let is_https = self.url.iter().any(|url| url.starts_with("https:"));
+        let table = self.authority.as_deref().filter(|it| is_https && it.is_file()).and_then(|authority| {
+            let Tls { certificate, key } = certificate::files_in(authority.parent()?);
+            let entry = |name: &str, file: &Path| Some((name.to_owned(), settings::name_of(folder, file)?));
+            Some(toml::Table::from_iter([entry("certificate", &certificate)?, entry("key", &key)?]))
+        });
+        table.map_or(Ok(()), |table| settings::note(folder, "tls", table.into()))
     }
 
     /// There is no default for a first https URL, since only another ceremony can mend a wrong one.

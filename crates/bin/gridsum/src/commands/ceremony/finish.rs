@@ -28,9 +28,17 @@ pub fn conclude(exchange: &Exchange, folder: Option<&Folder>, output: &Output) -
     let configs = folder.map(|folder| install(folder, exchange, &plan, &committee)).transpose()?;
     let configs = configs.unwrap_or_default();
     let mut text = format!("The committee file is {}, with fingerprint {fingerprint}.", path.display());
-    if !configs.is_empty() && committee.terms().members.iter().any(|m| m.workers[0].url.starts_with("https"))
-    {
+    let is_https = committee.terms().members.iter().any(|m| m.workers[0].url.starts_with("https"));
+    if is_https && configs.iter().any(|config| !settings::gives(config, "tls")) {
         text += "\nFor an https URL the node needs a [tls] table and a certificate; `gridsum certificate` makes both.";
+    }
+    if let Some(first) =
+        configs.first().filter(|first| plan.epoch == 0 && !settings::gives(first, "register"))
+    {
+        text += &format!(
+            "\nUntil {} names your `register`, each change of the roster waits for you.",
+            first.display()
+        );
     }
     if configs.is_empty() && plan.epoch == 0 {
         text += "\nMeters need that file. Readers and gateways also need the ca.pem of each operator that is its own authority.";

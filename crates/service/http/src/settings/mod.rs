@@ -1,5 +1,9 @@
 //! What an operator may set, and how a file of settings is read.
 
+mod worker;
+
+pub use worker::load_worker;
+
 use crate::TokenHash;
 use anyhow::Context;
 use gridsum_protocol::upload::UPLOAD_S_MAX;
@@ -107,12 +111,18 @@ impl Default for Limits {
 
 /// Reads a TOML file, if there is one, under the environment: `<prefix>LIMITS__IDLE_S` sets `limits.idle_s`.
 pub fn load<T: DeserializeOwned>(path: Option<&Path>, prefix: &str) -> anyhow::Result<T> {
-    let read = |path| std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"));
     let text = path.map(read).transpose()?.unwrap_or_default();
-    let variables = std::env::vars_os()
-        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)));
     let file = path.map_or("the settings".into(), |path| path.display().to_string());
-    merge(&text, prefix, variables).with_context(|| format!("cannot use {file}"))
+    merge(&text, prefix, variables()).with_context(|| format!("cannot use {file}"))
+}
+
+fn read(path: &Path) -> anyhow::Result<String> {
+    std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))
+}
+
+fn variables() -> impl Iterator<Item = (String, String)> {
+    std::env::vars_os()
+        .filter_map(|(name, value)| Some((name.into_string().ok()?, value.into_string().ok()?)))
 }
 
 fn merge<T: DeserializeOwned>(
@@ -120,10 +130,22 @@ fn merge<T: DeserializeOwned>(
     prefix: &str,
     variables: impl Iterator<Item = (String, String)>,
 ) -> anyhow::Result<T> {
-    let mut settings: toml::Table = text.parse()?;
-    let mut applied = Vec::new();
+    apply(text.parse()?, text, Vec::new(), prefix, variables)
+}
+
+/// Lays the variables over the settings, which are those of `text` and of these other `sources`.
+fn apply<T: DeserializeOwned>(
+    mut settings: toml::Table,
+    text: &str,
+    mut sources: Vec<String>,
+    prefix: &str,
+    variables: impl Iterator<Item = (String, String)>,
+) -> anyhow::Result<T> {
     for (name, value) in variables {
         let Some(path) = name.strip_prefix(prefix).map(str::to_lowercase) else { continue };
+        if is_service_link(&path, &value) {
+            continue;
+        }
         let mut keys: Vec<_> = path.split("__").collect();
         let last = keys.pop().unwrap_or_default();
         let mut table = &mut settings;
@@ -132,13 +154,26 @@ fn merge<T: DeserializeOwned>(
             table = inner.with_context(|| format!("{name}: `{key}` has no settings inside it"))?;
         }
         table.insert(last.into(), value.parse().unwrap_or(toml::Value::String(value)));
-        applied.push(name);
+        sources.push(format!("{name} from the environment"));
     }
     // Only the text can point at a line.
-    if applied.is_empty() {
+    if sources.is_empty() {
         return Ok(toml::from_str(text)?);
     }
-    settings.try_into().with_context(|| format!("with {} from the environment", applied.join(", ")))
+    settings.try_into().with_context(|| format!("with {}", sources.join(", ")))
+}
+
+/// Whether this is one of the variables that Kubernetes gives every pod for each Service in its namespace. They begin
+/// with the Service's name, which may well be `gridsum-node` or `gridsum-node-1`.
+fn is_service_link(name: &str, value: &str) -> bool {
+    let words = Vec::from_iter(name.split('_'));
+    let is_link = |start: usize| match words[start..] {
+        ["service", "host"] | ["service", "port", ..] => true,
+        ["port"] => value.contains("://"),
+        ["port", number, "tcp" | "udp" | "sctp", ..] => number.parse::<u16>().is_ok(),
+        _ => false,
+    };
+    !name.contains("__") && (0..words.len()).any(is_link)
 }
 
 #[cfg(test)]
@@ -167,6 +202,23 @@ mod tests {
     }
 
     #[test]
+    fn the_variables_of_a_kubernetes_service_with_the_same_name_are_no_settings() -> Result<(), String> {
+        let variables = [
+            ("APP_SERVICE_HOST", "10.0.0.11"),
+            ("APP_SERVICE_PORT", "7100"),
+            ("APP_SERVICE_PORT_PEERS", "7200"),
+            ("APP_PORT", "tcp://10.0.0.11:7100"),
+            ("APP_PORT_7100_UDP", "udp://10.0.0.11:7100"),
+            ("APP_PORT_7100_TCP_ADDR", "10.0.0.11"),
+            ("APP_1_PORT_7100_TCP_PORT", "7100"),
+            ("APP_HEADLESS_SERVICE_HOST", "10.0.0.12"),
+            ("APP_LIMITS__IDLE_S", "7"),
+        ];
+        assert_eq!(read("", &variables)?.limits.idle_s.get(), 7);
+        Ok(())
+    }
+
+    #[test]
     fn errors_name_the_setting() {
         for (text, variables, named) in [
             ("[limits]\nidle_s = 0", &[][..], "idle_s"),
@@ -174,6 +226,7 @@ mod tests {
             ("[access.clients.a]\ntoken_sha256 = \"abc\"", &[], "token_sha256"),
             ("", &[("APP_LIMITS__IDLE_S", "soon")], "limits.idle_s"),
             ("", &[("APP_LIMTS", "1")], "APP_LIMTS"),
+            ("", &[("APP_PORT", "7100")], "APP_PORT"),
         ] {
             let error = read(text, variables).expect_err(named);
             assert!(error.contains(named), "{error}");
