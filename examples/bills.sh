@@ -25,7 +25,7 @@ else
 fi
 cd "$folder"
 
-# From here on, the utility has only its database.
+# From here on, the utility has only its journal, and the database that the office has restored from it.
 say "What the office holds"
 gridsum office status
 

@@ -628,3 +628,16 @@ Someone who did not write the change has read it and run it. **It is stricter.**
 The office now stores a period's means twice. `a_damaged_index_hides_no_means` therefore first deletes the second row, or it would pass without [its fix](bugs/bug-index-hides-means.md). It was seen to fail without that fix again.
 
 Someone who did not write the change has checked it. **It is as strict.** It has the same damage and the same demand. With the fix switched off it fails, and without the new line it then passes. Without that line it also passes with the fix.
+
+## Restores that are real
+
+These changed with [the office's journal](office-journal.md). Nobody else has checked them yet.
+
+| test | was | is |
+|---|---|---|
+| `a_statement_comes_back_however_old_the_backup_is` | An expected failure that never sent the oldest statement, and asked for a call for it. | It sends all seven, restores a backup and then none, and demands all seven with no meter running. |
+| `estimates_from_before_and_after_a_restore_do_not_show_the_statement_that_came_between` | An expected failure that deleted the means' rows. | The same demand after a real restore, and after one from nothing, on both databases. |
+| `a_backup_of_a_running_office_restores_its_bills_on_sqlite` and its twin | It demanded that a later statement was gone after the restore, and was called for again. | It demands that the statement is there. It then loses the journal too, and makes the old demands. |
+| `statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` | Its second office had a new database. | That office has a new journal too, so the meters must still send again. |
+| the case `bills` | One restore, after which meters send again. | The same with the journal lost, and a second restore with no meter running. |
+| `a_households_last_stay_is_blank_if_little_of_it_was_timed` | An expected failure that wanted the meter to state the energy. | It pins that the meter does not. The office's test demands the same 3,360 kWh on the invoice. |

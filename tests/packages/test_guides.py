@@ -96,6 +96,7 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     for service in ("gateway", "office", "meter"):
         utility.run(f"systemctl is-active gridsum-{service}")
     utility.run(office_status)
+    utility.run("test -s /var/lib/gridsum-office-journal/office.journal")
     for operator in (operators[0], operators[-1]):
         # The monthly rotation shares the node's folder, and must leave it open to the mirror.
         operator.run("systemctl start gridsum-rotate")

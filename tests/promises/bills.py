@@ -1,8 +1,12 @@
-"""The story of the case `bills`: real meters state a week to an office that is killed, and then restored."""
+"""The story of the case `bills`: real meters state a week to an office that is killed, and then restored.
+
+The first restore has lost the journal too, so the meters must send again. At the second no meter is running.
+"""
 
 import contextlib
 import json
 import sqlite3
+import time
 
 from network import OFFICE, PORT, run
 from stage import Program
@@ -21,11 +25,14 @@ name = "flat"
 # Seconds after the week's end. Each meter asks once in four intervals, so these strike while statements come.
 KILLS = (3.5, 6.5, 9.5, 12.5, 15.5, 18.5)
 RESTORE = 36
+REPLAY_S_MAX = 20
 
 
 def bill_a_week(deployment):
     stage, case, folder = deployment.stage, deployment.case, deployment.folder
     database, backup = folder / "office.sqlite", folder / "backup.sqlite"
+    journal = folder / "volume" / "office.journal"
+    journal.parent.mkdir()
     key = deployment.gridsum("key", "office", "office.key")
     (folder / "standing.toml").write_text(key + STANDING)
     stage.sleep_until(0)
@@ -36,12 +43,18 @@ def bill_a_week(deployment):
         deployment.gridsum("calendar", "propose", "standing.toml", *options)
     command = [stage.gridsum, "office", "run", "--committee", deployment.committee, "--database", database]
     command += ["--office-key", folder / "office.key", "--call-after", 0, "--listen", f"0.0.0.0:{PORT}"]
+    command += ["--journal", journal]
     office = stage.gateways[OFFICE] = Program(stage, OFFICE, "office", command)
     office.start()
 
     def stored():
         with contextlib.closing(sqlite3.connect(database)) as connection:
             return connection.execute("SELECT meter, import_kwh, export_kwh FROM statements").fetchall()
+
+    def restore():
+        for path in folder.glob("office.sqlite*"):
+            path.unlink()
+        run("install", "-m", 600, backup, database)
 
     end = case.close_of(WEEK[-1])
     stage.sleep_until(end - 10)
@@ -52,12 +65,20 @@ def bill_a_week(deployment):
         office.end()
         stage.diary.note("office-killed", rows=stored())
         if moment == RESTORE:
-            for path in folder.glob("office.sqlite*"):
-                path.unlink()
-            run("install", "-m", 600, backup, database)
+            restore()
+            journal.unlink()
+            deployment.gridsum("office", "new-journal", journal, "--database", database)
         office.start()
     for thread in deployment.threads:
         thread.join()
+    office.end()
+    rows = stored()
+    stage.diary.note("office-killed", rows=rows)
+    restore()
+    office.start()
+    deadline = time.monotonic() + REPLAY_S_MAX
+    while len(stored()) < len(rows) and time.monotonic() < deadline:
+        time.sleep(0.1)
     held = {}
     for home in folder.glob("meters/*"):
         with deployment.chore(f"a statement of meter {home.name}"):

@@ -18,6 +18,8 @@ impl Log {
     /// Starts logging. A process can do so only once.
     pub fn start(&self) -> anyhow::Result<()> {
         let filter = EnvFilter::try_new(&self.log).map_err(|error| anyhow::anyhow!("--log: {error}"))?;
+        // It quotes each malformed line of ~/.pgpass, password and all.
+        let filter = filter.add_directive("sqlx_postgres::options::pgpass=off".parse()?);
         let format =
             tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).with_target(false);
         // A failed write would be reported on standard error too, and that panics when the log's disk is full.

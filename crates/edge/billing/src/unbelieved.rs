@@ -47,7 +47,7 @@ impl Grounds {
         if !invoice.estimated || !invoice.is_for(statement, calendar) {
             return None;
         }
-        if matches!(&*self.basis, "history" | "peers" | "unknown") {
+        if matches!(&*self.basis, "display" | "history" | "peers" | "unknown") {
             return adds_up(invoice).then_some(Doubt::Unused);
         }
         let own = place(statement, calendar);

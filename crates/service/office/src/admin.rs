@@ -31,6 +31,7 @@ async fn check_ready(intake: &Intake) -> anyhow::Result<()> {
     let adoptions =
         intake.store.adoptions().await.map_err(|error| error.context("cannot read the database"))?;
     ensure!(adoptions.is_some(), "it has not yet fetched the roster from the committee");
+    intake.store.check_journal().await?;
     intake.store.check_writes()
 }
 

@@ -1,7 +1,8 @@
 //! The days on which homes changed hands. Only the utility knows them.
 
+use crate::days::Days;
 use crate::rows::{self, BadRow};
-use crate::store::{Period, Store, checksum, list, signed};
+use crate::store::{Entry, Period, Store, Writer, checksum, list, signed};
 use anyhow::bail;
 use gridsum_protocol::billing::Stay;
 use gridsum_protocol::label::Label;
@@ -17,13 +18,10 @@ const COPIES: &str = "move_copies";
 /// Records the moves in a CSV file with the columns `meter` and `day`, or with `undo` forgets them.
 /// Returns how many rows were good, and the bad ones. A file may be given any number of times.
 pub async fn record_moves(store: &Store, path: &Path, undo: bool) -> anyhow::Result<(usize, Vec<BadRow>)> {
+    let days = Days::of(store).await?;
     let mut moves: Vec<(u64, MeterId, Date)> = Vec::new();
     let mut bad = rows::read(path, ["meter", "day"], |line, [meter, day]| {
-        moves.push((
-            line,
-            rows::parse::<Label>(meter, "a meter's id")?.0,
-            rows::parse(day, "a date like 2027-03-15")?,
-        ));
+        moves.push((line, rows::parse::<Label>(meter, "a meter's id")?.0, days.parse(day)?));
         Ok(())
     })?;
     let known = store.enrolments(&Vec::from_iter(moves.iter().map(|(_, meter, _)| *meter))).await?;
@@ -36,21 +34,49 @@ pub async fn record_moves(store: &Store, path: &Path, undo: bool) -> anyhow::Res
     }
     bad.sort_by_key(|row| row.line);
 
-    let mut writer = store.writer().await?;
-    for (_, meter, day) in &moves {
-        let (meter, day) = (signed(*meter), day.to_string());
-        let checksum = checksum(&(meter, &day));
-        for table in [TABLE, COPIES] {
-            let sql = match undo {
-                true => format!("DELETE FROM {table} WHERE meter = $1 AND day = $2"),
-                false => format!("INSERT INTO {table} VALUES ($1, $2, $3) ON CONFLICT DO NOTHING"),
-            };
-            let query = sqlx::query(AssertSqlSafe(sql)).bind(meter).bind(&day);
-            (if undo { query } else { query.bind(checksum) }).execute(writer.sql()).await?;
-        }
+    let (count, mut writer) = (moves.len(), store.level_writer().await?);
+    let moves = moves.into_iter().map(|(_, meter, day)| (meter, day.to_string())).collect();
+    let moves = writer.change_moves(undo, moves).await?;
+    if !moves.is_empty() {
+        writer.record(Entry::Moves { undo, moves });
     }
     writer.commit().await?;
-    Ok((moves.len(), bad))
+    Ok((count, bad))
+}
+
+impl Writer {
+    /// Adds these moves, or with `undo` deletes them. Returns those for which that changed anything.
+    pub(crate) async fn change_moves(
+        &mut self,
+        undo: bool,
+        moves: Vec<(MeterId, String)>,
+    ) -> anyhow::Result<Vec<(MeterId, String)>> {
+        let mut changed = Vec::new();
+        for (meter, day) in moves {
+            let (checksum, mut rows) = (checksum(&(signed(meter), &day)), 0);
+            for table in [TABLE, COPIES] {
+                let sql = match undo {
+                    true => format!("DELETE FROM {table} WHERE meter = $1 AND day = $2"),
+                    false => format!("INSERT INTO {table} VALUES ($1, $2, $3) ON CONFLICT DO NOTHING"),
+                };
+                let query = sqlx::query(AssertSqlSafe(sql)).bind(signed(meter)).bind(&day);
+                let query = if undo { query } else { query.bind(checksum) };
+                rows += query.execute(self.sql()).await?.rows_affected();
+            }
+            changed.extend((rows > 0).then_some((meter, day)));
+        }
+        Ok(changed)
+    }
+
+    /// Every move of which a sound row is left.
+    pub(crate) async fn sound_moves(&mut self) -> anyhow::Result<Vec<(MeterId, String)>> {
+        let sql = format!(
+            "SELECT meter, day, checksum FROM {TABLE} UNION SELECT meter, day, checksum FROM {COPIES}"
+        );
+        let rows = sqlx::query_as::<_, (i64, String, i64)>(AssertSqlSafe(sql)).fetch_all(self.sql()).await?;
+        let sound = rows.into_iter().filter(|(meter, day, stored)| checksum(&(meter, day)) == *stored);
+        Ok(sound.map(|(meter, day, _)| (meter.cast_unsigned(), day)).collect())
+    }
 }
 
 /// The moves of some meters.

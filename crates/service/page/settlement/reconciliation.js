@@ -10,9 +10,10 @@ const VERDICTS = {
   under_stated: ["bad", "Too little stated"],
   under_counted: ["bad", "Too little counted"],
   over_class: ["warn", "Over class"],
+  too_small: ["idle", "Too small"],
   unknown: ["idle", "Unknown"],
 };
-const STATES = ["open", "unknown", "closes"];
+const STATES = ["open", "unknown", "too_small", "closes"];
 /** With more districts than this, only those that do not close start unfolded. */
 const FEW = 3;
 
@@ -22,7 +23,7 @@ export function districtsOf(balances) {
   balances.forEach((balance) => byName.set(balance.district, [...(byName.get(balance.district) ?? []), balance]));
   const districts = [...byName].map(([name, rows]) => {
     const verdicts = rows.map((row) => row.verdict);
-    const state = verdicts.some((it) => it !== "closes" && it !== "unknown") ? "open" : verdicts.includes("unknown") ? "unknown" : "closes";
+    const state = verdicts.some((it) => !STATES.includes(it)) ? "open" : STATES.find((it) => verdicts.includes(it));
     return { name, state, whole: rows.at(-1), bands: rows.slice(0, -1) };
   });
   return districts.sort((one, other) => STATES.indexOf(one.state) - STATES.indexOf(other.state));
@@ -88,7 +89,7 @@ function Row({ balance, children }) {
       <td>${kwh(balance.counted_wh)}</td>
       <td class="muted" title=${missed}>${balance.missed_readings ? `≈ ${kwh(balance.missed_wh)}` : "0"}</td>
       <td class=${tone === "bad" ? "gap bad" : "gap"}>${kwh(balance.gap_wh, "exceptZero")}</td>
-      <td>${balance.verdict !== "unknown" && html`<${Range} balance=${balance} tone=${tone} />`}</td>
+      <td>${tone !== "idle" && html`<${Range} balance=${balance} tone=${tone} />`}</td>
     </tr>
   `;
 }

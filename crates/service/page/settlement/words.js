@@ -21,6 +21,7 @@ export const ESTIMATES = {
   spread: ["Gaps", "Some of the energy was spread evenly over gaps between samples, so it may be in the wrong bands."],
   partial: ["Partial", "The statement leaves out some intervals in which the meter was enrolled. Their energy is estimated."],
   apportioned: ["Share", "The meter's one statement covers other households or periods too, and is shared out by days."],
+  display: ["Display", "No statement with figures has come. This is what the meter's display moved beyond its statements, as somebody read it."],
   history: ["Silent", "No statement has come that can be used. This is the meter's last one, scaled by how its peers' use has changed."],
   peers: ["Silent", "No statement has come that can be used, and there is no earlier one. This is the mean of its class in its district, or of more meters if under 50 have stated there."],
   unknown: ["Unknown", "No statement has come that can be used, there is no earlier one, and under 50 of its class have stated. No energy is billed, so estimate it by hand."],

@@ -6,7 +6,11 @@ use crate::town::{INDUSTRIAL, NIGHT_AND_DAY, Town};
 use gridsum_protocol::billing::{Calendar, Figure, SignedStatement, Statement};
 use gridsum_protocol::{MeterId, wire};
 
-on_both!(means_take_in_fifty_statements_at_a_time, an_amendment_leaves_a_damaged_statement_and_its_neighbour);
+on_both!(
+    estimates_from_before_and_after_a_restore_do_not_show_the_statement_that_came_between,
+    means_take_in_fifty_statements_at_a_time,
+    an_amendment_leaves_a_damaged_statement_and_its_neighbour
+);
 
 fn weeks(town: &Town) -> [Calendar; 2] {
     [("2025-10-20", "2025-10-26"), ("2025-10-27", "2025-11-02")]
@@ -102,20 +106,20 @@ fn a_silent_meters_estimates_from_two_runs_do_not_show_the_statement_that_came_b
 }
 
 /// The same, but between the runs the database goes back to a backup from before the first.
-#[test]
-#[should_panic(expected = "known issue: estimates-across-restore")]
-fn estimates_from_before_and_after_a_restore_do_not_show_the_statement_that_came_between() {
-    let town = town(None, &[("Harbour", 0..52)]);
+fn estimates_from_before_and_after_a_restore_do_not_show_the_statement_that_came_between(
+    database: Option<String>,
+) {
+    let town = town(database, &[("Harbour", 0..52)]);
     let ([_, week], office) = (weeks(&town), town.open_office());
     town.send(&office, (2..52).map(|meter| stated(&week, meter, 400, 0)));
+    town.back_up("backup");
     assert_eq!(exported(&town, 0), "peers 400 0");
-    town.runtime.block_on(async {
-        let store = gridsum_office::Store::open(&town.database).await.unwrap();
-        sqlx::raw_sql("DELETE FROM settings WHERE name LIKE 'means %'").execute(store.pool()).await.unwrap();
-        store.pool().close().await;
-    });
-    town.send(&office, [stated(&week, 1, 10, 0)]);
-    assert!(exported(&town, 0) == "peers 400 0", "known issue: estimates-across-restore");
+    drop(office);
+    for backup in [Some("backup"), None] {
+        town.restore(backup);
+        town.send(&town.open_office(), [stated(&week, 1, 10, 0)]);
+        assert_eq!(exported(&town, 0), "peers 400 0");
+    }
 }
 
 /// One bit of meter 1's figure flips on the disk, which turns 400 kWh into 912.

@@ -221,6 +221,7 @@ impl Town {
         let store = self.runtime.block_on(gridsum_office::Store::open(&self.database)).unwrap();
         let held = async || {
             anyhow::ensure!(store.roster_known_until().await? > 0);
+            store.check_journal().await?;
             anyhow::Ok((
                 store.next_interval().await? as usize,
                 store.periods().await?.len(),

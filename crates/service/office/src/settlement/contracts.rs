@@ -1,6 +1,7 @@
 //! Which tariff each meter is on. A tariff file may name a file of *contracts*, for the meters that are on another.
 
 use super::{Settlement, Tariff};
+use crate::days::Days;
 use crate::rows;
 use anyhow::{bail, ensure};
 use gridsum_protocol::MeterId;
@@ -28,8 +29,9 @@ impl Tariffs {
         let period = settlement.period();
         let standard = Tariff::read(path, &period.calendar)?;
         let beside = |name: &str| path.parent().unwrap_or(Path::new("")).join(name);
+        let days = Days::of(&settlement.store).await?;
         let contracts =
-            standard.contracts.as_deref().map(|name| read_contracts(&beside(name))).transpose()?;
+            standard.contracts.as_deref().map(|name| read_contracts(&beside(name), &days)).transpose()?;
         let mut tariffs =
             Self { standard, others: BTreeMap::new(), contracts: contracts.unwrap_or_default() };
         let mut meters = Vec::new();
@@ -72,11 +74,10 @@ impl Tariffs {
     }
 }
 
-fn read_contracts(path: &Path) -> anyhow::Result<BTreeMap<(MeterId, Date), String>> {
+fn read_contracts(path: &Path, days: &Days) -> anyhow::Result<BTreeMap<(MeterId, Date), String>> {
     let mut contracts = BTreeMap::new();
     let bad = rows::read(path, ["meter", "day", "tariff"], |_, [meter, day, tariff]| {
-        let (meter, day) =
-            (rows::parse::<Label>(meter, "a meter's id")?, rows::parse(day, "a date like 2027-03-15")?);
+        let (meter, day) = (rows::parse::<Label>(meter, "a meter's id")?, days.parse(day)?);
         if tariff.is_empty() {
             return Err("it names no tariff file".into());
         }

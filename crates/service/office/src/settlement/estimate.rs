@@ -38,7 +38,7 @@ impl Settlement {
         let gather = async || {
             let now = self.accounts().try_fold(Peers::default(), add).await?;
             let peers = self.remember(now).await.context(
-                "cannot store the means that estimates are made of; this command must be able to write to the database",
+                "cannot store the means that estimates are made of; this command must be able to write to the database and the journal",
             )?;
             Ok(Estimator(peers))
         };
@@ -49,7 +49,7 @@ impl Settlement {
     async fn remember(&self, now: Peers) -> anyhow::Result<Peers> {
         // They are stored twice, since a row can go from the table with no checksum to show it.
         let names = ["means", "means again"].map(|it| format!("{it} {}", self.period.key()));
-        let mut writer = self.store.writer().await?;
+        let mut writer = self.store.level_writer().await?;
         let stored = [writer.get(&names[0]).await?, writer.get(&names[1]).await?];
         let mut peers = match stored.iter().flatten().next() {
             Some(text) => wire::decode_versioned(&hex::decode(text)?)?,
@@ -57,10 +57,8 @@ impl Settlement {
         };
         peers.take_in(now);
         let text = hex::encode(wire::encode_versioned(&peers));
-        for (name, stored) in names.iter().zip(&stored) {
-            if stored.as_ref() != Some(&text) {
-                writer.set(name, &text).await?;
-            }
+        if stored.iter().any(|stored| stored.as_ref() != Some(&text)) {
+            writer.set_for_good(&names, text).await?;
         }
         writer.commit().await?;
         Ok(peers)

@@ -6,6 +6,7 @@
 mod accounts;
 mod carried;
 mod contracts;
+mod displayed;
 mod estimate;
 mod export;
 mod invoices;
@@ -18,6 +19,7 @@ mod tariff;
 mod usage;
 
 pub use contracts::Tariffs;
+pub use displayed::Displayed;
 pub use invoices::{Basis, Bill, CsvRow};
 pub use losses::Loss;
 pub use reconciliation::{ALLOWANCE_DEFAULT, Balance, Verdict};
@@ -29,9 +31,10 @@ use crate::store::{Period, Store};
 use anyhow::Context;
 use gridsum_protocol::billing::{BANDS_MAX, Stay};
 use jiff::civil::Date;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tariff::Tariff;
-use tokio::sync::OnceCell;
+use tokio::sync::{Mutex, OnceCell};
 
 /// A number for each band.
 type ByBand<T> = [T; BANDS_MAX];
@@ -48,11 +51,14 @@ pub struct Settlement {
     /// The moves in this period and the earlier ones, as the table has them.
     moves: Arc<Moves>,
     estimator: Arc<OnceCell<estimate::Estimator>>,
+    /// The other periods that display figures have reached into, by their keys.
+    others: Arc<Mutex<BTreeMap<i64, Settlement>>>,
 }
 
 impl Settlement {
     /// The period that includes this day, or else [the default](crate::store::Progress::is_default).
     pub async fn open(store: &Store, day: Option<Date>) -> anyhow::Result<Self> {
+        store.catch_up().await?;
         let day = match day {
             Some(day) => day,
             None => store.progress().await?.iter().find(|it| it.is_default).map(|it| it.first_day).context(
@@ -72,12 +78,29 @@ impl Settlement {
         let moves = Moves::scan(store, first_day, periods[position].last_day).await?.into();
         let later = periods.split_off(position + 1).into();
         let period = periods.swap_remove(position).into();
-        Ok(Self { store: store.clone(), period, earlier, later, moves, estimator: Arc::default() })
+        Ok(Self {
+            store: store.clone(),
+            period,
+            earlier,
+            later,
+            moves,
+            estimator: Arc::default(),
+            others: Arc::default(),
+        })
     }
 
     /// The period.
     pub fn period(&self) -> &Period {
         &self.period
+    }
+
+    async fn other(&self, period: &Period) -> anyhow::Result<Self> {
+        let mut others = self.others.lock().await;
+        if let Some(other) = others.get(&period.key()) {
+            return Ok(other.clone());
+        }
+        let other = Self::open(&self.store, Some(period.first_day)).await?;
+        Ok(others.entry(period.key()).or_insert(other).clone())
     }
 
     /// How many intervals each band has in a stay.

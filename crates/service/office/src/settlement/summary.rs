@@ -1,6 +1,6 @@
 //! What a run of invoices comes to, and how much of it is in doubt.
 
-use super::{Basis, Bill};
+use super::{Basis, Bill, Displayed};
 use gridsum_billing::Decimal;
 use gridsum_protocol::label::Label;
 use serde::Serialize;
@@ -26,13 +26,19 @@ pub struct Summary {
     /// How many invoices share their statement with earlier periods.
     #[serde(skip)]
     carrying: u64,
+    /// How many are settled by display figures, and how many have some that could not be used.
+    #[serde(skip)]
+    displayed: [u64; 2],
     /// The first meters that exceed their class, in order.
     over_class: Vec<Label>,
 }
 
 impl Summary {
     /// Takes the next invoice, in order of meter.
-    pub fn add(&mut self, Bill { invoice, basis, at_stake, over_class, carried_intervals, .. }: &Bill) {
+    pub fn add(
+        &mut self,
+        Bill { invoice, basis, at_stake, over_class, carried_intervals, display, .. }: &Bill,
+    ) {
         self.currency.clone_from(&invoice.currency);
         self.invoices += 1;
         if invoice.estimated {
@@ -40,6 +46,7 @@ impl Summary {
             self.estimated_total = self.estimated_total.saturating_add(invoice.total);
         }
         self.carrying += u64::from(carried_intervals.is_some());
+        display.iter().for_each(|it| self.displayed[usize::from(*it != Displayed::Settled)] += 1);
         self.unknown += u64::from(*basis == Basis::Unknown);
         self.unpriced += u64::from(!at_stake.is_zero());
         self.at_stake = self.at_stake.saturating_add(*at_stake);
@@ -66,6 +73,7 @@ impl fmt::Display for Summary {
             unpriced,
             at_stake,
             carrying,
+            displayed: [settled, unused],
             over_class,
         } = self;
         write!(f, "{invoices} invoice(s), of which {estimates} estimated.")?;
@@ -91,6 +99,18 @@ impl fmt::Display for Summary {
                 f,
                 "\n{carrying} invoice(s) share their statement with blank stays before. \
                  Run those periods again, and correct their estimates."
+            )?;
+        }
+        if *settled > 0 {
+            write!(
+                f,
+                "\n{settled} invoice(s) are settled by display figures. Run the other periods that those span again."
+            )?;
+        }
+        if *unused > 0 {
+            write!(
+                f,
+                "\n{unused} invoice(s) have display figures that could not be used. With --json, their `display` says why."
             )?;
         }
         if !over_class.is_empty() {

@@ -56,8 +56,8 @@ impl Store {
         let hole = hole.with_context(|| {
             format!("no meter waits for a calendar of {day}; `gridsum office status` names the days that they wait for")
         })?;
-        let mut writer = self.writer().await?;
-        writer.set(&hole.setting(), &hole.to_string()).await?;
+        let mut writer = self.level_writer().await?;
+        writer.set_for_good(&[hole.setting()], hole.to_string()).await?;
         writer.commit().await?;
         Ok(hole)
     }

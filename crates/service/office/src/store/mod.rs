@@ -7,7 +7,10 @@ mod clock;
 mod enrolments;
 mod failures;
 mod holes;
+mod journal;
 mod keys;
+mod libpq;
+mod location;
 mod meters;
 mod notices;
 mod periods;
@@ -18,19 +21,23 @@ mod warnings;
 mod writer;
 
 pub use clock::Clock;
-pub(crate) use enrolments::{Assessment, overlap};
+pub(crate) use enrolments::{Assessment, Enrolments, overlap};
 pub use holes::Hole;
+pub(crate) use journal::Entry;
 pub(crate) use keys::lacking_key;
+pub use location::Location;
 pub use periods::{Period, Progress};
 pub(crate) use statements::Stated;
+pub(crate) use writer::Writer;
 
 use anyhow::{Context, ensure};
 use borsh::BorshSerialize;
 use gridsum_protocol::{Hash, MeterId, wire};
+use location::Database;
 use sqlx::any::AnyPoolOptions;
 use sqlx::{AnyPool, AssertSqlSafe, Connection, Executor};
-use std::os::unix::{ffi::OsStrExt, fs::OpenOptionsExt};
-use std::path::Path;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,25 +56,32 @@ pub struct Store {
     engine: Engine,
     /// On SQLite, writers of this process queue here, and not in its lock, which they would have to poll.
     turn: Arc<tokio::sync::Mutex<()>>,
+    /// That of an SQLite file.
+    folder: Option<PathBuf>,
+    /// The journal, if it is not left to the database to name it.
+    journal: Option<PathBuf>,
     failures: failures::Failures,
     notices: notices::Notices,
 }
 
-impl Store {
-    /// Opens a `postgres://` URL or an SQLite file, and makes the file and the tables if there are none.
-    pub async fn create(location: &str) -> anyhow::Result<Self> {
-        if Engine::of(location) == Engine::Sqlite {
+impl Location {
+    /// Opens the database, and makes its file and its tables if there are none.
+    pub async fn create(&self) -> anyhow::Result<Store> {
+        if let Database::Sqlite(path) = &self.database {
             // Statements are personal data. SQLite gives its other files the mode of this one.
-            match std::fs::File::options().write(true).create_new(true).mode(0o600).open(location) {
+            match std::fs::File::options().write(true).create_new(true).mode(0o600).open(path) {
                 Err(error) if error.kind() == std::io::ErrorKind::AlreadyExists => {}
-                made => drop(made.with_context(|| format!("cannot create the database {location}"))?),
+                made => drop(
+                    made.with_context(|| format!("cannot create the database {}", self.database.name()))?,
+                ),
             }
         }
-        let store = Self::connect(location).await?;
+        let store = Store::connect(self).await?;
         let mut writer = store.writer().await?;
         if sqlx::query(store.engine.find_settings()).fetch_optional(writer.sql()).await?.is_none() {
             let schema = include_str!("schema.sql").replace("BYTEA", store.engine.blob());
             writer.sql().execute(AssertSqlSafe(schema)).await.context("cannot create the office's tables")?;
+            writer.sql().execute(crate::displays::TABLE).await?;
             writer.set("schema", upgrade::SCHEMA_VERSION).await?;
         }
         writer.sql().execute(AssertSqlSafe(SUPERSEDED.replace("BYTEA", store.engine.blob()))).await?;
@@ -77,8 +91,15 @@ impl Store {
     }
 
     /// Opens a database that an office has made.
+    pub async fn open(&self) -> anyhow::Result<Store> {
+        Store::connect(self).await?.upgraded().await
+    }
+}
+
+impl Store {
+    /// Opens a database that an office has made, by the text of its [`Location`].
     pub async fn open(location: &str) -> anyhow::Result<Self> {
-        Self::connect(location).await?.upgraded().await
+        Location::parse(location)?.open().await
     }
 
     /// Ties the database to one deployment, so that a wrong URL cannot mix the meters of two.
@@ -117,14 +138,10 @@ impl Store {
         &self.pool
     }
 
-    async fn connect(location: &str) -> anyhow::Result<Self> {
+    async fn connect(Location { database, journal }: &Location) -> anyhow::Result<Self> {
         sqlx::any::install_default_drivers();
-        let engine = Engine::of(location);
-        let (url, name) = match engine {
-            // A URL may hold a password, so errors never quote it.
-            Engine::Postgres => (location.into(), "on PostgreSQL"),
-            Engine::Sqlite => (sqlite_url(Path::new(location))?, location),
-        };
+        let (url, folder) = database.url()?;
+        let engine = if matches!(database, Database::Sqlite(_)) { Engine::Sqlite } else { Engine::Postgres };
         let options = AnyPoolOptions::new().max_connections(CONNECTIONS_MAX);
         let options = options.acquire_timeout(Duration::from_secs(20)).after_connect(move |connection, _| {
             Box::pin(async move { connection.execute(engine.session()).await.map(drop) })
@@ -140,10 +157,20 @@ impl Store {
             })
         });
         let pool = options.connect(&url).await;
-        let pool = pool.with_context(|| format!("cannot open the database {name}; check --database"))?;
+        let pool =
+            pool.with_context(|| format!("cannot open the database {}; check --database", database.name()))?;
+        if matches!(database, Database::Postgres(connection) if connection.needs_primary()) {
+            let is_read_only = sqlx::query_scalar::<_, String>("SHOW transaction_read_only").fetch_one(&pool);
+            ensure!(
+                is_read_only.await? == "off",
+                "the server takes no writes, and target_session_attrs asks for one that does"
+            );
+        }
         Ok(Self {
             pool,
             engine,
+            folder,
+            journal: journal.clone(),
             turn: Arc::default(),
             failures: Default::default(),
             notices: Default::default(),
@@ -163,11 +190,6 @@ enum Engine {
 }
 
 impl Engine {
-    fn of(location: &str) -> Self {
-        let is_url = location.starts_with("postgres://") || location.starts_with("postgresql://");
-        if is_url { Self::Postgres } else { Self::Sqlite }
-    }
-
     /// A receipt follows a commit, so a commit must wait for the disk and any standby, whatever the defaults are.
     /// The server does not notice that a client has given up on a lock, so it ends such a wait itself.
     fn session(self) -> &'static str {
@@ -207,18 +229,6 @@ impl Engine {
     fn placeholder(self, number: usize) -> String {
         if self == Self::Sqlite { "?".into() } else { format!("${number}") }
     }
-}
-
-fn sqlite_url(path: &Path) -> anyhow::Result<String> {
-    ensure!(!path.to_string_lossy().contains("://"), "--database must be a file, or start with postgres://");
-    let path = path.canonicalize().with_context(|| {
-        format!(
-            "there is no database {}; name the office's with --database or GRIDSUM_DATABASE, or run this in its folder",
-            path.display()
-        )
-    })?;
-    let escape = |&byte: &u8| if byte == b'/' { "/".into() } else { format!("%{byte:02x}") };
-    Ok(format!("sqlite://{}", path.as_os_str().as_bytes().iter().map(escape).collect::<String>()))
 }
 
 /// SQL has no unsigned numbers. A meter's number of 2^63 or more is stored with the same bits, and so is negative.

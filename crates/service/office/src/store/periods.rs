@@ -142,16 +142,7 @@ impl Store {
 
     /// Every period, in order.
     pub async fn periods(&self) -> anyhow::Result<Vec<Period>> {
-        let query = sqlx::query_as("SELECT period, digest, calendar FROM periods ORDER BY period");
-        let decode = |(key, digest, bytes): &(i64, String, Vec<u8>)| {
-            let signed: SignedCalendar = wire::decode_versioned(bytes)?;
-            let is_sound =
-                signed.calendar.first as i64 == *key && signed.calendar.digest().to_string() == *digest;
-            ensure!(is_sound, "that of period {key} does not match its row");
-            Period::new(signed)
-        };
-        let periods: anyhow::Result<_> = query.fetch_all(&self.pool).await?.iter().map(decode).collect();
-        periods.context("a calendar in the database is damaged; restore a backup")
+        all(&self.pool).await
     }
 
     /// Stores a calendar that the caller has verified. A second copy replaces the first one's signatures.
@@ -169,4 +160,19 @@ impl Store {
             .await?;
         writer.commit().await
     }
+}
+
+pub(super) async fn all(
+    executor: impl sqlx::Executor<'_, Database = sqlx::Any>,
+) -> anyhow::Result<Vec<Period>> {
+    let query = sqlx::query_as("SELECT period, digest, calendar FROM periods ORDER BY period");
+    let decode = |(key, digest, bytes): &(i64, String, Vec<u8>)| {
+        let signed: SignedCalendar = wire::decode_versioned(bytes)?;
+        let is_sound =
+            signed.calendar.first as i64 == *key && signed.calendar.digest().to_string() == *digest;
+        ensure!(is_sound, "that of period {key} does not match its row");
+        Period::new(signed)
+    };
+    let periods: anyhow::Result<_> = query.fetch_all(executor).await?.iter().map(decode).collect();
+    periods.context("a calendar in the database is damaged; restore a backup")
 }

@@ -4,7 +4,7 @@ use super::Store;
 use super::writer::Writer;
 use anyhow::{Context, bail};
 
-pub(super) const SCHEMA_VERSION: &str = "5";
+pub(super) const SCHEMA_VERSION: &str = "6";
 
 impl Store {
     /// All steps are one transaction, so an upgrade that is cut short has changed nothing.
@@ -26,7 +26,14 @@ impl Store {
 impl Writer {
     /// Takes one step, and returns the version that it has reached.
     async fn upgrade_from(&mut self, version: &str) -> anyhow::Result<&'static str> {
-        bail!("the database has schema {version}, which this version of gridsum does not know")
+        match version {
+            // Version 5 also knows no journal, and so must not write to this database again.
+            "5" => {
+                sqlx::query(crate::displays::TABLE).execute(self.sql()).await?;
+                Ok("6")
+            }
+            _ => bail!("the database has schema {version}, which this version of gridsum does not know"),
+        }
     }
 }
 

@@ -133,8 +133,15 @@ impl Parties {
         );
 
         tell("Then       Each living meter sends the office its statement: a few whole kWh.");
-        self.utility.record_moves(&eventually(|| self.utility.caught_up()).await?).await?;
-        self.meters.state(&self.utility.link()?).await
+        self.utility.record_moves(eventually(|| self.utility.caught_up()).await?).await?;
+        self.meters.state(&self.utility.link()?).await?;
+
+        tell(
+            "Last       The office loses its database, and makes it again from the operators and its journal.",
+        );
+        self.utility.lose_database()?;
+        eventually(|| self.utility.caught_up()).await?.pool().close().await;
+        Ok(())
     }
 
     /// Does what the operators and the utility do so long into the week, and says what the day holds.

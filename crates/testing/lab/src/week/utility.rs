@@ -87,18 +87,29 @@ impl Utility {
         Ok(())
     }
 
-    /// Succeeds once the office has the calendar, the meters and every total.
+    /// Kills the office, and starts it with nothing but its journal.
+    pub fn lose_database(&mut self) -> Result<()> {
+        self.office = None;
+        for ending in ["", "-wal", "-shm"] {
+            fs::remove_file(self.folder.join(format!("{DATABASE}{ending}")))?;
+        }
+        self.start()
+    }
+
+    /// Succeeds once the office has the calendar, the meters, every total and all that is in its journal.
     pub async fn caught_up(&self) -> Result<Store> {
         let store = Store::open(&self.folder.join(DATABASE).to_string_lossy()).await?;
         let progress = store.progress().await?.pop();
         let is_whole =
             progress.as_ref().is_some_and(|it| it.meters > 0 && it.stored_intervals == it.intervals);
         ensure!(is_whole, "the office has only {progress:?}");
+        store.check_journal().await?;
         Ok(store)
     }
 
-    pub async fn record_moves(&self, store: &Store) -> Result<()> {
-        let (_, bad) = gridsum_office::record_moves(store, &self.folder.join("moves.csv"), false).await?;
+    pub async fn record_moves(&self, store: Store) -> Result<()> {
+        let (_, bad) = gridsum_office::record_moves(&store, &self.folder.join("moves.csv"), false).await?;
+        store.pool().close().await;
         bad.first().map_or(Ok(()), |row| Err(anyhow!("{row}")))
     }
 

@@ -4,35 +4,36 @@
 //! too, or it would look for SQLite while the office writes to PostgreSQL.
 
 use anyhow::Context;
+use gridsum_office::Location;
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 const LOCAL: &str = "office.sqlite";
 const SERVICE_FOLDER: &str = "/var/lib/gridsum-office";
 const SERVICE_SETTINGS: &str = "/etc/gridsum/office.env";
 
-/// A file or a URL.
-pub fn default() -> anyhow::Result<String> {
-    let folder = |path: &str| Path::new(path).canonicalize().ok();
-    if folder(SERVICE_FOLDER).is_none_or(|service| Some(service) != folder(".")) {
-        return Ok(LOCAL.into());
-    }
-    let settings = match std::fs::read_to_string(SERVICE_SETTINGS) {
-        Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-        read => read.with_context(|| {
-            format!("cannot read {SERVICE_SETTINGS}, which may name the database; give --database")
-        })?,
-    };
-    Ok(named_in(&settings))
+/// Whatever is not given comes from the service's settings, if this runs in its folder.
+pub fn locate(database: Option<String>, journal: Option<PathBuf>) -> anyhow::Result<Location> {
+    let settings = if database.is_none() { service_settings()? } else { String::new() };
+    let database = database.as_deref().or(variable(&settings, "GRIDSUM_DATABASE")).unwrap_or(LOCAL);
+    let variables =
+        |name: &str| variable(&settings, name).map(Into::into).or_else(|| std::env::var(name).ok());
+    let mut location = Location::parse_with(database, variables)?;
+    location.journal = journal.or(variable(&settings, "GRIDSUM_JOURNAL").map(Into::into));
+    Ok(location)
 }
 
-fn named_in(settings: &str) -> String {
-    let location = variable(settings, "GRIDSUM_DATABASE").unwrap_or(LOCAL);
-    let Some(password) = variable(settings, "PGPASSWORD").filter(|_| location.contains("://")) else {
-        return location.into();
-    };
-    let escaped = String::from_iter(password.bytes().map(|byte| format!("%{byte:02x}")));
-    format!("{location}{}password={escaped}", if location.contains('?') { '&' } else { '?' })
+fn service_settings() -> anyhow::Result<String> {
+    let folder = |path: &str| Path::new(path).canonicalize().ok();
+    if folder(SERVICE_FOLDER).is_none_or(|service| Some(service) != folder(".")) {
+        return Ok(String::new());
+    }
+    match std::fs::read_to_string(SERVICE_SETTINGS) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
+        read => read.with_context(|| {
+            format!("cannot read {SERVICE_SETTINGS}, which may name the database; give --database")
+        }),
+    }
 }
 
 /// As systemd reads it: the last line wins, and quotes around a value are dropped.
@@ -45,13 +46,14 @@ fn variable<'a>(settings: &'a str, name: &str) -> Option<&'a str> {
 
 #[cfg(test)]
 mod tests {
-    use super::named_in;
+    use super::variable;
 
     #[test]
     fn the_services_settings_name_the_database_and_its_password() {
-        assert_eq!(named_in("# GRIDSUM_DATABASE=postgres://old\nPGPASSWORD=x\n"), "office.sqlite");
+        assert_eq!(variable("# GRIDSUM_DATABASE=postgres://old\nPGPASSWORD=x\n", "GRIDSUM_DATABASE"), None);
         let settings =
             "GRIDSUM_DATABASE=a.db\nGRIDSUM_DATABASE=\"postgres://db/g?sslmode=require\"\nPGPASSWORD='a&'";
-        assert_eq!(named_in(settings), "postgres://db/g?sslmode=require&password=%61%26");
+        assert_eq!(variable(settings, "GRIDSUM_DATABASE"), Some("postgres://db/g?sslmode=require"));
+        assert_eq!(variable(settings, "PGPASSWORD"), Some("a&"));
     }
 }

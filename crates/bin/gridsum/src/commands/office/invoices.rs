@@ -3,6 +3,7 @@
 use super::Which;
 use anyhow::ensure;
 use futures::TryStreamExt;
+use gridsum_office::Location;
 use gridsum_office::settlement::{Bill, Summary, Tariffs};
 use gridsum_protocol::label::Label;
 use rayon::prelude::*;
@@ -31,7 +32,7 @@ pub struct Args {
     csv: bool,
 }
 
-pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
+pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     let settlement = args.period.open(database).await?;
     let period = settlement.period();
     let tariff = Tariffs::read(&args.tariff, &settlement).await?;

@@ -8,8 +8,8 @@ mod table;
 mod view;
 
 use anstream::println;
-use gridsum_office::settlement::{ALLOWANCE_DEFAULT, Verdict};
-use gridsum_office::{BadRow, Settlement, Store};
+use gridsum_office::settlement::ALLOWANCE_DEFAULT;
+use gridsum_office::{BadRow, Days, Location, Settlement};
 use jiff::civil::Date;
 use std::io::{self, BufWriter};
 use std::path::PathBuf;
@@ -20,11 +20,15 @@ use table::Format;
 pub struct Args {
     #[command(subcommand)]
     command: Command,
-    /// An SQLite file, or a URL like postgres://user@host/gridsum. Give a password in PGPASSWORD or ~/.pgpass
+    /// An SQLite file, a URL like postgres://user@host/gridsum, or pairs like host=db. Give a password in PGPASSWORD or ~/.pgpass
     /// [default: office.sqlite, or in the service's folder the service's]
     #[arg(long, global = true, value_name = "FILE|URL")]
     #[arg(env = "GRIDSUM_DATABASE", hide_env_values = true)]
     database: Option<String>,
+    /// The journal, from which a restored database catches up. Keep it on other storage than the database
+    /// [default: the one that the office last ran with, or at first office.journal beside its SQLite file or its key]
+    #[arg(long, global = true, value_name = "FILE", env = "GRIDSUM_JOURNAL")]
+    journal: Option<PathBuf>,
 }
 
 #[derive(clap::Subcommand)]
@@ -43,9 +47,23 @@ enum Command {
         #[arg(long)]
         undo: bool,
     },
+    /// Record what displays showed when a household or a device came and went. That settles its estimates.
+    Displays {
+        /// CSV with the columns meter, opened, opening_import, opening_export, closed, closing_import and closing_export
+        file: PathBuf,
+        /// Forget these figures, which were recorded by mistake
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Write a journal from the database, in place of one that is lost or damaged.
+    NewJournal {
+        /// Where to. It must not exist
+        file: PathBuf,
+    },
     /// Let meters pass days that will never have a calendar. Those days can then never be billed.
     GiveUp {
         /// Any of the days, which `status` names
+        #[arg(value_parser = day)]
         day: Date,
     },
     /// Price a period's statements, and estimate the silent meters.
@@ -60,7 +78,7 @@ enum Command {
     },
     /// Print each district's final series, which adds up to what was billed, as CSV. Exits with 1 if one is withheld or does not close.
     Series(series::Args),
-    /// Compare statements with signed totals, by district and band. Exits with 1 unless all close.
+    /// Compare statements with signed totals, by district and band. Exits with 1 unless all close that are large enough.
     Reconcile {
         #[command(flatten)]
         period: Which,
@@ -84,18 +102,18 @@ enum Command {
 #[derive(clap::Args)]
 struct Which {
     /// Any day of the period [default: the latest for which most meters have stated]
-    #[arg(long, value_name = "DATE")]
+    #[arg(long, value_name = "DATE", value_parser = day)]
     period: Option<Date>,
 }
 
 impl Which {
-    async fn open(&self, database: &str) -> anyhow::Result<Settlement> {
-        Settlement::open(&Store::open(database).await?, self.period).await
+    async fn open(&self, database: &Location) -> anyhow::Result<Settlement> {
+        Settlement::open(&database.open().await?, self.period).await
     }
 }
 
-pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
-    let database = database.map_or_else(database::default, Ok)?;
+pub fn run(Args { command, database, journal }: Args) -> anyhow::Result<ExitCode> {
+    let database = database::locate(database, journal)?;
     tokio::runtime::Runtime::new()?.block_on(async {
         match command {
             Command::Run(args) => run::run(*args, &database).await,
@@ -114,8 +132,11 @@ pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
                 Ok(ExitCode::SUCCESS)
             }
             Command::Status(format) => {
-                let store = Store::open(&database).await?;
+                let store = database.open().await?;
                 format.print(&store.progress().await?, table::progress)?;
+                if let Err(why) = store.check_journal().await {
+                    eprintln!("This may not be all: {why:#}.");
+                }
                 for hole in store.holes(&store.periods().await?).await? {
                     eprintln!(
                         "Meters wait for a calendar of {hole}, and state no later period. \
@@ -126,19 +147,29 @@ pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
                 Ok(ExitCode::SUCCESS)
             }
             Command::GiveUp { day } => {
-                println!("Gave up {}.", Store::open(&database).await?.give_up(day).await?);
+                println!("Gave up {}.", database.open().await?.give_up(day).await?);
                 Ok(ExitCode::SUCCESS)
             }
             Command::Moves { file, undo } => {
-                let (good, bad) =
-                    gridsum_office::record_moves(&Store::open(&database).await?, &file, undo).await?;
+                let (good, bad) = gridsum_office::record_moves(&database.open().await?, &file, undo).await?;
                 println!("{} {good} move(s).", if undo { "Forgot" } else { "Recorded" });
                 Ok(report(&bad))
+            }
+            Command::Displays { file, undo } => {
+                let (good, bad) =
+                    gridsum_office::record_displays(&database.open().await?, &file, undo).await?;
+                println!("{} {good} row(s) of figures.", if undo { "Forgot" } else { "Recorded" });
+                Ok(report(&bad))
+            }
+            Command::NewJournal { file } => {
+                database.open().await?.new_journal(&file).await?;
+                println!("Wrote {}. Run the office with that as its --journal.", file.display());
+                Ok(ExitCode::SUCCESS)
             }
             Command::Reconcile { period, allowance, format } => {
                 let balances = period.open(&database).await?.reconcile(allowance).await?;
                 format.print(&balances, table::balance)?;
-                Ok(u8::from(balances.iter().any(|balance| balance.verdict != Verdict::Closes)).into())
+                Ok(u8::from(balances.iter().any(|balance| !balance.verdict.is_settled())).into())
             }
             Command::Losses { feeders, period, format } => {
                 let settlement = period.open(&database).await?;
@@ -155,6 +186,10 @@ pub fn run(Args { command, database }: Args) -> anyhow::Result<ExitCode> {
 fn report(bad: &[BadRow]) -> ExitCode {
     bad.iter().for_each(|row| eprintln!("left out: {row}"));
     u8::from(!bad.is_empty()).into()
+}
+
+fn day(text: &str) -> Result<Date, String> {
+    Days::default().parse(text)
 }
 
 fn factor(text: &str) -> Result<f64, &'static str> {

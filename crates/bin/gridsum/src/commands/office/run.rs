@@ -6,7 +6,7 @@ use gridsum_ceremony::files::read_secrets;
 use gridsum_cli::Log;
 use gridsum_client::reader::Reader;
 use gridsum_http::Settings;
-use gridsum_office::{Intake, Listener, Store};
+use gridsum_office::{Intake, Listener, Location};
 use gridsum_protocol::Hash;
 use gridsum_protocol::billing::{OfficeKeys, OfficeSecret};
 use std::net::SocketAddr;
@@ -46,7 +46,7 @@ pub struct Args {
     log: Log,
 }
 
-pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
+pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     args.log.start()?;
     if let Some(zone) = &args.time_zone {
         jiff::tz::TimeZone::get(zone).context("--time-zone must be an IANA name, like Europe/Brussels")?;
@@ -61,11 +61,12 @@ pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
 
-    tokio::spawn(check_key(reader.clone(), secrets[0].public(), args.office_key));
-    let store = Store::create(database).await?;
+    tokio::spawn(check_key(reader.clone(), secrets[0].public(), args.office_key.clone()));
+    let store = database.create().await?;
     store.claim(reader.committee().terms().first_roster).await?;
     let lost_keys =
         store.claim_keys(&Vec::from_iter(secrets.iter().map(|it| it.public())), &args.lost_key).await?;
+    let store = store.with_journal(gridsum_files::folder_of(&args.office_key)).await?;
     let intake = Intake {
         store: store.clone(),
         secrets,
@@ -78,6 +79,8 @@ pub async fn run(args: Args, database: &str) -> anyhow::Result<ExitCode> {
     println!("listening on {}", listener.url()?);
     tracing::info!(admin = listener.admin_url()?, "serving metrics");
     let serving = tokio::spawn(gridsum_office::serve(listener, intake, stop));
+    tokio::spawn(store.clone().watch_journal());
+    tokio::spawn(store.clone().scrub_journal());
     tokio::select! {
         served = serving => served??,
         never = gridsum_office::follow(store, reader, args.time_zone) => match never {},

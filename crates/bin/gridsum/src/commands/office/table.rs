@@ -68,6 +68,7 @@ pub fn balance(it: &Balance) -> Cells {
         Verdict::UnderStated => "TOO LITTLE STATED",
         Verdict::UnderCounted => "TOO LITTLE COUNTED",
         Verdict::OverClass => "OVER CLASS",
+        Verdict::TooSmall => "too small to check",
         Verdict::Unknown => "unknown",
     };
     let remark = match (it.over_class_meters.as_str(), it.verdict) {

@@ -1,0 +1,326 @@
+//! Whatever the database goes back to, the journal brings back all that only the office knew. No meter helps.
+
+use crate::homes::honest;
+use crate::postgres::Postgres;
+use crate::town::{NIGHT_AND_DAY, Office, Town};
+use crate::{select, town};
+use gridsum_protocol::billing::{Calendar, Response, Statement};
+use std::path::Path;
+
+on_both!(
+    a_statement_comes_back_however_old_the_backup_is,
+    every_backup_and_none_give_the_same_invoices,
+    a_journal_that_is_missing_or_behind_stops_the_office_until_one_is_written,
+    a_database_that_never_had_a_journal_is_copied_into_one,
+    a_replay_that_lacks_a_calendar_holds_up_invoices_until_it_has_it
+);
+
+const TARIFF: &str = "currency = 'EUR'\nimport = { night = 0.1, day = 0.3 }\nexport = { '*' = 0 }";
+const HEAD_BYTES: usize = 256;
+const JOURNAL: &str = "office.journal";
+
+fn week(town: &Town, number: i32) -> Calendar {
+    let day =
+        |days: i32| (jiff::civil::date(2025, 10, 20) + jiff::Span::new().days(7 * number + days)).to_string();
+    town.write("tariff.toml", TARIFF);
+    town.calendar(&day(0), &day(6), NIGHT_AND_DAY)
+}
+
+fn invoices(town: &Town, day: &str) -> String {
+    town.run(0, &format!("invoices --tariff tariff.toml --period {day}")).0
+}
+
+fn stored(town: &Town) -> Vec<String> {
+    select(town, &["period", "meter", "import_kwh"], "statements ORDER BY period, meter")
+}
+
+fn moves(town: &Town, arguments: &str, rows: &str) {
+    town.write("moves.csv", &format!("meter,day\n{rows}\n"));
+    town.run(0, &format!("moves moves.csv {arguments}"));
+}
+
+/// The backup is seven weeks old. A meter keeps six statements, so only the journal has the oldest.
+fn a_statement_comes_back_however_old_the_backup_is(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..3)]);
+    let weeks = Vec::from_iter((0..7).map(|number| week(&town, number)));
+    let office = town.open_office();
+    town.back_up("backup");
+    town.send(&office, weeks.iter().map(|week| honest(week, 1)));
+    let before = stored(&town);
+    drop(office);
+    for backup in [Some("backup"), None] {
+        town.restore(backup);
+        let _office = town.open_office();
+        assert_eq!((stored(&town), before.len()), (before.clone(), 7));
+    }
+}
+
+/// Meter 3 is given a new key after it has stated, and meter 4's row is deleted, whereupon it states something else.
+fn every_backup_and_none_give_the_same_invoices(database: Option<String>) {
+    let town = town(database, &[("Harbour", 0..60)]);
+    let (first, office) = (week(&town, 0), town.open_office());
+    town.back_up("0");
+    moves(&town, "", "1,2025-10-23\n2,2025-10-24");
+    town.send(&office, (1..55).map(|meter| honest(&first, meter)));
+    invoices(&town, "2025-10-20");
+    town.back_up("1");
+    let third = week(&town, 2);
+    town.amend(100, &[], &[(3, 103)]);
+    town.await_office();
+    town.run(0, "give-up 2025-10-30");
+    moves(&town, "--undo", "2,2025-10-24");
+    town.back_up("2");
+    town.execute("DELETE FROM statements WHERE meter = 4");
+    town.send(&office, [Statement { meter: 4, ..honest(&first, 5) }, honest(&first, 55), honest(&third, 1)]);
+    let request = [town.seal_as(103, Statement { meter: 3, ..honest(&first, 7) })];
+    assert!(town.is_receipt(&request[0], &town.post(&office, &request)[0]));
+    let all = || {
+        let aside = select(&town, &["COUNT(*)"], "superseded_statements WHERE meter = 3");
+        (
+            stored(&town),
+            aside,
+            ["2025-10-20", "2025-11-03"].map(|day| invoices(&town, day)),
+            town.run(0, "status"),
+        )
+    };
+    let before = all();
+    assert!(before.1 == ["1"] && before.2[0].contains("1,Harbour,2025-10-23") && before.3.1.is_empty());
+    drop(office);
+    for backup in [Some("2"), Some("0"), None, Some("1")] {
+        town.restore(backup);
+        let _office = town.open_office();
+        assert_eq!(all(), before, "{backup:?}");
+    }
+}
+
+fn a_replay_that_lacks_a_calendar_holds_up_invoices_until_it_has_it(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..3)]);
+    let (first, office) = (week(&town, 0), town.open_office());
+    town.back_up("backup");
+    town.send(&office, [honest(&first, 1)]);
+    town.back_up("later");
+    let before = invoices(&town, "2025-10-20");
+    drop(office);
+    // A command needs no office, and no key, if the database knows the meters and the calendar.
+    town.restore(Some("backup"));
+    assert!(town.run(0, "status").1.contains("not level"));
+    assert_eq!(invoices(&town, "2025-10-20"), before);
+
+    let second = week(&town, 1);
+    town.send(&town.open_office(), [honest(&second, 1)]);
+    town.restore(Some("later"));
+    for command in ["invoices --tariff tariff.toml", "export", "reconcile", "new-journal other"] {
+        let (out, said) = town.run(3, command);
+        assert!(out.is_empty() && said.contains("behind its journal"), "{said}");
+    }
+    drop(town.open_office());
+    assert_eq!(stored(&town).len(), 2);
+}
+
+fn a_journal_that_is_missing_or_behind_stops_the_office_until_one_is_written(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..4)]);
+    let (week, office, journal) = (week(&town, 0), town.open_office(), town.path(JOURNAL));
+    moves(&town, "", "1,2025-10-23");
+    town.back_up("backup");
+    let older = std::fs::read(&journal).unwrap();
+    town.send(&office, [honest(&week, 1)]);
+    moves(&town, "--undo", "1,2025-10-23");
+    let is_stopped = |office: &Office, why: &str| {
+        // A repeat gets no receipt either.
+        assert_eq!(
+            town.post(office, &[1, 2].map(|meter| town.seal(honest(&week, meter)))),
+            [Response::Wait, Response::Wait]
+        );
+        for command in ["invoices --tariff tariff.toml", "moves moves.csv", "run --office-key office.key"] {
+            let (out, said) = town.run(3, command);
+            assert!(out.is_empty() && said.contains(why), "{command}: {said}");
+        }
+    };
+    std::fs::write(&journal, older).unwrap();
+    is_stopped(&office, "older than the database");
+    assert!(town.run(3, &format!("new-journal {JOURNAL}")).1.contains("move it away"));
+    std::fs::remove_file(&journal).unwrap();
+    is_stopped(&office, "is missing");
+    assert!(!journal.exists());
+
+    town.run(0, &format!("new-journal {JOURNAL}"));
+    town.send(&office, [honest(&week, 2)]);
+    let before = invoices(&town, "2025-10-20");
+    drop(office);
+    for backup in [Some("backup"), None] {
+        town.restore(backup);
+        let _office = town.open_office();
+        assert_eq!(invoices(&town, "2025-10-20"), before);
+    }
+}
+
+/// The database is made to look like one of schema 5, and its journal is dropped.
+fn a_database_that_never_had_a_journal_is_copied_into_one(database: Option<String>) {
+    let town = town(database, &[("Harbour", 0..60)]);
+    let week = week(&town, 0);
+    town.send(&town.open_office(), (1..55).map(|meter| honest(&week, meter)));
+    moves(&town, "", "1,2025-10-23");
+    invoices(&town, "2025-10-20");
+    town.send(&town.open_office(), [honest(&week, 55)]);
+    let before = invoices(&town, "2025-10-20");
+    town.execute(
+        "DELETE FROM settings WHERE name = 'journal'; DROP TABLE displays;
+         UPDATE settings SET value = '5' WHERE name = 'schema'",
+    );
+    std::fs::remove_file(town.path(JOURNAL)).unwrap();
+    assert_eq!(invoices(&town, "2025-10-20"), before);
+    drop(town.open_office());
+    town.restore(None);
+    drop(town.open_office());
+    assert_eq!(invoices(&town, "2025-10-20"), before);
+}
+
+/// The programs of commit 1bd5d95f made it with `gridsum-lab week --hourly`, and its invoices. Its totals are left out.
+#[test]
+fn a_database_of_schema_5_gives_the_same_invoices_and_a_journal_that_restores_them() {
+    let (town, stored) = (
+        town(None, &[("Harbour", 1..2)]),
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/office/stored/schema-5"),
+    );
+    for name in ["office.sqlite", "tariff.toml"] {
+        std::fs::copy(stored.join(name), town.path(name)).unwrap();
+    }
+    let before = std::fs::read_to_string(stored.join("invoices.csv")).unwrap();
+    town.restore(Some("office.sqlite"));
+    assert_eq!(invoices(&town, "2025-10-20"), before);
+    town.run(0, &format!("new-journal {JOURNAL}"));
+    town.restore(Some("office.sqlite"));
+    town.execute("DELETE FROM statements; DELETE FROM moves; DELETE FROM move_copies");
+    assert_eq!(invoices(&town, &format!("2025-10-20 --journal {JOURNAL}")), before);
+}
+
+/// A standby that lagged takes over, and nothing is restarted.
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn postgresql_may_go_back_under_a_running_office() {
+    let postgres = Postgres::new();
+    let town = town(Some(postgres.url()), &[("Harbour", 1..3)]);
+    let (week, office) = (week(&town, 0), town.open_office());
+    town.execute("CREATE TABLE earlier AS SELECT * FROM settings");
+    town.send(&office, [honest(&week, 1)]);
+    town.execute(
+        "SELECT pg_advisory_xact_lock(7400);
+         DELETE FROM statements; DELETE FROM settings; INSERT INTO settings SELECT * FROM earlier",
+    );
+    town.eventually("the statement", || stored(&town).len() == 1);
+}
+
+#[test]
+fn a_repeat_is_appended_once_and_a_torn_end_costs_nothing() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let (week, office) = (week(&town, 0), town.open_office());
+    town.send(&office, [honest(&week, 1)]);
+    moves(&town, "", "1,2025-10-23");
+    let once = std::fs::read(town.path(JOURNAL)).unwrap();
+    town.send(&office, [honest(&week, 1)]);
+    moves(&town, "", "1,2025-10-23");
+    assert_eq!(std::fs::read(town.path(JOURNAL)).unwrap(), once);
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&town.path(JOURNAL).metadata().unwrap()) & 0o077, 0);
+
+    std::fs::write(town.path(JOURNAL), [&once[..], &[0x55; 1000]].concat()).unwrap();
+    town.send(&office, [honest(&week, 2)]);
+    drop(office);
+    town.restore(None);
+    drop(town.open_office());
+    assert_eq!(stored(&town).len(), 2);
+}
+
+/// A trigger fails the last write of the transaction, which follows the append.
+#[test]
+fn a_statement_whose_commit_fails_gets_no_receipt_and_is_appended_once() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let (week, office) = (week(&town, 0), town.open_office());
+    town.execute(
+        "CREATE TRIGGER no_room BEFORE UPDATE ON settings WHEN NEW.name = 'journal' BEGIN SELECT RAISE(ABORT, 'full'); END",
+    );
+    let (request, length) = ([town.seal(honest(&week, 1))], || town.path(JOURNAL).metadata().unwrap().len());
+    let empty = length();
+    let lengths = [(); 3].map(|()| (assert_eq!(town.post(&office, &request), [Response::Wait]), length()).1);
+    town.execute("DROP TRIGGER no_room");
+    town.send(&office, [honest(&week, 1)]);
+    assert!(empty < length() && lengths == [length(); 3] && stored(&town).len() == 1);
+}
+
+/// Each seventh byte that a restore needs is changed in turn, and the file is cut there.
+#[test]
+fn no_damage_to_a_journal_passes_for_a_whole_restore() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let (week, office) = (week(&town, 0), town.open_office());
+    town.back_up("backup");
+    let applied = HEAD_BYTES..town.path(JOURNAL).metadata().unwrap().len() as usize;
+    [1, 2].into_iter().for_each(|meter| town.send(&office, [honest(&week, meter)]));
+    drop(office);
+    let sound = std::fs::read(town.path(JOURNAL)).unwrap();
+    for at in (0..sound.len()).step_by(7).filter(|at| !applied.contains(at)) {
+        let mut changed = sound.clone();
+        changed[at] ^= 4;
+        for bytes in [&changed, &sound[..at]] {
+            std::fs::write(town.path(JOURNAL), bytes).unwrap();
+            town.restore(Some("backup"));
+            let (out, said) = town.run(3, "export --period 2025-10-20");
+            assert!(out.is_empty() && said.contains("new-journal"), "{at}: {said}");
+        }
+    }
+}
+
+#[test]
+fn damage_that_no_restore_has_met_yet_makes_an_office_unready() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let week = week(&town, 0);
+    town.send(&town.open_office(), [honest(&week, 1)]);
+    let mut bytes = std::fs::read(town.path(JOURNAL)).unwrap();
+    bytes[HEAD_BYTES + 8] ^= 1;
+    std::fs::write(town.path(JOURNAL), bytes).unwrap();
+    town.write("office.log", "");
+    let _office = town.start_office("--admin-listen 127.0.0.1:0");
+    town.eventually("the error", || town.log().contains("is damaged at byte 256"));
+    assert_eq!(crate::operating::get(&town, "/readyz").0, 503);
+}
+
+/// It is copied in several transactions, and replayed in several.
+#[test]
+fn a_large_database_is_copied_whole() {
+    let town = town(None, &[("Harbour", 0..9000)]);
+    let weeks = [0, 1].map(|number| honest(&week(&town, number), 0));
+    let office = town.open_office();
+    for (first, week) in (0..9).flat_map(|thousand| weeks.iter().map(move |week| (1000 * thousand, week))) {
+        town.send(&office, (first..first + 1000).map(|meter| Statement { meter, ..week.clone() }));
+    }
+    drop(office);
+    std::fs::remove_file(town.path(JOURNAL)).unwrap();
+    town.run(0, &format!("new-journal {JOURNAL}"));
+    println!("{} bytes", town.path(JOURNAL).metadata().unwrap().len());
+    town.restore(None);
+    drop(town.open_office());
+    assert_eq!(select(&town, &["COUNT(*)"], "statements"), ["18000"]);
+}
+
+#[test]
+fn a_journal_that_has_been_replaced_says_where_it_goes_on() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let week = week(&town, 0);
+    drop(town.open_office());
+    town.back_up("backup");
+    town.run(0, "new-journal second.journal");
+    town.send(&town.open_office(), [honest(&week, 1)]);
+    town.restore(Some("backup"));
+    assert!(town.run(3, "export").1.contains("second.journal; give that as --journal"));
+    assert!(town.run(0, "export --journal second.journal").0.contains(",false,statement,"));
+}
+
+#[test]
+fn a_journal_serves_one_deployment_and_its_folder_is_never_made() {
+    let (first, second) = (town(None, &[("Harbour", 1..3)]), town(None, &[("Harbour", 1..4)]));
+    drop(first.open_office());
+    let run = |journal: &Path| {
+        second.run(3, &format!("run --office-key office.key --journal {}", journal.display())).1
+    };
+    assert!(run(&first.path(JOURNAL)).contains("another deployment"));
+    assert!(run(Path::new("volume/office.journal")).contains("mount its volume"));
+    assert!(run(Path::new("committee.toml")).contains("no office's journal"));
+}

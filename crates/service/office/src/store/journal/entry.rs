@@ -1,0 +1,165 @@
+//! What the journal holds: each change that nobody but the office could make again.
+
+use crate::displays::Display;
+use crate::intake::judge;
+use crate::store::writer::Writer;
+use crate::store::{Period, enrolments, periods};
+use anyhow::{Context, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_protocol::billing::SignedStatement;
+use gridsum_protocol::{MeterId, wire};
+use sqlx::AssertSqlSafe;
+
+/// So many statements are copied in one transaction.
+const COPIED_AT_ONCE: usize = 16_384;
+const UNFETCHED: &str = "the database is behind its journal, and first needs meters or calendars from the committee; \
+                         start the office, and wait until it is ready";
+
+/// The key of a row of `statements`.
+pub(super) type Cursor = (i64, i64, i64);
+pub(super) const BEFORE_ALL: Cursor = (i64::MIN, 0, 0);
+
+/// Applying one twice does no more than applying it once. The order of the variants is part of the format.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Entry {
+    /// Signed statements as they are stored, each with its meter, and how many adoptions were known.
+    Statements {
+        period: i64,
+        adoptions: u64,
+        statements: Vec<(i64, Vec<u8>)>,
+    },
+    Moves {
+        undo: bool,
+        moves: Vec<(MeterId, String)>,
+    },
+    Displays {
+        undo: bool,
+        displays: Vec<Display>,
+    },
+    /// These settings all have this value.
+    Settings {
+        names: Vec<String>,
+        value: String,
+    },
+    /// All moves and displays follow. An older backup may have some that were undone in an earlier journal.
+    Afresh,
+    /// The journal goes on in this file.
+    Replaced(String),
+}
+
+impl Writer {
+    /// Does again what some frames say was done.
+    pub(super) async fn replay(&mut self, frames: &[Vec<u8>]) -> anyhow::Result<()> {
+        let periods = periods::all(self.sql()).await?;
+        for frame in frames {
+            for entry in borsh::from_slice::<Vec<Entry>>(frame)? {
+                self.apply(entry, &periods).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply(&mut self, entry: Entry, periods: &[Period]) -> anyhow::Result<()> {
+        match entry {
+            Entry::Statements { period, adoptions, statements } => {
+                let period = periods.iter().find(|it| it.key() == period).context(UNFETCHED)?;
+                ensure!(self.adoptions().await? >= Some(adoptions as usize), UNFETCHED);
+                self.replay_statements(period, statements).await?;
+            }
+            Entry::Moves { undo, moves } => drop(self.change_moves(undo, moves).await?),
+            Entry::Displays { undo, displays } => drop(self.change_displays(undo, displays).await?),
+            Entry::Settings { names, value } => {
+                for name in names {
+                    self.set(&name, &value).await?;
+                }
+            }
+            Entry::Afresh => {
+                for table in ["moves", "move_copies", "displays"] {
+                    sqlx::query(AssertSqlSafe(format!("DELETE FROM {table}"))).execute(self.sql()).await?;
+                }
+            }
+            Entry::Replaced(path) => bail!("the journal was replaced by {path}; give that as --journal"),
+        }
+        Ok(())
+    }
+
+    /// They are judged as when they came. One whose key has been replaced since is set aside, as it was then.
+    async fn replay_statements(&mut self, period: &Period, all: Vec<(i64, Vec<u8>)>) -> anyhow::Result<()> {
+        let (mut statements, mut aside) = (Vec::<SignedStatement>::new(), Vec::new());
+        for (meter, bytes) in all {
+            match wire::decode_versioned::<SignedStatement>(&bytes) {
+                Ok(signed) if signed.statement.calendar == period.digest => statements.push(signed),
+                _ => aside.push((meter.cast_unsigned(), bytes)),
+            }
+        }
+        let meters = Vec::from_iter(statements.iter().map(|it| it.statement.meter));
+        let rows = enrolments::all_sound(self.enrolments(&meters).await?)?;
+        let (statements, mut good) = (Vec::from_iter(&statements), Vec::new());
+        for (signed, check) in statements.iter().zip(judge(period, &statements, &rows).await?) {
+            match check {
+                Ok(assessment) => good.push((*signed, assessment)),
+                Err(_) => aside.push((signed.statement.meter, wire::encode_versioned(signed))),
+            }
+        }
+        for (meter, bytes) in aside {
+            self.set_aside(period, meter, bytes).await?;
+        }
+        // The office took this one, so it had deleted the row in its way, as it is told to with a damaged one.
+        let (outcomes, _) = self.add_statements(period, &good).await?;
+        for (rival, _) in good.iter().zip(outcomes).filter(|(_, outcome)| outcome.is_err()) {
+            self.make_way(period, &rival.0.statement).await?;
+            self.add_statements(period, std::slice::from_ref(rival)).await?;
+        }
+        Ok(())
+    }
+
+    /// The entries for the statements after a cursor, and with the last of them for all else. Also where to go on.
+    pub(super) async fn copy(
+        &mut self,
+        after: Cursor,
+        is_afresh: bool,
+    ) -> anyhow::Result<(Vec<Entry>, Option<Cursor>)> {
+        let sql = "SELECT period, meter, from_day, statement FROM statements
+                   WHERE (period, meter, from_day) > ($1, $2, $3) ORDER BY period, meter, from_day LIMIT $4";
+        let query = sqlx::query_as(sql).bind(after.0).bind(after.1).bind(after.2).bind(COPIED_AT_ONCE as i64);
+        let mut rows: Vec<(i64, i64, i64, Vec<u8>)> = query.fetch_all(self.sql()).await?;
+        let next = rows.get(COPIED_AT_ONCE - 1).map(|row| (row.0, row.1, row.2));
+        let mut entries = Vec::new();
+        if next.is_none() {
+            let sql = "SELECT period, meter, period, statement FROM superseded_statements ORDER BY period";
+            rows.extend(sqlx::query_as(sql).fetch_all(self.sql()).await?);
+            entries.extend(is_afresh.then_some(Entry::Afresh));
+            entries.extend(self.decisions().await?);
+        }
+        // A row whose period is damaged would hold up every replay.
+        let periods = periods::all(self.sql()).await?;
+        rows.retain(|row| periods.iter().any(|period| period.key() == row.0));
+        for rows in rows.chunk_by(|one, other| one.0 == other.0) {
+            let adoptions = self.adoptions().await?.context(UNFETCHED)? as u64;
+            let statements = rows.iter().map(|(_, meter, _, bytes)| (*meter, bytes.clone())).collect();
+            entries.push(Entry::Statements { period: rows[0].0, adoptions, statements });
+        }
+        Ok((entries, next))
+    }
+
+    async fn decisions(&mut self) -> anyhow::Result<Vec<Entry>> {
+        let mut entries = vec![
+            Entry::Moves { undo: false, moves: self.sound_moves().await? },
+            Entry::Displays { undo: false, displays: self.all_displays().await? },
+        ];
+        let sql = "SELECT name FROM settings WHERE name LIKE 'means %' OR name LIKE 'given up %'";
+        for name in sqlx::query_scalar::<_, String>(sql).fetch_all(self.sql()).await? {
+            entries.extend(self.get(&name).await?.map(|value| Entry::Settings { names: vec![name], value }));
+        }
+        Ok(entries)
+    }
+
+    /// Whether the database holds anything that belongs in a journal.
+    pub(super) async fn has_entries(&mut self) -> anyhow::Result<bool> {
+        let sql =
+            "SELECT 1 WHERE EXISTS (SELECT 1 FROM statements) OR EXISTS (SELECT 1 FROM superseded_statements)
+                   OR EXISTS (SELECT 1 FROM moves) OR EXISTS (SELECT 1 FROM displays)
+                   OR EXISTS (SELECT 1 FROM settings WHERE name LIKE 'given up %')";
+        Ok(sqlx::query(sql).fetch_optional(self.sql()).await?.is_some())
+    }
+}

@@ -1,0 +1,82 @@
+//! Where the database is. The text that names it may hold a password anywhere, so no error quotes it unless it is a path.
+
+use super::libpq;
+use anyhow::{Context, ensure};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+/// Connection strings of all kinds have one of these, and so has a variable that was not expanded.
+const NOT_IN_NAMES: &[char] = &['=', ':', '@', ';', '$'];
+
+/// A database that is still to be opened.
+pub struct Location {
+    pub(super) database: Database,
+    /// The journal, in place of the one that the database names.
+    pub journal: Option<PathBuf>,
+}
+
+pub(super) enum Database {
+    Sqlite(PathBuf),
+    Postgres(libpq::Connection),
+}
+
+impl Location {
+    /// Reads the path of an SQLite file, or one of PostgreSQL's connection strings.
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        Self::parse_with(text, |name| std::env::var(name).ok())
+    }
+
+    /// The same, where `variable` gives those like `PGPASSWORD`.
+    pub fn parse_with(text: &str, variable: impl Fn(&str) -> Option<String>) -> anyhow::Result<Self> {
+        let path = Path::new(text);
+        let is_plain = |part: &Path| !part.to_string_lossy().contains(NOT_IN_NAMES);
+        let folder = gridsum_files::folder_of(path);
+        let is_file_name = path.file_name().is_some_and(|name| is_plain(name.as_ref()))
+            && !text.trim().is_empty()
+            && (is_plain(folder) || folder.is_dir());
+        let database = match libpq::Connection::parse(text.trim(), variable)
+            .context("cannot use --database")?
+        {
+            Some(connection) => Database::Postgres(connection),
+            None => {
+                ensure!(
+                    is_file_name || path.is_file(),
+                    "--database must be the path of an SQLite file with none of = : @ ; $ in its name, a URL that \
+                     starts with postgres://, or pairs like host=db dbname=gridsum"
+                );
+                Database::Sqlite(path.into())
+            }
+        };
+        Ok(Self { database, journal: None })
+    }
+}
+
+impl Database {
+    /// What errors call it.
+    pub fn name(&self) -> String {
+        match self {
+            Self::Sqlite(path) if !path.to_string_lossy().contains(NOT_IN_NAMES) => {
+                path.display().to_string()
+            }
+            Self::Sqlite(_) => "in that file".into(),
+            Self::Postgres(_) => "on PostgreSQL".into(),
+        }
+    }
+
+    /// What sqlx is given, and the folder of an SQLite file.
+    pub fn url(&self) -> anyhow::Result<(String, Option<PathBuf>)> {
+        let path = match self {
+            Self::Postgres(connection) => return Ok((connection.url(), None)),
+            Self::Sqlite(path) => path,
+        };
+        let path = path.canonicalize().with_context(|| {
+            format!(
+                "there is no database {}; name the office's with --database or GRIDSUM_DATABASE, or run this in its folder",
+                self.name()
+            )
+        })?;
+        let escape = |&byte: &u8| if byte == b'/' { "/".into() } else { format!("%{byte:02x}") };
+        let url = format!("sqlite://{}", path.as_os_str().as_bytes().iter().map(escape).collect::<String>());
+        Ok((url, path.parent().map(Into::into)))
+    }
+}

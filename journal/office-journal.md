@@ -1,0 +1,36 @@
+# The office's journal
+
+**Current.**
+
+A receipt tells a meter that it may forget a statement. The receipt stood for one copy, in a database that people restore as a routine. So a restore [lost statements](bugs/bug-old-backup-loses-statements.md), moves and days that were given up,
+and [the means](bugs/bug-estimates-across-restore.md) that keep two estimates from showing a neighbour. With a real restore, an office held 0 of the 7 statements that it had signed for.
+
+Both bugs had been argued to be unfixable, and the argument was right about what it assumed: that the database is all that the office remembers. It dismissed a second file because "it goes with its disk". But most restores follow a mistake or a failover, and a file can be on another disk.
+
+## What was chosen
+
+One file, to which every write that nobody else could repeat is appended. The database holds the journal's position in one setting, so the position goes back with it. [The manual](../docs/office.md#the-journal) has the procedures.
+
+| question | options | chosen |
+|---|---|---|
+| When is it appended? | After the commit, or before it under the writers' lock. | **Before.** After the commit, a crash leaves a row that the journal lacks, so each repeat must find out whether it is in the journal, and two offices may append in another order than they committed. Before it, a failed commit only leaves the database behind, as a restore does, and one replay mends both. |
+| Is it sealed? | To the office's key, or in the clear with mode 600. | **In the clear.** It holds what each backup holds. Sealed, a lost key and a lost database together would lose bills that the meters no longer have, and no command could replay without the key: one that met a killed office's last append would have to wait for a restart. |
+| How is a torn end told from damage? | By the last frame's looks, or by a head that is rewritten after each append. | **The head.** A last frame with a flipped bit looks torn, and dropping it would lose receipts in silence. The head also shows a file that was cut short. It costs a second sync for each batch. |
+| What does the database hold? | A name and an offset, or an offset and a running hash. | **The hash,** which starts from a random name. A journal that was restored and has grown again has the same offsets. |
+| What if none is named? | Refuse to start, or a default beside the database. | **The default,** with a warning if it is on the database's disk. It already outlasts every restore, and an upgrade needs no step. The unit gives it a folder of its own. |
+
+A first journal, one that replaces a lost one, and a backup from before the journal are one case. The database replays the journal that is new to it from the start, and is then copied into it, with a cursor in the same setting.
+So the copy may be cut short at any point. A backup from before the journal doubles it once. A journal's generation says which of two is the later, and an older one is never adopted, since its moves would replace newer ones.
+
+A replay checks each signature again. It waits until the database has the calendar, and as many adoptions as were known when the statement came, and invoices wait with it. A statement whose key has been replaced since is set aside as evidence, as it was the first time.
+
+## What went wrong
+
+- The test that changes each seventh byte of a journal found a restore that succeeded. It was right: the damage lay before the backup's position. But such damage would have waited for the day on which no backup was left. The office now reads the whole journal each day.
+- A new journal at first only added moves. A backup from before it would then have brought back a move that had been undone, so a copy into a later generation begins by clearing them.
+- Neither expected failure restored anything. One never sent the statement that it asked for, and the other deleted two rows. [Both were replaced](replaced-tests.md#restores-that-are-real).
+
+## What is left
+
+If the database and the journal go back together, nobody can tell, and the meters' last six statements are all that comes back. An empty database beside a volume that is not mounted starts a new journal, unless the journal's folder is inside the volume.
+The journal is never shortened. Its cost at two million meters, and on a network file system, has not been measured.
