@@ -1,6 +1,8 @@
 # booted-together: a restored machine relies on others that have booted too
 
-**Open.** Beside two liars, an interval can lose saved readings, reject a counted one or get two totals if three honest machines are restored while it is open, if two are and one passes for a first start, or if one is restored to a moment within it and another boots. Start a restored node only once the intervals that were open are published.
+**Fixed.** Each restored node is stopped by its own anchor, however many others vouch for it. With no anchors, or ones that go back too, it is as below.
+
+**As it was.** Beside two liars, an interval can lose saved readings, reject a counted one or get two totals if three honest machines are restored while it is open, if two are and one passes for a first start, or if one is restored to a moment within it and another boots. Start a restored node only once the intervals that were open are published.
 
 **How it showed.** It is what [restored-together](bug-restored-together.md) and [unwitnessed-words](bug-unwitnessed-words.md) leave. Operators 1, 2, 3, 6 and 7 save readings, 1, 2 and 3 are restored, and 6 and 7 deny everything. All six confirm operator 1.
 
@@ -16,9 +18,11 @@
 
 So the choice is between these cases and a person at several operators after every wide power cut.
 
-**Test.** `three_operators_that_are_restored_together_do_not_vouch_for_each_other` and `a_restore_that_passes_for_a_first_start_vouches_for_nobody` are expected failures.
+**Fix.** [The anchor](../anchor.md) is the witness for each ack and vote that the proofs call for. After a power cut the disk accounts for the cell, and after a restore it does not, so the two no longer look alike.
 
-**Cost.** None.
+**Test.** `three_operators_that_are_restored_together_help_to_no_second_total`, which also requires the second total without anchors. `three_operators_that_are_restored_together_pass_for_rebooted_ones` and `a_restore_to_before_the_first_start_passes_for_one` pin what peers alone cannot see.
+
+**Cost.** A second machine for each operator, and a round trip to it before anything leaves. [The entry](../anchor.md#cost) has the figures.
 
 **Attack.** The first two proofs were read by someone else, and hold. The second shows that some rule must fail when four say that they have booted, and the node is free from three peers on, which is the same four.
 Where only two honest machines boot and the liars keep quiet about it, the node also takes the other for a liar. That gains them nothing, since they could have claimed to boot.

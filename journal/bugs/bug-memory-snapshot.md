@@ -1,6 +1,8 @@
 # memory-snapshot: a machine that is restored with its memory does not know it
 
-**Open.** A machine that resumes from a snapshot with its memory, or boots from one with a clock that is still before the interval's opening, can vote again. So can one that a clone has stood in for, unheard by five peers. Beside two liars and a partition, the interval can get two signed totals, and a saved reading can be lost. Never resume such a snapshot: boot from its disks, with the clock set.
+**Fixed.** The operator's anchor refuses a machine that has gone back, whatever that remembers. With no anchor, or one that goes back too, it is as below.
+
+**As it was.** A machine that resumes from a snapshot with its memory, or boots from one with a clock that is still before the interval's opening, can vote again. So can one that a clone has stood in for, unheard by five peers. Beside two liars and a partition, the interval can get two signed totals, and a saved reading can be lost. Never resume such a snapshot: boot from its disks, with the clock set.
 
 **How it showed.** It is what [forgetful-node](bug-forgetful-node.md) leaves. The simulator plays that attack with the record's copy in the snapshot, and the interval is decided twice.
 In [the check of the promises](../promise-check.md), a reading got five acks after the resume, and is missing from the first of the two totals.
@@ -22,8 +24,10 @@ A witness for each vote does not help, since only four can be required, and thos
 A clone that boots with the first machine's names looks like a reboot. To catch it, every reboot would need five peers before any later interval, and not only before the open ones.
 A spare with no record is [blank-spare](bug-blank-spare.md) and [early-spare](bug-early-spare.md).
 
-**Test.** `a_machine_that_is_restored_with_its_memory_helps_to_no_second_total` is an expected failure.
+**Fix.** The proof is about rules inside the machine, so the memory moved outside it: [the anchor](../anchor.md). A resumed node's log is shorter than its cell says, and a clone's has another hash. Either sits the interval out.
 
-**Cost.** None.
+**Test.** `a_machine_that_is_restored_with_its_memory_helps_to_no_second_total` and `two_live_clones_help_to_no_second_total`. Each also plays its plans without anchors, and requires the second total there.
+
+**Cost.** A second machine for each operator, and a round trip to it before anything leaves. [The entry](../anchor.md#cost) has the figures.
 
 **Attack.** The proof was read by someone else, and holds: it uses only that a total comes beside two dead operators. It does not cover a sign from outside the guest, as the last point says.

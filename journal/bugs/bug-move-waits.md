@@ -1,6 +1,8 @@
 # move-waits: a node on a new machine serves nothing beside two absent operators
 
-**Open.** If a node starts on another machine, after a reboot with a new host name, or for the first time after its first interval has opened, while two other operators are absent or silent, no interval gets totals until one of those returns, or until its operator, who is paged, runs `gridsum rejoin` once. One that has ever done so waits likewise if the members change before five of the new ones have heard it. Move or rename a machine only while at most one other operator is away.
+**Fixed.** An anchor that has run without a break stands in for the fifth peer, 5 s after the start. The wait below remains for a first start that is late, and where the anchor has restarted since the old machine last used it.
+
+**As it was.** If a node starts on another machine, after a reboot with a new host name, or for the first time after its first interval has opened, while two other operators are absent or silent, no interval gets totals until one of those returns, or until its operator, who is paged, runs `gridsum rejoin` once. One that has ever done so waits likewise if the members change before five of the new ones have heard it. Move or rename a machine only while at most one other operator is away.
 
 **How it showed.** It is the price of [ran-elsewhere](bug-ran-elsewhere.md)'s fix. In the check's case `move-and-two-dead`, operator 1 moved between intervals, and totals came only when the dead two returned.
 
@@ -15,7 +17,9 @@
 So either a move or a restart must wait, and restarts are far more common. A new host name cannot be let off: a copy of a machine often keeps `/etc/machine-id`, and a container has none, so the name may be all that differs.
 The fix stays, since two totals are worse than a wait.
 
-**Test.** `beside_absent_operators_a_move_between_intervals_needs_nobody` is an expected failure. It first shows that a mere reboot at the same moment needs nobody.
-`beside_two_absent_operators_a_late_first_start_needs_nobody` is another, for the first start. It first shows that one on time needs nobody, nor a late one beside a single absent operator. [The remedy](bug-move-misreported.md) has its own tests.
+**Fix.** Four notes and [the anchor](../anchor.md) clear a moved machine, one interval at a time, until five peers have noted it. The anchor must name a life that is in the record, so a spare's own anchor, or a copy, clears nobody.
 
-**Cost.** None.
+**Test.** `beside_absent_operators_a_reboot_or_a_move_needs_nobody_unless_the_anchor_has_forgotten`. `beside_two_absent_operators_a_late_first_start_waits_even_with_an_anchor` pins the first start.
+
+**Cost.** The proof above still holds once the anchor forgets. If it loses its disk after it has vouched for a spare, and the node then returns to the first machine without its key folder, two liars and a partition get two totals.
+Waiting survived that. `a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_only_while_the_anchor_remembers` pins it. Never start the old machine with the key folder that it has.

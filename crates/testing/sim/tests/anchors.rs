@@ -118,6 +118,15 @@ fn beside_absent_operators_a_reboot_or_a_move_needs_nobody_unless_the_anchor_has
     assert_eq!(plans.into_par_iter().map(play).collect::<Vec<_>>(), [Some(Rule::Liveness); 5]);
 }
 
+/// The spare serves on the word of `2f` peers and the anchor. Once that is wiped, only the liars' side knows of it.
+#[test]
+fn a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_only_while_the_anchor_remembers() {
+    let plan = Plan::served_elsewhere(1, false);
+    assert_eq!(broken_rule(plan.clone(), Anchors::Kept), None);
+    let wiped = plan.with_anchors_wiped_at_returns().without_blame_for_returns();
+    assert_eq!(broken_rule(wiped, Anchors::Kept), Some(Rule::Agreement));
+}
+
 /// The anchor has never known this machine, and might be a spare's own.
 #[test]
 fn beside_two_absent_operators_a_late_first_start_waits_even_with_an_anchor() {

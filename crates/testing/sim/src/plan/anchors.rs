@@ -3,7 +3,8 @@
 use super::attacks::{self, Theme};
 use super::restores::PUBLISHED_MS;
 use super::{
-    AnchorFault, Anchors, Cue, Draft, Effect, Hosts, Loss, Plan, Role, Start, one_of, restores, weighted,
+    AnchorFault, Anchors, Cue, Draft, Effect, Fault, Hosts, Loss, Plan, Role, Start, one_of, restores,
+    weighted,
 };
 use crate::stock::{Kind, NOTICE_INTERVALS, Pick};
 use crate::town::METERS;
@@ -31,6 +32,17 @@ impl Plan {
     pub fn with_slow_anchors(mut self, ms: u64) -> Self {
         self.anchor_ms = ms;
         self.with_anchors(Anchors::Kept)
+    }
+
+    /// The same plan, in which an anchor loses its disk whenever its node returns to an earlier machine.
+    pub fn with_anchors_wiped_at_returns(mut self) -> Self {
+        let returns =
+            self.faults.iter().filter(|fault| matches!(fault.effect, Effect::Kill(Loss::Machine { .. })));
+        let wipes = Vec::from_iter(
+            returns.map(|fault| Fault { effect: Effect::Anchor(AnchorFault::Wipe), ..*fault }),
+        );
+        self.faults.extend(wipes);
+        self
     }
 
     /// `f` operators are gone for good, and one more loses its data amid interval 0. Nobody helps, and the run goes on until

@@ -1,0 +1,64 @@
+# The anchor: a second machine that may only say no
+
+**Current.** [The protocol](../docs/protocol.md#restarts) has the rules. This entry is about the node's side of them.
+
+**Problem.** Beside two liars, [a resumed snapshot](bugs/bug-memory-snapshot.md), [three restores](bugs/bug-booted-together.md) or [an early spare](bugs/bug-early-spare.md) gave an interval two totals.
+Each entry proves that no rule inside a node can do better: all that it remembers goes back with it. The same blindness made [a reboot](bugs/bug-reboot-waits.md) or [a move](bugs/bug-move-waits.md) wait for a person beside two absent operators.
+
+| option | why not, or why |
+|---|---|
+| Peers witness every word. | Only four can be required, and two of those may lie. |
+| A counter in hardware. | A virtual TPM goes back with its snapshot, and a spare has another. It was not built. |
+| An anchor in place of the record and the peers. | It gives two totals in two cases that those survive: a site that is restored whole, and a spare with its own anchor. |
+| **An anchor on top of them.** | Chosen. Its *no* adds safety whatever happens to it. Its *yes* is used only where a node would otherwise wait for a person. |
+
+## First, one owner
+
+`Standing` was kept by both the round and the node's driver, which copied it in both directions, and it entered the round by three setters. Now `Restart` hears it as `Event::Past`, answers `may_ack`, `may_seal` and `may_vote`,
+and tells the record by `Action::Confirm`. Ninety seeds of five kinds kept their fingerprints, which cover every step of every task and every byte sent. The wait before a seal was left alone, and a node's clearance is still worked out in the node, since it belongs to no one round.
+
+## What the obvious design gets wrong
+
+**A finalization must not excuse missing votes.** The record's check lets a journal off once it has a finalization, since Simplex then prunes it. But a clone can complete a finalization with a vote that the anchor then refuses, crash, and come back with it.
+Dropping the excuse would make a node sit out if it crashed between a prune and its decision. So each vote in a cell has its view, and only views that the journal has pruned are excused.
+
+**A refused write is not always a clone's.** The last write of a process that has died can land after its successor's read. So a round that is refused reads again, and goes on if its disk accounts for what it finds.
+Two clones cannot take turns that way, since their logs never agree again. For that a round keeps the running hash after every entry, 32 bytes each.
+
+**Anchoring every sync is too eager.** The first version did, and a plan that passes without anchors stalled with them. A blank spare that was never cleared had stored reports and followed lanes without saying a word. Its cell then kept the first machine out of an interval that needed it.
+Now entries are anchored only once an action rests on them, and a notice, which is not signed, rests on nothing. A moved spare still sends statuses, and so can still keep the first machine out.
+
+**"Up since the interval opened" is too weak a ground to vouch.** A spare's own anchor can have been up all along, and one that is resumed from a snapshot has a long uptime. The mutant `any-anchor-that-is-up-vouches` is that rule, and a restored site forks its lane under it.
+So a worker keeps one more cell, with its life and the anchor's apparent start. Only a machine that peers have cleared begins it. A resumed anchor seems to have started later by the time that it lost, and 2 s of that count as a break.
+A token in the participation record would have done the same, with a new format. Lives are such tokens already.
+
+**Actions cannot wait without bound.** While the anchor hangs the writer goes on syncing reports, so its queue would grow for ever. After 5 s it drops messages and hangs up on askers, as a bad link would.
+
+## What it still gets wrong
+
+- **Vouching for a move rests on the anchor's disk.** [The proof](bugs/bug-move-waits.md) that a move or a restart must wait holds again once the anchor forgets, and a restart must not wait. So a wipe, a return to the old machine, two liars and a partition together give two totals, where waiting did not. A test pins that. Vouching for a reboot has no such price, since the rules for witnesses go on.
+- **A late first start still waits** beside two absent operators. To the anchor it looks like a blank spare with an anchor of its own.
+- **Recovery needs every head.** It stalls if the node's own last batch was anchored and never sent, if a resumed node has written other batches into its log, or if a liar's lane has forked. `--accept-risk` is then left.
+- **A node that runs for a while without its anchor** leaves that behind unnoticed. Start the anchor again before the node returns to it, so that it vouches for nothing earlier.
+
+## How it was tried
+
+Each attack is also played without anchors, where it must give two totals. The judge checks the order of events too: no status, batch or vote may leave before the anchor has held it, and no certificate with a vote before that vote.
+
+| mutant | caught by | first seed, from 8,000,000,000 |
+|---|---|--:|
+| an old log passes | `agreement` | 1 |
+| a log is only counted, so clones take turns | `agreement` | 3 |
+| a round opens without a write | `anchor` | 0 |
+| actions do not wait | `anchor` | 0 |
+| certificates do not wait | `anchor` | 11 |
+| any anchor that is up vouches | `evidence` | 6 |
+
+No mutant covers the check of votes, which has unit tests, or the wait before `Event::Decided`. The decision's own record is anchored with every vote, so only a crash in between would show that.
+
+Seeds 8,000,000,000 to 8,000,000,599 pass. So do 274 seeds of the seven other kinds, once with anchors and once with anchors that forget everything.
+Far operators and slow disks keep the deadline beside liars with anchors that are 100 ms away, and near ones with anchors that take 700 ms. A view's timeout grows with the anchor's round trip as with a sync.
+
+## Cost
+
+The cost on real processes is yet to be measured.
