@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::Path;
 
-/// The districts of each area. No district is in two, so areas can be added up.
+/// The districts of each area. No district is in two, so areas can be added up. Names are [`composed`].
 #[derive(Clone)]
 pub struct Areas(BTreeMap<String, BTreeSet<String>>);
 
@@ -25,7 +25,8 @@ impl Areas {
     /// Each area's sum, with the districts' totals in it. An area is refused if any of its districts is.
     pub fn totals<'a>(&self, publication: &'a Publication) -> Vec<(Statement, Vec<&'a Statement>)> {
         let total = |(area, names): (&String, &BTreeSet<String>)| {
-            let is_part = |it: &&Statement| it.district.as_ref().is_some_and(|name| names.contains(name));
+            let is_part =
+                |it: &&Statement| it.district.as_ref().is_some_and(|name| names.contains(&*composed(name)));
             let parts = Vec::from_iter(publication.districts().iter().filter(is_part));
             let wh = parts.iter().filter_map(|it| it.wh()).reduce(i64::saturating_add).unwrap_or(0);
             let refusal = parts.iter().find(|it| it.wh().is_none()).map(|it| it.outcome);
@@ -39,11 +40,12 @@ impl Areas {
     fn parse(path: &Path) -> anyhow::Result<Self> {
         let mut sheet = File::open(path).and_then(Sheet::new)?;
         let (header, [district, area]) = sheet.header(["district", "area"])?;
+        let name = |cell: &str| composed(cell).into_owned();
         let mut spellings = BTreeMap::new();
         let (mut areas, mut seen) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
         for row in sheet {
             let row = row?.under(&header)?;
-            let (district, area) = (row.cells[district].to_owned(), composed(&row.cells[area]).into_owned());
+            let (district, area) = (name(&row.cells[district]), name(&row.cells[area]));
             ensure!(
                 !district.is_empty() && !area.is_empty(),
                 "line {}: give a district and an area",

@@ -60,6 +60,7 @@ fn a_name_in_both_of_its_unicode_forms_is_one_district() {
     let csv = file(&format!("1,Li\u{e8}ge,household,{key},{key}\n2,Lie\u{300}ge,household,{key},{key}\n"));
     let roster = read_roster(csv.path()).unwrap();
     assert_eq!(Vec::from_iter(roster.districts().iter().map(|it| &it.name)), ["Li\u{e8}ge"]);
+    assert!(format!("{:#}", read_roster(file("").path()).unwrap_err()).contains("names no meter"));
 }
 
 #[test]

@@ -190,9 +190,10 @@ impl File {
                 (date(last_day)?.tomorrow().ok().map(|end| first_day..end), last_day.span())
             }
             (Some(every), None) => {
-                let length = match every.get_ref().split_once(' ') {
+                let text = every.get_ref().trim().to_lowercase();
+                let length = match text.split_once(' ') {
                     Some((count, "days")) => count.parse::<u8>().ok().map(|count| Span::new().days(count)),
-                    _ => (every.get_ref() == "month").then(|| Span::new().months(1)),
+                    _ => (text == "month").then(|| Span::new().months(1)),
                 };
                 let length =
                     length.ok_or_else(|| at(every, "periods are written like \"month\" or \"14 days\""))?;

@@ -20,7 +20,7 @@ pub(crate) fn read(
     let unreadable = |error| DaemonError::Input("standard input".into(), error);
     let mut sheet = Sheet::new(input).map_err(unreadable)?;
     let (header, [time, import, export]) = sheet.header(["time", "import_wh", "export_wh"])?;
-    let serial = header.column("serial")?;
+    let serial = header.column("serial")?.or(header.column("serial_number")?);
     let sample = |row: Row| {
         let [import_wh, export_wh] =
             [row.number(import)?, row.number(export)?].map(|text| parse_whole(&text));
@@ -34,8 +34,8 @@ pub(crate) fn read(
                 at_ms,
                 // A script may be stamping live rows with this machine's clock.
                 uptime_ms: arrival.uptime_at(at_ms),
-                import_wh: import_wh.ok_or("import_wh must be a whole number, 0 or more")?,
-                export_wh: export_wh.ok_or("export_wh must be a whole number, 0 or more")?,
+                import_wh: import_wh.ok_or("import_wh must be a whole number, in digits alone")?,
+                export_wh: export_wh.ok_or("export_wh must be a whole number, in digits alone")?,
                 device: Sample::device_of(serial.map_or("", |column| &row[column])),
             };
             Ok(SourceEvent::Sample(sample, arrival.until(at_ms)))
@@ -51,6 +51,9 @@ pub(crate) fn read(
         };
         *count += 1;
         tell(event)?;
+    }
+    if good + bad == 0 {
+        tracing::warn!("the CSV has a header, and no rows");
     }
     if good == 0 && bad > 0 { Err(DaemonError::NoUsableRow) } else { Ok(()) }
 }

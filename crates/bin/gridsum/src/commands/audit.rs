@@ -85,7 +85,7 @@ fn warn_of_other_districts(args: &Args, receipts: &[Receipted], sizes: &BTreeMap
     for Receipted { meter, district, .. } in receipts {
         let at_init = homes.iter().find(|home| home.meter == *meter).map(|home| &home.district);
         if let (Some(expected), Some(district)) = (args.district.as_ref().or(at_init), district)
-            && expected != district
+            && gridsum_sheet::composed(expected) != gridsum_sheet::composed(district)
         {
             // The move still calls for a warning, since a large district may be full of an attacker's meters.
             let sizes = sizes.get(district).zip(sizes.get(expected)).map_or_else(String::new, compare);

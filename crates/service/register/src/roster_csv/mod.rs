@@ -86,6 +86,7 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     let mut rows = read_rows(path)?;
     rows.iter_mut().for_each(|row| row.compose_district(|_| false));
     let roster = || {
+        ensure!(!rows.is_empty(), "it names no meter");
         let meters: Vec<_> = rows.iter().map(|row| row.resolve(None)).collect::<anyhow::Result<_>>()?;
         anyhow::Ok(Roster::new(meters)?)
     };

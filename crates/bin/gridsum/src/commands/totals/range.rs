@@ -91,7 +91,7 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
             }
             Err(error) => return remote::no_totals(error),
         };
-        unseen.retain(|name| publication.position(Some(name)).is_none());
+        unseen.retain(|name| super::lacks(&publication, name));
         match (&mut adder, &args.areas) {
             (Some(adder), Some(areas)) => {
                 sums.extend(adder.add(interval, areas.totals(&publication).iter().map(|(total, _)| total)));
