@@ -4,6 +4,7 @@ use crate::provisions::Provisions;
 use crate::scenario::Fault;
 use anyhow::{Context, Result};
 use gridsum_adversary::Score;
+use gridsum_anchor::Key;
 use gridsum_node::Participation;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Operator, Slice};
@@ -66,8 +67,22 @@ impl NodeFolder {
         self.0.join("run")
     }
 
-    /// Makes the worker sure that it has never taken part in any interval.
+    /// Adds an anchor to the settings that [`Self::fill`] wrote. Its key is `anchor.key`, in this folder.
+    pub fn set_anchor(&self, address: &str, key: &Key) -> Result<()> {
+        let key_file = self.0.join("anchor.key");
+        let _ = fs::remove_file(&key_file);
+        key.write(&key_file)?;
+        let table = toml::toml! {
+            [anchor]
+            address = address
+            key_file = "anchor.key"
+        };
+        Ok(write!(File::options().append(true).open(self.config())?, "\n{table}")?)
+    }
+
+    /// Makes the worker sure that it has never taken part in any interval, and the anchor that is its child too.
     pub fn forget(&self, committee: &Committee, slice: Slice) -> Result<()> {
+        let _ = fs::remove_dir_all(crate::anchor::child_folder(&self.config()));
         Participation::begin(
             &Participation::path(&self.0.join("operator.key"), committee, slice),
             &self.memory(),

@@ -8,6 +8,7 @@
 //!
 //! [`run`] does all this on one machine, [`remote`] on many, and the [`demo`] for show. A [`week`] is played up to its bills.
 
+pub mod anchor;
 pub mod cache;
 pub mod clock;
 pub mod demo;
@@ -28,6 +29,7 @@ pub mod record;
 pub mod remote;
 pub mod run;
 pub mod scenario;
+mod sidecar;
 pub mod siege;
 pub mod testbed;
 pub mod transport;

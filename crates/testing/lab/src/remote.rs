@@ -71,6 +71,8 @@ pub struct Placement {
     pub position: usize,
     /// See [`Only::roster_digest`].
     pub roster_digest: Option<Hash>,
+    /// The host and the port of its operator's anchor, if the caller starts one.
+    pub anchor: Option<String>,
 }
 
 impl Placement {
@@ -106,7 +108,11 @@ impl Placement {
         let [listen, peer_listen, upload_listen] =
             [port, peer_port, upload_port].map(|port| SocketAddr::from((Ipv4Addr::UNSPECIFIED, port)));
         let addresses = Addresses { listen, upload_listen, peer_listen, detours: Vec::new() };
-        folder.fill(provisions, &committee, self.worker(provisions.slices), addresses, threads)?;
+        let worker = self.worker(provisions.slices);
+        folder.fill(provisions, &committee, worker, addresses, threads)?;
+        self.anchor
+            .iter()
+            .try_for_each(|at| folder.set_anchor(at, &crate::anchor::key(&provisions.keys, worker.0)))?;
         folder.write_faults(&scenario.script.faults)?;
         Ok(committee)
     }

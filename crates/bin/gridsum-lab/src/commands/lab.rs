@@ -61,6 +61,10 @@ pub struct Prepare {
     /// The worker's folder. The data of an earlier run in it is deleted
     #[arg(long, requires = "zero_at")]
     dir: Option<PathBuf>,
+    /// Where you will start this operator's anchor, with the folder's anchor.key. Without this, a node that gridsum-lab
+    /// runs starts one as its child, and one that gridsum runs has none
+    #[arg(long, value_name = "HOST:PORT", requires = "dir")]
+    anchor: Option<String>,
     /// Threads for the node [default: its own]
     #[arg(long)]
     threads: Option<usize>,
@@ -122,7 +126,12 @@ fn prepare(args: Prepare) -> anyhow::Result<ExitCode> {
     lab::log();
     let keys = args.keys.keys()?;
     let scenario = Scenario::load_without_rows(&args.scenario_dir, keys.threshold)?;
-    let placement = Placement { hosts: args.hosts, position: args.index, roster_digest: args.roster_digest };
+    let placement = Placement {
+        hosts: args.hosts,
+        position: args.index,
+        roster_digest: args.roster_digest,
+        anchor: args.anchor,
+    };
     let provisions = placement.provision(&scenario, keys, &Cache::open(&args.state)?)?;
     println!("Roster {}.", provisions.roster_digest());
     if let Some((zero, dir)) = args.zero_at.zip(args.dir) {

@@ -2,7 +2,7 @@
 
 use gridsum_cli::Log;
 use gridsum_lab::week::WoundClock;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -22,10 +22,17 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
-    gridsum_lab::mirror::keep_running(&args.config)?;
+    let mut config = gridsum_node::Config::load(&args.config)?;
+    equip(&args.config, &mut config)?;
     match args.clock {
-        Some(file) => WoundClock(file).serve(&args.config)?,
-        None => gridsum_lab::hooked::serve(&args.config, &args.accomplice)?,
+        Some(file) => WoundClock(file).serve(&config)?,
+        None => gridsum_lab::hooked::serve(&args.config, &config, &args.accomplice)?,
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Starts the processes that an operator would start beside a node.
+pub fn equip(file: &Path, config: &mut gridsum_node::Config) -> anyhow::Result<()> {
+    gridsum_lab::mirror::keep_running(file)?;
+    gridsum_lab::anchor::provide(file, config)
 }

@@ -62,10 +62,7 @@ impl Command {
             Self::LabNode(args) => lab_node::run(args),
             Self::Lab(step) => lab::run(step),
             Self::Meter(command) => command.run(),
-            Self::Gridsum(command) => {
-                command.node_config().map(gridsum_lab::mirror::keep_running).transpose()?;
-                command.run()
-            }
+            Self::Gridsum(command) => command.run_with(lab_node::equip),
         }
     }
 }

@@ -33,7 +33,7 @@ fn no_node_outlives_its_run() {
         let played = Played::generate("--meters 60 --intervals 30")
             .with_faults(&["kind = 'pause'; nodes = [1]; at_s = -1"]);
         let (mut run, nodes) = start(&played, "pause strikes");
-        assert_eq!(nodes.len(), 7);
+        assert_eq!(nodes.len(), 14, "seven nodes and their anchors");
         kill(signal, &run.id().to_string());
         assert_eq!(run.wait().unwrap().code(), code);
         let deadline = Instant::now() + Duration::from_secs(60);

@@ -72,16 +72,13 @@ pub enum Command {
 }
 
 impl Command {
-    /// The settings of the node that this command would run, if it would run one.
-    pub fn node_config(&self) -> Option<&std::path::Path> {
-        match self {
-            Self::Node(args) if !args.check => Some(&args.config),
-            _ => None,
-        }
-    }
-
     /// Does what the command line asks.
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        self.run_with(|_, _| Ok(()))
+    }
+
+    /// The same, but before a node serves, `equip` is given the file of its settings, and may change what was read.
+    pub fn run_with(self, equip: node::Equip) -> anyhow::Result<ExitCode> {
         match self {
             Self::Totals(args) => totals::run(args),
             Self::Audit(args) => audit::run(args),
@@ -89,7 +86,7 @@ impl Command {
             Self::History(args) => history::run(args),
             Self::Page(args) => page::run(args),
             Self::Ceremony(args) => ceremony::run(args),
-            Self::Node(args) => node::run(args),
+            Self::Node(args) => node::run(args, equip),
             Self::Mirror(args) => mirror::run(args),
             Self::Anchor(args) => anchor::run(args),
             Self::Status(args) => status::run(args),

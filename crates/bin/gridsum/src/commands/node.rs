@@ -3,7 +3,7 @@
 use anstream::println;
 use gridsum_cli::Log;
 use gridsum_node::{CheckResult, Config, NoFaults};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -11,20 +11,23 @@ use std::sync::Arc;
 pub struct Args {
     /// The node's settings, in TOML. Variables override them: GRIDSUM_NODE_LIMITS__IDLE_S sets `limits.idle_s`
     #[arg(long, value_name = "FILE", env = "GRIDSUM_CONFIG")]
-    pub(super) config: PathBuf,
+    config: PathBuf,
     /// Do not serve: check the settings and the files, and that the card's addresses lead here. Exits with 1 if anything fails
     #[arg(long)]
-    pub(super) check: bool,
+    check: bool,
     #[command(flatten)]
     log: Log,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub type Equip = fn(&Path, &mut Config) -> anyhow::Result<()>;
+
+pub fn run(args: Args, equip: Equip) -> anyhow::Result<ExitCode> {
     args.log.start()?;
-    let config = Config::load(&args.config)?;
+    let mut config = Config::load(&args.config)?;
     if args.check {
         return check(&config);
     }
+    equip(&args.config, &mut config)?;
     gridsum_node::serve(&config, Arc::new(NoFaults))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -24,8 +24,7 @@ use std::time::Duration;
 /// Runs a lab node until it is told to stop. Its `node.toml` must be in a [`NodeFolder`].
 ///
 /// A liar has its accomplices' keys from the lab's seed, or from their key files if they come from a ceremony.
-pub fn serve(config_file: &Path, accomplices: &[PathBuf]) -> Result<()> {
-    let config = Config::load(config_file)?;
+pub fn serve(config_file: &Path, config: &Config, accomplices: &[PathBuf]) -> Result<()> {
     let folder =
         NodeFolder::at(std::path::absolute(config_file)?.parent().context("--config names no file")?)?;
     let (committee, secrets) = (read_committee(&config.committee)?, read_secrets(&config.key_file)?);
@@ -44,7 +43,7 @@ pub fn serve(config_file: &Path, accomplices: &[PathBuf]) -> Result<()> {
     let actor = Arc::new(Actor { cues, liar: Liar::new(keys.seed) });
     let prompted = actor.clone();
     std::thread::Builder::new().name("liar".into()).spawn(move || prompted.prompt(&operators))?;
-    gridsum_node::serve(&config, actor)
+    gridsum_node::serve(config, actor)
 }
 
 /// Does what its cues say.

@@ -1,5 +1,6 @@
 //! A committee of real processes on this machine, and the faults that strike it.
 
+mod anchor;
 mod attendant;
 mod keeper;
 mod ports;
@@ -26,6 +27,7 @@ use crate::gateways::Gateways;
 use crate::gauge;
 use crate::provisions::Provisions;
 use crate::scenario::{Fault, Script};
+use anchor::Anchor;
 use anyhow::{Context, Result, anyhow, bail};
 use gridsum_client::access::Access;
 use gridsum_client::now_ms;
@@ -205,7 +207,7 @@ impl Testbed {
         })?;
 
         fs::create_dir_all(&setting.logs)?;
-        let mut processes = Vec::new();
+        let mut processes: Vec<Process> = Vec::new();
         for (&worker, site) in &sites {
             let mut detours = Vec::new();
             for (&peer, other) in sites.iter().filter(|(peer, _)| **peer != worker) {
@@ -222,7 +224,17 @@ impl Testbed {
             let hooked = setting.hooked.contains(worker.0) || script.faults.iter().any(hooks);
             let log = log_path(&setting.logs, worker);
             fs::write(&log, "")?;
-            processes.push(Process::new(worker, site.folder.clone(), setting.program.clone(), hooked, log));
+            let mut process = Process::new(worker, site.folder.clone(), setting.program.clone(), hooked, log);
+            let (key, name) =
+                (crate::anchor::key(&provisions.keys, worker.0), format!("anchor-{}", worker.0));
+            if worker.1 == 0 && crate::anchor::is_wanted() {
+                let log = setting.logs.join(format!("{name}.log"));
+                process.anchor = Some(Anchor::new(setting.folder.join(name), &key, log)?);
+            }
+            processes.push(process);
+            if let Some(anchor) = &processes[processes.len() - 1 - usize::from(worker.1)].anchor {
+                site.folder.set_anchor(&anchor.address().to_string(), &key)?;
+            }
         }
         let file = setting.folder.join("committee.toml");
         fs::write(&file, committee.to_toml())?;

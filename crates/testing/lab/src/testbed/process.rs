@@ -1,5 +1,6 @@
-//! One worker's process, through all its restarts, and what it and its mirror have used.
+//! One worker's process, through all its restarts, and what it and its mirror and its anchor have used.
 
+use super::anchor::Anchor;
 use super::snapshot::{self, Snapshot};
 use super::switch::Switch;
 use super::tether::tethered;
@@ -23,6 +24,8 @@ pub(super) struct Process {
     pub slice: Slice,
     pub folder: NodeFolder,
     pub switch: Arc<Switch>,
+    /// An operator's first worker has it.
+    pub anchor: Option<Anchor>,
     program: PathBuf,
     /// Whether it runs as a lab node, which can skew and lie.
     hooked: bool,
@@ -55,6 +58,7 @@ impl Process {
             slice,
             folder,
             switch: Arc::default(),
+            anchor: None,
             program,
             hooked,
             log,
@@ -67,6 +71,7 @@ impl Process {
 
     /// Starts it, unless another kill has struck since this was asked for.
     pub fn start(&mut self) -> Result<()> {
+        self.anchor.iter_mut().try_for_each(|anchor| anchor.start(&self.program))?;
         if !self.switch.is_on() {
             return Ok(());
         }
@@ -98,6 +103,7 @@ impl Process {
 
     /// Fails, with the end of its log, if it has exited although nobody killed it.
     pub fn check(&mut self) -> Result<()> {
+        self.anchor.iter_mut().try_for_each(Anchor::check)?;
         let Some(status) = self.life.as_mut().and_then(|life| self.switch.unexpected_exit(&mut life.child))
         else {
             return Ok(());
@@ -135,14 +141,18 @@ impl Process {
     /// Adds what was used since the last sample, if that was `after_zero` too.
     pub fn sample(&mut self, sockets: &Sockets, after_zero: bool) {
         let counted = std::mem::replace(&mut self.counting, after_zero);
-        self.usage.disk_bytes = self.usage.disk_bytes.max(snapshot::size(&self.folder.data()));
-        let Some(life) = &mut self.life else { return };
-        let mirror = crate::mirror::pid(&self.folder.config());
-        if mirror != life.mirror.as_ref().map(Gauge::pid) {
-            life.mirror = mirror.map(Gauge::new);
+        let disk_bytes =
+            snapshot::size(&self.folder.data()) + self.anchor.as_ref().map_or(0, Anchor::disk_bytes);
+        self.usage.disk_bytes = self.usage.disk_bytes.max(disk_bytes);
+        let mut spent = self.anchor.as_mut().map(|anchor| anchor.read(sockets)).unwrap_or_default();
+        if let Some(life) = &mut self.life {
+            let mirror = crate::mirror::pid(&self.folder.config());
+            if mirror != life.mirror.as_ref().map(Gauge::pid) {
+                life.mirror = mirror.map(Gauge::new);
+            }
+            let mirror = life.mirror.as_mut().map(|gauge| gauge.read(sockets)).unwrap_or_default();
+            spent = spent + life.gauge.read(sockets) + mirror;
         }
-        let mirror = life.mirror.as_mut().map(|gauge| gauge.read(sockets)).unwrap_or_default();
-        let spent = life.gauge.read(sockets) + mirror;
         self.usage.peak_rss_mb = self.usage.peak_rss_mb.max(spent.peak_rss_mb);
         if counted {
             self.usage = self.usage + Usage { peak_rss_mb: 0.0, ..spent };

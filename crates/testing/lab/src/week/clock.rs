@@ -5,7 +5,7 @@ use gridsum_client::now_ms;
 use gridsum_node::{Config, FaultHook};
 use gridsum_protocol::UnixMs;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
@@ -17,7 +17,7 @@ pub struct WoundClock(pub PathBuf);
 
 impl WoundClock {
     /// Runs an ordinary node by this clock, until it is told to stop.
-    pub fn serve(self, config_file: &Path) -> Result<()> {
+    pub fn serve(self, config: &Config) -> Result<()> {
         let offset = Arc::new(Offset(self.read()?.into()));
         let followed = offset.clone();
         std::thread::Builder::new().name("clock".into()).spawn(move || {
@@ -26,7 +26,7 @@ impl WoundClock {
                 self.read().into_iter().for_each(|offset_ms| followed.0.store(offset_ms, Relaxed));
             }
         })?;
-        gridsum_node::serve(&Config::load(config_file)?, offset)
+        gridsum_node::serve(config, offset)
     }
 
     /// Sets the time. No node sees half a file.
