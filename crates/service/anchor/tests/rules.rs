@@ -1,6 +1,6 @@
 //! The rules of cells, and what an answer proves, through a client.
 
-#![allow(clippy::unwrap_used)]
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
 use futures::FutureExt;
 use futures::future::BoxFuture;

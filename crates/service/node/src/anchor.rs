@@ -1,10 +1,9 @@
 //! A node's link to its operator's anchor: the settings, and whether the anchor answers.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use gridsum_anchor::{About, Client, Key, Owner, Tcp, Topic};
 use gridsum_ceremony::Address;
-use gridsum_protocol::Slice;
-use gridsum_protocol::committee::Committee;
+use gridsum_protocol::Hash;
 use gridsum_protocol::keys::PublicKey;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -31,7 +30,7 @@ pub struct AnchorSettings {
 
 /// What a node has for an anchor.
 pub(crate) enum Anchor {
-    Linked(Link),
+    Linked(Arc<Link>),
     Declined,
     /// The settings say nothing of one. The node runs as if it were declined, but raises an alert.
     Missing,
@@ -39,19 +38,14 @@ pub(crate) enum Anchor {
 
 pub(crate) struct Link {
     pub client: Client,
-    pub address: String,
+    address: String,
     /// The last probe's outcome.
     found: Mutex<Option<Result<About, String>>>,
 }
 
 impl Anchor {
     /// Reads the key, but does not call the anchor.
-    pub fn new(
-        settings: Option<&AnchorSettings>,
-        first: &Committee,
-        operator: PublicKey,
-        slice: Slice,
-    ) -> anyhow::Result<Self> {
+    pub fn new(settings: Option<&AnchorSettings>, owner: Owner) -> anyhow::Result<Self> {
         let (address, key_file) = match settings {
             None => return Ok(Self::Missing),
             Some(AnchorSettings { address: None, declined: true, .. }) => return Ok(Self::Declined),
@@ -66,13 +60,12 @@ impl Anchor {
             )
         })?;
         let key = Key::read(key_file).context("cannot use `anchor.key_file`")?;
-        let owner = Owner { deployment: first.fingerprint(), operator, slice };
         let client =
             Client::new(Arc::new(Tcp::new(address.clone(), key.clone())), key, owner, rand::random());
-        Ok(Self::Linked(Link { client, address, found: Mutex::default() }))
+        Ok(Self::Linked(Link::new(client, address)))
     }
 
-    pub fn link(&self) -> Option<&Link> {
+    pub fn link(&self) -> Option<&Arc<Link>> {
         if let Self::Linked(link) = self { Some(link) } else { None }
     }
 
@@ -85,22 +78,41 @@ impl Anchor {
         match self {
             Self::Linked(link) => link.watch().await,
             Self::Declined => {}
-            Self::Missing => tracing::warn!("{}", Self::missing()),
+            Self::Missing => tracing::warn!(
+                "this node has no anchor, so a resumed snapshot or a clone of it can vote twice. Give it one, or set \
+                 `declined = true` under [anchor]; {ADVICE}"
+            ),
         }
     }
 
-    /// What to tell an operator whose settings say nothing of an anchor.
-    pub fn missing() -> String {
-        format!(
-            "this node has no anchor, so a resumed snapshot or a clone of it can vote twice. Give it one, or set \
-             `declined = true` under [anchor]; {ADVICE}"
-        )
+    /// Calls the anchor that these settings name, if they name one, and writes nothing.
+    pub async fn check(settings: Option<&AnchorSettings>) -> Option<anyhow::Result<()>> {
+        let nobody = Owner { deployment: Hash::default(), operator: PublicKey([0; 32]), slice: 0 };
+        let link = match Self::new(settings, nobody) {
+            Ok(Self::Linked(link)) => link,
+            Ok(none) => {
+                none.watch().await;
+                return None;
+            }
+            Err(error) => return Some(Err(error)),
+        };
+        Some(match link.probe().await {
+            Ok(About { was_damaged: false, .. }) => Ok(()),
+            Ok(_) => Err(anyhow!(
+                "its store was damaged; check its disk, and remove cells.damaged from its folder"
+            )),
+            Err(why) => Err(anyhow!("at {}: {why}", link.address)),
+        })
     }
 }
 
 impl Link {
+    pub fn new(client: Client, address: String) -> Arc<Self> {
+        Arc::new(Self { client, address, found: Mutex::default() })
+    }
+
     /// Asks the anchor how it is.
-    pub async fn probe(&self) -> Result<About, String> {
+    async fn probe(&self) -> Result<About, String> {
         let read = tokio::time::timeout(PROBE_PATIENCE, self.client.read(Topic::Calendars)).await;
         read.map(|read| read.about).map_err(|_| {
             self.client.trouble().unwrap_or(format!("it does not answer in {} s", PROBE_PATIENCE.as_secs()))

@@ -1,5 +1,6 @@
 //! `gridsum node --check`: all that can be known about a node's set-up without running it.
 
+use crate::anchor::Anchor;
 use crate::epochs::Epochs;
 use crate::first_roster::FirstRoster;
 use crate::reach::{Card, Endpoint, Probe};
@@ -52,7 +53,8 @@ pub fn check(config: &Config) -> anyhow::Result<Vec<CheckResult>> {
     let endpoint = Endpoint::of(config);
     findings
         .note("the ports and the scheme match the card", endpoint.matches(&card).map_err(anyhow::Error::msg));
-    tokio::runtime::Runtime::new()?.block_on(async {
+    let runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(async {
         let secrets = secrets_check::check(&KeyFolder::around(&config.key_file), &first).await;
         findings.note("it has the secrets of the newest epoch", secrets);
         let claim = "its addresses are free, or its own";
@@ -61,6 +63,9 @@ pub fn check(config: &Config) -> anyhow::Result<Vec<CheckResult>> {
             findings.0.push(CheckResult { claim: format!("it can be reached {description}"), outcome });
         }
     });
+    if let Some(outcome) = runtime.block_on(Anchor::check(config.anchor.as_ref())) {
+        findings.note("its anchor answers, and is sound", outcome);
+    }
     Ok(findings.0)
 }
 

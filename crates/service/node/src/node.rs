@@ -1,8 +1,8 @@
 //! What a node's HTTP handlers and its publisher share.
 
 use crate::Config;
-use crate::anchor::{Anchor, Link};
-use crate::calendars::{Calendars, Signer};
+use crate::anchor::Anchor;
+use crate::calendars::{Anchored, Calendars, Signer};
 use crate::first_roster::FirstRoster;
 use crate::http::Listeners;
 use crate::reach::{Card, Endpoint, Probe};
@@ -58,7 +58,9 @@ impl Node {
         let (keys, spot_prices) = (KeyFolder::around(&config.key_file), config.spot_prices.clone());
         let key = keys.identity()?;
         let operator_key = key.public();
-        let signer = || Signer::new(key, keys.clone(), spot_prices, worker.participation());
+        let anchored =
+            anchor.link().map(|link| Anchored::new(link.clone(), tokio::runtime::Handle::current()));
+        let signer = || Signer::new(key, keys.clone(), spot_prices, worker.participation(), anchored);
         let signer = (config.worker == 0).then(signer).transpose();
         let signer =
             anyhow::Context::context(signer, "cannot remove calendars/not-restored from the key folder")?;
@@ -91,7 +93,7 @@ impl Node {
         let expired = certificate_expires_ms.filter(|expiry| expiry.has_passed(status.now_ms));
         let expired = expired.and_then(|expiry| expiry.warning(status.now_ms));
         let mismatch = self.card().and_then(|card| self.endpoint.matches(&card).err());
-        let unanchored = self.anchor.link().is_some_and(Link::is_unreachable);
+        let unanchored = self.anchor.link().is_some_and(|link| link.is_unreachable());
         let unanchored = unanchored.then(|| "its anchor does not answer; see the log".into());
         status.trouble = expired.or(mismatch).or(unanchored).or(status.trouble);
         if !self.has_caught_up.load(Ordering::Relaxed) {

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
 mod alerts;
+mod anchor;
 mod card;
 mod disk;
 mod door;

@@ -78,6 +78,9 @@ pub(super) async fn exchange(node: Arc<Node>) -> ! {
                 let remind = move || {
                     node.calendars.reminders(turn).for_each(|it| node.worker.calendars.broadcast(&it));
                     report_wait(&node);
+                    if let Err(refusal) = node.calendars.fill_anchor() {
+                        tracing::debug!("the anchor may lack some calendars: {refusal}");
+                    }
                 };
                 let _ = tokio::task::spawn_blocking(remind).await;
                 turn = turn.wrapping_add(1);
@@ -154,7 +157,7 @@ fn last_opened(node: &Node) -> Interval {
 fn problem(refusal: &Refusal) -> Problem {
     let status = match refusal {
         Refusal::RivalPublished(_) | Refusal::RivalSigned(_) => StatusCode::CONFLICT,
-        Refusal::Disk(_) => StatusCode::SERVICE_UNAVAILABLE,
+        Refusal::Disk(_) | Refusal::Unanchored => StatusCode::SERVICE_UNAVAILABLE,
         _ => StatusCode::UNPROCESSABLE_ENTITY,
     };
     Problem::new(status, refusal.to_string())
