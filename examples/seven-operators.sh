@@ -56,6 +56,13 @@ start_node() {
     RUNTIME_DIRECTORY=$PWD/run/operator$1 GRIDSUM_NODE_RETENTION__REPORTS=120 \
         start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info
 }
+# An anchor belongs on a second machine. Here that is another address, and a folder with a copy of the anchor's key.
+anchor_address() { echo "127.0.0.2:${PORTS[2 * $1]}"; }
+start_anchor() {
+    mkdir "anchor$1" && cp -p "operator$1/keys/anchor.key" "anchor$1/"
+    start "operator$1-anchor" gridsum anchor --listen "$(anchor_address "$1")" --key-file "anchor$1/anchor.key" \
+        --data-dir "anchor$1/data"
+}
 start_mirror() { start "operator$1-mirror" gridsum mirror --config "operator$1/node.toml"; }
 is_up() { curl -fsS --cacert authorities.pem "$(url "$1")/healthz"; }
 is_ready() { curl -fsS --cacert authorities.pem "$(url "$1")/readyz"; }
@@ -72,7 +79,7 @@ ceremony() {
             details+=(--upload-url "https://127.0.0.1:${PORTS[17 + i]}")
             mkdir "operator$i"
             gridsum certificate --host 127.0.0.1 --out "$PWD/operator$i/tls" >/dev/null 2>&1
-            details+=(--authority "operator$i/tls/ca.pem")
+            details+=(--authority "operator$i/tls/ca.pem" --anchor "$(anchor_address "$i")")
             newcomers+=("$i")
         fi
         start "$exchange-join$i" gridsum ceremony join "$relay" --dir "operator$i" "${details[@]}" \
@@ -173,7 +180,7 @@ export GRIDSUM_COMMITTEE=epoch0/committee.toml GRIDSUM_CA=authorities.pem GRIDSU
 as_utility=(--utility-key utility/utility.key --wait 120 --json)
 
 say "The operators, the office, a gateway and the meters start"
-for i in {1..7}; do start_node "$i" && start_mirror "$i"; done
+for i in {1..7}; do start_anchor "$i" && start_node "$i" && start_mirror "$i"; done
 gridsum certificate --host 127.0.0.1 --out "$PWD/gateway/tls" >gateway/gateway.toml 2>/dev/null
 gridsum key office utility/office.key >utility/weeks.toml
 start office gridsum office run --listen "127.0.0.1:${PORTS[26]}" --office-key utility/office.key --call-after 1
@@ -229,6 +236,7 @@ say "The utility has lost its key. Operator 1 hosts a ceremony for a new one, in
 rm utility/utility.key
 new_key=$(gridsum key utility utility/utility.key)
 ceremony epoch3 "1 2 3 4 5 6 8" --after operator1 --utility "$new_key"
+start_anchor 8
 start_node 8
 start_mirror 8
 new_epoch=$(gridsum epoch wait epoch3/committee.toml --wait 120 --json | field holds_from)
@@ -252,6 +260,7 @@ no_old_keys() { ! compgen -G 'operator*/keys/epoch-[012]-*.key'; }
 eventually no_old_keys
 stop operator7
 stop operator7-mirror
+stop operator7-anchor
 
 say "Each week ends, the meters send their statements, and the office writes the invoices"
 printf 'currency = "EUR"\nimport = { flat = 0.30 }\nexport = { "*" = 0 }\n' >utility/tariff.toml

@@ -12,7 +12,11 @@ from formats import Archiver, Entry, Tree
 
 DEBIAN_ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
 # Each program is a Debian package, with these services. The lab is apart so that no node's machine has it.
-SERVICES = {"gridsum": ["node", "mirror", "gateway", "office", "rotate"], "gridsum-meter": ["meter"], "gridsum-lab": []}
+SERVICES = {
+    "gridsum": ["node", "mirror", "anchor", "gateway", "office", "rotate"],
+    "gridsum-meter": ["meter"],
+    "gridsum-lab": [],
+}
 # These services are started by a timer of the same name, and taken up after a reboot by a path unit.
 TIMED = {"rotate"}
 COMPLETIONS = {

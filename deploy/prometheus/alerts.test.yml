@@ -47,6 +47,75 @@ tests:
               summary: "The node sits out an interval that the others have not published."
               runbook: A lost disk
 
+  - name: an anchor that stays away pages, and one that restarts does not
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_anchor_up{instance="a"}', values: 1 0 1 0x3}
+    alert_rule_test:
+      - {alertname: GridsumAnchorUnreachable, eval_time: 2m}
+      - alertname: GridsumAnchorUnreachable
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The node's anchor does not answer, so the node saves nothing."
+              runbook: The anchor does not answer
+
+  - name: a refusal pages for a while, even one from before the first scrape
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_anchor_refusals_total{instance="a"}', values: 1x99 2x9}
+    alert_rule_test:
+      - alertname: GridsumAnchorRefuses
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The anchor knows more than the node, which was restored or has a clone."
+              runbook: The anchor refuses
+      - {alertname: GridsumAnchorRefuses, eval_time: 99m}
+      - alertname: GridsumAnchorRefuses
+        eval_time: 101m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The anchor knows more than the node, which was restored or has a clone."
+              runbook: The anchor refuses
+
+  - name: an anchor that is blank, behind, damaged or missing opens a ticket
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_anchor_fills_total{instance="a"}', values: 0 0 1x130}
+      - {series: 'gridsum_anchor_damaged{instance="a"}', values: 0 1}
+      - {series: 'gridsum_anchor_missing{instance="a"}', values: 1x70}
+      - {series: 'gridsum_anchor_missing{instance="b"}', values: 0x70}
+    alert_rule_test:
+      - {alertname: GridsumAnchorBehind, eval_time: 1m}
+      - alertname: GridsumAnchorBehind
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The anchor was blank or behind, and the node has filled it again."
+              runbook: The anchor has lost data
+      - {alertname: GridsumAnchorBehind, eval_time: 70m}
+      - {alertname: GridsumAnchorDamaged, eval_time: 0m}
+      - alertname: GridsumAnchorDamaged
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The anchor found its store damaged. Check its disk."
+              runbook: The anchor has lost data
+      - {alertname: GridsumAnchorMissing, eval_time: 59m}
+      - alertname: GridsumAnchorMissing
+        eval_time: 61m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The node's settings neither name an anchor nor decline one."
+              runbook: The anchor
+
   - name: a register that stays unreadable and rows that stay waiting each open a ticket
     interval: 1m
     input_series:

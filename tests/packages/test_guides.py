@@ -12,6 +12,7 @@ from machines import HOSTS, at_once, commands, filled_in, network
 from release import VERSION, compatibility, release
 
 INSTALL, CERTIFY, JOIN, START, TRUST = commands("docs/operating.md", "Setting up")
+(START_ANCHOR,) = commands("docs/operating.md", "The anchor")
 (UPGRADE,) = commands("docs/operating.md", "Upgrades and formats")
 READY = "curl --fail --silent --retry 200 --retry-delay 1 --retry-all-errors http://127.0.0.1:7390/readyz"
 METERS = 52
@@ -59,6 +60,10 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     assert 'is it "Harbour"?' in (utility.home / "host.log").read_text()
     for as_root in (JOIN, "gridsum node --check --config /etc/gridsum/node.toml"):
         assert "as the node's user" in operators[0].run(as_root.replace("runuser -u gridsum -- ", ""), code=3)
+    # Each operator's second machine is played by its neighbour's first.
+    for operator, second in zip(operators, [*operators[1:], operators[0]], strict=True):
+        (second.home / "anchor.key").write_text(operator.run("cat /var/lib/gridsum/keys/anchor.key"))
+        second.run(START_ANCHOR)
     at_once(lambda it: it.run(START + READY), operators)
 
     authorities = [(operator.files / "etc/gridsum/tls/ca.pem").read_text() for operator in operators]
@@ -123,10 +128,10 @@ def hold_the_ceremony(utility, operators):
     terms = f"{datetime.fromtimestamp(first_close, UTC):%FT%TZ} --interval 2s --cutoff 8s --window 1s"
     relay = utility.start(filled_in(host, {"2027-03-01T00:15:00Z": terms}), log="host.log")
     invitation = utility.shows("host.log", r"ceremony join \S+/(\S+)\s")
-    joining = [
-        operator.start(filled_in(JOIN, {"INVITATION": invitation, "North Grid": name, HOSTS[1]: name}), log="join.log")
-        for operator, name in zip(operators, HOSTS[1:], strict=True)
-    ]
+    joining = []
+    for operator, name, second in zip(operators, HOSTS[1:], [*HOSTS[2:], HOSTS[1]], strict=True):
+        own = {"INVITATION": invitation, "North Grid": name, HOSTS[1]: name, "anchor.example.org": second}
+        joining.append(operator.start(filled_in(JOIN, own), log="join.log"))
     number = {operator: operator.shows("join.log", r"You are operator (\d)") for operator in operators}
     codes = {number[operator]: operator.shows("join.log", r"your code: (.*\n)") for operator in operators}
 
