@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 /// A running worker, with what only a real process has: its files, its certificate and its sockets.
@@ -59,7 +60,7 @@ impl Node {
         let key = keys.identity()?;
         let operator_key = key.public();
         let anchored =
-            anchor.link().map(|link| Anchored::new(link.clone(), tokio::runtime::Handle::current()));
+            anchor.link().map(|link| Anchored::new(link.clone(), Handle::current(), gridsum_clock::wall_ms));
         let signer = || Signer::new(key, keys.clone(), spot_prices, worker.participation(), anchored);
         let signer = (config.worker == 0).then(signer).transpose();
         let signer =

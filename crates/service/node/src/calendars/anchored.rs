@@ -1,11 +1,14 @@
 //! The copy of an operator's notes of calendars that is at its anchor, and so outlasts any restore of the node.
+//!
+//! It refuses rivals. It can also stand in for peers after a reboot, but only while it is known to be whole: a node that
+//! is sure of its calendars leaves a [`Voucher`], which holds for as long as the anchor's process runs on.
 
 use super::Refusal;
 use crate::anchor::Link;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_anchor::{Stamp, Topic};
+use gridsum_anchor::{About, Read, Stamp, Topic};
 use gridsum_protocol::billing::Calendar;
-use gridsum_protocol::{Hash, Interval, wire};
+use gridsum_protocol::{Hash, Interval, UnixMs, wire};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,6 +18,8 @@ use tokio::runtime::Handle;
 /// The cell keeps the newest so many: with a calendar each day, more than two years.
 const NOTES_MAX: usize = 1024;
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How much later an anchor may seem to have started than it once did, for delays and for clocks that drift.
+const SLACK_MS: u64 = 2_000;
 /// Stays the same when other formats change, since the cell is kept for good.
 const FORMAT: u8 = 1;
 
@@ -22,8 +27,16 @@ const FORMAT: u8 = 1;
 pub(crate) struct Anchored {
     link: Arc<Link>,
     runtime: Handle,
-    /// The newest version of the cell that this process has seen. It is locked from a read to its write.
-    seen: Mutex<u64>,
+    wall_ms: fn() -> UnixMs,
+    /// It is locked from a read to its write.
+    seen: Mutex<Seen>,
+}
+
+/// What this process last saw in the cell.
+#[derive(Default)]
+struct Seen {
+    version: u64,
+    whole_from: Option<Interval>,
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +44,16 @@ struct Notes {
     /// Notes were dropped for intervals before this one.
     floor: Interval,
     notes: BTreeSet<Note>,
+    voucher: Option<Voucher>,
+}
+
+/// A node's word that each calendar which its operator approves for an interval from `from` on is noted here.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Voucher {
+    from: Interval,
+    /// When the anchor had started, by the node's clock and by its own. One that has restarted seems to have started later
+    /// by both, and one that was resumed with its memory by the node's.
+    started_ms: [UnixMs; 2],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -41,8 +64,8 @@ struct Note {
 }
 
 impl Anchored {
-    pub fn new(link: Arc<Link>, runtime: Handle) -> Self {
-        Self { link, runtime, seen: Mutex::new(0) }
+    pub fn new(link: Arc<Link>, runtime: Handle, wall_ms: fn() -> UnixMs) -> Self {
+        Self { link, runtime, wall_ms, seen: Mutex::default() }
     }
 
     /// Fails if the anchor knows of a rival. It notes nothing.
@@ -51,33 +74,53 @@ impl Anchored {
     }
 
     /// Notes a calendar unless the anchor knows of a rival, and with it any of the node's `own` notes that it lacks.
-    pub(super) fn note(&self, calendar: Option<&Calendar>, own: &[Calendar]) -> Result<(), Refusal> {
-        let mut seen = self.seen.lock();
-        let (stamp, held) = self.read(&mut seen)?;
+    ///
+    /// `approved_end` is where all the calendars end that the operator has approved so far, if the node is sure of that.
+    pub(super) fn note(
+        &self,
+        calendar: Option<&Calendar>,
+        own: &[Calendar],
+        approved_end: Option<Interval>,
+    ) -> Result<(), Refusal> {
+        let (mut seen, asked_ms) = (self.seen.lock(), (self.wall_ms)());
+        let (stamp, held, about) = self.read(&mut seen)?;
         if let Some(calendar) = calendar {
             held.admit(calendar, own).inspect_err(|_| self.link.client.note_ahead())?;
         }
         let mut notes = held.clone();
         own.iter().chain(calendar).for_each(|calendar| notes.add(calendar));
+        // An anchor that is any younger could restart, and seem to be the same.
+        if let Some(from) = approved_end.filter(|_| seen.whole_from.is_none() && about.up_ms > 2 * SLACK_MS) {
+            notes.voucher = Some(Voucher { from, started_ms: started_ms(asked_ms, &about) });
+        }
         // A read may be a replay. But a note that was ever in the cell has kept out every rival since.
         if notes != held {
             let write = self.link.client.write(Topic::Calendars, stamp, wire::encode(&(FORMAT, notes)), 0);
-            *seen = self.wait(write)?.map_err(|_| Refusal::Unanchored)?.stamp.version;
+            seen.version = self.wait(write)?.map_err(|_| Refusal::Unanchored)?.stamp.version;
         }
         Ok(())
     }
 
-    fn read(&self, seen: &mut u64) -> Result<(Stamp, Notes), Refusal> {
-        let cell = self.wait(self.link.client.read(Topic::Calendars))?.cell;
-        if std::mem::replace(seen, cell.version) > cell.version {
+    /// Whether the anchor, when it was last read, would have known of any rival that the operator has approved.
+    pub(super) fn is_whole_for(&self, calendar: &Calendar) -> bool {
+        self.seen.lock().whole_from.is_some_and(|from| from <= calendar.first)
+    }
+
+    fn read(&self, seen: &mut Seen) -> Result<(Stamp, Notes, About), Refusal> {
+        let Read { cell, about, .. } = self.wait(self.link.client.read(Topic::Calendars))?;
+        if seen.version > cell.version {
             self.link.client.note_behind();
         }
         let notes = match cell.content.split_first() {
-            None => Ok(Notes::default()),
-            Some((&FORMAT, notes)) => wire::decode(notes).map_err(|_| Refusal::Unanchored),
-            Some(_) => Err(Refusal::Unanchored),
+            None => Notes::default(),
+            Some((&FORMAT, notes)) => wire::decode(notes).map_err(|_| Refusal::Unanchored)?,
+            Some(_) => return Err(Refusal::Unanchored),
         };
-        Ok((cell.stamp(), notes?))
+        let now = started_ms((self.wall_ms)(), &about);
+        let holds =
+            |it: &Voucher| it.started_ms.iter().zip(now).all(|(then, now)| then.abs_diff(now) <= SLACK_MS);
+        *seen = Seen { version: cell.version, whole_from: notes.voucher.filter(holds).map(|it| it.from) };
+        Ok((cell.stamp(), notes, about))
     }
 
     /// Peers' calendars wait behind this, so it does not wait for an anchor that is known to be away.
@@ -89,6 +132,10 @@ impl Anchored {
             .block_on(async { tokio::time::timeout(PATIENCE, call).await })
             .or(Err(Refusal::Unanchored))
     }
+}
+
+fn started_ms(node_ms: UnixMs, about: &About) -> [UnixMs; 2] {
+    [node_ms, about.now_ms].map(|now_ms| now_ms.saturating_sub(about.up_ms))
 }
 
 impl Notes {

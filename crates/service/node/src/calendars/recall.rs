@@ -5,6 +5,7 @@
 //! approves only what each of its peers has noted, or what begins after all that the peer had noted when it was asked.
 //!
 //! A first start has nothing to learn, and a process that restarts goes by the participation record's copy in memory.
+//! After a reboot, an anchor that is known to be whole does as well as all the peers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::committee::Committee;

@@ -29,6 +29,11 @@ impl Participation {
         self.shared.is_only_machine.store(true, SeqCst);
     }
 
+    /// Whether peers confirm that the worker has never served from another machine.
+    pub(crate) fn has_had_no_spare(&self) -> bool {
+        self.shared.is_only_machine.load(SeqCst) && self.is_first_machine()
+    }
+
     /// Where the calendars end that were approved before this boot, if that is known.
     pub(crate) fn earlier_calendars_end(&self) -> Option<Interval> {
         if !self.shared.is_only_machine.load(SeqCst) {
