@@ -1,16 +1,23 @@
 # reboot-holds-calendars: after reboots beside absent operators, calendars wait
 
-**Open.** A machine that reboots or moves signs no new calendar until each other operator has answered it. So no calendar is published, and no bill is made, if one reboots while two other operators are absent or silent, or if two reboot while one is. The operator of such a machine can end the wait by creating `keys/calendars/not-restored`, if the key folder was not restored. Totals go on, and meters keep some 68 days.
+**A limit.** A machine that reboots used to sign no new calendar until each other operator had answered it. Its anchor now stands in for them. The wait is left where the anchor has restarted too, as in a wide blackout, where there is none,
+and where the node has ever moved or first started late. The operator can end it by creating `keys/calendars/not-restored`, if the key folder was not restored. Totals go on, and meters keep some 68 days.
 
-**How it showed.** It is what is left of [silent-peers-stop-calendars](bug-silent-peers-stop-calendars.md), and the price of the fixes of [restored-signer](bug-restored-signer.md) and [two-signers-restored](bug-two-signers-restored.md).
+**How it showed.** It is the price of the fixes of [restored-signer](bug-restored-signer.md) and [two-signers-restored](bug-two-signers-restored.md). No calendar was published if one node rebooted beside two absent operators, or two beside one.
 
-**Cause.** A node that has booted cannot tell an intact key folder from a restored one. Only its peers can tell it, and the one that is away may be the only one that knows.
+**Cause.** A node that has booted cannot tell an intact key folder from a restored one. Only others can tell it, and the peer that is away may be the only one that knows.
 
-**Tried.** A first start and a restart of the process no longer wait. After a boot no fix is possible, as for [votes](bug-reboot-waits.md). The node sees the same if its folder is old, two of the four lie, and the silent two have approved another calendar with it.
-Two that have booted beside one silent peer see the same if both folders are old.
-The node's log names the peers that it waits for, and `GridsumCalendarWaits` fires.
+**Fix.** A node that is sure where its approved calendars end leaves a *voucher* in [the anchor's](../anchor-service.md) cell: all later ones are noted there. It holds while the anchor's process runs on, since that memory cannot have come from a backup.
+The voucher has the anchor's start by both machines' clocks, and is void once either differs by 2 s. That also catches an anchor that was resumed with its memory, if the node's clock is right. After a boot, a voucher that holds does as well as six peers.
 
-**Test.** `a_node_that_reboots_on_an_intact_disk_signs_calendars_beside_two_absent_operators`, `two_reboots_beside_one_absent_operator_hold_up_no_calendar` and
-`a_node_that_reboots_beside_two_absent_operators_signs_once_one_of_them_answers` are expected to fail.
+**Tried.**
 
-**Cost.** None.
+- *An anchor that has been up since the period could first be proposed,* as for intervals. That is 35 days, and a spare's own anchor can be up that long and know nothing.
+- *Trusting the voucher after a move.* A spare may have approved a calendar through another anchor, and the record does not say whether its last move came before the voucher or after. So a node that may ever have had a spare waits as before.
+
+One case is worse than without an anchor. The operator takes the anchor out of the settings but leaves it running, approves a calendar, and then restores the node to its old settings. So the guide says to stop an anchor that is no longer used.
+
+**Test.** `a_node_that_reboots_on_an_intact_disk_signs_calendars_beside_two_absent_operators`, `two_reboots_beside_one_absent_operator_hold_up_no_calendar` and `a_node_that_reboots_beside_two_absent_operators_signs_once_one_of_them_answers`
+were expected failures. They now have anchors, and pass. `only_an_anchor_that_has_run_on_since_its_one_machine_vouched_for_it_stands_in_for_peers` pins what is left, and `a_new_voucher_says_nothing_of_the_calendars_before_it` the voucher's reach.
+
+**Cost.** One write for each start of the anchor.
