@@ -50,6 +50,8 @@ A fixed timeout must be either too short for a slow anchor or too long after a c
 It cannot invent a second machine, and settings that named an anchor which does not run would stop the node. Refusing to go on without `--anchor` or `--no-anchor` would stop every script that was written for the old guide.
 So `join` refuses only at a terminal, where a person can choose. A script goes on with a warning, and its node raises `GridsumAnchorMissing` until the operator names an anchor or declines one.
 
+The choice goes in the key folder, as `anchor.toml`. An installed `node.toml` is root's, so the ceremony cannot write there, and a spare or a further worker that has the keys then has the same anchor with no step of its own.
+
 ## In the lab and the check
 
 `gridsum-lab run` starts one for each operator, apart from the node. `lab prepare` cannot name one unasked, since the plain `gridsum node` would then wait for ever. So a node that `gridsum-lab` runs starts one as its child if its settings name none.

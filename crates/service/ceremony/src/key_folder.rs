@@ -23,6 +23,7 @@ const OUTGOING: &str = "outgoing.toml";
 /// - `epoch-N-FINGERPRINT.adopted`, each committee after the first that the operator's node has seen adopted;
 /// - `adopted.toml`, the last committee that the operator's node has seen adopted, once there has been a handover;
 /// - `outgoing.toml`, the committee that the last ceremony claimed to follow;
+/// - `anchor.toml` and `anchor.key`, the operator's anchor and the key that it shares with it;
 /// - `calendar.toml`, the standing file that the operator has approved;
 /// - `calendars/`, every billing calendar that its node has signed;
 /// - any of these names followed by `.RANDOM.draft`, after a crash.

@@ -7,7 +7,7 @@ use gridsum_protocol::Hash;
 use gridsum_protocol::keys::PublicKey;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +26,27 @@ pub struct AnchorSettings {
     pub key_file: Option<PathBuf>,
     /// Whether the operator has chosen to run without an anchor, and so never to resume or clone the node's machine.
     pub declined: bool,
+}
+
+impl AnchorSettings {
+    /// Where a ceremony keeps them, for workers whose own settings have none. A spare that has the keys has these too.
+    pub fn file_beside(operator_key: &Path) -> PathBuf {
+        operator_key.with_file_name("anchor.toml")
+    }
+
+    /// Reads that file, if there is one.
+    pub(crate) fn beside(operator_key: &Path) -> anyhow::Result<Option<Self>> {
+        // The settings may name a link to the key.
+        let file = Self::file_beside(&operator_key.canonicalize().unwrap_or_else(|_| operator_key.into()));
+        if !file.exists() {
+            return Ok(None);
+        }
+        let settings: Self = gridsum_http::load(Some(&file), "GRIDSUM_NODE_ANCHOR__")?;
+        Ok(Some(Self {
+            key_file: settings.key_file.map(|name| gridsum_files::folder_of(&file).join(name)),
+            ..settings
+        }))
+    }
 }
 
 /// What a node has for an anchor.

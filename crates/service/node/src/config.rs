@@ -59,7 +59,7 @@ pub struct Config {
     pub peer_overrides: BTreeMap<String, String>,
     /// The operator's own CSV of spot prices, if calendars are made from them.
     pub spot_prices: Option<PathBuf>,
-    /// The second machine that remembers what this worker has said.
+    /// The second machine that remembers what this worker has said. By default, the one in the key folder's `anchor.toml`.
     pub anchor: Option<AnchorSettings>,
     /// How long data is kept.
     #[serde(default)]
@@ -88,6 +88,9 @@ impl Config {
         config.spot_prices = config.spot_prices.map(|file| folder.join(file));
         for file in config.anchor.iter_mut().flat_map(|anchor| &mut anchor.key_file) {
             *file = folder.join(&*file);
+        }
+        if config.anchor.is_none() {
+            config.anchor = AnchorSettings::beside(&config.key_file)?;
         }
         if let Some(tls) = &mut config.tls {
             tls.anchor(folder);

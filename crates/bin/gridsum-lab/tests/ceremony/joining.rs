@@ -32,6 +32,30 @@ fn a_ceremony_and_a_rotation_take_one_command_from_each_party() {
 }
 
 #[test]
+fn each_operator_names_an_anchor_or_declines_one_and_a_script_that_does_neither_is_warned() {
+    let site = Site::new();
+    let (host, relay) = site.host(&format!("--exchange epoch0 --operators 4 {FIRST}"));
+    let join = |operator, choice| format!("join {relay} --take-utilitys-word {} {choice}", details(operator));
+    let at_a_terminal = format!("{} ceremony {}", env!("CARGO_BIN_EXE_gridsum-lab"), join(4, ""));
+    let mut script = Command::new("script");
+    let said =
+        script.args(["-qec", &at_a_terminal, "/dev/null"]).current_dir(site.path("")).output().unwrap();
+    assert!(said.status.code() == Some(3) && String::from_utf8_lossy(&said.stdout).contains("--no-anchor"));
+
+    let choices = ["--anchor second.example", "--anchor [::1]:7601", "--no-anchor", ""];
+    let operators = (1..).zip(choices).map(|(operator, choice)| site.start(&join(operator, choice)));
+    let screens = carry_through(host, operators.collect());
+    let warned = Vec::from_iter(screens[..4].iter().map(|screen| screen.contains("has no anchor")));
+    assert_eq!(warned, [false, false, false, true]);
+    let anchor =
+        |operator| gridsum_node::Config::load(&site.path(&format!("op{operator}/node.toml"))).unwrap().anchor;
+    let addresses = [1, 2].map(|operator| anchor(operator).unwrap().address.unwrap());
+    assert_eq!(addresses, ["second.example:7600", "[::1]:7601"]);
+    assert!(anchor(1).unwrap().key_file.unwrap().exists() && screens[0].contains("Copy op1/keys/anchor.key"));
+    assert!(anchor(3).unwrap().declined && anchor(4).is_none());
+}
+
+#[test]
 fn an_operator_by_files_takes_part_with_those_that_join() {
     let site = Site::new();
     let copy = |from: &str, to: &str| {

@@ -56,7 +56,7 @@ fn an_anchor_that_is_away_or_damaged_shows_in_the_check_the_log_and_the_metrics_
     assert_eq!(check(&site).0, Some(0));
     let (_, own) =
         site.get(&Default::default(), &format!("http://{}/metrics", anchor.admin.address())).unwrap();
-    assert!(own.contains(r#"gridsum_anchor_requests_total{outcome="read"}"#), "{own}");
+    assert!(own.contains(r#"gridsum_anchor_requests_total{outcome="written"}"#), "{own}");
 
     drop(running);
     wait_for(&site, "up", |up| up == 0.0);
@@ -67,6 +67,7 @@ fn an_anchor_that_is_away_or_damaged_shows_in_the_check_the_log_and_the_metrics_
     fs::write(anchor.folder.join("data/cells"), "rotten").unwrap();
     let _running = anchor.start();
     wait_for(&site, "damaged", |damaged| damaged == 1.0);
+    wait_for(&site, "fills_total", |fills| fills > 0.0);
     assert!(check(&site).1.contains("cells.damaged"));
     fs::remove_file(anchor.folder.join("data/cells.damaged")).unwrap();
     wait_for(&site, "damaged", |damaged| damaged == 0.0);

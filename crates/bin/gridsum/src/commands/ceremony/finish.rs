@@ -1,5 +1,6 @@
 //! `gridsum ceremony finish`.
 
+use super::anchor::{self, AnchorChoice};
 use super::{FIRST_COMMITTEE, FIRST_ROSTER, Folder, Output, settings};
 use anyhow::Context;
 use gridsum_ceremony::{Exchange, Plan, files};
@@ -13,11 +14,15 @@ pub struct Args {
     #[arg(long, value_name = "DIR", env = "GRIDSUM_OPERATOR_DIR")]
     dir: Option<PathBuf>,
     #[command(flatten)]
+    anchor: AnchorChoice,
+    #[command(flatten)]
     step: super::Step,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    conclude(&args.step.exchange(), args.dir.map(|dir| Folder { dir }).as_ref(), &args.step.output)
+    let folder = args.dir.map(|dir| Folder { dir });
+    folder.iter().try_for_each(|folder| args.anchor.note(folder))?;
+    conclude(&args.step.exchange(), folder.as_ref(), &args.step.output)
 }
 
 /// Makes the committee file, and says what to do next.
@@ -42,6 +47,9 @@ pub fn conclude(exchange: &Exchange, folder: Option<&Folder>, output: &Output) -
     }
     if configs.is_empty() && plan.epoch == 0 {
         text += "\nMeters need that file. Readers and gateways also need the ca.pem of each operator that is its own authority.";
+    }
+    if let Some(step) = folder.filter(|_| !configs.is_empty()).and_then(anchor::next_step) {
+        text += &format!("\n{step}");
     }
     let check = |config: &PathBuf| {
         format!("\nStart the node and its mirror after: gridsum node --check --config {}", config.display())

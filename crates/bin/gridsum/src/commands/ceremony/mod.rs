@@ -1,5 +1,6 @@
 //! `gridsum ceremony`.
 
+mod anchor;
 mod card;
 mod finish;
 mod host;
