@@ -35,6 +35,19 @@ impl Anchor {
     }
 }
 
+/// A running site whose first node has an anchor that outlives it, and that has seen all of each interval still open.
+pub fn site_with_lasting_anchor() -> (Site, impl Sized) {
+    let mut site = Site::prepare("http");
+    let anchor = Anchor::install(&site);
+    let running = anchor.start();
+    site.start_all();
+    for _ in 0..2 {
+        let burst = site.burst();
+        site.assert_served(0, &burst);
+    }
+    (site, (running, anchor))
+}
+
 fn check(site: &Site) -> (Option<i32>, String) {
     let output = gridsum("node --check --config").arg(site.nodes[0].folder.config()).output().unwrap();
     (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())

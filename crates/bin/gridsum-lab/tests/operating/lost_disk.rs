@@ -1,5 +1,6 @@
 //! Nodes that come back with an empty or an old disk.
 
+use crate::anchor::site_with_lasting_anchor;
 use crate::site::{Burst, Site, refusal, until};
 use crate::support::{expect, gridsum};
 use gridsum_protocol::Interval;
@@ -71,7 +72,8 @@ fn a_node_on_an_old_disk_sits_out_until_its_operator_accepts_the_risk() {
     until("it has a round", || status(&site, 0)?.intervals.into_iter().find(|it| it.interval == interval));
 }
 
-/// Node 1 is away throughout, so every interval needs node 0, and too few peers are left to confirm its disk.
+/// Node 1 is away throughout, so every interval needs node 0, and too few peers are left to confirm its disk. Its anchor
+/// restarts with it, as in a blackout.
 #[test]
 fn beside_an_absent_operator_a_restart_needs_nobody_and_a_reboot_needs_one_rejoin() {
     let mut site = Site::running();
@@ -95,9 +97,8 @@ fn beside_an_absent_operator_a_restart_needs_nobody_and_a_reboot_needs_one_rejoi
 }
 
 #[test]
-#[should_panic(expected = "known issue: reboot-waits")]
 fn beside_an_absent_operator_a_reboot_on_an_intact_disk_needs_nobody() {
-    let mut site = Site::running();
+    let (mut site, _anchor) = site_with_lasting_anchor();
     [0, 1].into_iter().for_each(|node| site.nodes[node].kill());
     fs::remove_dir_all(site.nodes[0].folder.memory()).unwrap();
     let (interval, _) = site.reports();
@@ -106,7 +107,7 @@ fn beside_an_absent_operator_a_reboot_on_an_intact_disk_needs_nobody() {
         let status = status(&site, 0)?;
         (status.sitting_out.contains(&interval) || status.next > interval).then_some(status.next > interval)
     });
-    assert!(is_published, "known issue: reboot-waits");
+    assert!(is_published);
 }
 
 #[test]
