@@ -1,6 +1,6 @@
 # reboot-waits: after a reboot beside two absent operators, the open intervals wait
 
-**Open.** If a machine reboots while two other operators are absent or silent, the intervals that were open get no totals until one of those returns, or until its operator, who is paged, runs `gridsum rejoin`. If several reboot, as in a blackout, one absent operator is enough for that. A restart of the process alone does not wait.
+**Fixed.** If a machine reboots while two other operators are absent or silent, the intervals that were open get no totals until one of those returns, or until its operator, who is paged, runs `gridsum rejoin`. If several reboot, as in a blackout, one absent operator is enough for that. A restart of the process alone does not wait.
 
 **How it showed.** It is the price of [forgetful-node](bug-forgetful-node.md)'s fix. In the check's case `reboot-and-two-dead`, the totals came only when the dead two returned.
 
