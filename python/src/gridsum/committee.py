@@ -86,9 +86,9 @@ class Member(_Closed):
     """The hash of the one certificate authority that is trusted at its URLs. Without it, the public ones are."""
     workers: Many[Worker]
 
-    def encode(self) -> bytes:
+    def encode(self, is_early: bool = False) -> bytes:
         workers = sequence(worker.encode() for worker in self.workers)
-        return string(self.name) + self.key + option(self.authority) + workers
+        return string(self.name) + self.key + (b"" if is_early else option(self.authority)) + workers
 
 
 class CardUrl(str):
@@ -116,7 +116,7 @@ class Terms(_Closed):
     schedule: Schedule
     members: Many[Member]
 
-    def encode(self) -> bytes:
+    def encode(self, is_early: bool = False) -> bytes:
         return (
             u8(self.version)
             + u32(self.epoch)
@@ -128,8 +128,13 @@ class Terms(_Closed):
             + u8(self.coverage_min_percent)
             + sequence(self.coalition_keys)
             + self.schedule.encode()
-            + sequence(member.encode() for member in self.members)
+            + sequence(member.encode(is_early) for member in self.members)
         )
+
+
+def _counts_workers(after_first_key: bytes) -> bool:
+    """These four bytes tell the early form from the present one, so that no fingerprint has two readings."""
+    return 1 <= int.from_bytes(after_first_key, "little") <= 64
 
 
 class Committee(_Closed):
@@ -156,8 +161,14 @@ class Committee(_Closed):
         def worker(it: Reader) -> object:
             return {"link_key": it.hex(32), "peer_address": it.string(), "url": it.string(), "upload_url": it.string()}
 
+        is_early = None
+
         def member(it: Reader) -> object:
-            name, key, authority = it.string(), it.hex(32), it.hex(32) if it.flag() else None
+            nonlocal is_early
+            name, key = it.string(), it.hex(32)
+            if is_early is None:
+                is_early = _counts_workers(it.peek(4))
+            authority = it.hex(32) if not is_early and it.flag() else None
             return {"name": name, "key": key, "authority": authority, "workers": it.sequence(worker)}
 
         signatures = reader.sequence(lambda it: it.hex(64))
@@ -174,12 +185,26 @@ class Committee(_Closed):
             "schedule": {name: reader.u64() for name in ("first_close_ms", "interval_ms", "cutoff_ms", "window_ms")},
             "members": reader.sequence(member),
         }
-        return cls.parse({"signatures": signatures, "terms": terms})
+        committee = cls.parse({"signatures": signatures, "terms": terms})
+        require(committee.is_early == is_early, "the committee is not in the form that its members signed")
+        return committee
+
+    @cached_property
+    def is_early(self) -> bool:
+        """Whether its members signed the early form of the terms, which has no field for an authority."""
+        members = self.terms.members
+        if not members or not self.signatures or any(member.authority for member in members):
+            return False
+        return ed25519.verifies(members[0].key, digest("committee", self.terms.encode(True)), self.signatures[0])
+
+    @property
+    def signed_terms(self) -> bytes:
+        return self.terms.encode(self.is_early)
 
     @cached_property
     def fingerprint(self) -> bytes:
         """What operators sign under."""
-        return digest("committee", self.terms.encode())
+        return digest("committee", self.signed_terms)
 
     @cached_property
     def keyset(self) -> bytes:
@@ -211,7 +236,7 @@ class Committee(_Closed):
         require(ed25519.verifies(key, message, signature), f"operator {operator}'s signature does not verify")
 
     def encode(self) -> bytes:
-        return sequence(self.signatures) + self.terms.encode()
+        return sequence(self.signatures) + self.signed_terms
 
     @model_validator(mode="after")
     def _verify(self) -> Self:
@@ -233,6 +258,8 @@ class Committee(_Closed):
         require(terms.schedule.window_ms < terms.schedule.cutoff_ms, "window_ms is not below cutoff_ms")
         alike = all(len(member.workers) == self.slices for member in terms.members)
         require(alike and 1 <= self.slices <= 64, "all members must have the same number of workers, from 1 to 64")
+        after_key = option(terms.members[0].authority) + u32(self.slices)
+        require(not _counts_workers(after_key[:4]), "operator 1's authority begins with six zeros")
 
     def _verify_keys(self) -> None:
         members, coalition_keys = self.terms.members, self.terms.coalition_keys

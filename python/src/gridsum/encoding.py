@@ -99,6 +99,9 @@ class Reader:
     def since(self, offset: int) -> bytes:
         return self._data[offset : self._offset]
 
+    def peek(self, size: int) -> bytes:
+        return self._data[self._offset : self._offset + size]
+
     def take(self, size: int) -> bytes:
         end = self._offset + size
         if end > len(self._data):

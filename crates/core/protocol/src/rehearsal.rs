@@ -56,7 +56,7 @@ impl Rehearsal {
             };
             let workers = (0..slices).map(worker).collect();
             let name = format!("Operator {operator}");
-            Member { name, key: secrets.signing.public(), authority: None, workers }
+            Member { name, key: secrets.signing.public(), authority: None, workers, is_early: false }
         };
         let utility = SigningKey::random(rng);
         let terms = Terms {

@@ -12,9 +12,17 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use zeroize::Zeroizing;
 
-/// Reads a committee file, and verifies it.
+/// Reads the file of a committee that is to run, and verifies it.
 pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
-    let read = || anyhow::Ok(Committee::from_toml(&fs::read_to_string(path)?)?);
+    let read = || {
+        let committee = Committee::from_toml(&fs::read_to_string(path)?)?;
+        ensure!(
+            !committee.terms().is_early(),
+            "an early build made it, before cards named their authority. Its totals and exports can be verified, \
+             and `gridsum mirror` serves them, but its nodes cannot be taken over: hold a new ceremony"
+        );
+        Ok(committee)
+    };
     read().with_context(|| format!("cannot use the committee file {}", path.display()))
 }
 

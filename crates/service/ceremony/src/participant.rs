@@ -26,7 +26,7 @@ impl Participant {
         let worker =
             |(endpoints, slice): (Endpoints, _)| endpoints.into_worker(self.signing.link_key(slice).public());
         let workers = addresses.into_iter().zip(0..).map(worker).collect();
-        let member = Member { name, key: self.signing.public(), authority: None, workers };
+        let member = Member { name, key: self.signing.public(), authority: None, workers, is_early: false };
         let sealing_key = sealing::public_key(&self.seed);
         self.signed(Card { sealing_key, commitment: None, signature: Signature([0; 64]), member })
     }

@@ -40,7 +40,7 @@ impl Snapshot {
     /// The status is read first, so that the index is at least as new as the status which vouches for it.
     fn read(folder: &Folder, last: Option<&Self>) -> io::Result<Self> {
         let status = Bytes::from(std::fs::read(folder.path(Item::Status)).unwrap_or_default());
-        let index: Index = folder.value(Item::Index)?;
+        let index = folder.index()?;
         let committee_chain = match last {
             Some(last) if last.committee_chain.newest().fingerprint() == index.newest_committee => {
                 last.committee_chain.clone()

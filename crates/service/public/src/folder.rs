@@ -1,9 +1,9 @@
 //! Where each file is, and how it is read.
 
 use crate::blocks::{self, BLOCK_BYTES, Damage};
-use crate::{ListFile, ReadAt};
+use crate::{Index, ListFile, ReadAt};
 use borsh::BorshDeserialize;
-use gridsum_protocol::{Hash, Interval, wire};
+use gridsum_protocol::{Hash, Interval, Slice, wire};
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
@@ -22,7 +22,7 @@ pub struct Folder(PathBuf);
 /// One file in a public folder. Each is whole or absent, and all but four hold their contents in [`blocks`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Item {
-    /// The versioned [`Index`](crate::Index).
+    /// The versioned [`Index`].
     Index,
     /// The node's status as plain JSON, not in blocks. It is rewritten only while the index is up to date.
     Status,
@@ -107,6 +107,18 @@ impl Folder {
     /// The versioned value in a file.
     pub fn value<T: BorshDeserialize>(&self, item: Item) -> io::Result<T> {
         Ok(wire::decode_versioned(&self.read(item)?).map_err(Damage::from)?)
+    }
+
+    /// The index. An early build's lacks the byte for [`Index::has_caught_up`], and its folder has all that it ever will.
+    /// What follows that byte comes in fours, so neither form can be read as the other.
+    pub fn index(&self) -> io::Result<Index> {
+        const BEFORE: usize = 1 + size_of::<Slice>() + 2 * size_of::<Hash>();
+        let bytes = self.read(Item::Index)?;
+        let early = |error| {
+            let (start, rest) = bytes.split_at(BEFORE.min(bytes.len()));
+            wire::decode_versioned(&[start, &[1], rest].concat()).or(Err(error))
+        };
+        Ok(wire::decode_versioned(&bytes).or_else(early).map_err(Damage::from)?)
     }
 
     /// The contents of a file that may be long.

@@ -9,6 +9,7 @@ use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_crypto::{Point, schnorr, seal};
 use serde::{Deserialize, Serialize};
 
+const SIGN_TAG: &str = "gridsum/1 meter statement";
 pub(super) const SEAL_TAG: &str = "gridsum/1 sealed statement";
 /// A signed statement in which every band has figures of its own.
 const SIGNED_BYTES: usize = 8 + 32 + 2 + 2 * (4 + BANDS_MAX * 10) + (4 + BANDS_MAX * 2) + 2 + 4 + 64;
@@ -74,7 +75,7 @@ impl Statement {
     }
 
     fn digest(&self) -> Hash {
-        wire::digest("gridsum/1 meter statement", self)
+        wire::digest(SIGN_TAG, self)
     }
 }
 
@@ -129,6 +130,17 @@ impl SignedStatement {
     /// Whether the meter with this signing key signed it.
     pub fn verify(&self, key: Point) -> bool {
         self.claim(key).verify(&self.statement.calendar)
+    }
+
+    /// The same for a stored statement, which may have been signed before statements ended with `carried`.
+    ///
+    /// An encoding shows where it ends, so that shorter message is no other statement's.
+    #[cfg(feature = "std")]
+    pub fn verify_stored(&self, key: Point) -> bool {
+        let bytes = wire::encode(&self.statement);
+        let early = bytes.strip_suffix(&0u32.to_le_bytes()).map(|it| gridsum_crypto::hash(SIGN_TAG, &[it]));
+        let holds = |digest| schnorr::Claim { digest, ..self.claim(key) }.verify(&self.statement.calendar);
+        self.verify(key) || early.is_some_and(holds)
     }
 
     /// For [`schnorr::verify_all`], which checks many statements under one calendar at once.

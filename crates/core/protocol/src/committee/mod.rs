@@ -1,6 +1,8 @@
 //! The committee file: the one thing that a meter or an auditor has to trust.
 
 #[cfg(feature = "std")]
+mod early;
+#[cfg(feature = "std")]
 mod prepared;
 mod terms;
 
@@ -180,6 +182,7 @@ impl Committee {
 /// A committee file as it is stored: the terms, and every member's signature on their fingerprint.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[cfg_attr(feature = "std", serde(from = "early::Text"))]
 #[serde(deny_unknown_fields)]
 pub struct CommitteeFile {
     /// One for each member, in order.

@@ -47,7 +47,14 @@ pub struct Terms {
     /// The timetable.
     pub schedule: Schedule,
     /// Operator 1 first.
-    #[borsh(deserialize_with = "crate::wire::read_list")]
+    #[cfg_attr(not(feature = "std"), borsh(deserialize_with = "crate::wire::read_list"))]
+    #[cfg_attr(
+        feature = "std",
+        borsh(
+            serialize_with = "super::early::write_members",
+            deserialize_with = "super::early::read_members"
+        )
+    )]
     pub members: Vec<Member>,
 }
 
@@ -93,6 +100,9 @@ impl Terms {
             "a coalition key is not a usable group element",
         )?;
 
+        #[cfg(feature = "std")]
+        require(self.has_one_reading(), "operator 1's authority begins with six zeros; make it another")?;
+
         let slices = self.members[0].workers.len();
         require((1..=WORKERS_MAX).contains(&slices), "an operator runs 1 to 64 workers")?;
         require(
@@ -115,6 +125,8 @@ impl Terms {
             Some(self.epoch) == old.epoch.checked_add(1) && self.previous == previous.fingerprint(),
             "it is not the next epoch of this committee",
         )?;
+        #[cfg(feature = "std")]
+        require(old.is_early() || !self.is_early(), "it is in an earlier form than the committee before it")?;
         let fixed = |Self { schedule, notice_intervals, first_roster, .. }: &Self| {
             (schedule.first_close_ms, schedule.interval_ms, *notice_intervals, *first_roster)
         };
@@ -161,6 +173,11 @@ pub struct Member {
     /// One for each slice of the meters. The first leads: it opens the sums and signs the totals.
     #[borsh(deserialize_with = "crate::wire::read_list")]
     pub workers: Vec<Worker>,
+    /// Whether it signed its terms in [the early form](Terms::is_early).
+    #[cfg(feature = "std")]
+    #[serde(skip)]
+    #[borsh(skip)]
+    pub is_early: bool,
 }
 
 /// What a card calls the certificate authority with this certificate, in DER.

@@ -221,3 +221,22 @@ fn vectors() {
         }),
     );
 }
+
+/// A row of the office in tests/data/98886d6b, with the count of carried intervals put in, and its meter's key.
+#[test]
+fn a_stored_statement_verifies_under_its_early_signature_only_if_it_carries_nothing() {
+    let bytes = hex::decode(
+        "03f6030000000000009d3570a4e6701cd1e95963a123586f3718b1e517b8ff9e12d394dced7a874d9f00070200000001000e000000\
+         0000000002003000000000000000010000000300000000000000000002000000000000000000\
+         00000000\
+         babc4b2f63c55b955d55f55df6fd44ce0759ca5256a029a087794cf9ef4698131518b20292f35630b256011b06b84092e647e80b04\
+         c3fd63827e5cfac5f0d608",
+    );
+    let key = hex::decode("5a0bb54fb0813c4dafb8430556543173bed67a340914d42c836d51d268cc8835").unwrap();
+    let key = gridsum_crypto::Point(key.try_into().unwrap());
+    let mut signed: gridsum_protocol::billing::SignedStatement =
+        gridsum_protocol::wire::decode_versioned(&bytes.unwrap()).unwrap();
+    assert!(signed.verify_stored(key) && !signed.verify(key));
+    signed.statement.carried = 1;
+    assert!(!signed.verify_stored(key));
+}

@@ -106,3 +106,37 @@ fn a_roster_file_cannot_enrol_the_identity() {
         assert_eq!(Roster::decode(&file), Err(RosterError::IdentityKey(1)));
     }
 }
+
+#[test]
+fn the_early_form_is_kept_in_text_and_in_binary_and_follows_no_present_committee() {
+    for world in World::each() {
+        let mut early = world.rehearsal.clone();
+        early.terms.members.iter_mut().for_each(|it| (it.authority, it.is_early) = (None, true));
+        let committee = early.sign().unwrap();
+        for read in [Committee::from_toml(&committee.to_toml()), Committee::decode(&committee.encode())] {
+            assert_eq!(read.unwrap().file(), committee.file());
+        }
+        assert!(!Committee::from_toml(&world.committee.to_toml()).unwrap().terms().is_early());
+
+        (early.terms.epoch, early.terms.previous) = (1, world.committee.fingerprint());
+        let step_back = CommitteeError::Rule("it is in an earlier form than the committee before it");
+        assert_eq!(early.terms.may_follow(&world.committee), Err(step_back));
+    }
+}
+
+/// Its encoding would begin as that of an early member with one worker.
+#[test]
+fn no_first_authority_lets_present_terms_be_read_as_early_ones() {
+    for mut world in World::each() {
+        for (third, is_taken) in [(0, false), (1, true)] {
+            let mut authority = [7; 32];
+            authority[..3].copy_from_slice(&[0, 0, third]);
+            world.rehearsal.terms.members[0].authority = Some(gridsum_protocol::Hash(authority));
+            let signed = world.rehearsal.sign();
+            assert_eq!(signed.is_ok(), is_taken);
+            signed
+                .iter()
+                .for_each(|it| assert_eq!(Committee::decode(&it.encode()).unwrap().file(), it.file()));
+        }
+    }
+}

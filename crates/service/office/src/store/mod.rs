@@ -14,6 +14,7 @@ mod location;
 mod meters;
 mod notices;
 mod periods;
+mod schema_2;
 mod statements;
 mod totals;
 mod upgrade;

@@ -32,6 +32,7 @@ impl Writer {
                 sqlx::query(crate::displays::TABLE).execute(self.sql()).await?;
                 Ok("6")
             }
+            "2" => self.upgrade_from_2().await.map(|()| "5"),
             _ => bail!("the database has schema {version}, which this version of gridsum does not know"),
         }
     }

@@ -84,7 +84,7 @@ pub fn describe(plan: &Plan, roster: &Roster, previous: Option<&Committee>) -> a
     let new_utility = previous.is_none_or(|previous| previous.terms().utility != plan.utility);
     writeln!(text, "  utility     {}{}", hex::encode(plan.utility.0), note(new_utility))?;
     for (operator, card) in plan.seats() {
-        let Member { name, key, authority, workers } = &card.member;
+        let Member { name, key, authority, workers, .. } = &card.member;
         let old = before.iter().find(|member| member.key == *key);
         let way = if card.commitment.is_some() { "" } else { ", by files" };
         let number = operator.0;

@@ -6,7 +6,7 @@ import { Hash, Signature, hash, isSigned } from "./crypto.js";
 const Worker = record({ link_key: Hash, peer_address: string, url: string, upload_url: string });
 /** The text of a card leaves it out where the public authorities are meant. */
 const Authority = { ...option(Hash), write: (out, value) => option(Hash).write(out, value ?? null) };
-const Terms = record({
+const termsWith = (authority) => record({
   version: u8,
   epoch: u32,
   previous: Hash,
@@ -17,14 +17,24 @@ const Terms = record({
   coverage_min_percent: u8,
   coalition_keys: list(Hash),
   schedule: record({ first_close_ms: u64, interval_ms: u64, cutoff_ms: u64, window_ms: u64 }),
-  members: list(record({ name: string, key: Hash, authority: Authority, workers: list(Worker) })),
+  members: list(record({ name: string, key: Hash, authority, workers: list(Worker) })),
 });
+const Terms = termsWith(Authority);
+/** The early form has no field for an authority. */
+const EarlyTerms = termsWith({ write() {} });
 const CommitteeFile = record({ signatures: list(Signature), terms: Terms });
-const Succession = record({
-  place: record({ sequence: u64, previous: Hash }),
-  kind: word("roster", "committee"),
-  terms: Terms,
-});
+const Place = record({ sequence: u64, previous: Hash });
+
+/** The text of a file is the same in both forms, so its first signature decides. */
+function formOf(file) {
+  encode(CommitteeFile, file);
+  const [{ members }, [signature]] = [file.terms, file.signatures];
+  const mayBeEarly = signature && members.length > 0 && members.every((member) => !member.authority);
+  const isEarly = mayBeEarly && isSigned(members[0].key, hash("committee", EarlyTerms, file.terms), signature);
+  // After operator 1's key, only the early form may have four bytes that count 1 to 64 workers.
+  demand(isEarly ? members[0].workers.length <= 64 : !members[0]?.authority?.startsWith("000000"));
+  return isEarly ? EarlyTerms : Terms;
+}
 
 export const Summary = record({
   committee: Hash,
@@ -45,9 +55,9 @@ export class Committee {
   #verified = new Set();
 
   constructor(file) {
-    encode(CommitteeFile, file);
+    this.form = formOf(file);
     this.terms = file.terms;
-    this.fingerprint = hash("committee", Terms, file.terms);
+    this.fingerprint = hash("committee", this.form, file.terms);
     const { version, members, schedule } = file.terms;
     this.faults = (members.length - 1) / 3;
     this.quorum = 2 * this.faults + 1;
@@ -108,7 +118,10 @@ export class CommitteeChain {
   successor({ place, committee: file, adoption }) {
     const old = this.newest;
     old.signers(adoption);
-    const digest = hash("amendment", Succession, { place, kind: "committee", terms: file?.terms });
+    const form = formOf(file);
+    demand(form === Terms || old.form === EarlyTerms, "it is in an earlier form than the committee before it");
+    const Succession = record({ place: Place, kind: word("roster", "committee"), terms: form });
+    const digest = hash("amendment", Succession, { place, kind: "committee", terms: file.terms });
     const { amendment, interval } = adoption.summary;
     demand(amendment === digest && this.at(interval) === old, "the committee before did not adopt this one");
     demand(file.terms.previous === old.fingerprint && file.terms.epoch === old.terms.epoch + 1);
