@@ -57,6 +57,7 @@ Each attack is also played without anchors, where it must give two totals. The j
 No mutant covers the check of votes, which has unit tests, or the wait before `Event::Decided`. The decision's own record is anchored with every vote, so only a crash in between would show that.
 
 Seeds 8,000,000,000 to 8,000,000,599 pass. So do 274 seeds of the seven other kinds, once with anchors and once with anchors that forget everything.
+So do 400 plans in which a node loses its data or its machine, is told to recover, and crashes meanwhile.
 Far operators and slow disks keep the deadline beside liars with anchors that are 100 ms away, and near ones with anchors that take 700 ms. A view's timeout grows with the anchor's round trip as with a sync.
 
 ## Cost

@@ -113,6 +113,7 @@ impl Host {
                 Effect::ForceSeal
                 | Effect::Anchor(_)
                 | Effect::Rejoin(_)
+                | Effect::Recover
                 | Effect::Corrupt
                 | Effect::LoseReports(_)
                 | Effect::LoseVotes(_)
@@ -175,6 +176,15 @@ impl Host {
         {
             machine.spawn(async move |_| {
                 log::count("round.rejoined", worker.rejoin(interval).await.is_ok().into())
+            });
+        }
+    }
+
+    /// Likewise.
+    pub fn recover(&self) {
+        if let Some((machine, worker)) = self.connect() {
+            machine.spawn(async move |_| {
+                log::count("anchor.recoveries_refused", worker.recover().await.is_err().into())
             });
         }
     }

@@ -176,6 +176,7 @@ impl World {
                 }
                 Effect::ForceSeal => host.force_seal(0),
                 Effect::Rejoin(interval) => host.rejoin(interval),
+                Effect::Recover => host.recover(),
                 Effect::Corrupt => disk.corrupt(&mut self.rng),
                 Effect::LoseVotes(interval) => _ = disk.garble(&format!("votes-{interval}")),
                 Effect::LoseReports(interval) => {

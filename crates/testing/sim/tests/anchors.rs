@@ -2,7 +2,7 @@
 
 use gridsum_sim::{
     ACCIDENT_SEEDS, ANCHOR_SEEDS, Anchors, HANDOVER_SEEDS, Outcome, Plan, RELAY_SEEDS, RESTORE_SEEDS, Rule,
-    STALL_SEEDS, campaign, run,
+    STALL_SEEDS, campaign, campaign_of, run,
 };
 use rayon::prelude::*;
 
@@ -144,4 +144,13 @@ fn a_lost_log_that_holds_up_later_intervals_is_recovered_if_the_anchor_has_staye
         assert!(has_reached(&outcome, "anchor.recoveries"), "seed {seed}");
     });
     assert_eq!(broken_rule(Plan::wiped_beside_absent(0, true), Anchors::Kept), Some(Rule::Liveness));
+}
+
+#[test]
+fn a_node_that_crashes_while_it_recovers_a_lost_log_contradicts_nothing() {
+    let summary = campaign_of(Plan::told_to_recover, 0..24, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    for path in ["anchor.recoveries", "anchor.recoveries_refused"] {
+        assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
+    }
 }

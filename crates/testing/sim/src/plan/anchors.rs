@@ -60,6 +60,40 @@ impl Plan {
         }
         draft.plan
     }
+
+    /// While `f` operators are away, one more loses its data or its whole machine at any moment. It is told again and again
+    /// to recover, and crashes meanwhile. It stays honest for the judge.
+    pub fn told_to_recover(seed: u64) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, 1);
+        draft.add_every_meter(0);
+        let (gone, schedule) = (draft.cast_all(Role::Unreliable), draft.plan.schedule);
+        let (victim, at_ms) =
+            (draft.split_honest(1).0, draft.rng.random_range(schedule.close(0)..schedule.cutoff(0) + 600));
+        draft.strike(
+            draft.plan.hosts_of(gone),
+            Effect::Kill(Loss::Memory),
+            Start::At(0),
+            Some(at_ms + 20_000),
+        );
+        let since_ms = draft.rng.random_range(1_000..at_ms);
+        let losses = [
+            Loss::Everything,
+            Loss::Since(since_ms),
+            Loss::Machine { since_ms, with_memory: draft.rng.random() },
+        ];
+        let loss = one_of(&mut draft.rng, &losses);
+        draft.strike(victim, Effect::Kill(loss), Start::At(at_ms), Some(200));
+        for told_ms in [1_500, 4_000, 9_000].map(|after_ms| at_ms + after_ms) {
+            draft.strike(victim, Effect::Recover, Start::At(told_ms), Some(0));
+            if told_ms < at_ms + 9_000 && draft.rng.random_bool(0.6) {
+                let (loss, crash_ms) =
+                    (one_of(&mut draft.rng, &[Loss::Unsynced, Loss::Boot]), draft.rng.random_range(0..900));
+                draft.strike(victim, Effect::Kill(loss), Start::At(told_ms + crash_ms), Some(100));
+            }
+        }
+        draft.plan
+    }
 }
 
 impl Draft {

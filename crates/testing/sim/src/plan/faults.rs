@@ -69,6 +69,8 @@ pub(crate) enum Effect {
     ForceSeal,
     /// The host's operator commands it to take part in the open intervals, if it sits out this one.
     Rejoin(Interval),
+    /// The host's operator commands it to recover its lost logs, and accepts no risk.
+    Recover,
     /// What meters send lies unread for up to this long.
     Busy {
         lag_ms: u64,
@@ -154,6 +156,7 @@ impl Effect {
             Self::Kill(Loss::Machine { .. }) => "fault.restored_machines",
             Self::Corrupt => "fault.corrupt_files",
             Self::ForceSeal => "fault.commands_to_seal",
+            Self::Recover => "fault.commands_to_recover",
             Self::Rejoin(_) => "fault.commands_to_rejoin",
             Self::LoseReports(_) => "fault.lost_reports",
             Self::LoseVotes(_) => "fault.lost_votes",
