@@ -1,6 +1,6 @@
 # Readings from Home Assistant: telling a frozen sensor from a quiet home
 
-**Current.**
+**Current,** but for the signs of life and the watch on the power, which [a steady pace](steady-pace.md) and [one watch for all sources](bugs/bug-hourly-register.md) have replaced.
 
 The likeliest first users have Home Assistant, which already reads most makes of meter. A six-line bridge from its API into `--csv` worked, until the sensor froze for 20 s: the meter then signed
 223, 0 and 2,169 Wh for a true 800 each. That is worse than a wrong total, since [a reading that is too small](meter-clocks.md) hides its neighbours less.
@@ -19,7 +19,7 @@ still all night, and one of two tariffs always does.
 | Treat any change of a power sensor as a sign of life. | An energy sensor that updates every five minutes, beside a live power sensor, would then be believed. |
 | **The same, and hold the energy sensors to what the power sensor has shown.** | Chosen. It costs the volunteer one more option, which is required, since the default must be the safe one. |
 
-[The guide](../docs/home-assistant.md#why-it-needs-the-power-sensor) has the five rules. Three details took thought:
+[The guide](../docs/home-assistant.md#why-it-needs-the-power-and-a-sign-of-life) has the five rules. Three details took thought:
 
 - **The power is added up for each direction.** With one sum, a rising export sensor would vouch for a frozen import sensor.
 - **Between two values of the power, the lesser counts.** Holding the earlier one would blame the export sensor whenever an oven is switched on just after an update. The meter would then be silent until the next export, perhaps all night.

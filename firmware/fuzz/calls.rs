@@ -218,7 +218,6 @@ impl Rig<'_> {
             gateway_count: 0,
             gateways_only: false,
             bills: false,
-            is_paced_by_use: false,
             office: &addresses[1],
             storage: GridsumStorage {
                 context: ptr::from_ref(self.flash).cast_mut().cast(),

@@ -1,6 +1,6 @@
 # long-tolerance-shows-load: under a long tolerance, an old time still shows when the last sample came
 
-**Open.** If samples are paced by use and the tolerance is over a twentieth of the interval, which is 45 s, whoever keeps a meter's receipts from it and delays the operators' times can tell how long before that the home's last pulse came. Keep the tolerance under that.
+**Fixed.** If samples were paced by use and the tolerance was over a twentieth of the interval, whoever kept a meter's receipts from it and delayed the operators' times could tell how long before the close the home's last pulse came.
 
 **How it showed.** It is what is left of [stale-time-shows-load](bug-stale-time-shows-load.md). With a tolerance of 90 s and times that were 35 s old, a busy home's meter sent its report, and one whose last sample came 60 s before the close did not. With fresh times both did.
 
@@ -17,6 +17,8 @@
 
 No dating avoids all three. A sample that is `d` early may be signed only if the clock's lead and the time's age are at most 90 s less `d`. To treat all homes alike, each must be held to the limit of the quietest that is kept.
 
-**Test.** `nor_does_an_old_time_show_it_under_a_long_tolerance` is expected to fail.
+**Fix.** All three changes kept samples whose times follow the load. The core now gets [samples only at a steady pace](../steady-pace.md), so every reading is dated by its last sample again, and the special dating is gone.
 
-**Cost.** None.
+**Test.** `their_samples_have_the_same_times_even_under_a_long_tolerance` compares the times of all samples at 30 and 1,500 W, from six kinds of source, with a tolerance of 90 s. It replaces the expected failure, whose input no driver can now give to the core.
+
+**Cost.** A script with `--paced-by-use` must write signs of life. Such meters no longer ask for the time in nearly every interval.

@@ -1,6 +1,6 @@
 # untold-pace-shows-load: samples at each change show the load, unless the meter is told of them
 
-**Open.** If a script or a firmware gives a sample whenever a register moves and does not say so, the moment at which a report leaves shows the network how much power the home took at the close. Give `--paced-by-use`, or set `is_paced_by_use`.
+**A limit.** If a script or a firmware gives a sample whenever a register moves, and does not say so, its reports show the home's load until that is found out. Give samples at [a steady pace](../../docs/meters.md#samples-need-a-steady-pace).
 
 **How it showed.** It is what is left of [samples-pace-reports](bug-samples-pace-reports.md). Telegrams, Home Assistant and the example firmware are not affected.
 
@@ -15,6 +15,11 @@ That was built and undone: `Meter::turn` gave every meter the fixed moment, 32.5
 
 `one_failed_read_does_not_make_a_reading_late` and two tests of rotations on slow links failed too. It would also put a whole fleet's reports into 4 s, which was not run.
 
-**Test.** `so_does_one_that_has_not_been_told_how_it_is_sampled` is expected to fail.
+**Fixed in part.** A source that is declared is now [sampled at its signs of life](../steady-pace.md), and one that gives none is refused. `gridsum-meter` also stops with an error once an undeclared live source has moved by one and the same step
+through six changes of its pace. Firmware has no such check, and no option that would invite such samples.
 
-**Cost.** None.
+**What is left.** Under a steady load, an undeclared source gives the very samples of a steady one. At 0 W it gives none, as a dead one does. The meter's host is trusted to keep the pace.
+
+**Test.** `rows_that_come_at_each_step_are_refused_though_nobody_has_said_so` shows the refusal, and `under_a_steady_load_nothing_shows_that_rows_come_at_each_step` pins the edge.
+
+**Cost.** A made-up source that adds the same to its counter in each turn, and is paused three times, is refused too.

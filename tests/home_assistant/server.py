@@ -52,6 +52,7 @@ async def main(folder, port):
                 ("energy_import", round(1000 + IMPORT_WH_PER_S * seconds / 1000, decimals), "kWh"),
                 ("energy_export", round(50 + EXPORT_WH_PER_S * seconds / 1000, decimals), "kWh"),
                 ("power", (IMPORT_WH_PER_S - EXPORT_WH_PER_S) * 3600 + update % 7, "W"),
+                ("timestamp", update // 2, None),
             ):
                 hass.states.async_set(f"sensor.{meter}_{sensor}", str(value), {"unit_of_measurement": unit})
         await asyncio.sleep(0.25)

@@ -33,7 +33,7 @@ pub struct Args {
     mqtt_password_file: Option<PathBuf>,
     #[command(flatten)]
     sensors: Sensors,
-    /// Rows or telegrams come when a value changes, and not at a steady pace. Readings then leave at a fixed moment, since their times would show the home's load
+    /// Rows of --csv come when a register moves. An empty line must then come every 10 s or so as a sign of life, and the last row is sampled at each
     #[arg(long, conflicts_with = "file")]
     paced_by_use: bool,
     /// Whose clock places a live telegram in time. Telegrams that carry no time go by the host's
@@ -101,6 +101,9 @@ struct Sensors {
     /// The sensor for the power given to the grid, unless --power-sensor shows that as negative
     #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
     export_power_sensor: Option<String>,
+    /// The same meter's sensor for anything that changes every few seconds whatever the load, such as its clock or the voltage. It tells a home that uses nothing from a device that has hung
+    #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
+    alive_sensor: Option<String>,
 }
 
 impl Sensors {
@@ -110,6 +113,11 @@ impl Sensors {
         {
             anyhow::bail!("{twice} is given twice, so its energy would be counted twice or cancel out");
         }
+        if self.alive_sensor.is_none() {
+            tracing::warn!(
+                "give --alive-sensor, or a minute in which no sensor changes will cost a reading, which anyone can see"
+            );
+        }
         Ok(HomeAssistant {
             url,
             token_file: self.home_assistant_token_file.unwrap_or_default(),
@@ -117,6 +125,7 @@ impl Sensors {
             export_energy: self.export_sensor,
             power: self.power_sensor.unwrap_or_default(),
             export_power: self.export_power_sensor,
+            alive: self.alive_sensor,
         })
     }
 }
@@ -133,8 +142,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Input { home_assistant: Some(url), .. } => SampleSource::HomeAssistant(args.sensors.at(url)?),
         Input { file: Some(path), .. } => SampleSource::File(path),
-        Input { .. } => SampleSource::Csv,
+        Input { .. } => SampleSource::Csv { is_paced_by_use: args.paced_by_use },
     };
+    anyhow::ensure!(
+        !args.paced_by_use || source.has_repeats(),
+        "telegrams that come when a value changes would show the home's load, and can give no sign of life; have the \
+         dongle pass them on at a steady pace, and leave out --paced-by-use"
+    );
     let timing = Timing {
         clock: if args.clock == "host" { TimeSource::Host } else { TimeSource::Meter },
         winter_offset_hours: args.utc_offset,
@@ -146,7 +160,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "--billing needs a way to the utility: give --gateway or --office"
     );
     let daemon = args.reporting.daemon(args.office, |config| {
-        config.is_paced_by_use = args.paced_by_use || source.is_paced_by_use();
+        (config.has_repeats, config.vouches_for_clock) = (source.has_repeats(), source.is_recording());
         (config.tolerance_ms, config.boot, config.bills) = (timing.tolerance_ms, source.boot(), bills)
     })?;
     let mut worst = 0;

@@ -7,31 +7,53 @@ use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Hash, Threshold};
 use std::io::{BufRead, BufReader, Write};
-use std::process::{Command, Stdio};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
-/// The home has used nothing since five seconds before the close, which was 100 s ago. No server answers.
-#[test]
-fn a_reading_does_not_wait_for_the_next_row_if_rows_are_paced_by_use() {
+/// Starts a new meter whose first interval, of 4 s, closes 7 s from now. No server answers.
+fn run(folder: &Path, options: &str) -> Child {
     let nowhere = |_, _| ("127.0.0.1:1".into(), "http://127.0.0.1:1".into());
     let mut all = Rehearsal::new(Threshold::new(4).unwrap(), 1, Hash::default(), nowhere, &mut rand::rng());
-    let (close_s, folder) = (now_ms() / 1000 - 100, tempfile::tempdir().unwrap());
-    all.terms.schedule = Schedule::new(close_s * 1000, 900_000, 60_000);
-    std::fs::write(folder.path().join("committee.toml"), all.sign().unwrap().to_toml()).unwrap();
+    all.terms.schedule = Schedule::new(now_ms() + 7000, 4000, 3000);
+    std::fs::write(folder.join("committee.toml"), all.sign().unwrap().to_toml()).unwrap();
     let meter = |arguments: &str| {
         let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum-meter"));
-        command.env_clear().env("GRIDSUM_COMMITTEE", "committee.toml").current_dir(&folder);
-        command.args(arguments.split(' ')).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+        command.env_clear().env("GRIDSUM_COMMITTEE", "committee.toml").current_dir(folder);
+        command.args(arguments.split(' ')).stdin(Stdio::piped());
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     };
     assert!(meter("init --meter 1 --district North").wait_with_output().unwrap().status.success());
+    meter(&format!("run --paced-by-use --timeout 1 {options}"))
+}
 
-    let mut run = meter("run --csv --paced-by-use --timeout 1");
-    let rows = format!("time,import_wh,export_wh\n{},1,0\n{},252,0\n", close_s - 900, close_s - 5);
-    run.stdin.as_ref().unwrap().write_all(rows.as_bytes()).unwrap();
-    let ((tell, told), output) = (mpsc::channel(), BufReader::new(run.stdout.take().unwrap()));
+#[test]
+fn a_home_that_uses_nothing_has_a_reading_from_one_row_and_empty_lines() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut run = run(folder.path(), "--csv");
+    let (mut input, output) = (run.stdin.take().unwrap(), BufReader::new(run.stdout.take().unwrap()));
+    writeln!(input, "time,import_wh,export_wh\n{},1001,0", now_ms() / 1000).unwrap();
+    std::thread::spawn(move || {
+        while input.write_all(b"\r\n").is_ok() {
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    });
+    let (tell, told) = mpsc::channel();
     std::thread::spawn(move || tell.send(output.lines().next()));
     let outcome = told.recv_timeout(Duration::from_secs(120));
     run.kill().and_then(|()| run.wait()).unwrap();
-    assert!(outcome.unwrap().unwrap().unwrap().contains("interval 0: none"));
+    assert!(outcome.unwrap().unwrap().unwrap().contains(": none"));
+}
+
+#[test]
+fn a_source_that_gives_no_sign_of_life_is_refused() {
+    for options in ["--csv", "--tcp 127.0.0.1:1"] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut run = run(folder.path(), options);
+        let _ = writeln!(run.stdin.take().unwrap(), "time,import_wh,export_wh\n1000,1,0\n1036,2,0");
+        let output = run.wait_with_output().unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && log.contains("no sign of life"), "{options}: {log}");
+    }
 }

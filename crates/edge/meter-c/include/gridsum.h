@@ -209,9 +209,6 @@ typedef struct GridsumConfig {
   bool gateways_only;
   // Whether it makes statements for the utility's bills, from its samples. The library must be built with `billing`.
   bool bills;
-  // Whether samples come when a register moves, and not at a steady pace. Their times would show the home's load, so a
-  // reading then leaves at a fixed moment, just over halfway to the cutoff.
-  bool is_paced_by_use;
   // The utility's office, if statements may go straight to it as well as through the gateways. Otherwise null.
   const struct GridsumAddress *office;
   // Where it keeps what must outlast a power cut.
@@ -301,19 +298,13 @@ GridsumStatus gridsum_open(const struct GridsumConfig *config,
 // Frees the meter. It writes nothing, so a device may as well lose power. Null is allowed.
 void gridsum_close(struct GridsumMeter *meter);
 
-// Takes the registers, as often as they are read, and at least once within 30 s of each interval's close.
+// Takes the registers, at a steady pace, and at least once within 30 s of each interval's close.
 //
+// Never call it because a register has moved: whether and when a report leaves would then show the home's load.
 // It writes to storage when an interval closes, and seldom otherwise. A status about one interval does not hold up the next.
 GridsumStatus gridsum_sample(struct GridsumMeter *meter,
                              uint64_t now_ms,
                              const struct GridsumSample *sample);
-
-// Says that time has passed. Call it each second if `is_paced_by_use`, and before `gridsum_poll_transmit`.
-//
-// If no sample has come by halfway to the cutoff, the last one before the close then ends the interval. Its statuses are
-// those of `gridsum_sample`.
-GridsumStatus gridsum_tick(struct GridsumMeter *meter,
-                           uint64_t now_ms);
 
 // Says that the home's supply is off, or has been since the last sample, as when its breaker is opened from afar.
 //

@@ -59,9 +59,6 @@ pub struct GridsumConfig {
     pub gateways_only: bool,
     /// Whether it makes statements for the utility's bills, from its samples. The library must be built with `billing`.
     pub bills: bool,
-    /// Whether samples come when a register moves, and not at a steady pace. Their times would show the home's load, so a
-    /// reading then leaves at a fixed moment, just over halfway to the cutoff.
-    pub is_paced_by_use: bool,
     /// The utility's office, if statements may go straight to it as well as through the gateways. Otherwise null.
     pub office: *const GridsumAddress,
     /// Where it keeps what must outlast a power cut.
@@ -131,11 +128,7 @@ impl Settings {
             )
         };
         Ok(Self {
-            meter: Config {
-                bills,
-                is_paced_by_use: config.is_paced_by_use,
-                ..Config::new(config.meter, class, MeterSecret::from_bytes(*secret))
-            },
+            meter: Config { bills, ..Config::new(config.meter, class, MeterSecret::from_bytes(*secret)) },
             committee: Committee::decode(committee).or(Err(GridsumStatus::Committee))?,
             network: Network {
                 gateways,

@@ -97,8 +97,9 @@ pub unsafe extern "C" fn gridsum_close(meter: *mut GridsumMeter) {
     }
 }
 
-/// Takes the registers, as often as they are read, and at least once within 30 s of each interval's close.
+/// Takes the registers, at a steady pace, and at least once within 30 s of each interval's close.
 ///
+/// Never call it because a register has moved: whether and when a report leaves would then show the home's load.
 /// It writes to storage when an interval closes, and seldom otherwise. A status about one interval does not hold up the next.
 #[unsafe(no_mangle)]
 pub extern "C" fn gridsum_sample(
@@ -113,22 +114,13 @@ pub extern "C" fn gridsum_sample(
     })
 }
 
-/// Says that time has passed. Call it each second if `is_paced_by_use`, and before `gridsum_poll_transmit`.
-///
-/// If no sample has come by halfway to the cutoff, the last one before the close then ends the interval. Its statuses are
-/// those of `gridsum_sample`.
-#[unsafe(no_mangle)]
-pub extern "C" fn gridsum_tick(meter: Option<&mut GridsumMeter>, now_ms: u64) -> GridsumStatus {
-    status(|| enter(meter)?.device.meter().tick(now_ms)?.into_iter().try_for_each(explain))
-}
-
 fn explain(entry: Entry) -> Result<()> {
     match entry {
         Entry::Reading { .. } => Ok(()),
         Entry::Refused(_, error) => Err(error.into()),
         Entry::Lost(Loss::Gap | Loss::Boot) => Err(GridsumStatus::SampleGap),
         Entry::Lost(Loss::Clock) => Err(GridsumStatus::SampleClock),
-        Entry::Lost(Loss::Swap | Loss::Leap) => Err(GridsumStatus::SampleSwap),
+        Entry::Lost(Loss::Swap | Loss::Leap | Loss::Lag) => Err(GridsumStatus::SampleSwap),
         Entry::Lost(Loss::SwitchedOff) => Err(GridsumStatus::SampleSwitchedOff),
         Entry::Lost(Loss::Coarse) => Err(GridsumStatus::SampleCoarse),
     }

@@ -2,6 +2,7 @@
 
 use crate::clock::ClockReading;
 use crate::error::DaemonError;
+use crate::pace::{Repeater, StampedLines};
 use crate::sample::SourceEvent;
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
@@ -15,6 +16,24 @@ const STAMP_AGE_MS_MAX: u64 = 2000;
 /// Tells of each row as soon as it is whole. A bad row is skipped, like a bad telegram.
 pub(crate) fn read(
     input: impl Read,
+    tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
+) -> Result<(), DaemonError> {
+    read_rows(input, None, tell)
+}
+
+/// The same for rows that come when a register moves. A line that is empty, or holds only a time, is a sign of life.
+pub(crate) fn read_paced_by_use(
+    input: impl Read,
+    tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
+) -> Result<(), DaemonError> {
+    let mut repeater = Repeater::default();
+    read_rows(StampedLines::new(input), Some(&mut repeater), tell)?;
+    repeater.check_signs()
+}
+
+fn read_rows(
+    input: impl Read,
+    mut repeater: Option<&mut Repeater>,
     mut tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
 ) -> Result<(), DaemonError> {
     let unreadable = |error| DaemonError::Input("standard input".into(), error);
@@ -44,18 +63,34 @@ pub(crate) fn read(
     };
     let (mut good, mut bad) = (0u64, 0u64);
     for row in sheet {
+        if let Some((repeater, at_ms)) = repeater.as_mut().zip(row.as_ref().ok().and_then(lone_time)) {
+            let arrival = ClockReading::now();
+            repeater.sample(correct(at_ms, arrival), arrival).into_iter().try_for_each(&mut tell)?;
+            continue;
+        }
         let (event, count) = match row.and_then(|row| sample(row.under(&header)?)) {
             Ok(event) => (event, &mut good),
             Err(SheetError::Io(error)) => return Err(unreadable(error)),
             Err(why) => (SourceEvent::Skipped(why.to_string()), &mut bad),
         };
         *count += 1;
-        tell(event)?;
+        match (repeater.as_mut(), event) {
+            (Some(repeater), SourceEvent::Sample(sample, _)) => repeater.hold(sample)?,
+            (repeater, event) => {
+                repeater.into_iter().for_each(|it| it.forget());
+                tell(event)?;
+            }
+        }
     }
     if good + bad == 0 {
         tracing::warn!("the CSV has a header, and no rows");
     }
     if good == 0 && bad > 0 { Err(DaemonError::NoUsableRow) } else { Ok(()) }
+}
+
+fn lone_time(row: &Row) -> Option<UnixMs> {
+    let mut cells = row.cells.iter().filter(|cell| !cell.is_empty());
+    cells.next().filter(|_| cells.next().is_none()).and_then(parse_time)
 }
 
 /// Moves a row's time from the wall clock to the steady clock, if it was stamped by this machine. Otherwise it would

@@ -39,6 +39,18 @@ pub enum DaemonError {
     /// A recording or a CSV has ended.
     #[error("the input gave no reading: {0}")]
     NoReading(String),
+    /// A source that is paced by use has given rows, and no sign of life.
+    #[error(
+        "no sign of life has come. With --paced-by-use, write an empty line every 10 s or so, for as long as the last row \
+         is known to hold; without those, the reports would show the home's load"
+    )]
+    NoSignOfLife,
+    /// A source is paced by use, and was not said to be.
+    #[error(
+        "a sample comes at each step of the register, so the reports would show the home's load. Have them come at a steady \
+         pace, or use --csv --paced-by-use"
+    )]
+    PacedByUse,
     /// Nobody takes readings any more.
     #[error("the meter was stopped")]
     Stopped,

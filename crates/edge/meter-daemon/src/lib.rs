@@ -11,10 +11,15 @@ mod coverage;
 mod csv;
 mod daemon;
 mod error;
+mod feed;
 mod home_assistant;
+#[cfg(test)]
+mod load_tests;
 mod mqtt;
 pub mod p1;
+mod pace;
 mod power_failures;
+mod power_watch;
 mod reader;
 #[cfg(test)]
 mod restart_tests;

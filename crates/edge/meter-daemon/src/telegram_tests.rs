@@ -2,6 +2,7 @@
 
 use crate::backlog::TelegramBacklog;
 use crate::clock::ClockReading;
+use crate::feed::Feed;
 use crate::sample::{Sampler, SourceEvent, TimeSource, Timing};
 use crate::source::SampleSource;
 use gridsum_meter::home::{Home, Identity};
@@ -50,20 +51,18 @@ fn play_with_restarts(name: &str, restarts: &[u64], edit: impl Fn(u64, String) -
         ClockReading { now_ms: now_ms.get(), uptime_ms: now_ms.get(), ..ClockReading::default() }
     };
     let mut entries = Vec::new();
-    let mut tell = |event| {
-        match event {
-            SourceEvent::Sample(it, _) => entries.extend(home.with(|meter| meter.sample(it.at_ms, it))?),
-            SourceEvent::Power(_) => {}
-            SourceEvent::Interrupted => home.with(|meter| meter.interrupt(0))?,
-            SourceEvent::PowerFailures(counts) => crate::power_failures::note(&home, counts, 0)?,
-            SourceEvent::Skipped(why) => assert!(why.contains("TRIPPED"), "{name}: {why}"),
-        }
-        Ok(())
-    };
     let source = SampleSource::Tcp(String::new());
     for run in [&[STEPS - 5], restarts, &[4 * STEPS + 5]].concat().windows(2) {
         // One connection stands for the many that a meter which is slower than its period would get.
         let backlog = TelegramBacklog::new(now_ms.get(), 10_000_000);
+        let mut feed = Feed::new(&home.peek(|meter| *meter.schedule()), timing.tolerance_ms);
+        let mut tell = |event| {
+            assert!(
+                !matches!(&event, SourceEvent::Skipped(why) if !why.contains("TRIPPED")),
+                "{name}: {event:?}"
+            );
+            feed.handle(&home, now_ms.get(), event).map(|more| entries.extend(more))
+        };
         let text = String::from_iter((run[0]..run[1]).map(telegram));
         source.read_telegrams(text.as_bytes(), backlog, now, &mut Sampler::new(timing), &mut tell).unwrap();
     }

@@ -3,7 +3,7 @@
 //! In the load profile, a clock that is put forward looks like a gap. The uptime tells the two apart, though not which side
 //! of the step was wrong. So the clock is *in doubt* from a step until that is undone or the operators confirm it, and from
 //! their contradiction until they confirm it. Either also speaks against the points before, unless those were confirmed.
-//! It is in doubt from a boot too, which may hide a step.
+//! It is in doubt from every boot too, the first included, since a boot may hide any step.
 
 use crate::Sample;
 use crate::last_reading::DRIFT_PARTS;
@@ -24,10 +24,10 @@ pub(crate) struct ClockHistory {
     last: Option<(UnixMs, u64)>,
     /// The sum of its steps since it was last known to be right.
     stepped_ms: i64,
-    pub is_contradicted: bool,
+    is_contradicted: bool,
     /// Whether the last boundary was neither confirmed nor in doubt.
     is_unchecked: bool,
-    /// Whether the operators have ever vouched for it. A meter that cannot hear them would be in doubt for good after a boot.
+    /// Whether it has been known to be right since that boot.
     was_confirmed: bool,
 }
 
@@ -43,14 +43,14 @@ pub(crate) enum Word {
 
 impl ClockHistory {
     /// Notes that the program has started. Uptimes can be compared only within one boot, so another may hide any step.
-    pub fn start(&mut self, boot: Option<u64>) {
-        if self.last.take_if(|_| boot.is_none() || boot != self.boot).is_some()
-            && (self.was_confirmed || self.stepped_ms != 0)
-        {
-            // Only the operators' word clears the points before the boot.
-            (self.is_contradicted, self.is_unchecked) = (true, self.is_unchecked && !self.was_confirmed);
+    pub fn start(&mut self, boot: Option<u64>, is_vouched_for: bool) {
+        if boot.is_none() || boot != self.boot {
+            // The doubt that begins here does not speak against the points before.
+            (self.last, self.was_confirmed, self.is_unchecked) =
+                (None, false, self.is_unchecked && is_vouched_for);
+            self.is_contradicted |= self.stepped_ms != 0;
         }
-        self.boot = boot;
+        (self.boot, self.was_confirmed) = (boot, self.was_confirmed || is_vouched_for);
     }
 
     pub fn pass_boundary(&mut self, sample: &Sample) {
@@ -65,8 +65,9 @@ impl ClockHistory {
     /// Returns whether the clock is in doubt at the last boundary.
     pub fn check(&mut self, schedule: &Schedule, word: Word, contradictions: &mut Contradictions) -> bool {
         self.is_contradicted |= word == Word::Contradicts;
-        let mut is_in_doubt =
-            self.is_contradicted || self.stepped_ms.unsigned_abs() > clock_off_ms_max(schedule);
+        let mut is_in_doubt = !self.was_confirmed
+            || self.is_contradicted
+            || self.stepped_ms.unsigned_abs() > clock_off_ms_max(schedule);
         if is_in_doubt && self.is_unchecked {
             contradictions.note();
         }

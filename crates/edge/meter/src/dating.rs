@@ -3,7 +3,7 @@
 use crate::clock_history::Word;
 use crate::outbox::{Moment, OutboxEntry, ReadingState};
 use crate::recorder::IntervalRecorder;
-use crate::time_floor::{TimeFloor, slack_ms};
+use crate::time_floor::TimeFloor;
 use crate::{Meter, Sample, Storage};
 use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
@@ -85,26 +85,11 @@ impl<S: Storage> Meter<S> {
 
     /// The state of a new reading that was complete at this uptime.
     pub(crate) fn state_at(&self, interval: Interval, uptime_ms: u64) -> ReadingState {
-        let fixed_ms = self.usual_uptime_ms(interval).filter(|_| self.config.is_paced_by_use);
-        let uptime_ms =
-            fixed_ms.filter(|it| uptime_ms.wrapping_sub(*it).cast_signed() > 0).unwrap_or(uptime_ms);
         let moment = Moment { uptime_ms, boot: self.config.boot };
         match self.is_dated(interval, uptime_ms) {
             true => ReadingState::Dated(moment, self.epoch()),
             false => ReadingState::Undated(moment),
         }
-    }
-
-    /// The uptime at which an interval's reading is expected to be dated.
-    ///
-    /// Where samples [are paced by use](crate::Config::is_paced_by_use), it is that of the earliest which can end the
-    /// interval, whenever the last one comes. An old time would otherwise date a busy home's reading and not a quiet one's.
-    fn usual_uptime_ms(&self, interval: Interval) -> Option<u64> {
-        let lead_ms = match self.config.is_paced_by_use {
-            true => self.recorder.tolerance_ms().min(slack_ms(self.schedule()) / 2),
-            false => 0,
-        };
-        Some(self.schedule().close(interval).wrapping_sub(lead_ms).wrapping_sub(self.dating.offset_ms?))
     }
 
     /// When to begin to ask for the time, if the next reading would otherwise have to wait for it.
@@ -118,7 +103,7 @@ impl<S: Storage> Meter<S> {
         // A division would take a time that depends on the secret.
         let spread_ms =
             ((u128::from(interval_ms / 4) * u128::from(self.config.secret.phase())) >> u32::BITS) as u64;
-        let is_dated = self.is_dated(next, self.usual_uptime_ms(next)?);
+        let is_dated = self.is_dated(next, close.wrapping_sub(self.dating.offset_ms?));
         let is_in_doubt = self.dating.was_misdated && !self.dating.is_fresh;
         (!is_dated || is_in_doubt).then_some(close.saturating_sub(interval_ms / 2 - spread_ms))
     }

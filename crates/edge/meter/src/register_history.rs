@@ -18,6 +18,10 @@ use gridsum_protocol::roster::Class;
 const RISES_MIN: u8 = 2;
 /// It is believed after this many boundaries in any case, since an export register may never rise again.
 const DOUBTED_BOUNDARIES_MAX: u8 = 96;
+/// A fall by at most this much is believed after [`RISES_MIN`] boundaries. It is a sensor's rounding, and no lost register.
+const SLIGHT_DEPTH_WH_MAX: u64 = 100;
+/// A register that keeps at most one part in so many of its value, and counts on from there, was reset.
+const RESET_PARTS_MIN: u64 = 8;
 /// How many falls are watched for their return. One more makes another [`Crowded`].
 const FALLS_MAX: usize = 4;
 /// A fall by less is forgotten once it seems to have returned. It moves a figure no more than rounding does.
@@ -128,7 +132,18 @@ pub(crate) enum Before {
 
 impl Fall {
     fn is_believed(&self) -> bool {
-        self.rises >= RISES_MIN || self.boundaries >= DOUBTED_BOUNDARIES_MAX
+        let is_slight = self.depth_wh <= SLIGHT_DEPTH_WH_MAX;
+        self.rises >= RISES_MIN
+            || self.boundaries >= if is_slight { RISES_MIN } else { DOUBTED_BOUNDARIES_MAX }
+    }
+
+    fn bottom_wh(&self) -> u64 {
+        self.level_wh.saturating_sub(self.depth_wh)
+    }
+
+    /// Whether its register has counted up from near 0 since, and is still on that way.
+    fn is_reset(&self) -> bool {
+        self.rises >= RISES_MIN && !self.has_returned && self.bottom_wh() <= self.level_wh / RESET_PARTS_MIN
     }
 
     /// Whether its register has risen by enough to be its return.
@@ -153,6 +168,11 @@ pub(crate) fn at_most(value: u64, max: u64) -> u64 {
 fn coarse(wh: u64) -> u64 {
     const INVERSE_OF_25: u64 = 0x8f5c_28f5_c28f_5c29;
     at_most(wh.wrapping_mul(INVERSE_OF_25).rotate_right(2), u64::MAX / 100)
+}
+
+/// Whether a register that counts in round steps of 50 Wh or more could not show this value.
+pub(crate) fn looks_fine(wh: u64) -> bool {
+    coarse(wh.wrapping_mul(2)) == 0
 }
 
 /// The greatest common divisor of two numbers, of which either may be 0.
@@ -195,11 +215,20 @@ impl RegisterHistory {
             rises_wh.map(|wh| self.crowded.take(wh, is_after_gap | has_deeper_jump) & !has_deeper_jump);
         // A rise that makes up for crowded falls is no more believed than the return from a listed one.
         let mut is_energy = self.crowded.missing_wh == missing_wh;
+        let mut reset_from_wh = [u64::MAX; 2];
         self.falls.retain_mut(|fall| {
             if fall.device != device {
                 return true;
             }
             let (from_wh, to_wh) = (fall.register(before), fall.register(now));
+            // A reset is deeper than the falls before it, and so comes first. It has put their levels out of reach.
+            let reset_from_wh = &mut reset_from_wh[usize::from(fall.is_export)];
+            if fall.bottom_wh() > to_wh.max(*reset_from_wh / 2) {
+                return true;
+            }
+            if fall.is_reset() {
+                *reset_from_wh = fall.level_wh;
+            }
             if fall.has_returned {
                 // The watch for a new fall covers the return from one of half its depth.
                 fall.has_returned = from_wh.saturating_sub(to_wh) / 2 < fall.depth_wh;
@@ -222,7 +251,9 @@ impl RegisterHistory {
         });
         for (is_export, level_wh, low_wh) in [(false, before[0], now[0]), (true, before[1], now[1])] {
             if low_wh < level_wh {
-                (is_energy, self.is_fine) = (false, false);
+                is_energy = false;
+                // A meter that is made coarser falls as it rounds down.
+                self.is_fine &= level_wh - low_wh <= STEP_MAX_WH && looks_fine(low_wh);
                 if earlier != Before::Odd {
                     self.contradictions.note();
                 }
@@ -301,7 +332,7 @@ impl RegisterHistory {
     pub fn amend(&self, from: ProfilePoint, mut to: ProfilePoint, class: Class) -> ProfilePoint {
         for fall in self.falls.iter().filter(|fall| fall.device == to.device && !fall.is_recorded) {
             let [from_wh, to_wh] = [from, to].map(|it| fall.register([it.import_wh, it.export_wh]));
-            let bottom_wh = fall.level_wh.saturating_sub(fall.depth_wh);
+            let bottom_wh = fall.bottom_wh();
             // A gap's true energy may be as large as a dip, so there only what the class rules out is a leap.
             let length = to.interval.saturating_sub(from.interval);
             let is_leap = to_wh.saturating_sub(from_wh) >= fall.depth_wh
@@ -317,11 +348,13 @@ impl RegisterHistory {
     /// Notes that this sample stands for a boundary. Returns its point, without the time, or nothing if it is in doubt.
     /// After a jump back the point has another device for once, so that the jump is not billed.
     pub fn pass_boundary(&mut self, sample: &Sample) -> Option<ProfilePoint> {
-        for fall in &mut self.falls {
+        self.falls.retain_mut(|fall| {
             let wh = fall.register([sample.import_wh, sample.export_wh]);
             fall.rises = fall.rises.saturating_add((wh > fall.low_wh).into());
             (fall.low_wh, fall.boundaries) = (wh, fall.boundaries.saturating_add(1));
-        }
+            // Any use would pass for the return from a fall of one step, and the lost reading would show when it began.
+            fall.depth_wh > STEP_MAX_WH || !fall.is_believed()
+        });
         if self.is_in_doubt() {
             return None;
         }

@@ -47,6 +47,11 @@ impl Steps {
         }
     }
 
+    /// Whether there has been no movement to go by.
+    pub fn are_unknown(&self) -> bool {
+        self.step_wh == 0 && self.changes == 0
+    }
+
     pub fn are_coarse(&self) -> bool {
         self.lacks_changes() == 0
     }

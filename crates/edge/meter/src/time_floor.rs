@@ -57,6 +57,6 @@ pub(crate) fn clock_off_ms_max(schedule: &Schedule) -> u64 {
 }
 
 #[inline(never)]
-pub(crate) fn slack_ms(schedule: &Schedule) -> u64 {
+fn slack_ms(schedule: &Schedule) -> u64 {
     SLACK_MS_MIN.max(schedule.interval_ms / SLACK_PARTS)
 }

@@ -75,7 +75,8 @@ pub struct Device {
 impl Device {
     pub fn new(committee: &Arc<Committee>, id: MeterId, keys: MeterId, fitted: Range<Interval>) -> Self {
         let config = Config::new(id, enrolment(keys).class, MeterSecret::from_bytes(seed(keys)));
-        let (mut flash, config) = (Flash::default(), Config { bills: true, boot: Some(0), ..config });
+        let (mut flash, config) =
+            (Flash::default(), Config { bills: true, vouches_for_clock: true, boot: Some(0), ..config });
         Meter::format(&mut flash, &config, None).unwrap();
         let meter = Meter::open(flash, config.clone(), committee.clone()).unwrap();
         Self {

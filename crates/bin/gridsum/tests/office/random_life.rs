@@ -1,7 +1,7 @@
 //! A random town lives through two periods, with real meters and a real office, and keeps its true energy.
 //!
-//! Nobody lies. The wrong samples and clocks are those that a meter can notice before it states: the others are the known
-//! issues `uncontradicted-sample` and `clock-wrong-from-boot`.
+//! Nobody lies. The wrong samples and clocks are those that a meter can notice before it states: the others are the
+//! limit `uncontradicted-sample`.
 
 use crate::devices::{Device, Fault, TICKS, hold_sessions};
 use crate::town::{INDUSTRIAL, NIGHT_AND_DAY, Town, enrolment};

@@ -10,10 +10,12 @@ mod office;
 mod query;
 mod route;
 mod server;
+mod time_relay;
 
 pub use gridsum_connect::probe;
 pub use office::OfficeLink;
 pub use route::{Transport, coap_url};
+pub use time_relay::TimeRelay;
 
 use crate::access::Access;
 use crate::link::LinkError;

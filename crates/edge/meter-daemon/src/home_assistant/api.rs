@@ -24,17 +24,26 @@ const POWER_UNITS: Units = &[("W", 1.0), ("kW", 1e3)];
 
 /// What the sensors showed in one poll.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct SensorValues {
+pub(crate) struct SensorValues {
     /// One value for each of [`HomeAssistant::import_energy`].
     pub import_wh: Vec<u64>,
     /// One value for each of [`HomeAssistant::export_energy`].
     pub export_wh: Vec<u64>,
     /// The net power, which is negative during export.
     pub power_w: f64,
+    /// The state of [`HomeAssistant::alive`], which may be any text.
+    pub alive: Option<String>,
+}
+
+impl SensorValues {
+    /// Each energy sensor's value, those for import first.
+    pub fn energy_wh(&self) -> impl Iterator<Item = u64> {
+        self.import_wh.iter().chain(&self.export_wh).copied()
+    }
 }
 
 /// A blocking client.
-pub(super) struct ApiClient<'a> {
+pub(crate) struct ApiClient<'a> {
     source: &'a HomeAssistant,
     client: reqwest::Client,
     runtime: Runtime,
@@ -51,15 +60,27 @@ impl<'a> ApiClient<'a> {
         Ok(Self { source, client, runtime })
     }
 
-    /// Fetches every sensor once. The power comes first, so that the energy is at least as new as it is.
+    /// Fetches every sensor once. The energy comes last, so that it is at least as new as the sign of life and the power.
     pub fn fetch(&self) -> Result<SensorValues, ApiError> {
-        let HomeAssistant { import_energy, export_energy, power, export_power, .. } = self.source;
+        let HomeAssistant { import_energy, export_energy, power, export_power, alive, .. } = self.source;
+        let alive = alive.as_deref().map(|sensor| self.state(sensor)).transpose()?;
         let mut power_w = self.value(power, POWER_UNITS)?;
         if let Some(sensor) = export_power {
             power_w -= self.value(sensor, POWER_UNITS)?;
         }
         let all_wh = |sensors: &[String]| sensors.iter().map(|it| self.wh(it)).collect::<Result<_, _>>();
-        Ok(SensorValues { import_wh: all_wh(import_energy)?, export_wh: all_wh(export_energy)?, power_w })
+        Ok(SensorValues {
+            import_wh: all_wh(import_energy)?,
+            export_wh: all_wh(export_energy)?,
+            power_w,
+            alive,
+        })
+    }
+
+    fn state(&self, sensor: &str) -> Result<String, ApiError> {
+        let entity = self.runtime.block_on(self.entity(sensor))?;
+        let state = entity["state"].as_str().filter(|state| !matches!(*state, "unavailable" | "unknown"));
+        state.map(str::to_owned).ok_or_else(|| ApiError::Unavailable(sensor.into()))
     }
 
     fn wh(&self, sensor: &str) -> Result<u64, ApiError> {
@@ -102,7 +123,7 @@ impl<'a> ApiClient<'a> {
 
 /// Why a poll brought no values.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum ApiError {
+pub(crate) enum ApiError {
     #[error("{0}; unless Home Assistant is restarting, check the IP address, the port, and http or https")]
     Connection(String),
     #[error(

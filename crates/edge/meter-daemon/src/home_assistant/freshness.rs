@@ -1,60 +1,83 @@
-//! Decides whether the values of a poll are what the meter's registers hold at that moment. Nothing here does I/O.
+//! Decides which polls are samples. Nothing here does I/O.
 //!
-//! An energy sensor that stands still may be frozen, or there may be no flow to count: export stands still all night.
-//! Home Assistant's own timestamps do not tell the two apart, since they move only when a value does. The meter's power
-//! sensor does. So a poll is used only if all of these hold:
+//! Home Assistant's own timestamps move only when a value does, so they do not tell a device that has hung from a home
+//! that uses nothing. A *sign of life* does. It is a change of the [sensor for that](HomeAssistant::alive), or without one
+//! of any sensor, and counts only if the change before it was recent.
 //!
-//! 1. Some sensor has changed since the poll before, and the change before that was recent. The device is then alive.
-//! 2. In neither direction has the power sensor shown energy that the energy sensors have not yet counted.
-//! 3. An energy sensor has been seen to rise, and every one that has risen counts single Wh.
-//!
-//! All times are uptimes, so neither machine's wall clock plays a part.
+//! Every poll near a sign is a sample, so that the samples keep the polls' pace even if the signs follow the load. A device
+//! that has hung gives none beyond that reach. All times are uptimes, so neither machine's wall clock plays a part.
 
 use super::HomeAssistant;
 use super::api::SensorValues;
+use crate::clock::ClockReading;
+use crate::sample::SourceEvent;
+use gridsum_meter::Sample;
+use std::collections::VecDeque;
+use std::time::Duration;
 
 /// The most that may pass from the start of one poll to the end of the next. After more, a change cannot be dated.
 const POLL_GAP_MS_MAX: u64 = 5000;
-/// How much energy the power sensor may have shown beyond the energy sensors. They lag by up to 1 Wh when all is well.
-const UNCOUNTED_WH_MAX: f64 = 3.0;
-/// A sensor whose every value is a multiple of this many Wh is coarse.
-const COARSE_WH: u64 = 10;
-const MS_PER_HOUR: f64 = 3_600_000.0;
+/// A sign reaches no further than the interval divided by this number, so a reading covers three quarters of it at least.
+const REACH_PARTS: u64 = 8;
+/// A sensor whose every value is a multiple of this many Wh is coarse. In a sum with a fine one, that would not show.
+const COARSE_WH: u64 = 100;
 
 /// Follows one meter's sensors from poll to poll.
-pub(super) struct Freshness<'a> {
+pub(crate) struct Freshness<'a> {
     sensors: &'a HomeAssistant,
-    /// The longest pause between changes that still puts a sample within the tolerance of every boundary.
+    device: u64,
+    /// How far from a sign a poll may be.
+    reach_ms: u64,
+    /// The longest pause between signs that still puts one within the tolerance of every boundary.
     pause_ms_max: u64,
-    history: Option<PollHistory<'a>>,
+    history: Option<PollHistory>,
     /// When a poll was last used, or else when the first was made.
     used_ms: Option<u64>,
 }
 
 /// Why no poll has been used for a while.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum SensorFault {
+pub(crate) enum SensorFault {
     #[error("Home Assistant takes over {} s to answer, so its values cannot be dated", POLL_GAP_MS_MAX / 2000)]
     Slow,
     #[error(
-        "the sensors are stale: none has changed for over {0} s. Check the meter's integration, and have it update every few seconds"
+        "the sensors are stale: no sign of life has come for over {0} s. Check the meter's integration, and give \
+         --alive-sensor one of its sensors that changes every few seconds, whatever the load"
     )]
     Stale(u64),
     #[error(
-        "the power sensor shows {0} that no {0} sensor counts. One is frozen or updates too seldom, or one that the meter has was not given"
-    )]
-    Frozen(&'static str),
-    #[error(
-        "{0} is too coarse: it moves in steps of {COARSE_WH} Wh or more. Use a sensor that counts single Wh"
+        "{0} is too coarse: it moves in steps of {COARSE_WH} Wh or more. Use a sensor that counts in steps of 10 Wh or less"
     )]
     Coarse(String),
-    #[error("no energy sensor has risen yet, so they may all be frozen")]
-    Idle,
+}
+
+/// What an unbroken run of polls has shown.
+struct PollHistory {
+    /// When the last poll began.
+    asked_ms: u64,
+    values: SensorValues,
+    /// When the last sign came, or else when the run began.
+    signed_ms: u64,
+    /// Whether that sign counted.
+    is_alive: bool,
+    /// The latest polls since then that were out of its reach. The next sign may reach them.
+    withheld: VecDeque<ClockReading>,
+    energy: Vec<EnergySensor>,
+}
+
+#[derive(Clone, Default)]
+struct EnergySensor {
+    has_risen: bool,
+    /// Whether it has shown a value that a coarse sensor could not.
+    is_fine: bool,
 }
 
 impl<'a> Freshness<'a> {
-    pub fn new(sensors: &'a HomeAssistant, tolerance_ms: u64) -> Self {
-        Self { sensors, pause_ms_max: 2 * tolerance_ms, history: None, used_ms: None }
+    pub fn new(sensors: &'a HomeAssistant, interval_ms: u64, tolerance_ms: u64) -> Self {
+        // Other sensors have other values, so the interval recorder must take a change of the names for a change of meter.
+        let device = Sample::device_of(&format!("{:?} {:?}", sensors.import_energy, sensors.export_energy));
+        let reach_ms = tolerance_ms.min(interval_ms / REACH_PARTS);
+        Self { sensors, device, reach_ms, pause_ms_max: 2 * tolerance_ms, history: None, used_ms: None }
     }
 
     /// Starts anew after a poll has failed. A Home Assistant that restarts may show old values, which are no change.
@@ -62,146 +85,92 @@ impl<'a> Freshness<'a> {
         self.history = None;
     }
 
-    /// Says whether a poll may be used as a sample. Most polls show nothing new, so a reason is given only when none
-    /// has been used for so long that a reading could be lost.
+    /// Gives the samples that a poll leads to. A reason for none is given only when that has gone on for so long that a
+    /// reading could be lost.
     pub fn check(
         &mut self,
         values: SensorValues,
         asked_ms: u64,
-        answered_ms: u64,
-    ) -> Result<bool, SensorFault> {
-        let verdict = match &mut self.history {
-            Some(history) if answered_ms.saturating_sub(history.asked_ms) <= POLL_GAP_MS_MAX => {
-                history.advance(values, asked_ms, answered_ms, self.pause_ms_max)
+        answered: ClockReading,
+    ) -> Result<Vec<SourceEvent>, SensorFault> {
+        let now_ms = answered.uptime_ms;
+        let verdict = match self.history.take() {
+            Some(mut history) if now_ms.saturating_sub(history.asked_ms) <= POLL_GAP_MS_MAX => {
+                history.asked_ms = asked_ms;
+                let verdict = self.advance(&mut history, values, answered);
+                self.history = Some(history);
+                verdict
             }
-            history => match history.replace(PollHistory::new(self.sensors, values, asked_ms)) {
-                Some(_) => Err(SensorFault::Slow),
-                None => Ok(false),
-            },
+            broken => {
+                self.history = Some(PollHistory::new(values, asked_ms));
+                broken.map_or(Ok(Vec::new()), |_| Err(SensorFault::Slow))
+            }
         };
-        let used_ms = self.used_ms.get_or_insert(answered_ms);
-        if verdict == Ok(true) {
-            *used_ms = answered_ms;
+        let used_ms = self.used_ms.get_or_insert(now_ms);
+        if verdict.as_ref().is_ok_and(|events| !events.is_empty()) {
+            *used_ms = now_ms;
         }
-        if answered_ms.saturating_sub(*used_ms) > self.pause_ms_max { verdict } else { verdict.or(Ok(false)) }
-    }
-}
-
-/// What an unbroken run of polls has shown.
-struct PollHistory<'a> {
-    /// When the last poll began.
-    asked_ms: u64,
-    /// When any sensor last changed, or else when the run began.
-    changed_ms: u64,
-    power_w: f64,
-    import: Direction<'a>,
-    export: Direction<'a>,
-}
-
-impl<'a> PollHistory<'a> {
-    fn new(sensors: &'a HomeAssistant, values: SensorValues, asked_ms: u64) -> Self {
-        Self {
-            asked_ms,
-            changed_ms: asked_ms,
-            power_w: values.power_w,
-            import: Direction::new("import", &sensors.import_energy, &values.import_wh, asked_ms),
-            export: Direction::new("export", &sensors.export_energy, &values.export_wh, asked_ms),
+        if now_ms.saturating_sub(*used_ms) > self.pause_ms_max - self.reach_ms {
+            verdict
+        } else {
+            verdict.or(Ok(Vec::new()))
         }
     }
 
     fn advance(
-        &mut self,
+        &self,
+        history: &mut PollHistory,
         values: SensorValues,
-        asked_ms: u64,
-        now_ms: u64,
-        pause_ms_max: u64,
-    ) -> Result<bool, SensorFault> {
-        self.asked_ms = asked_ms;
-        let (before_w, now_w) = (std::mem::replace(&mut self.power_w, values.power_w), values.power_w);
-        let has_power_changed = before_w != now_w;
-        if has_power_changed {
-            // Nobody knows when the power went from one value to the other. Taking the lesser blames no sensor unjustly.
-            self.import.add_flow(before_w.min(now_w), now_ms);
-            self.export.add_flow(-before_w.max(now_w), now_ms);
+        answered: ClockReading,
+    ) -> Result<Vec<SourceEvent>, SensorFault> {
+        let has_changed = values != history.values;
+        let is_sign =
+            if self.sensors.alive.is_some() { values.alive != history.values.alive } else { has_changed };
+        let coarse = history.take(values);
+        let pause_ms = answered.uptime_ms.saturating_sub(history.signed_ms);
+        history.withheld.retain(|poll| answered.uptime_ms.saturating_sub(poll.uptime_ms) <= self.reach_ms);
+        history.withheld.push_back(answered);
+        if is_sign {
+            (history.signed_ms, history.is_alive) = (answered.uptime_ms, pause_ms <= self.pause_ms_max);
         }
-        let has_import_risen = self.import.count(&values.import_wh, now_ms);
-        let has_export_risen = self.export.count(&values.export_wh, now_ms);
-        let has_changed = has_power_changed || has_import_risen || has_export_risen;
-
-        let pause_ms = now_ms.saturating_sub(self.changed_ms);
-        if has_changed {
-            self.changed_ms = now_ms;
+        if pause_ms > self.pause_ms_max {
+            history.withheld.clear();
+            return Err(SensorFault::Stale(self.pause_ms_max / 1000));
         }
-        if pause_ms > pause_ms_max {
-            return Err(SensorFault::Stale(pause_ms_max / 1000));
+        let mut names = self.sensors.import_energy.iter().chain(&self.sensors.export_energy);
+        if let Some(name) = coarse.and_then(|position| names.nth(position)) {
+            return Err(SensorFault::Coarse(name.clone()));
         }
-        let registers = || self.import.registers.iter().chain(&self.export.registers);
-        if let Some(coarse) = registers().find(|register| register.has_risen && !register.is_fine) {
-            return Err(SensorFault::Coarse(coarse.sensor.into()));
+        let is_within_reach = is_sign || (history.is_alive && pause_ms <= self.reach_ms);
+        if !is_within_reach {
+            return Ok(Vec::new());
         }
-        if let Some(behind) = [&self.import, &self.export].into_iter().find(|it| it.is_behind()) {
-            return Err(SensorFault::Frozen(behind.name));
-        }
-        if !registers().any(|register| register.has_risen) {
-            return Err(SensorFault::Idle);
-        }
-        Ok(has_changed)
+        let SensorValues { import_wh, export_wh, power_w, .. } = &history.values;
+        let (import_wh, export_wh, device) = (import_wh.iter().sum(), export_wh.iter().sum(), self.device);
+        let mut power = has_changed.then_some(SourceEvent::Power(power_w.round() as i64));
+        let events = history.withheld.drain(..).flat_map(|ClockReading { now_ms, uptime_ms, .. }| {
+            let sample = Sample { at_ms: now_ms, uptime_ms, import_wh, export_wh, device };
+            [power.take().unwrap_or(SourceEvent::Repeat), SourceEvent::Sample(sample, Duration::ZERO)]
+        });
+        Ok(events.collect())
     }
 }
 
-/// The energy sensors for import, or those for export, beside what the power sensor has shown in that direction.
-struct Direction<'a> {
-    name: &'static str,
-    registers: Vec<EnergySensor<'a>>,
-    /// The energy that the power sensor has shown since one of the registers last rose.
-    uncounted_wh: f64,
-    /// The time up to which that has been added up.
-    until_ms: u64,
-}
-
-/// One energy sensor.
-struct EnergySensor<'a> {
-    sensor: &'a str,
-    wh: u64,
-    has_risen: bool,
-    /// Whether it has shown a value that a coarse sensor could not.
-    is_fine: bool,
-}
-
-impl<'a> Direction<'a> {
-    fn new(name: &'static str, sensors: &'a [String], values_wh: &[u64], now_ms: u64) -> Self {
-        let register = |(sensor, &wh): (&'a String, &u64)| EnergySensor {
-            sensor,
-            wh,
-            has_risen: false,
-            is_fine: !wh.is_multiple_of(COARSE_WH),
-        };
-        let registers = sensors.iter().zip(values_wh).map(register).collect();
-        Self { name, registers, uncounted_wh: 0.0, until_ms: now_ms }
+impl PollHistory {
+    fn new(values: SensorValues, asked_ms: u64) -> Self {
+        let energy = vec![EnergySensor::default(); values.energy_wh().count()];
+        Self { asked_ms, values, signed_ms: asked_ms, is_alive: false, withheld: VecDeque::new(), energy }
     }
 
-    /// Notes the power that has flowed until now. It is negative if it went the other way.
-    fn add_flow(&mut self, power_w: f64, now_ms: u64) {
-        self.uncounted_wh += power_w.max(0.0) * now_ms.saturating_sub(self.until_ms) as f64 / MS_PER_HOUR;
-        self.until_ms = now_ms;
-    }
-
-    /// Takes the registers' new values, and says whether any rose. One that fell is the interval recorder's to notice.
-    fn count(&mut self, values_wh: &[u64], now_ms: u64) -> bool {
-        let mut has_any_risen = false;
-        for (register, &wh) in self.registers.iter_mut().zip(values_wh) {
-            has_any_risen |= wh > register.wh;
-            register.has_risen |= wh > register.wh;
-            register.is_fine |= !wh.is_multiple_of(COARSE_WH);
-            register.wh = wh;
+    /// Takes the next values. Returns the position of an energy sensor that has risen, and only in coarse steps.
+    fn take(&mut self, values: SensorValues) -> Option<usize> {
+        for (sensor, (from_wh, to_wh)) in
+            self.energy.iter_mut().zip(self.values.energy_wh().zip(values.energy_wh()))
+        {
+            sensor.has_risen |= to_wh > from_wh;
+            sensor.is_fine |= !from_wh.is_multiple_of(COARSE_WH) || !to_wh.is_multiple_of(COARSE_WH);
         }
-        if has_any_risen {
-            (self.uncounted_wh, self.until_ms) = (0.0, now_ms);
-        }
-        has_any_risen
-    }
-
-    fn is_behind(&self) -> bool {
-        self.uncounted_wh > UNCOUNTED_WH_MAX
+        self.values = values;
+        self.energy.iter().position(|sensor| sensor.has_risen && !sensor.is_fine)
     }
 }

@@ -4,8 +4,8 @@
 //! values would be too small, which falsifies the total and leaves the neighbours' readings less well hidden in it. So
 //! [`api`] only fetches values, and [`freshness`] decides which of them may be used as samples.
 
-mod api;
-mod freshness;
+pub(crate) mod api;
+pub(crate) mod freshness;
 #[cfg(test)]
 mod tests;
 
@@ -14,7 +14,6 @@ use crate::error::DaemonError;
 use crate::sample::SourceEvent;
 use api::ApiClient;
 use freshness::Freshness;
-use gridsum_meter::Sample;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -38,19 +37,21 @@ pub struct HomeAssistant {
     pub power: String,
     /// The power that is being given to the grid, if the meter has a separate sensor for that.
     pub export_power: Option<String>,
+    /// A sensor that changes every few seconds whatever the load, such as the meter's clock. Without one, a home whose
+    /// sensors all stand still for a minute looks like a device that has hung.
+    pub alive: Option<String>,
 }
 
 impl HomeAssistant {
     /// Polls the sensors and tells of every sample, until `tell` fails.
     pub(crate) fn read(
         &self,
+        interval_ms: u64,
         tolerance_ms: u64,
         mut tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
     ) -> Result<(), DaemonError> {
         let api = ApiClient::new(self).map_err(|error| DaemonError::Input(self.url.clone(), error))?;
-        let mut freshness = Freshness::new(self, tolerance_ms);
-        // Other sensors have other values, so the interval recorder must take a change of the names for a change of meter.
-        let device = Sample::device_of(&format!("{:?} {:?}", self.import_energy, self.export_energy));
+        let mut freshness = Freshness::new(self, interval_ms, tolerance_ms);
         loop {
             let asked_ms = clock::uptime_ms();
             let values = match api.fetch() {
@@ -62,14 +63,8 @@ impl HomeAssistant {
                     continue;
                 }
             };
-            let ClockReading { now_ms, uptime_ms, .. } = ClockReading::now();
-            let (import_wh, export_wh) = (values.import_wh.iter().sum(), values.export_wh.iter().sum());
-            match freshness.check(values, asked_ms, uptime_ms) {
-                Ok(true) => {
-                    let sample = Sample { at_ms: now_ms, uptime_ms, import_wh, export_wh, device };
-                    tell(SourceEvent::Sample(sample, Duration::ZERO))?;
-                }
-                Ok(false) => {}
+            match freshness.check(values, asked_ms, ClockReading::now()) {
+                Ok(events) => events.into_iter().try_for_each(&mut tell)?,
                 Err(fault) => tell(SourceEvent::Skipped(format!("no readings are made: {fault}")))?,
             }
             std::thread::sleep(POLL_PAUSE);

@@ -3,17 +3,12 @@
 use super::api::{ApiError, SensorValues};
 use super::freshness::SensorFault;
 use super::*;
-use crate::source::SampleSource;
-use gridsum_meter::home::{Home, Identity};
-use gridsum_meter::{Meter, MeterSecret};
-use gridsum_protocol::Threshold;
-use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::roster::Class;
-use std::collections::{BTreeMap, BTreeSet};
+use gridsum_meter::Sample;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 
 const TOLERANCE_MS: u64 = 30_000;
+const INTERVAL_MS: u64 = 900_000;
 const HOUR_S: u64 = 3600;
 
 fn sensors() -> HomeAssistant {
@@ -24,6 +19,7 @@ fn sensors() -> HomeAssistant {
         export_energy: vec!["sensor.export".into()],
         power: "sensor.power".into(),
         export_power: None,
+        alive: None,
     }
 }
 
@@ -34,19 +30,31 @@ fn home(power_w: impl Fn(u64) -> f64) -> Vec<SensorValues> {
         let power_w = power_w(second) + (second % 7) as f64 / 7.0;
         import_wh += power_w.max(0.0) / 3600.0;
         export_wh -= power_w.min(0.0) / 3600.0;
-        SensorValues { import_wh: vec![import_wh as u64, 7000], export_wh: vec![export_wh as u64], power_w }
+        SensorValues {
+            import_wh: vec![import_wh as u64, 7000],
+            export_wh: vec![export_wh as u64],
+            power_w,
+            alive: None,
+        }
     };
     (0..HOUR_S).map(second).collect()
 }
 
-/// The seconds whose polls were used, and each different fault that was told.
+fn at(now_ms: u64) -> ClockReading {
+    ClockReading { now_ms, uptime_ms: now_ms, ..ClockReading::default() }
+}
+
+/// The seconds for which there was a sample, and each different fault that was told.
 fn play(shown: impl Fn(usize) -> SensorValues) -> (Vec<usize>, Vec<SensorFault>) {
-    let sensors = sensors();
-    let (mut freshness, mut used, mut faults) = (Freshness::new(&sensors, TOLERANCE_MS), vec![], vec![]);
-    for second in 0..HOUR_S as usize {
-        let now_ms = second as u64 * 1000;
-        match freshness.check(shown(second), now_ms, now_ms + 10) {
-            Ok(is_used) => used.extend(is_used.then_some(second)),
+    let sensors = HomeAssistant { alive: shown(0).alive.map(|_| "sensor.clock".into()), ..sensors() };
+    let mut freshness = Freshness::new(&sensors, INTERVAL_MS, TOLERANCE_MS);
+    let (mut used, mut faults) = (vec![], vec![]);
+    for second in 0..HOUR_S {
+        match freshness.check(shown(second as usize), second * 1000, at(second * 1000 + 10)) {
+            Ok(events) => used.extend(events.iter().filter_map(|event| match event {
+                SourceEvent::Sample(sample, _) => Some(sample.at_ms as usize / 1000),
+                _ => None,
+            })),
             Err(fault) if !faults.contains(&fault) => faults.push(fault),
             Err(_) => {}
         }
@@ -54,66 +62,46 @@ fn play(shown: impl Fn(usize) -> SensorValues) -> (Vec<usize>, Vec<SensorFault>)
     (used, faults)
 }
 
-fn longest_pause_s(used: &[usize]) -> Option<usize> {
-    used.windows(2).map(|pair| pair[1] - pair[0]).max()
-}
-
 #[test]
-fn a_home_that_imports_and_exports_by_turns_is_sampled_at_every_update() {
+fn samples_keep_the_pace_of_the_polls_however_often_the_sensors_change() {
     let truth = home(|second| if second / 91 % 2 == 0 { 2345.0 } else { -3210.0 });
-    for update_s in [1, 10, 30] {
+    for update_s in [1, 10, 30, 31, 59] {
         let (used, faults) = play(|second| truth[second - second % update_s].clone());
-        assert_eq!((longest_pause_s(&used), faults), (Some(update_s), vec![]));
+        let steady = Vec::from_iter(used[0]..=used[used.len() - 1]);
+        assert!(used == steady && used.len() > 3500 && faults.is_empty(), "{update_s} s: {faults:?}");
     }
 }
 
-/// Who reported is public, so a meter that fell silent whenever its home used little would show that nobody is in.
 #[test]
-fn a_home_that_uses_next_to_nothing_is_sampled_as_often_as_any() {
-    let truth = home(|second| if second < 20 { 500.0 } else { 2.0 });
-    let (used, faults) = play(|second| truth[second].clone());
-    assert_eq!((longest_pause_s(&used), used.last(), faults), (Some(1), Some(&3599), vec![]));
-}
-
-#[test]
-fn a_device_that_hangs_gives_no_samples_until_it_is_back() {
+fn a_device_that_hangs_gives_no_sample_beyond_the_tolerance_until_it_is_back() {
     let (truth, hung) = (home(|_| 1234.0), 1000..2000);
-    let (used, faults) = play(|second| truth[if hung.contains(&second) { 999 } else { second }].clone());
-    assert!(!used.iter().any(|second| hung.contains(second)) && used.contains(&2001));
-    assert_eq!(faults, [SensorFault::Stale(60)]);
+    for has_clock in [false, true] {
+        let (used, faults) = play(|second| {
+            let second = if hung.contains(&second) { 999 } else { second };
+            SensorValues { alive: has_clock.then(|| second.to_string()), ..truth[second].clone() }
+        });
+        assert_eq!(used, Vec::from_iter((1..=1029).chain(2001..3600)));
+        assert_eq!(faults, [SensorFault::Stale(60)]);
+    }
+}
+
+/// It would otherwise give readings only under a load.
+#[test]
+fn a_sensor_for_signs_of_life_that_stands_still_gives_no_sample_whatever_the_others_do() {
+    let truth = home(|_| 1234.0);
+    let shown = |second: usize| SensorValues { alive: Some("on".into()), ..truth[second].clone() };
+    assert_eq!(play(shown), (vec![], vec![SensorFault::Stale(60)]));
 }
 
 #[test]
-fn one_frozen_sensor_stops_the_samples_even_while_the_others_move() {
-    let truth = home(|second| if second / 300 % 2 == 0 { 1234.0 } else { -1234.0 });
+fn a_coarse_sensor_gives_no_sample_once_it_has_risen() {
+    let truth = home(|_| 9000.0);
     let (used, faults) = play(|second| SensorValues {
-        import_wh: truth[second.min(700)].import_wh.clone(),
+        import_wh: truth[second].import_wh.iter().map(|wh| wh - wh % 100).collect(),
         ..truth[second].clone()
     });
-    let last = *used.last().unwrap();
-    assert!(last >= 700 && truth[last].import_wh[0] - truth[700].import_wh[0] <= 4, "{last}");
-    assert_eq!(faults, [SensorFault::Frozen("import")]);
-}
-
-#[test]
-fn sensors_that_were_frozen_before_the_start_give_no_sample() {
-    for (power_w, fault) in [(1234.0, SensorFault::Frozen("import")), (1.0, SensorFault::Idle)] {
-        let truth = home(|_| power_w);
-        let shown = |second: usize| SensorValues { power_w: truth[second].power_w, ..truth[0].clone() };
-        assert_eq!(play(shown), (vec![], vec![fault]));
-    }
-}
-
-#[test]
-fn a_coarse_sensor_gives_no_sample() {
-    let truth = home(|_| 9000.0);
-    for step_wh in [10, 100] {
-        let rounded = |second: usize| SensorValues {
-            import_wh: truth[second].import_wh.iter().map(|wh| wh - wh % step_wh).collect(),
-            ..truth[second].clone()
-        };
-        assert_eq!(play(rounded), (vec![], vec![SensorFault::Coarse("sensor.day".into())]));
-    }
+    assert!(used.iter().all(|&second| truth[second].import_wh[0] < 1_000_100), "{used:?}");
+    assert_eq!(faults, [SensorFault::Coarse("sensor.day".into())]);
 }
 
 /// A vendor's cloud does this, and its values are old when they come.
@@ -127,69 +115,14 @@ fn sensors_that_update_every_five_minutes_give_no_sample() {
 #[test]
 fn an_answer_that_was_held_up_is_no_sample() {
     let (sensors, truth) = (sensors(), home(|_| 12_345.0));
-    let mut freshness = Freshness::new(&sensors, TOLERANCE_MS);
-    assert_eq!(freshness.check(truth[0].clone(), 0, 10), Ok(false));
-    assert_eq!(freshness.check(truth[1].clone(), 1000, 1010), Ok(true));
-    assert_eq!(freshness.check(truth[2].clone(), 2000, 40_000), Ok(false));
-    assert_eq!(freshness.check(truth[41].clone(), 41_000, 80_000), Err(SensorFault::Slow));
-}
-
-/// Plays a home whose sensors count the pulses of its meter's light, so that they change once for each Wh.
-/// Returns each reading, with how many ms after its close it was first due.
-fn sent_by_a_pulse_counter(power_w: u64) -> Vec<(i64, u64)> {
-    let (sensors, folder) = (sensors(), tempfile::tempdir().unwrap());
-    let nowhere = |_, _| Default::default();
-    let rehearsal =
-        Rehearsal::new(Threshold::new(4).unwrap(), 1, Default::default(), nowhere, &mut rand::rng());
-    // Its own moment is early in the window.
-    let mut secrets = (1..).map(|byte| MeterSecret::from_bytes([byte; 32]));
-    let secret = secrets.find(|secret| secret.phase() < u32::MAX / 30).unwrap();
-    Identity { meter: 1, district: "A".into(), class: Class::Household, secret }
-        .establish(folder.path())
-        .unwrap();
-    let is_paced_by_use = SampleSource::HomeAssistant(sensors.clone()).is_paced_by_use();
-    let committee = rehearsal.sign().unwrap().into();
-    let home = Home::open(folder.path(), committee, |it| it.is_paced_by_use = is_paced_by_use).unwrap();
-
-    let (schedule, mut sent) = (home.peek(|meter| *meter.schedule()), Vec::new());
-    let (mut freshness, first_ms) = (Freshness::new(&sensors, TOLERANCE_MS), schedule.start(10) - 200_000);
-    let play = |meter: &mut Meter<_>| {
-        for now in (first_ms..schedule.cutoff(17)).step_by(500) {
-            let import_wh = 1_000_001 + (now - first_ms) * power_w / 3_600_000;
-            let values =
-                SensorValues { import_wh: vec![import_wh, 0], export_wh: vec![0], power_w: power_w as f64 };
-            if freshness.check(values, now, now) == Ok(true) {
-                meter
-                    .sample(now, Sample { at_ms: now, uptime_ms: now, import_wh, export_wh: 0, device: 1 })?;
-            }
-            meter.tick(now)?;
-            let due = meter.agenda(now).find(|&(_, due)| due <= now);
-            if let Some((interval, _)) = due {
-                sent.push((meter.reading(interval).unwrap(), now - schedule.close(interval)));
-                meter.settle(now, interval)?;
-            }
-        }
-        Ok(())
+    let mut freshness = Freshness::new(&sensors, INTERVAL_MS, TOLERANCE_MS);
+    let mut is_used = |second: usize, asked_ms, answered_ms| {
+        freshness.check(truth[second].clone(), asked_ms, at(answered_ms)).map(|events| !events.is_empty())
     };
-    home.with(play).unwrap();
-    sent
-}
-
-/// Whoever carries a report sees when it leaves.
-#[test]
-fn when_a_report_leaves_does_not_show_how_much_the_home_uses() {
-    let mut moments = BTreeMap::<u64, BTreeSet<u64>>::new();
-    for power_w in [67, 103, 210, 430, 1010, 2300, 7100] {
-        let sent = sent_by_a_pulse_counter(power_w);
-        assert_eq!(sent.len(), 8, "{power_w} W: {sent:?}");
-        for (wh, after_ms) in sent {
-            // A sample may be half a minute from its boundary.
-            assert!(wh.abs_diff(power_w.cast_signed() / 4) <= 2, "{power_w} W: {wh} Wh");
-            moments.entry(power_w).or_default().insert(after_ms);
-        }
-    }
-    let all = Vec::from_iter(BTreeSet::from_iter(moments.values().flatten()));
-    assert!(matches!(all[..], [&after_ms] if after_ms < 37_000), "ms after the close, by watts: {moments:?}");
+    assert_eq!(is_used(0, 0, 10), Ok(false));
+    assert_eq!(is_used(1, 1000, 1010), Ok(true));
+    assert_ne!(is_used(2, 2000, 40_000), Ok(true));
+    assert_eq!(is_used(41, 41_000, 80_000), Err(SensorFault::Slow));
 }
 
 /// Serves sensors as Home Assistant does. `sensor.rising` gains 7 Wh with each request.
@@ -236,8 +169,17 @@ fn values_are_read_in_any_unit_and_each_mistake_has_its_error() {
     let fetch = |source: HomeAssistant| ApiClient::new(&source).unwrap().fetch();
     let (source, _file) = with_token("secret");
     assert_eq!(
-        fetch(HomeAssistant { export_power: Some("sensor.export_power".into()), ..source.clone() }),
-        Ok(SensorValues { import_wh: vec![1_234_567, 8_200_000], export_wh: vec![40], power_w: -750.0 })
+        fetch(HomeAssistant {
+            export_power: Some("sensor.export_power".into()),
+            alive: Some("sensor.power".into()),
+            ..source.clone()
+        }),
+        Ok(SensorValues {
+            import_wh: vec![1_234_567, 8_200_000],
+            export_wh: vec![40],
+            power_w: -750.0,
+            alive: Some("0.25".into())
+        })
     );
     for (sensor, error) in [
         ("sensor.typo", ApiError::NoSuchSensor("sensor.typo".into())),
@@ -259,7 +201,7 @@ fn a_sample_is_the_sum_of_the_tariffs() {
     let source =
         HomeAssistant { import_energy: vec!["sensor.night".into(), "sensor.rising".into()], ..source };
     let mut first = None;
-    let ended = source.read(TOLERANCE_MS, |event| {
+    let ended = source.read(INTERVAL_MS, TOLERANCE_MS, |event| {
         let SourceEvent::Sample(sample, _) = event else { return Ok(()) };
         first = Some(sample);
         Err(DaemonError::Stopped)

@@ -1,4 +1,4 @@
-//! Asks the gateways and the operators for their signed times, until the meter has what it needs.
+//! Asks the gateways, the operators and the office for signed times, until the meter has what it needs.
 //!
 //! All are asked at once, so no liar or dead server costs any time. The requests are short, and a meter that gets its
 //! receipts makes none.
@@ -84,7 +84,11 @@ impl TimePoller {
         if core::mem::replace(&mut self.deadline, deadline) != deadline && deadline.is_some() {
             (self.rounds, self.next_round) = (0, now);
         }
-        let sources = network.gateways.len() + if network.direct { threshold.size() } else { 0 };
+        // A meter that reaches only the office needs the time for its bills.
+        let office = network.office.iter().filter(|_| meter.bills());
+        let relays = network.gateways.iter().chain(office);
+        let relay_count = relays.clone().count();
+        let sources = relay_count + if network.direct { threshold.size() } else { 0 };
         if self.next_round <= now {
             let longest_ms =
                 deadline.map_or(committee.schedule().interval_ms, |it| it.saturating_sub(now)) / 4;
@@ -98,8 +102,8 @@ impl TimePoller {
         while self.sources_left > 0 {
             let index = sources - self.sources_left;
             self.sources_left -= 1;
-            let (to, count) = match index.checked_sub(network.gateways.len()) {
-                None => (Some(network.gateways[index].clone()), threshold.witnesses()),
+            let (to, count) = match index.checked_sub(relay_count) {
+                None => (relays.clone().nth(index).cloned(), threshold.witnesses()),
                 Some(index) => {
                     (Address::of(committee, Operator(index as u8 + 1), committee.slice_of(meter.id())), 1)
                 }

@@ -28,10 +28,10 @@ pub(super) fn store(meter: &Meter<Records>) {
     }
 }
 
-/// Whoever can look into the folder sees when it is written, and samples that come with use would show the load.
+/// Whoever can look into the folder sees when it is written, and signs of life may come faster under a higher load.
 fn copy_in_use(meter: &Meter<Records>) -> Option<&MemoryCopy> {
     let copy = meter.store.storage.sample_copy.as_ref();
-    copy.filter(|copy| !meter.config.is_paced_by_use || copy.is_out_of_sight())
+    copy.filter(|copy| !meter.config.has_repeats || copy.is_out_of_sight())
 }
 
 /// The checksum covers the boot, since only its uptimes can be compared.

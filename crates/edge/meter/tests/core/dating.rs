@@ -34,6 +34,7 @@ struct Life {
     network: Network,
     device: Device<Flash>,
     boot: Option<u64>,
+    vouches_for_clock: bool,
     true_ms: UnixMs,
     ahead_ms: u64,
     behind_ms: u64,
@@ -69,6 +70,7 @@ impl Life {
             flash,
             network,
             boot: None,
+            vouches_for_clock: false,
             true_ms: close(1) - 20_000,
             ahead_ms: 0,
             behind_ms: 0,
@@ -86,7 +88,7 @@ impl Life {
     fn restart(&mut self) {
         let meter = Meter::open(
             self.flash.clone(),
-            Config { boot: self.boot, bills: true, ..config() },
+            Config { boot: self.boot, bills: true, vouches_for_clock: self.vouches_for_clock, ..config() },
             self.world.trusted(),
         );
         self.device = Device::new(meter.unwrap(), self.network.clone(), [self.left.len() as u8; 32]);
@@ -387,6 +389,7 @@ fn a_clock_that_is_put_back_takes_back_nothing_that_formatting_gave_up() {
 /// Lives through a week whose clock is wrong for its last twelve hours. Returns how many intervals its statement marks.
 fn marked(ahead_ms: u64, behind_ms: u64, mut path: impl FnMut(Exchange) -> Reply) -> u16 {
     let (mut life, end) = (Life::new(ROUTES[1]), close(96 + 7 * 96));
+    life.vouches_for_clock = true;
     life.restart();
     for true_ms in (close(96)..end - close(48)).step_by(INTERVAL_MS as usize) {
         let sample =
@@ -428,7 +431,16 @@ fn marked_weeks_with_loss(
     boot: Interval,
     lost: &[Record],
 ) -> [u16; 2] {
-    let mut life = Life::new(ROUTES[1]);
+    marked_weeks_of(Life::new(ROUTES[1]), ahead, heard, boot, lost)
+}
+
+fn marked_weeks_of(
+    mut life: Life,
+    ahead: Range<Interval>,
+    heard: &[Range<Interval>],
+    boot: Interval,
+    lost: &[Record],
+) -> [u16; 2] {
     life.restart();
     (life.true_ms, life.pace_ms) = (close(90), INTERVAL_MS);
     for interval in 91..97 + 15 * 96 {
@@ -467,14 +479,33 @@ fn a_clock_is_in_doubt_from_a_step_or_a_contradiction_until_the_operators_confir
 #[test]
 fn the_weeks_of_an_outage_are_marked_if_the_operators_then_contradict_the_clock() {
     let heard = [1500..1505, 1510..1515];
-    assert_eq!([marked_weeks(0..2000, &heard), marked_weeks(0..0, &heard)], [[1, 1], [0, 0]]);
+    let vouched_for = |ahead| {
+        marked_weeks_of(Life { vouches_for_clock: true, ..Life::new(ROUTES[1]) }, ahead, &heard, 0, &[])
+    };
+    assert_eq!([0..2000, 0..0].map(vouched_for), [[1, 1], [0, 0]]);
+}
+
+#[test]
+fn an_outage_marks_no_week_if_the_operators_have_confirmed_the_clock_since_the_boot() {
+    assert_eq!(marked_weeks(0..0, &[91..96, 1500..1505]), [0, 0]);
+    assert_eq!(marked_weeks(0..0, &[1500..1505, 1510..1515]), [7 * 96; 2], "they have not");
+}
+
+#[test]
+fn a_meter_that_reaches_only_the_office_has_its_clock_confirmed_by_way_of_that() {
+    let through_the_office = |ahead| {
+        let mut life = Life::new((false, false));
+        life.network.office = Some(Address { host: "office.example".into(), port: GATEWAY });
+        marked_weeks_of(life, ahead, &[91..96, 1500..1505], 0, &[])
+    };
+    assert_eq!([0..0, 0..2000].map(through_the_office), [[0; 2], [7 * 96; 2]]);
 }
 
 #[test]
 fn a_clock_is_in_doubt_from_a_boot_until_the_operators_confirm_it() {
     let [_, second] = marked_weeks_with_boot(300..2000, &[100..105, 110..115], 300);
     assert_eq!(second, 7 * 96, "wrong from the boot on");
-    let [first, second] = marked_weeks_with_boot(0..0, &[100..105, 295..310], 300);
+    let [first, second] = marked_weeks_with_boot(0..0, &[91..96, 295..310], 300);
     assert!(first <= 3 && second == 0, "right, and heard: {first}, {second}");
 }
 
@@ -482,7 +513,7 @@ fn a_clock_is_in_doubt_from_a_boot_until_the_operators_confirm_it() {
 fn a_lost_outbox_does_not_end_that_doubt() {
     let [_, second] = marked_weeks_with_loss(300..2000, &[100..105, 110..115], 300, &[Record::Outbox]);
     assert_eq!(second, 7 * 96, "wrong from the boot on");
-    let [first, second] = marked_weeks_with_loss(0..0, &[100..105, 295..310], 300, &[Record::Outbox]);
+    let [first, second] = marked_weeks_with_loss(0..0, &[91..96, 295..310], 300, &[Record::Outbox]);
     assert!(first <= 3 && second == 0, "right, and heard: {first}, {second}");
 }
 
@@ -684,50 +715,6 @@ fn a_reading_that_must_be_dated_again_after_a_handover_is_on_time() {
             "{routes:?}"
         );
     }
-}
-
-/// Samples come when a sensor changes. The network keeps the receipts, and hands on the operators' times so much later.
-#[test]
-fn an_old_time_does_not_show_when_the_last_sample_of_a_reading_came() {
-    let leaves = |stale_ms: u64| {
-        [1000, 23_000].map(|pace_ms| {
-            let (mut life, paced) = (Life::new(ROUTES[0]), Config { is_paced_by_use: true, ..config() });
-            let meter = Meter::open(life.flash.clone(), paced, life.world.trusted()).unwrap();
-            (life.device, life.pace_ms) = (Device::new(meter, life.network.clone(), [1; 32]), pace_ms);
-            life.run(close(3) + 60_000, |it| {
-                is_for_time(&it).then(|| (0, it.world.times(it.port, it.true_ms - stale_ms)))
-            });
-            assert!(life.device.meter().reading(3).is_some());
-            life.left.get(&3).copied()
-        })
-    };
-    let ([busy, quiet], [stale_busy, stale_quiet]) = (leaves(0), leaves(100_000));
-    assert!(busy.is_some() && busy == quiet);
-    assert_eq!(stale_busy, stale_quiet);
-}
-
-/// The tolerance is 90 s. A quiet home's last sample comes 60 s before the close, and the times are 35 s old.
-#[test]
-#[should_panic(expected = "known issue: long-tolerance-shows-load")]
-fn nor_does_an_old_time_show_it_under_a_long_tolerance() {
-    let is_sent = |stale_ms: u64| {
-        [1000, 120_000].map(|pace_ms| {
-            let mut life = Life::new(ROUTES[0]);
-            let config = Config { is_paced_by_use: true, tolerance_ms: 90_000, ..config() };
-            let meter = Meter::open(life.flash.clone(), config, life.world.trusted()).unwrap();
-            (life.device, life.pace_ms) = (Device::new(meter, life.network.clone(), [1; 32]), pace_ms);
-            while life.true_ms < close(3) + 59_000 {
-                life.run(life.true_ms + 1000, |it| {
-                    is_for_time(&it).then(|| (0, it.world.times(it.port, it.true_ms - stale_ms)))
-                });
-                life.device.meter().tick(life.true_ms).unwrap();
-            }
-            life.left.contains_key(&3)
-        })
-    };
-    assert_eq!(is_sent(0), [true; 2]);
-    let [busy, quiet] = is_sent(35_000);
-    assert_eq!(busy, quiet, "known issue: long-tolerance-shows-load");
 }
 
 /// A script submits each quarter hour by the clock. No receipt comes, and the clock is put back by an interval.

@@ -554,7 +554,20 @@ fn a_small_fall_just_before_a_reset_does_not_silence_a_meter() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: fall-before-reset-silences")]
 fn nor_does_a_larger_one_where_samples_are_far_apart() {
-    assert_eq!(lost_after_a_fall_and_a_reset(600, 1), 0, "known issue: fall-before-reset-silences");
+    assert_eq!(lost_after_a_fall_and_a_reset(600, 1), 0);
+}
+
+/// The second fall is no reset: a tariff that holds most of the sum is missing for five hours.
+#[test]
+fn the_watch_for_a_fall_resumes_once_a_later_one_that_looked_like_a_reset_returns() {
+    let mut home = Home::after(&World::new(), 10, |_| (251, 0));
+    let offsets_wh = [(10, -1000), (20, -7_000_000), (40, 7_000_000), (50, 1000)];
+    for interval in 10..60 {
+        let offset_wh = offsets_wh.iter().find(|it| it.0 == interval).map_or(0, |it| it.1);
+        home.registers.import_wh = home.registers.import_wh.wrapping_add_signed(251 + offset_wh);
+        home.sample(start(FIRST + interval + 1));
+        let reading = home.meter.reading(FIRST + interval);
+        assert!(reading == Some(251) || (reading.is_none() && interval < 53), "{interval}: {reading:?}");
+    }
 }

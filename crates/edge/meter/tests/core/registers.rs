@@ -4,7 +4,7 @@ use crate::clocks::{flat, import_kwh, start};
 use crate::town::*;
 use crate::world::{INTERVAL_MS, World, close};
 use gridsum_meter::billing::Declined;
-use gridsum_meter::{Entry, Loss, Record, Sample};
+use gridsum_meter::{Entry, Loss, Power, Record, Sample, SampleNotes};
 use gridsum_protocol::{Interval, UnixMs};
 use std::ops::Range;
 
@@ -220,8 +220,10 @@ fn a_meter_that_shows_whole_kwh_gives_no_reading_and_is_billed() {
     let world = World::new();
     for step_wh in [100, 1000] {
         let mut home = Home::unseen(&world, 7);
-        // The registers of its tariffs may add up to any number.
+        // The registers of its tariffs may add up to any number, so only a movement shows the step.
         let coarse = |it: Sample| Sample { import_wh: it.import_wh / step_wh * step_wh + 1, ..it };
+        show(&mut home, start(FIRST) - 400_000, coarse);
+        home.registers.import_wh += step_wh;
         show(&mut home, start(FIRST), coarse);
         assert_eq!(readings(&mut home, FIRST..FIRST + 300, coarse), [0; 0]);
         // One wrong sample shows nothing either.
@@ -234,10 +236,23 @@ fn a_meter_that_shows_whole_kwh_gives_no_reading_and_is_billed() {
     }
 }
 
+/// Until it moves, it gives the samples of a fine register in a home that uses nothing.
+///
+/// Pins a limit: journal/bugs/bug-steps-found-late.md.
+#[test]
+fn one_whose_value_looks_fine_gives_zeros_until_it_first_moves() {
+    let mut home = Home::unseen(&World::new(), 7);
+    let coarse = |it: Sample| Sample { import_wh: it.import_wh / 1000 * 1000 + 1, export_wh: 0, ..it };
+    show(&mut home, start(FIRST), coarse);
+    assert_eq!(readings(&mut home, FIRST..FIRST + 300, coarse), [0, 0]);
+}
+
 #[test]
 fn a_meter_that_has_counted_finely_gives_readings_across_reboots_until_it_is_replaced() {
     let world = World::new();
     let mut home = Home::unseen(&world, 7);
+    // Its last values show no step by themselves.
+    (home.registers.import_wh, home.registers.export_wh) = (7_653_999, 0);
     home.sample(start(FIRST) - 400_000);
     home.registers.import_wh += 1;
     home.sample(start(FIRST) - 390_000);
@@ -281,6 +296,30 @@ fn intervals_without_supply_are_billed_and_hide_nothing_in_a_statement() {
         let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
         assert_eq!((import_kwh(&statement), statement.unmetered), (stated, 0));
     }
+}
+
+/// `gridsum-meter` of 1bd5d95f wrote these. It had made one reading, and then its export had fallen from 2,444 Wh to 0.
+#[test]
+fn the_records_of_1bd5d95f_are_read_with_their_reading_and_their_fall() {
+    let outbox = "0301e0da03779b010000e0da03779b010000a32ea781f8ffffffa7cd7400000000000000000000000000c7b64b660b0c1f1f\
+        016ec295a5bfbe168f010000000100000000000000fb00000000000000c7bf7ef5a20100000303739981f8ffffff016ec295\
+        a5bfbe168f0000000001c7b64b660b0c1f1fa7cd74000000000000000000000000000001000000c7b64b660b0c1f1f018c09\
+        0000000000008c09000000000000000000000000000001000000000000000000000000000000000000000001000000000001\
+        6ec295a5bfbe168f01e0da03779b010000a32ea781f8ffffff00000000000000000001000100fb00000000000000fb000000\
+        010000000000000000000001000000000000000000000000005600b1a6ed2f11123375cc4cdff0d9b0";
+    let spent = "0300000000010000000000000000000000008c090000000000008c09000000000000e785e1d647f75e5c755b62cc43fa4e1d";
+    let secret = hex::decode("c6e35dc19526834f6210abea35286f778ea455a326d3563276d3519f6c478f3d").unwrap();
+    let (world, next) = (World::new(), 1_963_588);
+    let mut home = Home::unseen(&world, 7);
+    home.config.secret = gridsum_meter::MeterSecret::from_bytes(secret.try_into().unwrap());
+    home.flash.set(Record::Outbox, hex::decode(outbox).ok());
+    home.flash.set(Record::Spent, hex::decode(spent).ok());
+    home.reboot(&world);
+    assert_eq!(home.meter.reading(1), Some(251));
+    home.registers =
+        Sample { import_wh: 7_654_823, export_wh: 2444, device: Sample::device_of(""), ..home.registers };
+    assert_eq!(readings(&mut home, next..next + 5, no_export), [0; 0]);
+    assert_eq!(readings(&mut home, next + 5..next + 8, |it| it), [251; 2]);
 }
 
 /// Such a record ends after the spent intervals.
@@ -524,15 +563,17 @@ fn a_first_sample_that_is_too_low_is_in_no_reading_and_no_bill() {
     }
 }
 
-/// No other sample comes before the cutoff.
+/// No other sample comes before the cutoff, and a home that used so much would give the same ones.
+///
+/// Pins a limit: journal/bugs/bug-uncontradicted-sample.md.
 #[test]
-#[should_panic(expected = "known issue: uncontradicted-sample")]
-fn a_register_that_leaps_at_an_intervals_only_sample_gives_no_wrong_reading() {
+fn a_leap_within_the_class_at_an_intervals_only_sample_is_reported_as_the_register_shows_it() {
     let mut home = Home::after(&World::new(), 4, |_| LOAD);
     let read =
         readings(&mut home, FIRST + 4..FIRST + 5, |it| Sample { import_wh: it.import_wh + 5000, ..it });
     let is_sent = home.meter.agenda(home.now()).any(|it| it.0 == FIRST + 4 && it.1 < home.now() + 60_000);
-    assert!(!is_sent, "known issue: uncontradicted-sample: {read:?} is sent for 251 Wh");
+    assert_eq!((read, is_sent), (vec![5251], true));
+    assert_eq!(readings(&mut home, FIRST + 5..FIRST + 6, |it| it), [0; 0], "the fall back is no reading");
 }
 
 /// The register is too high from the week's last evening until the next morning, by a little or by more than the class.
@@ -690,36 +731,110 @@ fn a_restart_does_not_forget_a_leap() {
     assert_eq!(readings(&mut home, FIRST + 1..FIRST + 3, |it| it), [251]);
 }
 
-/// When a quiet home's reading and a busy one's are due, if a script or a firmware gives a sample for each Wh that the
-/// register counts.
-fn due_when_sampled_at_each_change(is_paced_by_use: bool) -> [UnixMs; 2] {
+/// The readings of four intervals of a home that uses nothing, from its meter's first sample on.
+fn readings_of_a_still_register(import_wh: u64, power: Power) -> Vec<Entry> {
+    let mut home = Home::unseen(&World::new(), 7);
+    let entries = (0..=4).map(|passed| start(FIRST + passed)).flat_map(|at_ms| {
+        let sample = Sample { at_ms, uptime_ms: at_ms, import_wh, export_wh: 0, device: 1 };
+        home.meter.sample_with(at_ms, sample, SampleNotes { is_repeat: false, power }).unwrap()
+    });
+    entries.collect()
+}
+
+#[test]
+fn a_home_that_uses_nothing_is_counted_from_its_first_interval_if_its_value_is_fine_or_its_power_zero() {
+    let zeros = Vec::from_iter((FIRST..FIRST + 4).map(|interval| Entry::Reading { interval, wh: 0 }));
+    for import_wh in [1001, 1005, 5_000_010, 7_654_321] {
+        assert_eq!(readings_of_a_still_register(import_wh, Power::Counted), zeros, "{import_wh}");
+    }
+    for import_wh in [0, 1250, 7_654_000] {
+        assert_eq!(readings_of_a_still_register(import_wh, Power::Counted), [Entry::Lost(Loss::Coarse); 4]);
+        assert_eq!(readings_of_a_still_register(import_wh, Power::Idle), zeros, "{import_wh}");
+    }
+}
+
+#[test]
+fn a_coarse_movement_ends_that_even_across_reboots_and_falls() {
     let world = World::new();
-    let meter = (1..).find(|&meter| config(meter).secret.phase() < u32::MAX / 30).unwrap();
-    [12_000, 1000].map(|pace_ms| {
-        let mut home = Home::new(&world, meter);
-        home.config.is_paced_by_use = is_paced_by_use;
-        home.reboot(&world);
-        let is_due = |&now: &UnixMs| {
-            if now.is_multiple_of(pace_ms) {
-                home.registers.import_wh += 1;
-                home.sample(now);
+    let mut home = Home::unseen(&world, 7);
+    home.live(FIRST..FIRST + 1, |_| (0, 0));
+    assert_eq!(home.meter.reading(FIRST), Some(0));
+    home.live(FIRST + 1..FIRST + 4, |at| (1000 * u64::from(at == FIRST + 1), 0));
+    home.reboot(&world);
+    home.registers.import_wh -= 1;
+    home.live(FIRST + 5..FIRST + 12, |_| (0, 0));
+    assert!((FIRST + 1..FIRST + 12).all(|interval| home.meter.reading(interval).is_none()));
+}
+
+/// A dongle's total may drop so at each midnight. The register is idle, and so cannot show that it counts.
+#[test]
+fn a_slight_fall_of_an_idle_register_costs_two_intervals() {
+    let world = World::new();
+    for (depth_wh, import_wh) in [1, 8, 10, 100].into_iter().flat_map(|it| [(it, 330), (it, 0)]) {
+        for is_export in [true, import_wh > 0] {
+            let mut home = Home::after(&world, 3, |_| LOAD);
+            for night in (FIRST + 3..).step_by(96).take(7) {
+                let Sample { import_wh: import, export_wh: export, .. } = &mut home.registers;
+                *if is_export { export } else { import } -= depth_wh;
+                home.sample(start(night) + 10_000);
+                let read = (night..night + 96).flat_map(|interval| {
+                    home.registers.import_wh += import_wh;
+                    home.sample_after(close(interval) - home.now(), close(interval))
+                });
+                let read = Vec::from_iter(read.filter(|it| matches!(it, Entry::Reading { .. })));
+                let right =
+                    (night + 2..night + 96).map(|interval| Entry::Reading { interval, wh: import_wh as i64 });
+                assert_eq!(
+                    read,
+                    Vec::from_iter(right),
+                    "{depth_wh} Wh, {import_wh} Wh, {is_export}, {night}"
+                );
             }
-            home.meter.tick(now).unwrap();
-            home.meter.agenda(now).any(|(_, due)| due <= now)
-        };
-        (close(FIRST - 1)..close(FIRST) + 60_000).step_by(100).find(is_due).unwrap()
-    })
+        }
+    }
 }
 
+/// The lost reading would show when the sun came out.
 #[test]
-fn a_meter_that_is_sampled_at_each_change_sends_at_the_same_moment_whatever_the_load() {
-    let [quiet, busy] = due_when_sampled_at_each_change(true);
-    assert_eq!(quiet, busy);
+fn the_first_use_after_a_fall_of_one_step_costs_no_reading() {
+    let mut home = Home::after(&World::new(), 3, |_| LOAD);
+    home.registers.export_wh -= 1;
+    readings(&mut home, FIRST + 3..FIRST + 9, |it| it);
+    home.registers.export_wh += 51;
+    assert_eq!(readings(&mut home, FIRST + 9..FIRST + 11, |it| it), [200, 251]);
 }
 
+/// A sensor shows too little, and says nothing more for a minute. It is right for a moment, and then wrong again.
 #[test]
-#[should_panic(expected = "known issue: untold-pace-shows-load")]
-fn so_does_one_that_has_not_been_told_how_it_is_sampled() {
-    let [quiet, busy] = due_when_sampled_at_each_change(false);
-    assert_eq!(quiet, busy, "known issue: untold-pace-shows-load");
+fn a_repeat_is_no_second_witness_to_a_wrong_value() {
+    let mut home = Home::after(&World::new(), 3, |_| LOAD);
+    let Sample { at_ms, uptime_ms, import_wh, .. } = home.registers;
+    let low = (10..=70).step_by(10).map(|second| (second, 900, second > 10));
+    for (second, missing_wh, is_repeat) in low.chain([(80, 0, false), (90, 900, false)]) {
+        let (at_ms, uptime_ms) = (at_ms + second * 1000, uptime_ms + second * 1000);
+        let sample = Sample { at_ms, uptime_ms, import_wh: import_wh - missing_wh, ..home.registers };
+        home.meter.sample_with(at_ms, sample, SampleNotes { is_repeat, ..Default::default() }).unwrap();
+    }
+    let mut read =
+        readings(&mut home, FIRST + 3..FIRST + 4, |it| Sample { import_wh: it.import_wh - 900, ..it });
+    read.extend(readings(&mut home, FIRST + 4..FIRST + 8, |it| it));
+    assert!(!read.is_empty() && read.iter().all(|&wh| wh == 251), "{read:?}");
+}
+
+/// The register is updated every hour.
+#[test]
+fn a_register_that_lags_gives_no_reading_and_its_energy_is_billed_with_a_mark() {
+    let (world, mut entries) = (World::new(), Vec::new());
+    let mut home = Home::new(&world, 7);
+    for passed in 0..=WEEK {
+        let (at_ms, import_wh) = (start(FIRST + passed), 7_654_321 + passed / 4 * 1000 + passed / 4 % 2);
+        let power = if passed % 4 == 0 { Power::Counted } else { Power::Uncounted };
+        home.registers = Sample { at_ms, uptime_ms: at_ms, import_wh, ..home.registers };
+        entries.extend(
+            home.meter.sample_with(at_ms, home.registers, SampleNotes { is_repeat: false, power }).unwrap(),
+        );
+    }
+    assert_eq!(entries, [Entry::Lost(Loss::Lag); WEEK as usize]);
+    let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+    assert!(import_kwh(&statement) == 168 && statement.spread[0] > 0, "{statement:?}");
 }

@@ -16,6 +16,7 @@ pub const WEEK: Interval = 7 * 96;
 pub fn config(meter: u8) -> Config {
     Config {
         bills: true,
+        vouches_for_clock: true,
         ..Config::new(meter.into(), Class::Household, MeterSecret::from_bytes([meter; 32]))
     }
 }

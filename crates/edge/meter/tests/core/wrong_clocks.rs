@@ -181,20 +181,25 @@ fn a_boot_does_not_keep_a_later_step_from_marking_the_unconfirmed_week() {
     assert!(statement.spread.iter().sum::<u16>() > 0, "{statement:?}");
 }
 
-/// In the first week the machine boots with a clock that is four hours ahead. No operator has ever been heard when the second is
-/// stated. The home takes 4 kW at night only.
+/// The machine boots with a clock that is four hours ahead, at its very first start or on the second day. No operator has ever
+/// been heard when the second week is stated. The home takes 4 kW at night only.
 #[test]
-#[should_panic(expected = "known issue: clock-wrong-from-boot")]
 fn a_clock_that_is_ahead_from_a_boot_on_moves_no_energy_between_bands_unmarked() {
     let world = World::new();
     let load = |interval| (if (28..88).contains(&((interval - FIRST) % 96)) { 1 } else { 1000 }, 0);
-    let mut home = Home::after(&world, 96, load);
-    home.reboot(&world);
-    home.sample_after(0, start(FIRST + 112));
-    home.live(FIRST + 112..FIRST + 2 * WEEK + 16, |interval| load(interval - 16));
-    let statement = home.ask(&world, &day_and_night(FIRST, 14), &[7]).unwrap().remove(1);
-    let is_marked = statement.spread.iter().sum::<u16>() > 0;
-    assert!(is_marked || statement.import[1].kwh < 20, "known issue: clock-wrong-from-boot: {statement:?}");
+    for lived in [0, 96] {
+        let mut home = Home::unseen(&world, 7);
+        home.config.vouches_for_clock = false;
+        home.reboot(&world);
+        if lived > 0 {
+            home.live(FIRST..FIRST + lived, load);
+            home.reboot(&world);
+        }
+        home.sample_after(0, start(FIRST + lived + 16));
+        home.live(FIRST + lived + 16..FIRST + 2 * WEEK + 16, |interval| load(interval - 16));
+        let statement = home.ask(&world, &day_and_night(FIRST, 14), &[7]).unwrap().remove(1);
+        assert_eq!(statement.spread.iter().sum::<u16>(), WEEK as u16, "{lived}: {statement:?}");
+    }
 }
 
 /// The meter has just had a receipt, so it could know that next week has not come.

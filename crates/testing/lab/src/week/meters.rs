@@ -90,7 +90,7 @@ struct Metered {
 impl Metered {
     fn new(home: Home, keys: Keys, committee: &Arc<Committee>) -> Result<Self> {
         let config = Config::new(home.meter, Class::Household, keys.meter(home.meter));
-        let config = Config { bills: true, readings_max: READINGS_MAX, ..config };
+        let config = Config { bills: true, vouches_for_clock: true, readings_max: READINGS_MAX, ..config };
         let for_the_office = home.during(Event::Cheat).map(|_| Core::new(&config, committee)).transpose()?;
         Ok(Self { home, core: Core::new(&config, committee)?, for_the_office, boundary: 0 })
     }

@@ -5,6 +5,7 @@ use anyhow::Context;
 use gridsum_ceremony::files::read_secrets;
 use gridsum_cli::Log;
 use gridsum_client::reader::Reader;
+use gridsum_client::uplink::TimeRelay;
 use gridsum_http::Settings;
 use gridsum_office::{Intake, Listener, Location};
 use gridsum_protocol::Hash;
@@ -78,7 +79,8 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
         (Listener::bind(args.listen, args.admin_listen, &settings)?, gridsum_http::stop_signal()?);
     println!("listening on {}", listener.url()?);
     tracing::info!(admin = listener.admin_url()?, "serving metrics");
-    let serving = tokio::spawn(gridsum_office::serve(listener, intake, stop));
+    let serving =
+        tokio::spawn(gridsum_office::serve(listener, intake, TimeRelay::start(reader.clone()), stop));
     tokio::spawn(store.clone().watch_journal());
     tokio::spawn(store.clone().scrub_journal());
     tokio::select! {

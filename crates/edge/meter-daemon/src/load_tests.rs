@@ -1,0 +1,400 @@
+//! Homes under different loads, from every kind of source to the moments at which their readings are due. All in virtual time.
+
+use crate::backlog::TelegramBacklog;
+use crate::clock::ClockReading;
+use crate::error::DaemonError;
+use crate::feed::Feed;
+use crate::home_assistant::api::SensorValues;
+use crate::home_assistant::freshness::Freshness;
+use crate::sample::{Sampler, SourceEvent, TimeSource, Timing};
+use crate::{HomeAssistant, SampleSource, csv};
+use gridsum_meter::home::{Home, Identity};
+use gridsum_meter::{Entry, Loss, MeterSecret};
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Threshold, UnixMs};
+use std::fmt::Write;
+
+const INTERVAL_S: u64 = 900;
+/// The start of the first whole interval.
+const START_S: u64 = 1_767_225_600;
+/// Every source starts so long before that.
+const LEAD_S: u64 = 203;
+const INTERVALS: u64 = 8;
+const SECONDS: u64 = LEAD_S + INTERVALS * INTERVAL_S + 60;
+const SOURCES: [Source; 5] =
+    [Source::Telegrams, Source::Rows, Source::RowsOnChange, Source::Sensors, Source::SensorsWithClock];
+const WITH_POWER: [Source; 2] = [Source::Telegrams, Source::SensorsWithClock];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Source {
+    Telegrams,
+    Rows,
+    /// With a sign of life every ten seconds.
+    RowsOnChange,
+    /// Home Assistant, with a power that wavers.
+    Sensors,
+    SensorsWithClock,
+    /// With a steady power and no clock, so that only the energy changes.
+    Pulses,
+}
+
+/// A home's import register and power, so many seconds after its source has started.
+type Shown<'a> = &'a dyn Fn(u64) -> (u64, i64);
+
+#[derive(Default, Debug)]
+struct Outcome {
+    /// Each reading's interval, and how many ms after its close it was due.
+    sent: Vec<(u64, u64)>,
+    readings: Vec<i64>,
+    losses: Vec<Loss>,
+}
+
+fn time_ms(second: u64) -> UnixMs {
+    (START_S - LEAD_S + second) * 1000
+}
+
+fn at(now_ms: UnixMs) -> ClockReading {
+    ClockReading { now_ms, uptime_ms: now_ms, ..ClockReading::default() }
+}
+
+/// What a source tells, each with the time at which it does.
+fn events(source: Source, shown: Shown, tolerance_ms: u64) -> Vec<(UnixMs, SourceEvent)> {
+    let (mut told, mut last_ms, mut text) = (Vec::new(), 0, String::new());
+    let mut tell = |event| {
+        if let SourceEvent::Sample(sample, _) = &event {
+            last_ms = sample.at_ms;
+        }
+        told.push((last_ms, event));
+        Ok(())
+    };
+    match source {
+        Source::Telegrams => {
+            for (wh, w) in (0..SECONDS).step_by(10).map(shown) {
+                let body = format!("/ABC5\r\n\r\n1-0:1.8.0({wh}*Wh)\r\n1-0:1.7.0({w}*W)\r\n!");
+                let crc = crc::Crc::<u16>::new(&crc::CRC_16_ARC).checksum(body.as_bytes());
+                write!(text, "{body}{crc:04X}\r\n").unwrap();
+            }
+            let mut times = (0..).step_by(10).map(time_ms).map(at);
+            let mut sampler =
+                Sampler::new(Timing { clock: TimeSource::Host, winter_offset_hours: 1, tolerance_ms });
+            let (source, backlog) =
+                (SampleSource::Tcp(String::new()), TelegramBacklog::new(time_ms(0), u64::MAX));
+            source
+                .read_telegrams(text.as_bytes(), backlog, || times.next().unwrap(), &mut sampler, &mut tell)
+                .unwrap();
+        }
+        Source::Rows => csv::read(rows(shown, |second| second % 10 == 0, false).as_bytes(), tell).unwrap(),
+        Source::RowsOnChange => {
+            let text = rows(shown, |second| has_moved(shown, second), true);
+            csv::read_paced_by_use(text.as_bytes(), tell).unwrap();
+        }
+        Source::Sensors | Source::SensorsWithClock | Source::Pulses => {
+            return polls(source, shown, tolerance_ms);
+        }
+    }
+    told
+}
+
+fn has_moved(shown: Shown, second: u64) -> bool {
+    second == 0 || shown(second).0 != shown(second - 1).0
+}
+
+fn rows(shown: Shown, has_row: impl Fn(u64) -> bool, has_signs: bool) -> String {
+    let mut text = "time,import_wh,export_wh\n".to_owned();
+    for (second, time) in (0..SECONDS).map(|second| (second, time_ms(second) / 1000)) {
+        if has_row(second) {
+            writeln!(text, "{time},{},0", shown(second).0).unwrap();
+        }
+        if has_signs && second % 10 == 0 {
+            writeln!(text, "{time}").unwrap();
+        }
+    }
+    text
+}
+
+fn polls(source: Source, shown: Shown, tolerance_ms: u64) -> Vec<(UnixMs, SourceEvent)> {
+    let (url, token_file, export_energy, power, export_power) = Default::default();
+    let (import_energy, alive) =
+        (vec!["sensor.energy".into()], (source == Source::SensorsWithClock).then(String::new));
+    let sensors = HomeAssistant { url, token_file, import_energy, export_energy, power, export_power, alive };
+    let mut freshness = Freshness::new(&sensors, INTERVAL_S * 1000, tolerance_ms);
+    let poll = |second| {
+        let ((wh, w), now_ms) = (shown(second), time_ms(second));
+        let power_w = w as f64 + if source == Source::Sensors { (second % 5) as f64 - 2.0 } else { 0.0 };
+        let alive = sensors.alive.as_ref().map(|_| (second / 10).to_string());
+        let values = SensorValues { import_wh: vec![wh], export_wh: vec![], power_w, alive };
+        freshness
+            .check(values, now_ms, at(now_ms))
+            .unwrap_or_default()
+            .into_iter()
+            .map(move |it| (now_ms, it))
+    };
+    (0..SECONDS).flat_map(poll).collect()
+}
+
+fn live(
+    events: Vec<(UnixMs, SourceEvent)>,
+    has_repeats: bool,
+    tolerance_ms: u64,
+) -> Result<Outcome, DaemonError> {
+    let (folder, nowhere) = (tempfile::tempdir().unwrap(), |_, _| Default::default());
+    let mut all =
+        Rehearsal::new(Threshold::new(4).unwrap(), 1, Default::default(), nowhere, &mut rand::rng());
+    let schedule = Schedule::new((START_S + INTERVAL_S) * 1000, INTERVAL_S * 1000, 60_000);
+    all.terms.schedule = schedule;
+    // Its own moment is early in the window, so any wait for a sample shows.
+    let mut secrets = (1..).map(|byte| MeterSecret::from_bytes([byte; 32]));
+    let secret = secrets.find(|secret| secret.phase() < u32::MAX / 30).unwrap();
+    Identity { meter: 1, district: "A".into(), class: Class::Household, secret }
+        .establish(folder.path())
+        .unwrap();
+    // A folder that has never been used gives up the intervals until today. An earlier version's readings say less.
+    std::fs::create_dir(folder.path().join("readings")).unwrap();
+    std::fs::write(folder.path().join("readings/0.json"), "").unwrap();
+    let adjust =
+        |it: &mut gridsum_meter::Config| (it.has_repeats, it.tolerance_ms) = (has_repeats, tolerance_ms);
+    let home = Home::open(folder.path(), all.sign().unwrap().into(), adjust)?;
+
+    let (mut feed, mut events) = (Feed::new(&schedule, tolerance_ms), events.into_iter().peekable());
+    let mut outcome = Outcome::default();
+    for now in (0..SECONDS).map(time_ms) {
+        while let Some((_, event)) = events.next_if(|it| it.0 <= now) {
+            for entry in feed.handle(&home, now, event)? {
+                outcome.losses.extend(if let Entry::Lost(loss) = entry { Some(loss) } else { None });
+            }
+        }
+        if let Some((interval, due)) = home.peek(|meter| meter.agenda(now).find(|&(_, due)| due <= now)) {
+            outcome.sent.push((interval, due.max(now) - schedule.close(interval)));
+            outcome.readings.extend(home.peek(|meter| meter.reading(interval)));
+            home.with(|meter| meter.settle(now, interval))?;
+        }
+    }
+    Ok(outcome)
+}
+
+fn play_with(source: Source, tolerance_ms: u64, shown: Shown) -> Outcome {
+    let has_repeats = !matches!(source, Source::Telegrams | Source::Rows);
+    live(events(source, shown, tolerance_ms), has_repeats, tolerance_ms).unwrap()
+}
+
+fn play(source: Source, shown: Shown) -> Outcome {
+    play_with(source, 30_000, shown)
+}
+
+fn steady(watts: u64, step_wh: u64) -> impl Fn(u64) -> (u64, i64) {
+    move |second| ((7_654_330 + second * watts / 3600) / step_wh * step_wh, watts as i64)
+}
+
+fn assert_all_are_read(outcome: &Outcome, watts: u64, off_wh: u64, case: &str) {
+    let is_right = |wh: &i64| wh.abs_diff(watts as i64 / 4) <= off_wh;
+    assert!(
+        outcome.readings.len() == 8 && outcome.readings.iter().all(is_right),
+        "{case}, {watts} W: {outcome:?}"
+    );
+}
+
+#[test]
+fn homes_under_any_load_are_counted_in_the_same_intervals_and_send_at_the_same_moments() {
+    for source in SOURCES {
+        for (step_wh, tolerance_ms) in [(1, 30_000), (10, 30_000), (10, 90_000)] {
+            let [idle, quiet, busy] = [0, 100, 1500].map(|watts| {
+                let outcome = play_with(source, tolerance_ms, &steady(watts, step_wh));
+                assert_all_are_read(&outcome, watts, step_wh, &format!("{source:?}, steps of {step_wh}"));
+                outcome.sent
+            });
+            assert!(idle == quiet && quiet == busy, "{source:?}: {idle:?}, {quiet:?}, {busy:?}");
+        }
+    }
+}
+
+/// The operators' word dates a reading by its last sample. If that followed the load, an old word would date only some.
+#[test]
+fn their_samples_have_the_same_times_even_under_a_long_tolerance() {
+    for source in SOURCES.into_iter().chain([Source::Pulses]) {
+        let [quiet, busy] = [30, 1500].map(|watts| {
+            let times = events(source, &steady(watts, 1), 90_000).into_iter().filter_map(|it| match it.1 {
+                SourceEvent::Sample(sample, _) => Some(sample.at_ms),
+                _ => None,
+            });
+            Vec::from_iter(times.filter(|at_ms| (time_ms(LEAD_S)..time_ms(7000)).contains(at_ms)))
+        });
+        assert!(quiet == busy && quiet.len() > 600, "{source:?}");
+    }
+}
+
+#[test]
+fn sensors_that_change_only_with_each_wh_give_one_moment_from_60_w_up() {
+    let moments = [67, 103, 210, 430, 1010, 2300, 7100].map(|watts| {
+        let outcome = play(Source::Pulses, &steady(watts, 1));
+        assert_all_are_read(&outcome, watts, 2, "pulses");
+        outcome.sent
+    });
+    assert!(moments.iter().all(|it| *it == moments[0] && it.iter().all(|it| it.1 < 37_000)), "{moments:?}");
+}
+
+/// Its movements are all the same, as a coarse register's would be if the repeats between them counted as movements of 0.
+#[test]
+fn a_steady_load_on_a_sensor_that_is_updated_every_half_minute_is_not_taken_for_coarse_steps() {
+    let shown = |second: u64| (7_654_321 + second / 30 * 36, 4320);
+    assert_all_are_read(&play(Source::Pulses, &shown), 4320, 0, "every 30 s");
+}
+
+#[test]
+fn a_source_that_hangs_gives_no_zeros() {
+    let mut events = events(Source::RowsOnChange, &steady(100, 1), 30_000);
+    events.retain(|it| it.0 < time_ms(LEAD_S + 2 * INTERVAL_S + 400));
+    assert_eq!(live(events, true, 30_000).unwrap().readings, [25; 2]);
+}
+
+#[test]
+fn an_unusable_row_is_not_passed_over_for_an_older_value() {
+    let mut samples = Vec::new();
+    let text = "time,import_wh,export_wh\n1,5,0\n10\n20,,\n21,x,0\n30\n31,7,0\n40\n";
+    let tell = |event| {
+        samples.extend(if let SourceEvent::Sample(it, _) = event {
+            Some((it.at_ms, it.import_wh))
+        } else {
+            None
+        });
+        Ok(())
+    };
+    csv::read_paced_by_use(text.as_bytes(), tell).unwrap();
+    assert_eq!(samples, [(10_000, 5), (20_000, 5), (40_000, 7)]);
+}
+
+/// Live rows in these seconds, which the meter is told nothing about.
+fn undeclared(shown: Shown, has_row: &dyn Fn(u64) -> bool) -> Result<Outcome, DaemonError> {
+    let mut events = Vec::new();
+    let tell = |event| {
+        if let SourceEvent::Sample(sample, _) = event {
+            events.push((sample.at_ms, event));
+        }
+        Ok(())
+    };
+    csv::read(rows(shown, has_row, false).as_bytes(), tell).unwrap();
+    live(events, false, 30_000)
+}
+
+/// A fridge takes the home from 60 to 180 W and back.
+#[test]
+fn rows_that_come_at_each_step_are_refused_though_nobody_has_said_so() {
+    let fridge = |second: u64| {
+        (
+            7_654_321
+                + (second * 60 + second.min(second / 1200 * 600 + (second % 1200).min(600)) * 120) / 3600,
+            0,
+        )
+    };
+    let outcome = |has_row: &dyn Fn(u64) -> bool| undeclared(&fridge, has_row);
+    assert!(matches!(outcome(&|second| has_moved(&fridge, second)), Err(DaemonError::PacedByUse)));
+    for pace_s in [1, 20, 30, 60] {
+        assert!(outcome(&|second| second % pace_s == 0 && second % 700 > 100).is_ok(), "every {pace_s} s");
+    }
+}
+
+/// A steady sampler gives the same rows.
+///
+/// Pins a limit: journal/bugs/bug-untold-pace-shows-load.md.
+#[test]
+fn under_a_steady_load_nothing_shows_that_rows_come_at_each_step() {
+    let [quiet, busy] = [300, 3600].map(|watts| {
+        let shown = steady(watts, 1);
+        undeclared(&shown, &|second| has_moved(&shown, second)).unwrap().sent
+    });
+    assert!(quiet.len() == 8 && busy.len() == 8 && quiet != busy, "{quiet:?}, {busy:?}");
+}
+
+#[test]
+fn a_round_value_that_stands_is_counted_only_if_the_power_is_zero() {
+    for source in WITH_POWER {
+        assert_all_are_read(&play(source, &|_| (7_654_000, 0)), 0, 0, "idle");
+        assert_eq!(play(source, &|_| (7_654_000, 400)).losses, [Loss::Coarse; 8], "{source:?}");
+    }
+}
+
+#[test]
+fn a_register_that_is_updated_too_seldom_gives_no_reading_and_says_why() {
+    for source in WITH_POWER {
+        for (update_s, late_s, watts) in
+            [(3600, 0, 1320), (3600, 0, 101), (1800, 0, 402), (900, 10, 1320), (300, 100, 907)]
+        {
+            let updated = |second: u64| (second + 3600 - LEAD_S - late_s) / update_s * update_s;
+            let outcome = play(source, &|second| (7_654_321 + updated(second) * watts / 3600, watts as i64));
+            // An hour's energy within one poll is a leap as well.
+            let is_named = outcome.losses.chunks(4).all(|it| it[..3] == [Loss::Lag; 3]);
+            assert!(outcome.losses.len() == 8 && is_named, "{source:?}, every {update_s} s: {outcome:?}");
+        }
+    }
+}
+
+/// Its readings would show when the home uses next to nothing.
+#[test]
+fn nor_does_it_give_any_when_the_load_has_ended() {
+    let shown = |second: u64| match second.saturating_sub(LEAD_S) < 3600 {
+        true => (7_654_321, 1320),
+        false => (7_654_321 + 1397, 0),
+    };
+    assert_eq!(play(Source::Telegrams, &shown).losses, [Loss::Lag; 8]);
+}
+
+#[test]
+fn one_that_is_updated_every_half_minute_or_at_each_boundary_loses_nothing() {
+    for (update_s, late_s) in [(30, 7), (900, 0)] {
+        let updated = |second: u64| (second + 3600 - LEAD_S - late_s) / update_s * update_s;
+        let outcome = play(Source::Telegrams, &|second| (7_654_321 + updated(second) * 4380 / 3600, 4380));
+        assert_all_are_read(&outcome, 4380, 1, &format!("every {update_s} s"));
+    }
+}
+
+#[test]
+fn a_register_that_freezes_costs_the_intervals_at_whose_ends_it_is_frozen() {
+    for source in WITH_POWER {
+        // The second has been frozen since long before the source started, and thaws in the second interval.
+        for (frozen, stale_wh, read) in [(2300..4000, 0, 5), (0..1500, 700, 6)] {
+            let outcome = play(source, &|second| match frozen.contains(&second) {
+                true => (steady(1200, 1)(frozen.start).0 - stale_wh, 1200),
+                false => steady(1200, 1)(second),
+            });
+            assert_eq!(outcome.readings, vec![300; read], "{source:?}, {frozen:?}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn so_does_one_that_was_frozen_already_when_its_source_started_just_before_a_boundary() {
+    let first = LEAD_S + INTERVAL_S - 20;
+    let shown = |second: u64| {
+        (steady(1200, 1)(second).0.min(if second < first + 400 { 7_654_333 } else { u64::MAX }), 1200)
+    };
+    let mut events = events(Source::Telegrams, &shown, 30_000);
+    events.retain(|it| it.0 >= time_ms(first));
+    assert_eq!(live(events, false, 30_000).unwrap().readings, [300; 6]);
+}
+
+#[test]
+fn a_power_below_the_starting_current_silences_no_meter() {
+    for source in WITH_POWER {
+        assert_all_are_read(&play(source, &|_| (7_654_321, 18)), 0, 0, "18 W");
+    }
+}
+
+#[test]
+fn a_sensor_that_is_a_32_bit_float_gives_each_reading_within_a_step() {
+    // The last two pass a power of two, where the step doubles.
+    for (first_wh, step_wh) in
+        [(700_001, 1), (40_000_001, 4), (70_000_001, 8), (65_535_901, 8), (131_071_901, 16)]
+    {
+        for (watts, unit_wh) in [(90, 1000.0), (180, 1.0), (900, 1000.0)] {
+            let single = |wh: f64| (f64::from((wh / unit_wh) as f32) * unit_wh).round() as u64;
+            let shown = |second| (single(first_wh as f64 + (second * watts) as f64 / 3600.0), watts as i64);
+            assert_all_are_read(
+                &play(Source::Sensors, &shown),
+                watts,
+                step_wh + 1,
+                &format!("from {first_wh}"),
+            );
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Keeps the pace of samples from following the load. Whether and when a report leaves is public, and would show it.
+//!
+//! A source that speaks only when a register moves must also give *signs of life* at a fixed pace. Its last values are
+//! sampled at each sign, and at no other time. A timer of this program's would not do, since a source that had hung would
+//! then sign 0 Wh into totals.
+
+use crate::clock::ClockReading;
+use crate::error::DaemonError;
+use crate::sample::SourceEvent;
+use gridsum_meter::Sample;
+use gridsum_protocol::UnixMs;
+use std::io::{self, BufRead, BufReader, Read};
+
+/// A source whose rows span so long without any sign gives none.
+const FIRST_SIGN_MS_MAX: u64 = 60_000;
+/// The pace is taken over so many samples, which evens out their delays.
+const RUN_SAMPLES: u32 = 4;
+/// A pause makes two changes of the pace. So many are no accident.
+const CHANGES_MAX: u32 = 6;
+const JITTER_MS: u64 = 2000;
+
+/// Holds a source's last values between its signs of life.
+#[derive(Default)]
+pub(crate) struct Repeater {
+    /// The last values, and whether they have been sampled.
+    latest: Option<(Sample, bool)>,
+    first_row_ms: Option<UnixMs>,
+    has_had_sign: bool,
+}
+
+impl Repeater {
+    pub fn hold(&mut self, sample: Sample) -> Result<(), DaemonError> {
+        self.latest = Some((sample, false));
+        let waited_ms = sample.at_ms.saturating_sub(*self.first_row_ms.get_or_insert(sample.at_ms));
+        if waited_ms > FIRST_SIGN_MS_MAX { self.check_signs() } else { Ok(()) }
+    }
+
+    /// Notes that a row was unusable. It may have told of a movement.
+    pub fn forget(&mut self) {
+        self.latest = None;
+    }
+
+    /// What a sign of life for this time leads to.
+    pub fn sample(&mut self, at_ms: UnixMs, arrival: ClockReading) -> Vec<SourceEvent> {
+        self.has_had_sign = true;
+        let Some((latest, was_sampled)) = &mut self.latest else {
+            return vec![SourceEvent::Skipped("a sign of life has no usable row before it to repeat".into())];
+        };
+        let sample = Sample { at_ms, uptime_ms: arrival.uptime_at(at_ms), ..*latest };
+        let repeat = std::mem::replace(was_sampled, true).then_some(SourceEvent::Repeat);
+        repeat.into_iter().chain([SourceEvent::Sample(sample, arrival.until(at_ms))]).collect()
+    }
+
+    /// Refuses a source that has given rows, and no sign.
+    pub fn check_signs(&self) -> Result<(), DaemonError> {
+        if self.has_had_sign || self.first_row_ms.is_none() { Ok(()) } else { Err(DaemonError::NoSignOfLife) }
+    }
+}
+
+/// Writes the wall clock's time into each empty line after the first line of text, as it comes.
+pub(crate) struct StampedLines<R> {
+    input: BufReader<R>,
+    line: io::Cursor<Vec<u8>>,
+    has_begun: bool,
+    is_mid_line: bool,
+}
+
+impl<R: Read> StampedLines<R> {
+    pub fn new(input: R) -> Self {
+        Self { input: BufReader::new(input), line: Default::default(), has_begun: false, is_mid_line: false }
+    }
+}
+
+impl<R: Read> Read for StampedLines<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.line.fill_buf()?.is_empty() {
+            let mut line = Vec::new();
+            self.input.by_ref().take(1024).read_until(b'\n', &mut line)?;
+            let (is_blank, is_ended) = (line.trim_ascii().is_empty(), line.ends_with(b"\n"));
+            if is_blank && is_ended && self.has_begun && !self.is_mid_line {
+                let now = jiff::Timestamp::from_millisecond(ClockReading::now().wall_ms.cast_signed());
+                line = format!("{}\n", now.map_err(io::Error::other)?).into();
+            }
+            (self.has_begun, self.is_mid_line) = (self.has_begun || !is_blank, !is_ended);
+            self.line = io::Cursor::new(line);
+        }
+        self.line.read(buffer)
+    }
+}
+
+/// Finds out that a source speaks at each step of its register, though it was not said to.
+///
+/// Its samples then all move by the same, while their pace changes. Under a steady load nothing can show it.
+#[derive(Default)]
+pub(crate) struct PaceCheck {
+    last: Option<Sample>,
+    run: EqualSteps,
+}
+
+/// Consecutive samples that have each moved by the same.
+#[derive(Default)]
+struct EqualSteps {
+    step_wh: u64,
+    samples: u32,
+    /// The uptime at which the pace was last taken, and what it was.
+    since_ms: u64,
+    span_ms: Option<u64>,
+    changes: u32,
+}
+
+impl PaceCheck {
+    pub fn follows_load(&mut self, sample: Sample) -> bool {
+        let both = |it: Sample| it.import_wh.wrapping_add(it.export_wh);
+        let step_wh = self.last.replace(sample).map_or(0, |last| both(sample).wrapping_sub(both(last)));
+        let run = &mut self.run;
+        if step_wh == 0 || step_wh != run.step_wh {
+            *run = EqualSteps { step_wh, since_ms: sample.uptime_ms, ..EqualSteps::default() };
+            return false;
+        }
+        run.samples = (run.samples + 1) % RUN_SAMPLES;
+        if run.samples == 0 {
+            let span_ms =
+                sample.uptime_ms.wrapping_sub(std::mem::replace(&mut run.since_ms, sample.uptime_ms));
+            let differs =
+                |other_ms: u64| other_ms.abs_diff(span_ms) > JITTER_MS.max(span_ms.min(other_ms) / 2);
+            run.changes += u32::from(run.span_ms.replace(span_ms).is_some_and(differs));
+        }
+        run.changes >= CHANGES_MAX
+    }
+}

@@ -1,0 +1,99 @@
+//! Holds the registers to the power that their source shows. Nothing here does I/O.
+//!
+//! A register that stands still may be frozen, or be updated only every hour, or have nothing to count. Who reported is
+//! public, so a register that works must never be blamed, whatever the load. Every rule here errs that way.
+
+use gridsum_meter::{Power, Sample};
+
+/// The coarsest step that gives readings.
+const STEP_WH: f64 = 10.0;
+/// A register that works lags by less than a step. That of a 32-bit float grows to 16 Wh.
+const UNCOUNTED_WH_MAX: f64 = 2.0 * STEP_WH;
+/// A meter may show a power that is below its starting current, and never count it.
+const STARTING_W: i64 = 20;
+const MS_PER_HOUR: f64 = 3_600_000.0;
+
+/// Follows one source from sample to sample.
+pub(crate) struct PowerWatch {
+    interval_ms: u64,
+    /// How long a register may stand under any load, since it may be updated less often than the power.
+    patience_ms: u64,
+    seen: Option<Seen>,
+}
+
+/// What one device has shown.
+struct Seen {
+    device: u64,
+    /// The last power, and its uptime.
+    power: Option<(i64, u64)>,
+    /// All the energy that the power has shown, in both directions.
+    shown_wh: f64,
+    /// Import and export. With one sum, a rising export would vouch for a frozen import.
+    registers: [Register; 2],
+    is_distrusted: bool,
+}
+
+#[derive(Default)]
+struct Register {
+    wh: u64,
+    has_moved: bool,
+    /// The energy that the power has shown since it last moved, and for how long that has flowed.
+    uncounted_wh: f64,
+    uncounted_ms: u64,
+}
+
+impl PowerWatch {
+    pub fn new(interval_ms: u64, tolerance_ms: u64) -> Self {
+        Self { interval_ms, patience_ms: tolerance_ms.min(interval_ms / 2) * 3 / 2, seen: None }
+    }
+
+    /// Takes the next sample, with its net power if that is known.
+    pub fn observe(&mut self, sample: &Sample, power_w: Option<i64>) -> Power {
+        let values_wh = [sample.import_wh, sample.export_wh];
+        self.seen.take_if(|seen| seen.device != sample.device);
+        let seen = self.seen.get_or_insert_with(|| Seen {
+            device: sample.device,
+            power: None,
+            shown_wh: 0.0,
+            registers: values_wh.map(|wh| Register { wh, ..Register::default() }),
+            is_distrusted: false,
+        });
+        let (flow_w, span_ms) = seen.flow_until(sample.uptime_ms, power_w, self.interval_ms);
+        let flow_wh = flow_w.abs() as f64 * span_ms as f64 / MS_PER_HOUR;
+        seen.shown_wh += flow_wh;
+        let lags = |it: &Register| it.uncounted_wh > UNCOUNTED_WH_MAX && it.uncounted_ms > self.patience_ms;
+        for ((register, wh), own_w) in seen.registers.iter_mut().zip(values_wh).zip([flow_w, -flow_w]) {
+            if wh != register.wh {
+                seen.is_distrusted &= lags(register);
+                *register = Register { wh, has_moved: true, ..Register::default() };
+            } else if own_w > STARTING_W {
+                register.uncounted_wh += flow_wh;
+                register.uncounted_ms += span_ms;
+            }
+        }
+        match seen.registers.iter().find(|it| lags(it)) {
+            Some(Register { has_moved: false, .. }) => Power::NeverCounted,
+            Some(_) => Power::Uncounted,
+            None if seen.is_distrusted => Power::Uncounted,
+            None if seen.power.is_some() && seen.shown_wh <= STEP_WH => Power::Idle,
+            None => Power::Counted,
+        }
+    }
+
+    /// Blames the registers until one moves in time. One that is updated every hour would otherwise give readings
+    /// whenever its home used next to nothing, and so show that.
+    pub fn distrust(&mut self) {
+        self.seen.iter_mut().for_each(|seen| seen.is_distrusted = true);
+    }
+}
+
+impl Seen {
+    /// The power since the last that was known, and for how long. Nobody knows when it went from one value to the
+    /// other, so the one that is nearer to zero counts.
+    fn flow_until(&mut self, uptime_ms: u64, power_w: Option<i64>, span_ms_max: u64) -> (i64, u64) {
+        let Some(now_w) = power_w else { return (0, 0) };
+        let Some((before_w, since_ms)) = self.power.replace((now_w, uptime_ms)) else { return (0, 0) };
+        let span_ms = uptime_ms.wrapping_sub(since_ms).cast_signed().max(0).cast_unsigned();
+        (0.clamp(before_w.min(now_w), before_w.max(now_w)), span_ms.min(span_ms_max))
+    }
+}

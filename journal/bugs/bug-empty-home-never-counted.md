@@ -1,0 +1,22 @@
+# empty-home-never-counted: a home that used nothing was never counted
+
+**Fixed.** A register that had not moved since the meter's first start gave no readings. The public list then showed which homes stood empty, estimates took them for average homes, and two more silent meters could raise a false outage.
+
+**How it showed.** In a trial with 65 homes, of which five stood still, 60 were counted, and the estimate was 39,130 Wh for a true 36,120. On measured homes one district's estimate was 3.1% too high.
+
+**Cause.** [Only a movement](bug-coarse-registers.md) could show that a register's steps are fine.
+
+**Fix.** Until the registers first move, they give readings if one's value is no multiple of 50 Wh, or if the source's power has shown 10 Wh at most. The first movement decides from then on, so a coarse one ends it for good.
+
+| the value shows fine steps if it is | of registers in single Wh, pass | in tens | why not |
+|---|--:|--:|---|
+| no multiple of any round step over 10 Wh, as for movements | | | It refuses 1,005 Wh, which is a multiple of 15, and over half of those in tens. |
+| no multiple of 100 | 99% | 90% | Half of the registers in steps of 250 Wh would pass. |
+| **no multiple of 50** | 98% | 80% | Chosen. |
+
+A home whose registers stand at round values, and whose source shows no power, is still silent. No total says why a meter is missing, so an estimate cannot leave those homes out. Its margin now allows for one in 300:
+1.5% of the measured homes use nothing, and a fifth of those may be silent. That error does not even out in a large district, as chance does.
+
+**Test.** `a_home_that_uses_nothing_is_counted_from_its_first_interval_if_its_value_is_fine_or_its_power_zero`, `a_coarse_movement_ends_that_even_across_reboots_and_falls` and `the_margin_holds_if_the_missing_homes_stand_empty`.
+
+**Cost.** A coarse register with an odd offset gives zeros until it first moves, which `one_whose_value_looks_fine_gives_zeros_until_it_first_moves` pins. With 0.5% of two million meters missing, the system's margin grows from about 0.015% of the total to 0.35%.

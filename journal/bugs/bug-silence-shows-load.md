@@ -1,0 +1,13 @@
+# silence-shows-load: whether a meter reported showed its load
+
+**Fixed.** With `--paced-by-use`, a quiet home had no sample near most boundaries, and so no reading. Who reported is public, so anyone could see roughly what the home used.
+
+**How it showed.** With a row for each step of 10 Wh, a day gave 2 of 95 readings at 100 W, 26 at 300 W, 77 at 600 W and all at 1,500 W. With Home Assistant, a steady home under 60 W looked like a device that had hung.
+
+**Cause.** The option fixed the moment of sending, but a sample still had to come within 30 s of each boundary.
+
+**Fix.** [Signs of life](../steady-pace.md): empty lines in CSV, and `--alive-sensor` for Home Assistant.
+
+**Test.** `homes_under_any_load_are_counted_in_the_same_intervals_and_send_at_the_same_moments` has 0, 100 and 1,500 W, five kinds of source, and steps of 1 and 10 Wh. `a_home_that_uses_nothing_has_a_reading_from_one_row_and_empty_lines` runs the program.
+
+**Cost.** Scripts must write the signs. Home Assistant without `--alive-sensor` still runs, with a warning, and then still loses the readings of a home under 60 W whose power does not change at all.
