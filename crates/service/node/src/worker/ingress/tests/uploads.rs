@@ -122,12 +122,15 @@ fn a_gateways_word_that_an_upload_is_late_counts_only_if_the_node_read_it_after_
 }
 
 /// The node stands still from before the cutoff, and the upload is sent a second after it.
+///
+/// Pins a limit: journal/bugs/bug-unmarked-late-upload.md.
 #[test]
-#[should_panic(expected = "known issue: unmarked-late-upload")]
-fn a_late_upload_that_does_not_say_so_is_refused_by_a_node_that_stood_still() {
+fn a_late_upload_that_does_not_say_so_is_counted_only_by_a_node_that_stood_still() {
     play(async |rig| {
         let last_look = rig.ingress.stamp();
         rig.wait(rig.admission.cutoff + 1_000 - rig.worker.now()).await;
-        assert!(!rig.admits(0, false, &last_look).await, "known issue: unmarked-late-upload");
+        assert!(rig.admits(0, false, &last_look).await);
+        assert!(!rig.admits(1, true, &last_look).await, "its gateway has marked it");
+        assert!(!rig.admits(2, false, &rig.ingress.stamp()).await, "the node has run since the cutoff");
     });
 }

@@ -1,0 +1,25 @@
+# Dating uploads by the kernel's stamps
+
+**Current.** It was tried, and is not used.
+
+A node that stood still across a cutoff [counts a late upload that its gateway has not marked](bugs/bug-unmarked-late-upload.md). The kernel stamps what it receives, but merges the segments that wait, and keeps the last stamp.
+So the rule that was tried has two halves. A node counts such an upload only if the stamp is by the cutoff. And from 3 s before the cutoff, a gateway sends nothing more on a connection with an unanswered upload: it opens another, and neither pings nor hangs up.
+It was to stay only if it lost no more readings.
+
+`experiments/upload-stamps.patch` is the prototype, for one cutoff, with switches in the environment. Each figure is one run of the promise check with seed 0, in a debug build, and is how many of 9,867 readings were listed.
+
+| case | without the rule | with it |
+|---|--:|--:|
+| `busy-gateways` | 9,372 | **8,641**, and B10 is broken |
+| `gateways-hang-up` | 9,384 | **8,803**, and B10 is broken |
+| `busy-gateways`, if a new connection must wait for its server, as under TLS | 9,372 | **8,460** |
+
+No run counted a late reading, with the rule or without. `pause-all` has no gateways, so it was run only without the rule, and kept every promise.
+
+My first prototype let bytes that came after the pause overwrite a connection's stamp, and I blamed its losses on that: it listed 9,231 and 8,885. Mending it did not help. I did not find which bytes spoil the stamps in the first two rows, so a better gateway might do better there.
+It could not mend these two:
+
+- **TLS.** A node that stands still cannot finish a handshake, so nothing from the last 3 s reaches it. That is the third row.
+- **A gateway that ends.** `experiments/tcp_stamps.py` sends an upload on time, and reads it only later. If its sender then did nothing, 0 of 20 looked late. After a ping, 20 did. After the sender closed its socket, as the kernel does for any process that ends, 20 did.
+
+So the rule trades a true reading that is counted a little late for on-time readings that are lost for good.
