@@ -14,3 +14,7 @@ A node opened a round for every overdue interval within the notice, and [a long 
 Reports for an interval without a round already waited on the disk, so the limit needed no new way to keep them. 64 is 16 hours of quarter hours, and five times the default notice.
 
 Published rounds stay 10 s to answer meters, which is hundreds of them while a node catches up. So those beyond the newest 64 go as soon as their lists are on disk. The two have separate limits, or published rounds that wait for their lists could keep out the interval whose totals would let them be pruned.
+
+**Measured,** with four real nodes, a notice of 35,002 and 2,000 intervals of 50 ms overdue. They ran as a user of their own, under a cap of 1,200 threads that was first shown to bind, on four busy cores.
+Without the limit all four had died within 6 s, for want of a thread. With it each had 168 to 276 threads for the 33 s of the run, and they published 351 intervals. That run had no readings.
+An outage of 19 hours, as first planned, opens no round for a long time, since nodes then doubt their clocks.
