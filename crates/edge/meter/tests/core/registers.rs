@@ -804,15 +804,16 @@ fn the_first_use_after_a_fall_of_one_step_costs_no_reading() {
     assert_eq!(readings(&mut home, FIRST + 9..FIRST + 11, |it| it), [200, 251]);
 }
 
-/// A sensor shows too little, and says nothing more for a minute. It is right for a moment, and then wrong again.
+/// A sensor says nothing for ten minutes, in which the home uses 900 Wh. It tells of those, and then falls back to its old value.
 #[test]
 fn a_repeat_is_no_second_witness_to_a_wrong_value() {
     let mut home = Home::after(&World::new(), 3, |_| LOAD);
     let Sample { at_ms, uptime_ms, import_wh, .. } = home.registers;
-    let low = (10..=70).step_by(10).map(|second| (second, 900, second > 10));
-    for (second, missing_wh, is_repeat) in low.chain([(80, 0, false), (90, 900, false)]) {
+    home.registers.import_wh += 900;
+    let repeats = (10..=600).step_by(10).map(|second| (second, 0, true));
+    for (second, more_wh, is_repeat) in repeats.chain([(610, 900, false), (620, 0, false)]) {
         let (at_ms, uptime_ms) = (at_ms + second * 1000, uptime_ms + second * 1000);
-        let sample = Sample { at_ms, uptime_ms, import_wh: import_wh - missing_wh, ..home.registers };
+        let sample = Sample { at_ms, uptime_ms, import_wh: import_wh + more_wh, ..home.registers };
         home.meter.sample_with(at_ms, sample, SampleNotes { is_repeat, ..Default::default() }).unwrap();
     }
     let mut read =
