@@ -1,6 +1,6 @@
 # The anchor: a second machine that may only say no
 
-**Current.** [The protocol](../docs/protocol.md#restarts) has the rules. This entry is about the node's side of them.
+**Current.** [The protocol](../docs/protocol.md#restarts) has the rules. This entry is about the node's side of them, and [another](anchor-service.md) about the server.
 
 **Problem.** Beside two liars, [a resumed snapshot](bugs/bug-memory-snapshot.md), [three restores](bugs/bug-booted-together.md) or [an early spare](bugs/bug-early-spare.md) gave an interval two totals.
 Each entry proves that no rule inside a node can do better: all that it remembers goes back with it. The same blindness made [a reboot](bugs/bug-reboot-waits.md) or [a move](bugs/bug-move-waits.md) wait for a person beside two absent operators.
@@ -32,12 +32,15 @@ Now entries are anchored only once an action rests on them, and a notice, which 
 So a worker keeps one more cell, with its life and the anchor's apparent start. Only a machine that peers have cleared begins it. A resumed anchor seems to have started later by the time that it lost, and 2 s of that count as a break.
 A token in the participation record would have done the same, with a new format. Lives are such tokens already.
 
+**`rejoin` must answer for the interval that it names.** It first stopped at the oldest one that it could not recover. On real processes that was a published one which the wiped node had yet to fetch, so it advised a risk that there was no need to take.
+
 **Actions cannot wait without bound.** While the anchor hangs the writer goes on syncing reports, so its queue would grow for ever. After 5 s it drops messages and hangs up on askers, as a bad link would.
 
 ## What it still gets wrong
 
 - **Vouching for a move rests on the anchor's disk.** [The proof](bugs/bug-move-waits.md) that a move or a restart must wait holds again once the anchor forgets, and a restart must not wait. So a wipe, a return to the old machine, two liars and a partition together give two totals, where waiting did not. A test pins that. Vouching for a reboot has no such price, since the rules for witnesses go on.
 - **A late first start still waits** beside two absent operators. To the anchor it looks like a blank spare with an anchor of its own.
+- **An anchor keeps no totals.** If all five signers of an interval go back, and the other two never heard it, only readers hold its totals. The anchors rightly stop a second run, so it stays stuck until `rejoin --accept-risk`. The check's case `restored-three` ends so, and breaks B16 and no other rule.
 - **Recovery needs every head.** It stalls if the node's own last batch was anchored and never sent, if a resumed node has written other batches into its log, or if a liar's lane has forked. `--accept-risk` is then left.
 - **A node that runs for a while without its anchor** leaves that behind unnoticed. Start the anchor again before the node returns to it, so that it vouches for nothing earlier.
 

@@ -66,7 +66,9 @@ pub(crate) async fn obey<E: Runtime>(data_dir: &Path, worker: &Worker<E>) -> Inf
         tokio::time::sleep(PERIOD).await;
         for interval in worker.sitting_out() {
             let (request, refusal) = recovery_files(data_dir, interval);
-            if request.exists() && try_recovery(worker).await.or_else(|why| fs::write(refusal, why)).is_ok() {
+            if request.exists()
+                && try_recovery(worker, interval).await.or_else(|why| fs::write(refusal, why)).is_ok()
+            {
                 let _ = fs::remove_file(request);
             }
             let request = data_dir.join(FOLDER).join(interval.to_string());
@@ -81,12 +83,13 @@ pub(crate) async fn obey<E: Runtime>(data_dir: &Path, worker: &Worker<E>) -> Inf
     }
 }
 
-async fn try_recovery<E: Runtime>(worker: &Worker<E>) -> Result<(), String> {
+async fn try_recovery<E: Runtime>(worker: &Worker<E>, interval: Interval) -> Result<(), String> {
     let deadline = tokio::time::Instant::now() + RECOVERY;
-    let begun =
-        tokio::time::timeout_at(deadline, worker.recover()).await.or(Err("its anchor does not answer"))?;
+    let begun = tokio::time::timeout_at(deadline, worker.recover(interval))
+        .await
+        .or(Err("its anchor does not answer"))?;
     begun.map_err(|why| why.to_string())?;
-    while !worker.sitting_out().is_empty() {
+    while worker.sitting_out().contains(&interval) {
         if tokio::time::Instant::now() > deadline {
             return Err("its peers have not sent all that it had followed; it goes on asking".into());
         }

@@ -184,7 +184,7 @@ impl Host {
     pub fn recover(&self) {
         if let Some((machine, worker)) = self.connect() {
             machine.spawn(async move |_| {
-                log::count("anchor.recoveries_refused", worker.recover().await.is_err().into())
+                log::count("anchor.recoveries_refused", worker.recover(0).await.is_err().into())
             });
         }
     }

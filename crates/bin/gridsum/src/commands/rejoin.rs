@@ -20,7 +20,8 @@ that it has no total for any of them. If any of them is away and can come back, 
 
 const RECOVERED: &str = "\
 The node has fetched from its peers all that its anchor says it had followed, and takes part again. It cannot contradict
-itself. A reading that it had not yet passed, and that few others hold, may be left out.";
+itself. A reading that it had not yet passed, and that few others hold, may be left out.
+If `gridsum status` still shows an interval that it sits out, run this again for that one.";
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -69,7 +69,7 @@ pub(crate) enum Effect {
     ForceSeal,
     /// The host's operator commands it to take part in the open intervals, if it sits out this one.
     Rejoin(Interval),
-    /// The host's operator commands it to recover its lost logs, and accepts no risk.
+    /// The host's operator commands it to recover interval 0, and accepts no risk.
     Recover,
     /// What meters send lies unread for up to this long.
     Busy {
