@@ -28,6 +28,7 @@ A replay checks each signature again. It waits until the database has the calend
 
 - The test that changes each seventh byte of a journal found a restore that succeeded. It was right: the damage lay before the backup's position. But such damage would have waited for the day on which no backup was left. The office now reads the whole journal each day.
 - A new journal at first only added moves. A backup from before it would then have brought back a move that had been undone, so a copy into a later generation begins by clearing them.
+- A statement from [an upgraded database](opening-early-files.md) has its signature on an earlier form. The first replay set every one aside, and would have estimated their homes. It now checks both forms.
 - Neither expected failure restored anything. One never sent the statement that it asked for, and the other deleted two rows. [Both were replaced](replaced-tests.md#restores-that-are-real).
 
 ## What is left

@@ -71,6 +71,18 @@ def test_an_office_on_sqlite_has_the_same_statements_and_invoices(stored):
     assert "Hill" in run(GRIDSUM, "office", "reconcile", "--database", database, codes=(1,))
 
 
+def test_the_journal_restores_statements_that_have_the_early_signature(stored):
+    database, backup, journal = (stored / "sqlite" / name for name in ("office.sqlite", "backup", "office.journal"))
+    with closing(sqlite3.connect(database)) as connection:
+        connection.execute("VACUUM INTO ?", [str(backup)])
+    with closing(sqlite3.connect(backup)) as connection, connection:
+        connection.execute("DELETE FROM statements")
+    run(GRIDSUM, "office", "new-journal", journal, "--database", database)
+    export = [GRIDSUM, "office", "export", "--period", "2025-10-20", "--journal", journal, "--database"]
+    restored = run(*export, backup)
+    assert restored == run(*export, database) and restored.count(",false,statement,") > 100
+
+
 def test_a_statement_that_was_damaged_before_is_named_and_not_billed(stored):
     database = stored / "sqlite/office.sqlite"
     with closing(sqlite3.connect(database)) as connection, connection:

@@ -28,13 +28,19 @@ impl Writer {
     async fn upgrade_from(&mut self, version: &str) -> anyhow::Result<&'static str> {
         match version {
             // Version 5 also knows no journal, and so must not write to this database again.
-            "5" => {
-                sqlx::query(crate::displays::TABLE).execute(self.sql()).await?;
-                Ok("6")
-            }
+            "5" => self.add_tables_of_6().await.map(|()| "6"),
             "2" => self.upgrade_from_2().await.map(|()| "5"),
             _ => bail!("the database has schema {version}, which this version of gridsum does not know"),
         }
+    }
+
+    /// A database of schema 5 may have the first two already.
+    async fn add_tables_of_6(&mut self) -> anyhow::Result<()> {
+        for table in [super::SUPERSEDED, super::notices::TABLE, crate::displays::TABLE] {
+            let sql = table.replace("BYTEA", self.store.engine.blob());
+            sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).execute(self.sql()).await?;
+        }
+        Ok(())
     }
 }
 

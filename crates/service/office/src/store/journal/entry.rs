@@ -8,6 +8,7 @@ use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::billing::SignedStatement;
 use gridsum_protocol::{MeterId, wire};
+use rayon::prelude::*;
 use sqlx::AssertSqlSafe;
 
 /// So many statements are copied in one transaction.
@@ -95,10 +96,19 @@ impl Writer {
         let meters = Vec::from_iter(statements.iter().map(|it| it.statement.meter));
         let rows = enrolments::all_sound(self.enrolments(&meters).await?)?;
         let (statements, mut good) = (Vec::from_iter(&statements), Vec::new());
-        for (signed, check) in statements.iter().zip(judge(period, &statements, &rows).await?) {
+        // One from an upgraded database may have its signature on an earlier form.
+        let as_stored = |signed: &SignedStatement| {
+            let rows = rows.get(&signed.statement.meter)?;
+            let holds = signed.verify_stored(rows.stating(period)?.signing_key)
+                && signed.statement.fits(&period.calendar);
+            holds.then(|| rows.assess(period, &signed.statement))
+        };
+        let checks = judge(period, &statements, &rows).await?.into_par_iter().zip(&statements);
+        let checks: Vec<_> = checks.map(|(check, signed)| check.ok().or_else(|| as_stored(signed))).collect();
+        for (signed, check) in statements.iter().zip(checks) {
             match check {
-                Ok(assessment) => good.push((*signed, assessment)),
-                Err(_) => aside.push((signed.statement.meter, wire::encode_versioned(signed))),
+                Some(assessment) => good.push((*signed, assessment)),
+                None => aside.push((signed.statement.meter, wire::encode_versioned(signed))),
             }
         }
         for (meter, bytes) in aside {
