@@ -57,3 +57,18 @@ The choice goes in the key folder, as `anchor.toml`. An installed `node.toml` is
 `gridsum-lab run` starts one for each operator, apart from the node. `lab prepare` cannot name one unasked, since the plain `gridsum node` would then wait for ever. So a node that `gridsum-lab` runs starts one as its child if its settings name none.
 
 For two live clones the check's switch gives one address to two machines, and chooses for each other host which of them it reaches.
+
+## Results
+
+Each case was played once, with seed 0 and a debug build, on five cores.
+
+| cases | before the worker used its anchor | after |
+|---|---|---|
+| `resumed-with-memory`, `clones-before` | two totals for one interval (the first in a run that a build spoilt) | every rule kept |
+| `clones-within` | every rule kept, so it only guards against a new fault | every rule kept |
+| `spare-early`, `calendar-restored-three`, `reboot-and-two-dead`, `move-and-two-dead` | not played again | every rule kept |
+| `site-restored-*`, `two-sites-restored`, `spare-own-anchor`, `blackout-with-anchors`, the eight `anchors-*`, both `*-far-anchor` | not played | every rule kept |
+| `restored-three` | not played again | one total, and no saved reading lost, but **B16 is broken** |
+
+In `restored-three` all five signers of the first totals go back in time, and the other two never heard of them. The anchors rightly stop a second run, so no machine serves that interval again, and it holds up later ones from `notice_intervals` on.
+An anchor could not mend that without keeping the inclusion lists, 52 bytes a meter. The rule and the case were left as they are.
