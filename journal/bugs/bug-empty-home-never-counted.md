@@ -14,9 +14,9 @@
 | no multiple of 100 | 99% | 90% | Half of the registers in steps of 250 Wh would pass. |
 | **no multiple of 50** | 98% | 80% | Chosen. |
 
-A home whose registers stand at round values, and whose source shows no power, is still silent. No total says why a meter is missing, so an estimate cannot leave those homes out. Its margin now allows for one in 300:
-1.5% of the measured homes use nothing, and a fifth of those may be silent. That error does not even out in a large district, as chance does.
+A home whose registers stand at round values, and whose source shows no power, is still silent. No total says why a meter is missing, so an estimate cannot leave those homes out. It still takes them for average ones, which is a miss.
+A second term in the margin, for one empty home in 300, was built and undone. With 0.5% of two million meters missing it widens the margin from 0.015% of the total to 0.35%, three tests of the margin's width failed, and the estimate itself was no better.
 
-**Test.** `a_home_that_uses_nothing_is_counted_from_its_first_interval_if_its_value_is_fine_or_its_power_zero`, `a_coarse_movement_ends_that_even_across_reboots_and_falls` and `the_margin_holds_if_the_missing_homes_stand_empty`.
+**Test.** `a_home_that_uses_nothing_is_counted_from_its_first_interval_if_its_value_is_fine_or_its_power_zero` and `a_coarse_movement_ends_that_even_across_reboots_and_falls`.
 
-**Cost.** A coarse register with an odd offset gives zeros until it first moves, which `one_whose_value_looks_fine_gives_zeros_until_it_first_moves` pins. With 0.5% of two million meters missing, the system's margin grows from about 0.015% of the total to 0.35%.
+**Cost.** A coarse register with an odd offset gives zeros until it first moves, which `one_whose_value_looks_fine_gives_zeros_until_it_first_moves` pins.

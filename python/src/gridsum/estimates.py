@@ -15,7 +15,6 @@ from .roster import MeterClass, Roster
 _LOW_PERCENT = 90
 _MARGIN_FACTOR = 3
 _MARGIN_MIN_WH = 1500
-_EMPTY_PARTS = 300
 _MEAN_MAX_WH = 4096
 
 
@@ -43,8 +42,7 @@ def with_estimates(table: pd.DataFrame, homes_only: "bool | pd.Series[bool]") ->
     rest = missing - of_districts(missing, has_total)
     added = of_districts(np.floor(mean * missing + 0.5), has_total) + np.floor(mean * rest + 0.5)
     by_chance = (_MARGIN_FACTOR * mean.abs()).clip(lower=_MARGIN_MIN_WH) * np.sqrt(missing * enrolled / counted)
-    if_empty = mean.abs() * np.minimum(missing, enrolled // _EMPTY_PARTS)
-    margin = np.ceil(by_chance) + np.ceil(if_empty) + of_districts(np.ceil((mean * missing).abs()), is_withheld)
+    margin = np.ceil(by_chance) + of_districts(np.ceil((mean * missing).abs()), is_withheld)
     is_given = has_total & ~is_withheld
     # A total does not show industrial meters, and one of those can use as much as a thousand homes.
     has_margin = is_given & ((missing == 0) | homes_only)

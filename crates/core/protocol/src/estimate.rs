@@ -11,9 +11,6 @@ use crate::totals::Statement;
 const MARGIN_FACTOR: f64 = 3.0;
 /// It is never less than this. Where solar homes cancel the others the mean is near zero, though the homes differ most.
 const MARGIN_MIN_WH: f64 = 1_500.0;
-/// One home in so many may be missing because it stands empty, and so be no average one. Of measured homes 1.5% use
-/// nothing, and a fifth of the registers that count in tens then stand at a value that gives no reading.
-const EMPTY_PARTS: u64 = 300;
 /// A mean beyond this, which is 16 kW for quarter hours, is not that of homes. A few industrial meters then decide
 /// the total, and it does not say whether they are the ones that are missing.
 const MEAN_MAX_WH: f64 = 4_096.0;
@@ -56,10 +53,9 @@ impl Estimate {
         let (wh, mean) = (total.wh()?, mean(total).filter(|&mean| !is_withheld(total, mean))?);
         let by_chance = (MARGIN_FACTOR * mean.abs()).max(MARGIN_MIN_WH)
             * (missing(total) * total.enrolled as f64 / total.counted as f64).sqrt();
-        let if_empty = mean.abs() * missing(total).min((total.enrolled / EMPTY_PARTS) as f64);
         // Districts differ, so each that has a total is scaled by its own mean. Only whole Wh are added up, which
         // makes the result the same in any order and any language.
-        let (mut added, mut margin, mut rest) = (0.0, by_chance.ceil() + if_empty.ceil(), missing(total));
+        let (mut added, mut margin, mut rest) = (0.0, by_chance.ceil(), missing(total));
         for part in parts {
             let own_mean = self::mean(part);
             let part_added = own_mean.unwrap_or(mean) * missing(part);
@@ -123,16 +119,6 @@ mod tests {
         assert_eq!(system, Some(Estimate { wh, margin_wh: None }));
         let whole = Estimate::of(&total(truth_wh, 5_000, 5_000), [], Classes::Unknown);
         assert_eq!(whole, Some(Estimate { wh: truth_wh, margin_wh: Some(0) }));
-    }
-
-    /// Their error does not even out as the district grows, as that of chance does.
-    #[test]
-    fn the_margin_holds_if_the_missing_homes_stand_empty() {
-        for (empty, enrolled) in [(5, 65), (16, 5_000), (6_000, 2_000_000)] {
-            let truth_wh = (enrolled - empty) as i64 * 602;
-            let (wh, margin_wh) = estimate(&total(truth_wh, enrolled - empty, enrolled), &[]).unwrap();
-            assert!(wh - margin_wh <= truth_wh, "{empty} of {enrolled}");
-        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 import { isLow } from "./outage.js";
 
-const [MARGIN_FACTOR, MARGIN_MIN_WH, EMPTY_PARTS, MEAN_MAX_WH] = [3, 1500, 300, 4096];
+const [MARGIN_FACTOR, MARGIN_MIN_WH, MEAN_MAX_WH] = [3, 1500, 4096];
 
 /**
  * `parts` are the system's districts. It gives `wh` and `marginWh`, or else the reason why it is `withheld`.
@@ -13,8 +13,7 @@ export function estimate(total, parts = [], homesOnly = false) {
   const withheld = whyWithheld(total, mean);
   if (withheld) return { withheld };
   const byChance = Math.max(MARGIN_FACTOR * Math.abs(mean), MARGIN_MIN_WH) * Math.sqrt((missing(total) * total.enrolled) / total.counted);
-  const ifEmpty = Math.abs(mean) * Math.min(missing(total), Math.floor(total.enrolled / EMPTY_PARTS));
-  let [added, marginWh, rest] = [0, Math.ceil(byChance) + Math.ceil(ifEmpty), missing(total)];
+  let [added, marginWh, rest] = [0, Math.ceil(byChance), missing(total)];
   for (const part of parts) {
     const partMean = part.wh === null ? mean : meanOf(part);
     const partAdded = partMean * missing(part);
