@@ -2,7 +2,7 @@
 
 **Fixed.** Strangers at 6,000 addresses took a mirror to 2.6 GB, where its bounds add up to under 1 GB.
 
-**How it showed.** `tests/reproductions/readers/besieged.py` plays the lab's siege against one mirror and one gateway, with trailers, unfinished headers, stalled sums and 500 newcomers a second.
+**How it showed.** `tests/reproductions/besieged.py` plays the lab's siege against one mirror and one gateway, with trailers, unfinished headers, stalled sums and 500 newcomers a second.
 A committee of four has 20,000 meters. All share three cores of a busy machine for 75 s, and an auditor with no token asks only that mirror.
 
 | addresses | programs | mirror, MiB | gateway, MiB | audits that finished |

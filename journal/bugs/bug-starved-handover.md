@@ -17,7 +17,7 @@ With all of that link it takes half of a meter's requests, and the meter still f
 `a_meter_follows_a_rotation_though_a_flood_takes_every_short_request_and_half_of_the_rest` fail without the fix. `only_a_flood_of_whole_requests_from_forged_addresses_takes_a_meters_place` and
 `pieces_get_what_other_answers_leave_of_the_link` test the new queue. The first reproduction now counts 50, 50 and 50.
 
-`tests/reproductions/meters/rotations_under_siege.py` plays this together with [a slow link](bug-slow-link-handover.md) and [a hostile card](bug-card-stops-gateways.md). Seven real nodes rotate twice, with intervals of 24 s and a notice of ten.
+`tests/reproductions/rotations_under_siege.py` plays this together with [a slow link](bug-slow-link-handover.md) and [a hostile card](bug-card-stops-gateways.md). Seven real nodes rotate twice, with intervals of 24 s and a notice of ten.
 A stranger sends each of them and the gateway 6,200 requests a second, 31 million in all. Ten of 56 meters have a round trip of 7 s, and one card has a long name with escapes and an odd upload URL that never answers.
 All 24 totals were exact and counted all 56, in one run before meters [needed three sources](bug-rival-handover-takes-meters.md) and in one after. The last meter knew of each epoch within four intervals before, and within six after. It takes eleven minutes, so CI does not play it.
 

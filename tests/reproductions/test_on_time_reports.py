@@ -4,21 +4,21 @@ from known_issues import reproduce
 
 
 def test_reports_that_lie_in_the_sockets_of_starting_nodes_count_and_late_ones_do_not():
-    reproduce("disks/on_time_reports.py", "start")
+    reproduce("on_time_reports.py", "start")
 
 
 def test_reports_that_lie_in_the_sockets_of_paused_nodes_count_and_late_ones_do_not():
-    reproduce("disks/on_time_reports.py", "pause")
+    reproduce("on_time_reports.py", "pause")
 
 
 def test_an_upload_that_a_pause_cuts_short_is_late_as_a_whole_and_costs_no_other_report():
     """Pins a limit: journal/bugs/bug-long-pause-overflows-socket.md."""
-    reproduce("disks/on_time_reports.py", "cut")
+    reproduce("on_time_reports.py", "cut")
 
 
 def test_a_start_does_not_wait_for_the_rest_of_the_filesystem():
-    reproduce("disks/on_time_reports.py", "syncfs")
+    reproduce("on_time_reports.py", "syncfs")
 
 
 def test_a_flood_does_not_overflow_the_socket_of_a_starting_node():
-    reproduce("disks/on_time_reports.py", "flood")
+    reproduce("on_time_reports.py", "flood")

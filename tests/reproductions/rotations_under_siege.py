@@ -4,18 +4,23 @@
 Every meter must be in every total, from before the first rotation until after the second. It takes eleven minutes,
 wants three cores that are not overloaded, and needs `cc`. So CI does not play it:
 
-    python3 tests/reproductions/meters/rotations_under_siege.py
+    .tools/venv/bin/python tests/reproductions/rotations_under_siege.py
 """
 
 import asyncio
 import json
+import re
 import socket
 import threading
 import time
 from collections import Counter
 from pathlib import Path
 
-import deployment as d
+import p1
+from launcher import ALL, GATEWAY_PORT, WORK, by_ceremony, finish, isolate, log, port, run, start, upload_port
+
+# isort: split
+import wire
 
 METERS = range(1, 57)
 SLOW_DIRECT, SLOW_BY_GATEWAY, BY_GATEWAY = range(1, 7), range(7, 11), range(11, 21)
@@ -91,62 +96,69 @@ class Detour:
         self.loop.call_later(ROUND_TRIP_S / 2, self.outer.sendto, self.inner[meter].recv(2048), meter)
 
 
-def hostile_card(operator):
-    """A ceremony allows it. Its name is long and redraws a screen, and its upload URL is odd and never answers."""
-    if operator == 7:
-        return {
-            "--name": "Operator7\x1b[2J\u202e" + "x" * 60,
-            "--upload-url": f"http://127.0.0.1:{TARPIT_PORT}/]:[/../~",
-        }
-    return {}
+# A ceremony allows it. Its name is long and redraws a screen, and its upload URL is odd and never answers.
+HOSTILE_CARD = {
+    "--name": "Operator7\x1b[2J\u202e" + "x" * 60,
+    "--upload-url": f"http://127.0.0.1:{TARPIT_PORT}/]:[/../~",
+}
 
 
 def make(m, now):
     # One Wh comes a second before the rest, or this would be a register with coarse steps.
-    since = now - town.interval / 2
+    since = now - town.interval_s / 2
     wh = 10**6 + (WH - 1) * town.under_way(since) + town.under_way(since + 1) + 7
-    values = {"0-0:96.1.1": f"{m:032}", "0-0:1.0.0": d.p1_time(now), "1-0:1.8.1": d.kwh(wh)}
-    return d.telegram("dsmr-5.0.txt", values)
+    values = {"0-0:96.1.1": f"{m:032}", "0-0:1.0.0": p1.timestamp(now), "1-0:1.8.1": p1.kwh(wh)}
+    return p1.telegram("dsmr-5.0.txt", values)
 
 
 def rotate(epoch):
-    commands = [d.start(f"rotate{o}", f"gridsum ceremony rotate --dir operator{o} --wait 2m") for o in d.OPERATORS]
-    assert not any(command.wait() for command in commands), d.log("rotate1")
+    commands = [start(f"rotate{o}", f"gridsum ceremony rotate --dir operator{o} --wait 2m") for o in ALL]
+    assert not any(command.wait() for command in commands), log("rotate1")
     committee = next(Path("operator1/keys").glob(f"epoch-{epoch}-*.toml"))
-    holds_from = json.loads(d.run(f"gridsum epoch wait {committee} --wait 180 --json").stdout)["holds_from"]
+    holds_from = json.loads(run(f"gridsum epoch wait {committee} --wait 180 --json").stdout)["holds_from"]
     print(f"epoch {epoch} is adopted, and holds from interval {holds_from}")
     return holds_from
 
 
+def total(interval):
+    """The district's verified total, as its Wh and its count of meters. The Wh are None if it was refused."""
+    text = run(f"gridsum totals --interval {interval} --wait 120 --district Harbour --json", must=False).stdout
+    wh = re.search(r'"net_wh": ?(-?\d+)', text)
+    return wh and int(wh[1]), int(re.search(r'"counted_meters": ?(\d+)', text)[1])
+
+
 def count(intervals):
     for k in intervals:
-        town.wait_until(k, town.cutoff)
-        totals[k] = town.total(k)
-        epochs = Counter(d.log(f"meter{m}").count("learned of a new committee") for m in METERS)
+        town.sleep_until(town.close(k) + town.cutoff_s, must=False)
+        totals[k] = total(k)
+        epochs = Counter(log(f"meter{m}").count("learned of a new committee") for m in METERS)
         print(f"interval {k}: {totals[k][0]} Wh over {totals[k][1]} meters; meters by newest epoch: {dict(epochs)}")
 
 
+isolate()
 tarpit = socket.create_server(("127.0.0.1", TARPIT_PORT))
-town = d.Deployment(meters=len(METERS), interval=24, cutoff=22, notice=10, card=hostile_card)
-town.start_gateway()
-ports = [d.GATEWAY_PORT, *map(town.port, d.OPERATORS)]
+town = by_ceremony(len(METERS), interval_s=24, cutoff_s=22, lead_s=15, terms="--notice 10", cards={7: HOSTILE_CARD})
+town.start(ALL[:6])
+town.start([7], GRIDSUM_NODE_UPLOAD_LISTEN=f"127.0.0.1:{upload_port(7)}", GRIDSUM_NODE_FORWARDED="true")
+town.await_ready()
+town.start_gateway("--tokens tokens.toml")
+ports = [GATEWAY_PORT, *map(port, ALL)]
 loop = asyncio.new_event_loop()
 detours = [Detour(loop, port) for port in ports]
 threading.Thread(target=loop.run_forever, daemon=True).start()
 
 Path("flood.c").write_text(FLOOD)
 Path("slow.c").write_text(SLOW_LINK)
-d.run("cc -O2 -o flood flood.c")
-d.run(f"cc -O2 -shared -fPIC -DDETOUR={DETOUR} -o slow.so slow.c -ldl")
-version = json.loads(Path("meter1/key.json").read_text())["version"]
-floods = [d.start(f"flood{port}", f"./flood {version} {port}") for port in ports]
+run("cc -O2 -o flood flood.c")
+run(f"cc -O2 -shared -fPIC -DDETOUR={DETOUR} -o slow.so slow.c -ldl")
+floods = [start(f"flood{port}", f"./flood {wire.VERSION} {port}") for port in ports]
 
-d.serve_p1(METERS, make, seconds=1200)
+p1.serve(METERS, make, seconds=1200)
 for m in METERS:
-    route = f"--gateway coap://127.0.0.1:{d.GATEWAY_PORT}" * (m in SLOW_BY_GATEWAY or m in BY_GATEWAY)
+    route = f"--gateway coap://127.0.0.1:{GATEWAY_PORT}" * (m in SLOW_BY_GATEWAY or m in BY_GATEWAY)
     route += " --no-direct" * (m in SLOW_BY_GATEWAY or m in BY_GATEWAY[::2])
-    link = {"LD_PRELOAD": f"{d.WORK}/slow.so"} if m in SLOW_DIRECT or m in SLOW_BY_GATEWAY else {}
-    d.start(f"meter{m}", f"gridsum-meter run --dir meter{m} --tcp 127.0.0.1:{8000 + m} {route}", link)
+    link = {"LD_PRELOAD": f"{WORK}/slow.so"} if m in SLOW_DIRECT or m in SLOW_BY_GATEWAY else {}
+    p1.start_meter(m, route, **link)
 
 totals, first = {}, town.under_way(time.time() + 3) + 2
 count([first])
@@ -154,10 +166,10 @@ for epoch in (1, 2):
     holds_from = rotate(epoch)
     count(range(max(totals) + 1, holds_from + epoch))
 
-sent, answered = zip(*(map(int, d.log(f"flood{port}").splitlines()[-1].split()) for port in ports), strict=True)
+sent, answered = zip(*(map(int, log(f"flood{port}").splitlines()[-1].split()) for port in ports), strict=True)
 print(f"the stranger sent {sum(sent)} requests and read {sum(answered)} answers; {delayed.total()} answers were slow")
 assert all(flood.poll() is None for flood in floods) and all(answered), "the flood did not strike"
 assert all(delayed[port] for port in ports), "the slow link did not strike"
 assert tarpit.accept(), "the gateway never tried the hostile card"
-short = {k: total for k, total in totals.items() if total != (WH * len(METERS), len(METERS))}
-d.finish(bool(short), f"{len(totals) - len(short)} of {len(totals)} totals count every meter; the others are {short}")
+short = {k: it for k, it in totals.items() if it != (WH * len(METERS), len(METERS))}
+finish(bool(short), f"{len(totals) - len(short)} of {len(totals)} totals count every meter; the others are {short}")

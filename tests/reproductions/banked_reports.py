@@ -7,19 +7,27 @@ far off. Three more homes have a right clock, and each must get the time and a r
 
 import contextlib
 import socket
-import struct
 import threading
 import time
 
-from deployment import GATEWAY, GATEWAY_PORT, Clock, Deployment, eventually, finish, kwh, log, serve_p1, start, telegram
+import p1
+from launcher import GATEWAY_PORT, by_ceremony, faults, finish, isolate, log, until
+
+# isort: split
+import wire
 
 AHEAD, TAP_PORT = 40, 7400
-town = Deployment(meters=50, interval=6, cutoff=5)
-town.start_gateway()
+
+isolate()
+town = by_ceremony(meters=50, interval_s=6, cutoff_s=5, lead_s=15, terms="--notice 12")
+town.start()
+town.await_ready()
+town.start_gateway("--tokens tokens.toml")
 
 
 def make(meter, now):
-    return telegram("dsmr-2.2.txt", {"0-0:96.1.1": f"{meter:014}", "1-0:1.8.1": kwh(7 * (now - town.zero + 1000))})
+    register = p1.kwh(7 * (now - town.first_close + 1000))
+    return p1.telegram("dsmr-2.2.txt", {"0-0:96.1.1": f"{meter:014}", "1-0:1.8.1": register})
 
 
 def forward(datagram, meter):
@@ -32,10 +40,8 @@ def forward(datagram, meter):
 def listen():
     for _ in range(10_000):
         datagram, meter = tap.recvfrom(2000)
-        # A parcel follows the CoAP header, and is of kind 2. Its report's interval comes behind seven tickets.
-        payload = datagram[14:]
-        if len(payload) > 300 and payload[1] == 2:
-            interval = struct.unpack_from("<Q", payload, 4 + 7 * 8 + 13)[0]
+        if report := wire.request(wire.coap(datagram)[1])[0]:
+            _, interval, _ = wire.subject_of(report)
             if time.time() < town.close(interval) - 30:
                 bank.append(interval)
         threading.Thread(target=forward, args=(datagram, meter), daemon=True).start()
@@ -44,16 +50,15 @@ def listen():
 tap, bank = socket.socket(type=socket.SOCK_DGRAM), []
 tap.bind(("127.0.0.1", TAP_PORT))
 threading.Thread(target=listen, daemon=True).start()
-clock = Clock(ahead_s=AHEAD * town.interval)
-serve_p1(range(1, 7), make)
-ways = ["", f"--gateway coap://127.0.0.1:{GATEWAY_PORT} --no-direct", f"--gateway {GATEWAY} --transport http"]
+p1.serve(range(1, 7), make)
+gateway = f"127.0.0.1:{GATEWAY_PORT}"
+ways = ["", f"--gateway coap://{gateway} --no-direct", f"--gateway http://{gateway} --transport http"]
 for meter, way in enumerate(ways, 1):
-    start(f"meter{meter}", f"gridsum-meter run --dir meter{meter} --tcp 127.0.0.1:{8000 + meter} {way}")
+    p1.start_meter(meter, way)
 for meter in (4, 5, 6):
-    way = f"--gateway coap://127.0.0.1:{TAP_PORT} --timeout 4"
-    start(f"meter{meter}", f"gridsum-meter run --dir meter{meter} --tcp 127.0.0.1:{8000 + meter} {way}", clock.env)
+    p1.start_meter(meter, f"--gateway coap://127.0.0.1:{TAP_PORT} --timeout 4", **faults(AHEAD * town.interval_s))
 
-eventually(lambda: all(": saved" in log(f"meter{meter}") for meter in (1, 2, 3)), seconds=300)
-eventually(lambda: all("stays in the outbox" in log(f"meter{meter}") for meter in (4, 5, 6)), seconds=300)
+until("right clocks have receipts", lambda: all(": saved" in log(f"meter{m}") for m in (1, 2, 3)), 300)
+until("wrong clocks have given up", lambda: all("stays in the outbox" in log(f"meter{m}") for m in (4, 5, 6)), 300)
 assert bank or "check this machine's clock" in log("meter4"), log("meter4")
 finish(bool(bank), f"{len(bank)} reports left over 30 s before their interval closed")

@@ -1,8 +1,6 @@
 """The towns that the campaign is played in. They share no code with `gridsum-lab scenario`."""
 
-import csv
 import random
-from pathlib import Path
 
 INTERVAL_S = 12
 CUTOFF_S = 8
@@ -18,13 +16,14 @@ SPARSE = {"Shuttered": (60, 30), "Eighteen": (18, 18), "Hamlet": (1, 1)}
 # In the towns `rush` and `patchy`, everyone who is on time sends between these two moments.
 RUSH_MS = (CUTOFF_S * 1000 - 2000, CUTOFF_S * 1000 - 400)
 
+# The lines of the lab's meters.csv and readings.csv.
+Meter = tuple[int, str, str]
+Reading = tuple[int, int, int, int, str]
 
-def write(folder: Path, meters: int, intervals: int, habit: str, stretch: int = 1) -> None:
-    """Writes meters.csv and readings.csv. The same arguments always give the same files.
 
-    Every time of sending is multiplied by `stretch`, for a timetable that is so many times as long.
-    """
-    rng = random.Random(meters)
+def make(meters: int, intervals: int, habit: str, stretch: int, seed: int = 0) -> tuple[list[Meter], list[Reading]]:
+    """Every time of sending is multiplied by `stretch`, for a timetable that is so many times as long."""
+    rng = random.Random(meters + (seed << 32))
     if habit == "sparse":
         town = enrol(rng, meters, {name: enrolled for name, (enrolled, _) in SPARSE.items()}, others=8)
     else:
@@ -37,9 +36,7 @@ def write(folder: Path, meters: int, intervals: int, habit: str, stretch: int = 
     if habit == "patchy":
         exact = {number for number, district, _ in town if district in EDGES}
         rows = [row if row[0] in exact else patchy(rng, row) for row in rows]
-    rows = [(number, interval, wh, stretch * send_ms, behaviour) for number, interval, wh, send_ms, behaviour in rows]
-    table(folder / "meters.csv", "meter,district,class", town)
-    table(folder / "readings.csv", "meter,interval,wh,send_ms,behaviour", rows)
+    return town, [(number, interval, wh, stretch * ms, behaviour) for number, interval, wh, ms, behaviour in rows]
 
 
 def enrol(rng, count, sizes, others):
@@ -120,8 +117,3 @@ def thinned(rng, town, rows):
         return number, interval, wh, send_ms, behaviour
 
     return [spoilt(*row) if row[0] in spare else row for row in rows]
-
-
-def table(path, header, rows):
-    with path.open("w", newline="") as file:
-        csv.writer(file, lineterminator="\n").writerows([header.split(","), *rows])

@@ -1,8 +1,13 @@
-"""The campaign's scenarios. Times count from the close of interval 0."""
+"""The campaign's scenarios, in the lab's words for faults. Times count from the close of interval 0.
 
+campaign_cases.py makes cases of this check of them, and scripts/campaign plays them through the lab.
+"""
+
+import math
 from dataclasses import dataclass
+from typing import Any
 
-from workload import CUTOFF_S, INTERVAL_S, PEAK_S
+from campaign_town import CUTOFF_S, INTERVAL_S, PEAK_S
 
 ALL = [1, 2, 3, 4, 5, 6, 7]
 # With the lab's default keys these lead the first two views of interval 0.
@@ -10,12 +15,21 @@ LEADERS = [4, 6]
 OTHERS = [1, 2, 3, 5, 7]
 STRATEGIES = ["equivocate", "bad-sums", "ack-and-drop", "censor", "phantom", "probe", "stall", "flood", "all"]
 STRATEGIES += ["shun", "ambush", "smuggle", "burn"]
+PATHS = {"batched": "--batched", "relayed": "--relayed", "direct": "--direct", "gateways": "--gateways 2"}
+
+# A table [[fault]] of the lab's scenario.toml.
+LabFault = dict[str, Any]
+
+
+def stretch_of(path: str) -> int:
+    """A meter asks a relay only with 10 s or more to the cutoff, so that path plays the timetable at half speed."""
+    return 2 if path == "relayed" else 1
 
 
 @dataclass(frozen=True)
 class Scenario:
     name: str
-    faults: list[dict]
+    faults: list[LabFault]
     intervals: int = 3
     habit: str = "usual"
     # Intervals, each with the time by which its totals must be out.
@@ -26,12 +40,18 @@ class Scenario:
     aims_at: tuple[str, ...] = ()
 
     @property
-    def town(self):
-        return f"{self.habit}-{self.intervals}"
-
-    @property
-    def needs_workers(self):
+    def needs_workers(self) -> bool:
         return any("worker" in fault for fault in self.faults)
+
+    def faults_on(self, path: str) -> list[LabFault]:
+        return [
+            {key: it[key] * stretch_of(path) if key.endswith("_s") else it[key] for key in it} for it in self.faults
+        ]
+
+    def due_on(self, path: str) -> dict[int, float]:
+        """By when each interval's totals must be out. Every interval must have them in the end."""
+        due_s = {interval: stretch_of(path) * at_s + self.grace_s for interval, at_s in self.due_s}
+        return dict.fromkeys(range(self.intervals), math.inf) | due_s
 
 
 def peak(interval):
