@@ -65,4 +65,15 @@ Far operators and slow disks keep the deadline beside liars with anchors that ar
 
 ## Cost
 
-The cost on real processes is yet to be measured.
+Seven nodes and their anchors shared five cores of a busy machine, in the `dev` profile. 20,000 meters sent through relays within 10 s. Runs with anchors and with `GRIDSUM_LAB_NO_ANCHOR` took turns, four of each.
+
+| mean, and range | no anchor | anchor | target |
+|---|--:|--:|--:|
+| a node's CPU, s | 2.18 (2.08 to 2.35) | 2.24 (2.14 to 2.41), 2.6% more | under 5% more |
+| half of the receipts, ms | 547 (539 to 551) | 548 (519 to 580) | under 50 more |
+| 99% of the receipts, ms | 918 (831 to 1,030) | 937 (828 to 1,154) | under 50 more |
+| cutoff to totals, ms | 104 (98 to 115) | 101 (84 to 109) | under 50 more |
+
+Every difference is within the noise. **The targets were set for a round trip of 1 ms, which was not measured.** The anchors were on the loopback, and all folders in memory, since the shared disk was so busy that nodes took 89 s to start.
+By count, about three writes in a row lie before a receipt and about ten before the totals. So each millisecond of round trip and sync should add about 3 and 10 ms.
+The cost is small because a write is a few hundred bytes for each sync, however many reports that covers, and overlaps the sync of the participation record.
