@@ -24,7 +24,10 @@ def fixed_start():
 
 def dropped_if_late():
     for public, known in timings(0):
-        yield NOTICE if public == 0 else END, lambda k, known=known: {NEW if k >= max(known, NOTICE) else OLD}
+        yield (
+            NOTICE if public == 0 else END,
+            lambda k, known=known: {NEW if k >= max(known, NOTICE) else OLD},
+        )
 
 
 def start_fixed_by_a_second_decision():
@@ -53,6 +56,24 @@ def announced_without_waiting_to_be_public():
     return announced_first(wait=-END)
 
 
+def announced_first_with_no_wait_once_public():
+    return announced_first(wait=0)
+
+
+def announced_first_to_a_deafened_meter(wait=NOTICE):
+    """The stall that hides the handover also keeps the meter from asking, as when all nodes are paused."""
+    for (public, heard), taken in product(timings(0), range(END + 1)):
+        if taken >= public + wait:
+            yield (
+                taken + NOTICE,
+                lambda k, heard=heard, taken=taken: {OLD, NEW} if heard <= min(k, taken) else {OLD},
+            )
+
+
+def the_same_with_no_wait():
+    return announced_first_to_a_deafened_meter(wait=0)
+
+
 def announced_first_to_a_slow_meter():
     """It has time for one report before the cutoff, and so for the committee that it believes to be in charge."""
     for start, deals in announced_first():
@@ -65,7 +86,10 @@ def ceded_if_nobody_knew():
         # Once it is public, a meter that deals to the old keys is refused, and deals again at once.
         first = max(min(known, public + 1), NOTICE)
         for other in range(1, known + 1):
-            yield min(max(other, NOTICE), first), lambda k, first=first: {NEW if k >= first else OLD}
+            yield (
+                min(max(other, NOTICE), first),
+                lambda k, first=first: {NEW if k >= first else OLD},
+            )
 
 
 def counted_until(end, known):
@@ -91,6 +115,9 @@ DESIGNS = [
     start_fixed_by_a_second_decision,
     announced_without_waiting_to_be_public,
     announced_first,
+    announced_first_with_no_wait_once_public,
+    announced_first_to_a_deafened_meter,
+    the_same_with_no_wait,
     announced_first_to_a_slow_meter,
     ceded_if_nobody_knew,
     old_keys_count_for_another_notice,

@@ -23,7 +23,7 @@
 | narrow-link | no bug, because the deadline is promised on links that meet the sizing table, and this takes under a fifth of that. The fleet machine that never ended was not looked into: it needs many machines |
 | rows-delay-totals | no bug by itself, because a change is given up 30 s after the cutoff, which leaves 30 s for two liars' views of 8 s and an honest one. Together with a far operator or a hacked tenth it has still not been played |
 | slow-pads-fault | fixed by [waiting-reports-dropped](bugs/bug-waiting-reports-dropped.md) and [unchecked-reports-crowded-out](bugs/bug-unchecked-reports-crowded-out.md): a node without pads keeps every report, and derives those meters' pads first. One that is too slow for that is short of the sizing table's cores. It was not timed with two million meters |
-| short-notice | open as [short-notice](bugs/bug-short-notice.md) |
+| short-notice | fixed as [short-notice](bugs/bug-short-notice.md) |
 | held-back-rotation | fixed by [held-back-rotation](bugs/bug-held-back-rotation.md). That one operator can stop all rotation is open as [one-operator-blocks-rotation](bugs/bug-one-operator-blocks-rotation.md) |
 | forged-hints | fixed by [forged-refusal](bugs/bug-forged-refusal.md) |
 | receipts-starve | fixed by [fleet-slow-verdicts](bugs/bug-fleet-slow-verdicts.md), [slow-rejection](bugs/bug-slow-rejection.md) and [overtaking-copies](bugs/bug-overtaking-copies.md), which also covers questions about a past term |

@@ -20,6 +20,7 @@ ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 M4, BILLING, M0 = (BUILT / "firmware" / f"cortex-{name}.elf" for name in ("m4", "m4-billing", "m0"))
 REPORT, POLL, HANDOVER, BILLING_REQUEST, RELAY, RELAY_POLL, TIME = 0, 1, 4, 5, 6, 7, 8
+ANNOUNCEMENT = 2**31
 OPERATORS = [SigningKey(bytes([number]) * 32) for number in range(1, 8)]
 UTILITY = SigningKey(bytes(32))
 # A report is the first of a group of 32.
@@ -51,9 +52,10 @@ class Committee:
         self.fingerprint = digest("committee", self.terms.encode())
         self.file = sequence(key.sign(self.fingerprint).signature for key in OPERATORS) + self.terms.encode()
 
-    def handover(self, holds_from):
+    def handover(self, holds_from, tag=1):
+        """With `tag` 2 it is the announcement, adopted a notice before that interval."""
         place = u64(self.previous.epoch) + self.previous.fingerprint
-        amendment = digest("amendment", place, u8(1), self.terms.encode())
+        amendment = digest("amendment", place, u8(tag), self.terms.encode())
         adopted = u32(self.previous.epoch) + u64(holds_from - self.terms.notice_intervals)
         summary = self.previous.fingerprint + adopted + bytes(32) + u8(1) + amendment + u32(0) + bytes(32)
         signatures = (u8(n) + key.sign(digest("summary", summary)).signature for n, key in enumerate(OPERATORS, 1))
@@ -155,7 +157,9 @@ class World:
         if request[1] == HANDOVER:
             epoch, offset = struct.unpack_from("<II", request, 2)
             whole = self.handovers.get(epoch, b"")
-            piece = whole[offset:][: len(request) - 10]
+            piece = (
+                b"\1" if not whole and epoch + ANNOUNCEMENT in self.handovers else whole[offset:][: len(request) - 10]
+            )
             return [bytes([VERSION, 4]) + u32(len(whole)) + u32(len(piece)) + piece]
         return []
 

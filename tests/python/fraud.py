@@ -57,10 +57,10 @@ class Amendments:
         self.place = u64(0) + cabal.fingerprint
         self.adoptions = []
 
-    def change(self, remove=(), enrol=(), by=None, backers=(1, 2, 3, 4, 5), backed_in=None, adopters=5):
-        """`enrol` has pairs of a district's name and a row."""
+    def change(self, remove=(), enrol=(), by=None, backers=(1, 2, 3, 4, 5), backed_in=None, adopters=5, tag=0):
+        """`enrol` has pairs of a district's name and a row. With `tag` 4, they overlap those that they replace."""
         rows = sequence(string(name) + sequence([row.encode()]) for name, row in enrol)
-        change = b"\x00" + sequence(map(u64, remove)) + rows
+        change = u8(tag) + sequence(map(u64, remove)) + rows
         signature = (by or self.cabal.utility).sign(digest("amendment", self.place, change)).signature
         return self._adopt(change, b"\x01" + signature, backers, backed_in, adopters)
 

@@ -66,6 +66,20 @@ def test_a_false_adoption_is_refused(complaint, amend):
         roster_of(amendments)
 
 
+@pytest.mark.parametrize(("tag", "has_ended", "passes"), [(4, False, True), (4, True, False), (0, False, False)])
+def test_a_report_under_former_keys_or_a_former_class_passes_only_in_an_overlap(tag, has_ended, passes):
+    interval = Interval(notice_intervals=1)
+    other_class = next(each for each in MeterClass if each != ROWS[3].meter_class)
+    rows = [invented(999)._replace(meter=2), ROWS[3]._replace(meter_class=other_class)]
+    interval.amendments.change(enrol=[("Harbour", row) for row in rows], tag=tag)
+    if has_ended:
+        interval.amendments.change(remove=[999])
+    interval.roster = roster_of(interval.amendments).digest.hex()
+    assert [finding.split(":")[0] for finding in interval.audit().findings] == (
+        [] if passes else ["meter 2", "meter 3"]
+    )
+
+
 def test_a_committee_cannot_sign_a_roster_that_suits_it():
     interval = Interval(notice_intervals=1)
     interval.amendments.change(enrol=[("Harbour", invented(100))])

@@ -102,6 +102,18 @@ def test_adoption():
     assert history.epochs.in_charge(holds_from).terms.epoch == 1
 
 
+def test_overlaps_and_announcements():
+    expected, history = vector("announcements"), History(COMMITTEE)
+    for each in expected["adoptions"]:
+        history.adopt(adoption := Adoption.decode(bytes.fromhex(each["bytes"])))
+        assert adoption.amendments[0].digest.hex() == each["digest"]
+    assert [k for k in range(40) if history.holding_formerly(k) == []] == expected["former_rows_count_in"]
+    first = expected["earliest_first_interval"]
+    assert [history.epochs.in_charge(first + step).terms.epoch for step in (-1, 0)] == [0, 1]
+    with pytest.raises(Invalid, match="another amendment"):
+        Epochs(COMMITTEE).follow(Handover.parse(expected["announcement"]))
+
+
 def test_rosters():
     history = History(COMMITTEE)
     for step in vector("rosters")["steps"]:

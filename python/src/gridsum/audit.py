@@ -1,7 +1,7 @@
 """Whether what a quorum signed is right: steps 4 to 9 of the wire format's audit. There is no I/O here."""
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from itertools import pairwise
 
@@ -62,7 +62,11 @@ class _Tally:
 class Auditor:
     """Checks one verified publication, and notes what is wrong rather than stopping at it."""
 
-    def __init__(self, committee: Committee, publication: Publication) -> None:
+    def __init__(self, committee: Committee, publication: Publication, former: Roster | None = None) -> None:
+        """In an overlap, a meter's row in the `former` roster counts beside its own."""
+        self._former = {
+            meter: row for each in (former.districts if former else ()) for meter, row in each.meters.items()
+        }
         self._committee = committee
         self._publication = publication
         self._interval = publication.signed.summary.interval
@@ -139,7 +143,7 @@ class Auditor:
                     enrolment, stub = district.meters[entry.meter], stubs[entry.report]
                     self._verify_report(stub, entry.meter, enrolment)
                     commitments.append(group.point(stub.commitment))
-                    shift += enrolment.meter_class.shift
+                    shift += stub.meter_class.shift
         self._reports += len(commitments)
         if len(commitments) < sum(map(len, parts)):
             return None
@@ -149,6 +153,12 @@ class Auditor:
         require(stub.meter == meter, "the listed report is another meter's")
         require(stub.epoch == self._committee.terms.epoch, "the listed report is of another epoch")
         require(stub.interval == self._interval, "the listed report is of another interval")
+        if (former := self._former.get(meter, enrolment)) != enrolment:
+            with suppress(Invalid):
+                return self._verify_row(stub, former)
+        return self._verify_row(stub, enrolment)
+
+    def _verify_row(self, stub: Stub, enrolment: Enrolment) -> None:
         require(stub.meter_class == enrolment.meter_class, "the listed report is of another class")
         stub.verify_signature(enrolment.signing_key, self._committee.keyset)
 

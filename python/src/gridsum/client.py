@@ -23,6 +23,7 @@ from .errors import Invalid, Unavailable, UnknownDistrict, require
 from .estimates import with_estimates, with_industry
 from .periods import Per, Time, add_up, around, to_ms, zone_named
 from .receipt import Receipt
+from .registry import derive
 from .source import COMMITTEE_BYTES_MAX, Source
 from .stub import Stub
 from .table import tabulate
@@ -202,9 +203,10 @@ class Client:
             interval = loaded[0].interval if loaded else source.latest()
         committee = source.in_charge(interval)
         publication, history = source.publication(interval), source.history(interval)
-        roster = source.roster(publication, history)
+        first, formerly = source.first_roster(publication, history), history.holding_formerly(interval)
+        roster = derive(first, history.holding(interval))
 
-        auditor = Auditor(committee, publication)
+        auditor = Auditor(committee, publication, None if formerly is None else derive(first, formerly))
         if auditor.check_shape(history, roster):
             lists = [source.entries(publication, slice_index) for slice_index in range(committee.slices)]
             stubs: dict[bytes, Stub] = {}

@@ -106,11 +106,15 @@ class Handover(Record):
         return handover_digest(self.place, self.committee)
 
     def verify(self, outgoing: Committee) -> None:
-        old, new = outgoing.terms, self.committee.terms
         self.adoption.verify(outgoing)
         require(self.adoption.summary.amendment == self.digest, "the operators adopted another amendment")
-        require((new.epoch, new.previous) == (old.epoch + 1, outgoing.fingerprint), "the committee is not the next")
-        require(outgoing.is_early or not self.committee.is_early, "the new committee is in an earlier form")
-        for fixed in ("schedule.first_close_ms", "schedule.interval_ms", "notice_intervals", "first_roster"):
-            require(attrgetter(fixed)(new) == attrgetter(fixed)(old), f"the new committee changes {fixed}")
-        require(set(new.coalition_keys).isdisjoint(old.coalition_keys), "the new committee keeps a coalition key")
+        verify_succession(outgoing, self.committee)
+
+
+def verify_succession(outgoing: Committee, incoming: Committee) -> None:
+    old, new = outgoing.terms, incoming.terms
+    require((new.epoch, new.previous) == (old.epoch + 1, outgoing.fingerprint), "the committee is not the next")
+    require(outgoing.is_early or not incoming.is_early, "the new committee is in an earlier form")
+    for fixed in ("schedule.first_close_ms", "schedule.interval_ms", "notice_intervals", "first_roster"):
+        require(attrgetter(fixed)(new) == attrgetter(fixed)(old), f"the new committee changes {fixed}")
+    require(set(new.coalition_keys).isdisjoint(old.coalition_keys), "the new committee keeps a coalition key")

@@ -2,6 +2,7 @@
 
 use crate::remote::Connection;
 use gridsum_client::reader::Reader;
+use gridsum_protocol::amendment::Overlap;
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::row::utc;
 use serde_json::json;
@@ -16,20 +17,30 @@ pub const SPREAD_PATIENCE: Duration = Duration::from_secs(10);
 pub struct Waiting {
     #[command(flatten)]
     pub connection: Connection,
-    /// How long to wait for the committee to adopt it [default: with seven operators, four intervals and a minute]
+    /// How long to wait for the committee to adopt it [default: with seven operators, four intervals and a minute, and for a handover that again and a notice]
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,
+    /// What the default patience is longer by.
+    #[arg(skip)]
+    delay_ms: u64,
 }
 
 impl Waiting {
     /// By default it outlasts the interval under way, and one in which each liar leads.
     pub fn patience(&self, reader: &Reader) -> Duration {
         let intervals = reader.committee().threshold().faults() as u64 + 2;
-        let usual_ms = reader.committee().schedule().interval_ms.saturating_mul(intervals) + 60_000;
+        let usual_ms =
+            reader.committee().schedule().interval_ms.saturating_mul(intervals) + 60_000 + self.delay_ms;
         Duration::from_millis(self.wait.map_or(usual_ms, |seconds| u64::from(seconds) * 1000))
+    }
+
+    /// Prepares to wait for a second change, which cannot come until after a delay. `--wait` is for both together.
+    pub fn go_on(&mut self, waited: Duration, delay_ms: u64) {
+        self.wait = self.wait.map(|seconds| seconds.saturating_sub(waited.as_secs() as u32));
+        self.delay_ms = delay_ms;
     }
 
     /// Extends the history until it is as wanted. Returns whether that came in time.
@@ -74,6 +85,11 @@ impl Waiting {
                 "Adopted in interval {interval}. It holds from interval {from}, which starts at {}.",
                 utc(history.committee_chain().trusted().schedule().start(from))
             );
+            if adoption.amendments.iter().any(|it| it.overlap() == Overlap::UntilNextChange) {
+                println!(
+                    "The former keys and classes count too, until the next change holds. That is a notice from now or later."
+                );
+            }
         }
     }
 }

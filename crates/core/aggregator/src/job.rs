@@ -95,7 +95,13 @@ impl Job {
                 JobOutcome::Recounted { summed, accumulator }
             }
             Task::ProveConflict(_) => {
-                let stubs = loaded.first_chunk().map(|pair| pair.each_ref().map(|(_, report)| report.stub()));
+                // A device and its replacement may both report in an overlap. Evidence is held against the present row.
+                let is_present =
+                    |(located, report): &Loaded| seat.former_row_of(located.entry.slot, report).is_none();
+                let stubs = loaded
+                    .first_chunk()
+                    .filter(|pair| pair.iter().all(is_present))
+                    .map(|pair| pair.each_ref().map(|(_, report)| report.stub()));
                 JobOutcome::ConflictProved(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
             }
             Task::Serve { to, request, .. } => {

@@ -6,7 +6,7 @@ use gridsum_protocol::answer::Notice;
 use gridsum_protocol::committee::{Committee, CommitteeError};
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::lane::{Scope, Slot};
-use gridsum_protocol::report::Header;
+use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::slice_roster::{ServedMeter, SliceRoster};
 use gridsum_protocol::{Interval, MeterId, Slice, Threshold};
@@ -24,6 +24,8 @@ pub struct Seat {
     pub roster: Arc<ServedRoster>,
     /// The pads that it shares with them.
     pub keyring: Keyring,
+    /// In an overlap, a seat for the rows that have been replaced and still count. A meter has one place for both.
+    pub former: Option<Arc<Seat>>,
     share_key: ShareKey,
 }
 
@@ -56,7 +58,42 @@ impl Seat {
         let (roster, exchange_keys) = roster.split_off_exchange_keys();
         let (roster, keyring) = (Arc::new(roster), Keyring::new(exchange_keys));
         let share_key = ShareKey::new(committee.threshold(), operator);
-        Ok(Self { committee, me: Peer { operator, slice }, secrets, roster, keyring, share_key })
+        Ok(Self {
+            committee,
+            me: Peer { operator, slice },
+            secrets,
+            roster,
+            keyring,
+            former: None,
+            share_key,
+        })
+    }
+
+    /// Lets the rows count that [`SliceRoster::replaced_in`] has found.
+    pub fn with_former(self, replaced: SliceRoster) -> Result<Self, CommitteeError> {
+        let former = Self::with_slice(self.committee.clone(), replaced, self.secrets.clone(), self.me.slice)?;
+        Ok(Self { former: Some(Arc::new(former)), ..self })
+    }
+
+    /// The seat and the slot of a meter's former row, if it has one that counts.
+    pub fn former_row(&self, slot: Slot) -> Option<(&Seat, Slot)> {
+        let former = self.former.as_deref()?;
+        Some((former, former.roster.slot(self.roster.meter(slot).meter)?))
+    }
+
+    /// The same, if a report is under that row. Unless the two rows have one key, that takes a signature's check.
+    pub fn former_row_of(&self, slot: Slot, report: &Report) -> Option<(&Seat, Slot)> {
+        self.former_row(slot).filter(|(former, former_slot)| {
+            let row = former.roster.meter(*former_slot);
+            row.class == report.header().class
+                && (row.signing_key == self.roster.meter(slot).signing_key
+                    || report.claim(row.signing_key).verify(&self.committee.keyset()))
+        })
+    }
+
+    /// The seat and the slot of the row that a report is judged by.
+    pub(crate) fn row_of(&self, slot: Slot, report: &Report) -> (&Seat, Slot) {
+        self.former_row_of(slot, report).unwrap_or((self, slot))
     }
 
     /// `n` and `f`.
@@ -86,7 +123,12 @@ impl Seat {
             return Err(Notice::WrongEpoch);
         }
         let slot = self.find(header.meter)?;
-        if self.roster.meter(slot).class == header.class { Ok(slot) } else { Err(Notice::WrongClass) }
+        let fits = |(seat, slot): (&Seat, Slot)| seat.roster.meter(slot).class == header.class;
+        if fits((self, slot)) || self.former_row(slot).is_some_and(fits) {
+            Ok(slot)
+        } else {
+            Err(Notice::WrongClass)
+        }
     }
 
     /// Finds a meter that this worker serves.
@@ -100,6 +142,7 @@ impl Seat {
     /// Derives a meter's pads now, if they are not yet known, so that its report need not wait for it.
     pub fn warm(&self, slot: Slot) {
         self.keyring.pads(self, slot);
+        self.former_row(slot).into_iter().for_each(|(former, slot)| former.warm(slot));
     }
 
     /// This operator's share of a report. `None` if the dealing is malformed.

@@ -1,4 +1,5 @@
-//! An amendment: a change to the roster, or the next committee.
+//! An amendment: a change to the roster, the end of its overlap, the announcement of the next committee, or the
+//! handover to it.
 //!
 //! Amendments form one hash chain that starts at the first committee file. So a signature is good for one place
 //! in one deployment's history, and a decision that names an amendment adopts all that lead up to it.
@@ -14,7 +15,7 @@ use alloc::boxed::Box;
 use alloc::string::String;
 use alloc::vec;
 use alloc::vec::Vec;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 
 /// No amendment's encoding is longer, so that each fits in one message between workers.
 pub const AMENDMENT_BYTES_MAX: usize = 3 << 19;
@@ -22,15 +23,16 @@ pub const AMENDMENT_BYTES_MAX: usize = 3 << 19;
 pub const RUN_AMENDMENTS_MAX: usize = 128;
 /// What the rows of one amendment may take.
 const ROWS_BYTES_MAX: usize = AMENDMENT_BYTES_MAX - 1024;
+/// The tag of rows that overlap. It comes after those of [`Change`].
+const OVERLAPPING_ROWS: u8 = 4;
 
 /// One signed link of the chain. Its signatures are still to be checked.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[borsh(init = name)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Amendment {
     place: Place,
     change: Change,
+    overlap: Overlap,
     warrant: Warrant,
-    #[borsh(skip)]
     digest: Hash,
 }
 
@@ -40,19 +42,33 @@ impl Amendment {
         Self::new(place, Change::Committee(Box::new(next)), Warrant::None)
     }
 
-    /// Signs rows for a place in the chain, as the utility. A committee is left unsigned.
+    /// The amendment that fixes the next committee for good, but not its first interval. It needs no signature either.
+    pub fn announcing(place: Place, next: CommitteeFile) -> Self {
+        Self::new(place, Change::Announcement(Box::new(next)), Warrant::None)
+    }
+
+    /// The amendment that ends an overlap, if no other change comes to do so.
+    pub fn ending_overlap(place: Place) -> Self {
+        Self::new(place, Change::OverlapEnd, Warrant::None)
+    }
+
+    /// Signs rows that do not overlap for a place in the chain, as the utility. Any other change is left unsigned.
     pub fn sign(place: Place, change: Change, utility: &SigningKey) -> Self {
-        let digest = Self::digest_of(&place, &change);
-        let warrant = match change {
-            Change::Committee(_) => Warrant::None,
-            Change::Roster(_) => Warrant::Utility(utility.sign(&digest)),
-        };
-        Self { place, change, warrant, digest }
+        match change {
+            Change::Roster(rows) => Self::sign_rows(place, rows, Overlap::None, utility),
+            other => Self::new(place, other, Warrant::None),
+        }
+    }
+
+    /// Signs rows for a place in the chain, as the utility.
+    pub fn sign_rows(place: Place, rows: RosterChange, overlap: Overlap, utility: &SigningKey) -> Self {
+        let unsigned = Self::assemble(place, Change::Roster(rows), overlap, Warrant::None);
+        Self { warrant: Warrant::Utility(utility.sign(&unsigned.digest)), ..unsigned }
     }
 
     /// Puts together an amendment that was signed earlier.
     pub fn new(place: Place, change: Change, warrant: Warrant) -> Self {
-        Self { digest: Self::digest_of(&place, &change), place, change, warrant }
+        Self::assemble(place, change, Overlap::None, warrant)
     }
 
     /// Names it in a decision, and in the amendment after it.
@@ -75,13 +91,18 @@ impl Amendment {
         &self.change
     }
 
+    /// What becomes of the rows that it replaces.
+    pub fn overlap(&self) -> Overlap {
+        self.overlap
+    }
+
     /// Who stands behind it.
     pub fn warrant(&self) -> &Warrant {
         &self.warrant
     }
 
-    /// Checks all but its place, given the newest committee that has been adopted. Returns the next committee,
-    /// if it brings one. A full list of meters takes a fifth of a second.
+    /// Checks all but its place, given the committee that it [rests on](crate::history::History::basis_of). Returns
+    /// the next committee, if it brings one. A full list of meters takes a fifth of a second.
     pub fn check(&self, newest: &Committee) -> Result<Option<Committee>, AmendmentError> {
         self.check_warrant(newest)?;
         if wire::encode(self).len() >= AMENDMENT_BYTES_MAX {
@@ -89,7 +110,8 @@ impl Amendment {
         }
         match &self.change {
             Change::Roster(change) => change.check().map(|()| None),
-            Change::Committee(file) => Ok(Some(newest.succeeded_by(file)?)),
+            Change::OverlapEnd => Ok(None),
+            Change::Committee(file) | Change::Announcement(file) => Ok(Some(newest.succeeded_by(file)?)),
         }
     }
 
@@ -99,28 +121,69 @@ impl Amendment {
             (Change::Roster(_), Warrant::Utility(signature)) => {
                 newest.terms().utility.verify(&self.digest, signature)
             }
-            (Change::Committee(_), Warrant::None) => true,
+            (Change::Committee(_) | Change::Announcement(_) | Change::OverlapEnd, Warrant::None) => true,
             _ => false,
         };
         if holds { Ok(()) } else { Err(AmendmentError::Unsigned) }
     }
 
-    fn digest_of(place: &Place, change: &Change) -> Hash {
-        match change {
-            Change::Committee(file) => Self::digest_of_handover(place, file),
-            Change::Roster(_) => wire::digest("gridsum/1 amendment", &(place, change)),
-        }
+    fn assemble(place: Place, change: Change, overlap: Overlap, warrant: Warrant) -> Self {
+        let digest = match &change {
+            Change::Committee(file) => Self::digest_of_committee(&place, Step::Handover, file),
+            Change::Announcement(file) => Self::digest_of_committee(&place, Step::Announcement, file),
+            _ => wire::digest("gridsum/1 amendment", &(place, Tagged(&change, overlap))),
+        };
+        Self { place, change, overlap, warrant, digest }
     }
 
     /// It leaves out the members' signatures. A member can make many, and could otherwise give each operator another
     /// file, so that no five signed for the same amendment.
-    pub(crate) fn digest_of_handover(place: &Place, file: &CommitteeFile) -> Hash {
-        wire::digest("gridsum/1 amendment", &(place, 1u8, &file.terms))
+    pub(crate) fn digest_of_committee(place: &Place, step: Step, file: &CommitteeFile) -> Hash {
+        wire::digest("gridsum/1 amendment", &(place, step as u8, &file.terms))
     }
+}
 
-    fn name(&mut self) {
-        self.digest = Self::digest_of(&self.place, &self.change);
+impl BorshSerialize for Amendment {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.place, Tagged(&self.change, self.overlap), &self.warrant).serialize(writer)
     }
+}
+
+impl BorshDeserialize for Amendment {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (place, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (change, overlap) = match tag {
+            OVERLAPPING_ROWS => {
+                (Change::Roster(RosterChange::deserialize_reader(reader)?), Overlap::UntilNextChange)
+            }
+            _ => (borsh::de::EnumExt::deserialize_variant(reader, tag)?, Overlap::None),
+        };
+        Ok(Self::assemble(place, change, overlap, Warrant::deserialize_reader(reader)?))
+    }
+}
+
+/// A change as it is encoded, with the overlap in its tag.
+struct Tagged<'a>(&'a Change, Overlap);
+
+impl BorshSerialize for Tagged<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self(Change::Roster(rows), Overlap::UntilNextChange) => {
+                (OVERLAPPING_ROWS, rows).serialize(writer)
+            }
+            Self(change, _) => change.serialize(writer),
+        }
+    }
+}
+
+/// For how long a meter's former row counts beside one that gives it new keys or another class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overlap {
+    /// Not at all. If a stall hides the change, the meter's readings are lost until someone hears of it.
+    None,
+    /// Until the next change holds. Nobody votes for that without the totals which adopted this one, so whoever must
+    /// switch the meter over has a whole notice, however long a stall has been.
+    UntilNextChange,
 }
 
 /// A place in the chain.
@@ -142,12 +205,23 @@ pub enum Change {
     Roster(RosterChange),
     /// Hands over to the next epoch's committee.
     Committee(Box<CommitteeFile>),
+    /// Says which committee the next handover will be to, so that meters can deal to it though a stall hides that.
+    Announcement(Box<CommitteeFile>),
+    /// Changes nothing, and so only ends an [`Overlap`].
+    OverlapEnd,
+}
+
+/// The two amendments that name a committee, by their tags in a [`Change`].
+#[derive(Clone, Copy)]
+pub(crate) enum Step {
+    Handover = 1,
+    Announcement = 2,
 }
 
 /// The signatures that an amendment needs. Its digest leaves them out, so nobody can make rivals by varying them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Warrant {
-    /// For a committee, which the operators alone decide on.
+    /// For all but rows, which the operators alone decide on.
     None,
     /// For a roster change: the utility's, on the amendment's digest.
     Utility(Signature),
@@ -256,6 +330,9 @@ pub enum AmendmentError {
     /// Not a committee that can come next.
     #[error("the next committee file cannot be used: {0}")]
     Committee(#[from] CommitteeError),
+    /// An announcement or a handover that the history has no room for.
+    #[error("a committee is announced once, and the next handover is to it and more than a notice later")]
+    OutOfTurn,
     /// The totals that are said to adopt it do not verify.
     #[error("the proof of adoption is bad: {0}")]
     Proof(#[from] TotalsError),

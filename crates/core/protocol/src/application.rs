@@ -3,7 +3,7 @@
 //! A node keeps one application, the newest. It is no part of the history, and gives the utility no power: the rows
 //! are adopted only with a [certificate](crate::certificate).
 
-use crate::amendment::{Amendment, AmendmentError, Change, Place, RUN_AMENDMENTS_MAX, RosterChange};
+use crate::amendment::{Amendment, AmendmentError, Overlap, Place, RUN_AMENDMENTS_MAX, RosterChange};
 use crate::committee::Committee;
 use crate::keys::{Signature, SigningKey};
 use crate::{Hash, UnixMs, wire};
@@ -29,8 +29,19 @@ pub struct Application {
 }
 
 impl Application {
-    /// Signs each piece of a change as an amendment from `head` on, and applies for them all.
+    /// Does what [`Self::sign_with`] does, for rows that do not overlap.
     pub fn sign(
+        issued_ms: UnixMs,
+        head: Place,
+        pieces: impl IntoIterator<Item = RosterChange>,
+        utility: &SigningKey,
+    ) -> (Self, Vec<Amendment>) {
+        Self::sign_with(Overlap::None, issued_ms, head, pieces, utility)
+    }
+
+    /// Signs each piece of a change as an amendment from `head` on, and applies for them all.
+    pub fn sign_with(
+        overlap: Overlap,
         issued_ms: UnixMs,
         head: Place,
         pieces: impl IntoIterator<Item = RosterChange>,
@@ -39,7 +50,7 @@ impl Application {
         let mut run: Vec<Amendment> = Vec::new();
         for piece in pieces {
             let place = run.last().map_or(head, Amendment::next_place);
-            run.push(Amendment::sign(place, Change::Roster(piece), utility));
+            run.push(Amendment::sign_rows(place, piece, overlap, utility));
         }
         let digests = run.iter().map(Amendment::digest).collect();
         let mut application = Self { issued_ms, head, run: digests, signature: Signature([0; 64]) };

@@ -1,10 +1,10 @@
 //! The committee chain: which committee is in charge of which interval, as anyone can verify from one committee file.
 
-use crate::amendment::{Amendment, AmendmentError, Place};
+use crate::amendment::{Amendment, AmendmentError, Place, Step};
 use crate::committee::{Committee, CommitteeFile};
 use crate::datagram::{Response, Wanted};
 use crate::totals::SignedSummary;
-use crate::{Bytes, Interval, Shared, UnixMs, wire};
+use crate::{Bytes, Hash, Interval, Shared, UnixMs, wire};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::ops::RangeInclusive;
@@ -22,6 +22,8 @@ const READER_SLOW_MS: u64 = 60_000;
 pub struct CommitteeChain {
     trusted: Shared<Committee>,
     later: Vec<Epoch>,
+    /// The committee that is to come after the newest, with the earliest interval that it could be in charge of.
+    announced: Option<Epoch>,
 }
 
 #[derive(Clone, Debug)]
@@ -33,19 +35,73 @@ struct Epoch {
     encoded: Bytes,
 }
 
+impl Epoch {
+    fn new(from: Interval, handover: Handover) -> Result<Self, AmendmentError> {
+        let committee = Shared::new(Committee::new(handover.committee.clone())?);
+        let encoded = wire::encode(&handover).into();
+        Ok(Self { from, committee, handover: Shared::new(handover), encoded })
+    }
+}
+
 impl CommitteeChain {
     /// Starts from a committee of any epoch. Nothing from before that epoch will verify.
     pub fn new(trusted: Shared<Committee>) -> Self {
-        Self { trusted, later: Vec::new() }
+        Self { trusted, later: Vec::new(), announced: None }
     }
 
     /// Adds the next epoch.
     pub fn extend(&mut self, handover: Handover) -> Result<(), AmendmentError> {
-        let from = handover.verify(self.newest(), self.later.last().map_or(0, |epoch| epoch.from))?;
-        let committee = Shared::new(Committee::new(handover.committee.clone())?);
-        let encoded = wire::encode(&handover).into();
-        self.later.push(Epoch { from, committee, handover: Shared::new(handover), encoded });
+        let from = handover.verify(self.newest(), self.newest_since())?;
+        self.later.push(Epoch::new(from, handover)?);
+        self.announced = None;
         Ok(())
+    }
+
+    /// Notes which committee the next epoch will have.
+    pub fn announce(&mut self, announcement: Handover) -> Result<(), AmendmentError> {
+        let earliest = announcement.verify_announcement(self.newest(), self.newest_since())?;
+        self.announced = Some(Epoch::new(earliest, announcement)?);
+        Ok(())
+    }
+
+    /// Each handover, and then the announcement if there is one: all that a copy of this chain needs.
+    pub fn proofs(&self) -> impl Iterator<Item = &Handover> {
+        self.later.iter().chain(&self.announced).map(|epoch| &*epoch.handover)
+    }
+
+    /// Adds the next of another chain's [`Self::proofs`].
+    pub fn add_proof(&mut self, proof: Handover) -> Result<(), AmendmentError> {
+        if proof.is(Step::Announcement) { self.announce(proof) } else { self.extend(proof) }
+    }
+
+    /// Names how far the chain has come: the announcement's amendment, or else the newest committee.
+    pub fn tip(&self) -> Hash {
+        let announcement = self.announced.as_ref().and_then(|it| it.handover.adoption.summary.amendment);
+        announcement.unwrap_or(self.newest().fingerprint())
+    }
+
+    /// The committee that is announced and has not been handed over to, with the earliest that could be its first interval.
+    pub fn announced(&self) -> Option<(Interval, &Shared<Committee>)> {
+        self.announced.as_ref().map(|epoch| (epoch.from, &epoch.committee))
+    }
+
+    /// The announced committee, if a handover that is still unknown could put it in charge of this interval.
+    pub fn successor_at(&self, interval: Interval) -> Option<&Shared<Committee>> {
+        self.announced().filter(|(earliest, _)| *earliest <= interval).map(|(_, committee)| committee)
+    }
+
+    /// The last committee that is certain to serve: the announced one, or else the newest. Its utility signs new rows.
+    pub fn last_fixed(&self) -> &Shared<Committee> {
+        self.announced().map_or(self.newest(), |(_, committee)| committee)
+    }
+
+    /// The announcement of an epoch, until the handover to it.
+    pub fn announcement(&self, epoch: u32) -> Option<&Handover> {
+        self.announced.as_ref().map(|it| &*it.handover).filter(|it| it.committee.terms.epoch == epoch)
+    }
+
+    fn newest_since(&self) -> Interval {
+        self.later.last().map_or(0, |epoch| epoch.from)
     }
 
     /// The committee in charge of an interval.
@@ -95,8 +151,7 @@ impl CommitteeChain {
 
     /// The first interval that a committee which is not in this committee chain could be in charge of.
     pub fn earliest_succession(&self) -> Interval {
-        let from = self.later.last().map_or(0, |epoch| epoch.from);
-        from.saturating_add(self.newest().terms().notice_intervals)
+        self.newest_since().saturating_add(self.newest().terms().notice_intervals)
     }
 
     /// Each committee, oldest first, with its first interval. The trusted one's is given as 0.
@@ -114,16 +169,24 @@ impl CommitteeChain {
         self.handovers().find(|handover| handover.committee.terms.epoch == epoch)
     }
 
-    /// The answer to a meter that fetches a handover in datagrams.
-    pub fn piece(&self, Wanted { epoch, offset, bytes }: Wanted) -> Response {
-        let known = self.later.iter().find(|known| known.committee.terms().epoch == epoch);
+    /// The answer to a meter that fetches a handover or an announcement in datagrams.
+    pub fn piece(&self, wanted @ Wanted { epoch, offset, bytes }: Wanted) -> Response {
+        let (kind, epoch) = match wanted.announced_epoch() {
+            Some(epoch) => (self.announced.as_slice(), epoch),
+            None => (&self.later[..], epoch),
+        };
+        let known = kind.iter().find(|known| known.committee.terms().epoch == epoch);
+        if self.announcement(wanted.epoch).is_some() {
+            return Response::only_announced();
+        }
         let whole = known.map_or(&[][..], |known| &known.encoded);
         let rest = whole.get(offset as usize..).unwrap_or_default();
         Response::Piece { total: whole.len() as u32, bytes: rest[..bytes.min(rest.len())].into() }
     }
 }
 
-/// Proof that a committee handed over to the next. It is all that a meter needs to know of the amendments.
+/// Proof that a committee handed over to the next, or announced it. It is all that a meter needs to know of the
+/// amendments.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Handover {
@@ -139,10 +202,30 @@ impl Handover {
     /// Checks that `newest`, in charge since that interval, has handed over. Returns the next committee's first
     /// interval. That committee's own signatures are left to [`Committee::new`].
     pub fn verify(&self, newest: &Committee, since: Interval) -> Result<Interval, AmendmentError> {
+        self.verify_as(Step::Handover, newest, since)
+    }
+
+    /// The same for an announcement. Returns the earliest that the next committee's first interval can be, since the
+    /// handover is adopted more than a notice later.
+    pub fn verify_announcement(
+        &self,
+        newest: &Committee,
+        since: Interval,
+    ) -> Result<Interval, AmendmentError> {
+        let noticed = self.verify_as(Step::Announcement, newest, since)?;
+        Ok(noticed.saturating_add(1).saturating_add(newest.terms().notice_intervals))
+    }
+
+    #[inline(always)]
+    fn is(&self, step: Step) -> bool {
+        self.adoption.summary.amendment
+            == Some(Amendment::digest_of_committee(&self.place, step, &self.committee))
+    }
+
+    fn verify_as(&self, step: Step, newest: &Committee, since: Interval) -> Result<Interval, AmendmentError> {
         let summary = &self.adoption.summary;
-        let digest = Amendment::digest_of_handover(&self.place, &self.committee);
         self.adoption.verify(newest)?;
-        if summary.amendment != Some(digest) || summary.interval < since {
+        if !self.is(step) || summary.interval < since {
             return Err(AmendmentError::NotAdopted);
         }
         self.committee.terms.may_follow(newest)?;

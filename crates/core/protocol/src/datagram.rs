@@ -161,12 +161,23 @@ pub struct Relay {
 /// A piece of the [`crate::committee_chain::Handover`] to an epoch. Asking for no bytes tells whether there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wanted {
-    /// The epoch.
+    /// The epoch, plus [`Self::ANNOUNCEMENT`] if that is what is wanted.
     pub epoch: u32,
     /// Where the piece starts in the handover's encoding.
     pub offset: u32,
     /// Its length at most: that of the padding.
     pub bytes: usize,
+}
+
+impl Wanted {
+    /// Added to an epoch, it asks for the announcement in place of the handover. A server that knows nothing of
+    /// announcements then truly says that it has none.
+    pub const ANNOUNCEMENT: u32 = 1 << 31;
+
+    /// The epoch whose announcement is wanted, unless a handover is.
+    pub fn announced_epoch(&self) -> Option<u32> {
+        self.epoch.checked_sub(Self::ANNOUNCEMENT)
+    }
 }
 
 /// Shows an operator that a request is from the meter, and whether it has been seen before.
@@ -245,6 +256,13 @@ pub enum Response {
     Billing(billing::Response),
     /// From an operator, its own. From a gateway, the latest `f + 1` that it has.
     Times(#[borsh(deserialize_with = "wire::read_list")] Vec<SignedTime>),
+}
+
+impl Response {
+    /// Denies a handover, and says by its one byte that an announcement is worth asking for.
+    pub fn only_announced() -> Self {
+        Self::Piece { total: 0, bytes: alloc::vec![1] }
+    }
 }
 
 /// One operator's verdict on all of a group of unrelated reports, which share its signature, as one of them sees it.

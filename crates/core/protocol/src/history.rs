@@ -5,7 +5,7 @@
 //! and a quorum's signatures on one summary prove an adoption with no need to see any other interval.
 
 use crate::Interval;
-use crate::amendment::{Amendment, AmendmentError, Change, Place};
+use crate::amendment::{Amendment, AmendmentError, Change, Overlap, Place};
 use crate::certificate::{Certificate, Motion};
 use crate::committee::Committee;
 use crate::committee_chain::{CommitteeChain, Handover};
@@ -38,7 +38,7 @@ impl History {
             if amendment.place() != place {
                 return Err(AmendmentError::OutOfPlace(self.next_place().sequence));
             }
-            amendment.check_warrant(self.committee_chain.newest())?;
+            amendment.check_warrant(self.basis_of(amendment))?;
             place = amendment.next_place();
         }
         let (last, others) = adoption.amendments.split_last().ok_or(AmendmentError::NotAdopted)?;
@@ -54,12 +54,49 @@ impl History {
             return Err(AmendmentError::Uncertified(committee.threshold().quorum()));
         }
         adoption.certificate.verify(committee)?;
-        if let Change::Committee(file) = last.change() {
+        if let Change::Committee(file) | Change::Announcement(file) = last.change() {
+            // A stored history may have handovers that were never announced.
+            if self.committee_chain.announced().is_some() && !self.is_in_turn(last, summary.interval) {
+                return Err(AmendmentError::OutOfTurn);
+            }
             let (place, adoption) = (last.place(), adoption.proof.clone());
-            self.committee_chain.extend(Handover { place, committee: (**file).clone(), adoption })?;
+            self.committee_chain.add_proof(Handover { place, committee: (**file).clone(), adoption })?;
         }
         self.adoptions.push(adoption);
         Ok(())
+    }
+
+    /// The committee that the next amendment is checked against. An announcement is enough to replace the utility's key.
+    pub fn basis_of(&self, amendment: &Amendment) -> &Arc<Committee> {
+        match amendment.change() {
+            Change::Roster(_) => self.committee_chain.last_fixed(),
+            _ => self.committee_chain.newest(),
+        }
+    }
+
+    /// Whether operators may sign and vote for an amendment in this interval, as far as the order of changes goes.
+    ///
+    /// Only the committee in charge announces the next, so that each proof verifies against the file before it.
+    pub fn is_in_turn(&self, amendment: &Amendment, interval: Interval) -> bool {
+        let chain = &self.committee_chain;
+        match amendment.change() {
+            Change::Roster(_) => true,
+            Change::OverlapEnd => self.former_term(Interval::MAX).is_some(),
+            Change::Announcement(_) => chain.announced().is_none() && chain.is_newest_in_charge(interval),
+            Change::Committee(file) => {
+                let from = interval.saturating_add(chain.trusted().terms().notice_intervals);
+                chain.successor_at(from).is_some_and(|announced| *announced.terms() == file.terms)
+            }
+        }
+    }
+
+    /// The next amendment on the way to a committee: its announcement, or after an announcement the handover.
+    pub fn step_towards(&self, next: &Committee) -> Amendment {
+        let (place, file) = (self.next_place(), next.file().clone());
+        match self.committee_chain.announced() {
+            Some(_) => Amendment::handing_over(place, file),
+            None => Amendment::announcing(place, file),
+        }
     }
 
     /// The committees.
@@ -90,18 +127,34 @@ impl History {
 
     /// The first interval that has the same committee and roster as this one. It names their term.
     pub fn term_of(&self, interval: Interval) -> Interval {
-        self.in_force(interval).last().map_or(0, |adoption| self.holds_from(adoption))
+        self.terms().rfind(|from| *from <= interval).unwrap_or(0)
+    }
+
+    /// The term before an interval's, if the rows that have been replaced since then still count in that interval.
+    pub fn former_term(&self, interval: Interval) -> Option<Interval> {
+        let overlaps = self.amendments_at(interval).next_back()?.overlap() == Overlap::UntilNextChange;
+        overlaps.then(|| self.term_of(self.term_of(interval) - 1))
+    }
+
+    /// The first interval of each term but the first, in order.
+    pub fn terms(&self) -> impl DoubleEndedIterator<Item = Interval> {
+        self.adoptions.iter().filter(|it| !it.is_announcement()).map(|adoption| self.holds_from(adoption))
     }
 
     /// The roster of an interval, given the first.
     pub fn roster_at(&self, first: Roster, interval: Interval) -> Roster {
-        let count = self.amendments_at(interval).count() as u64;
-        if count == 0 { first } else { self.registry(&first, count).roster() }
+        match self.amendments_at(interval).next_back() {
+            Some(last) => self.registry(&first, last.next_place().sequence).roster(),
+            None => first,
+        }
     }
 
-    /// The amendments that hold in an interval, oldest first.
+    /// The amendments that hold in an interval, oldest first. Announcements change nothing, and are left out.
     pub fn amendments_at(&self, interval: Interval) -> impl DoubleEndedIterator<Item = &Arc<Amendment>> {
-        self.in_force(interval).iter().flat_map(|adoption| &adoption.amendments)
+        self.in_force(interval)
+            .iter()
+            .filter(|it| !it.is_announcement())
+            .flat_map(|adoption| &adoption.amendments)
     }
 
     /// What the first `count` amendments make of the first roster.
@@ -125,7 +178,7 @@ pub struct Adoption {
     pub proof: SignedSummary,
     /// Who signed for the change, and on what grounds. Nodes may keep different ones. It proves no adoption.
     pub certificate: Certificate,
-    /// A run of roster changes, in order, or one committee.
+    /// A run of roster changes, in order, or one amendment of another kind.
     pub amendments: Vec<Arc<Amendment>>,
 }
 
@@ -133,5 +186,10 @@ impl Adoption {
     /// The interval.
     pub fn interval(&self) -> Interval {
         self.proof.summary.interval
+    }
+
+    /// Whether it only announces a committee.
+    pub fn is_announcement(&self) -> bool {
+        self.amendments.first().is_some_and(|it| matches!(it.change(), Change::Announcement(_)))
     }
 }

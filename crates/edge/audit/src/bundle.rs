@@ -73,13 +73,18 @@ pub fn audit(
     for slice in 0..committee.slices() {
         input.seek(SeekFrom::Start(roster_start))?;
         let changes = history.amendments_at(interval).map(|amendment| amendment.change());
-        let roster = match slice_roster::scan(input.by_ref().take(roster_bytes), changes, committee, slice) {
-            Ok(roster) => roster,
-            Err(ScanError::Io(error)) => return Err(error.into()),
-            Err(_) => return Err(damaged("roster", "it is not the one that the committee signed")),
+        let unusable = |error| match error {
+            ScanError::Io(error) => BundleError::Io(error),
+            _ => damaged("roster", "it is not the one that the committee signed"),
         };
+        let roster = slice_roster::scan(input.by_ref().take(roster_bytes), changes, committee, slice)
+            .map_err(unusable)?;
         input.seek(SeekFrom::Start(resume))?;
         let mut slice = audit.next_slice(roster, read(&mut input, "lists")?);
+        let reports_start = input.stream_position()?;
+        input.seek(SeekFrom::Start(roster_start))?;
+        slice.allow_former_rows(&history, input.by_ref().take(roster_bytes)).map_err(unusable)?;
+        input.seek(SeekFrom::Start(reports_start))?;
         loop {
             let stubs: Vec<Stub> = read(&mut input, "reports")?;
             if stubs.is_empty() {

@@ -42,7 +42,8 @@ impl HandoverFollower {
         self.committee_chain.lock().clone()
     }
 
-    /// Extends the chain for as long as there is a next handover. Returns whether there is a new epoch.
+    /// Extends the chain for as long as there is a next handover, and then asks for an announcement. Returns whether
+    /// there is news.
     pub async fn refresh(&self) -> bool {
         let ca_pem = self.authorities_file.as_ref().and_then(|file| std::fs::read(file).ok());
         let trusted = self.committee_chain().trusted().clone();
@@ -51,11 +52,21 @@ impl HandoverFollower {
         let reader = anew.as_ref().unwrap_or(&self.reader);
         let mut is_new = false;
         while let Ok(Ok(longer)) =
-            tokio::time::timeout(TIMEOUT, reader.successor(&self.committee_chain())).await
+            tokio::time::timeout(TIMEOUT, reader.next(&self.committee_chain(), Proof::Handover)).await
         {
             let mut known = self.committee_chain.lock();
             if longer.newest().terms().epoch > known.newest().terms().epoch {
                 (*known, is_new) = (Arc::new(longer), true);
+            }
+        }
+        let chain = self.committee_chain();
+        if chain.announced().is_none()
+            && let Ok(Ok(announced)) =
+                tokio::time::timeout(TIMEOUT, reader.next(&chain, Proof::Announcement)).await
+        {
+            let mut known = self.committee_chain.lock();
+            if known.tip() == chain.tip() {
+                (*known, is_new) = (Arc::new(announced), true);
             }
         }
         is_new
@@ -66,16 +77,39 @@ pub(crate) fn operator_urls(committee: &Committee) -> Vec<TrustedUrl> {
     committee.terms().members.iter().filter_map(TrustedUrl::of).collect()
 }
 
-/// The chain with the next epoch, as one server has it.
-pub(crate) async fn fetch_handover(
+/// What can be asked for about the next epoch.
+#[derive(Clone, Copy)]
+pub(crate) enum Proof {
+    Announcement,
+    Handover,
+}
+
+impl Proof {
+    /// Where a server with this URL has it.
+    pub fn url(self, server: &str, epoch: u64) -> String {
+        let suffix = match self {
+            Self::Announcement => "/announcement",
+            Self::Handover => "",
+        };
+        format!("{}/v1/epochs/{epoch}{suffix}", server.trim_end_matches('/'))
+    }
+}
+
+/// The chain with that proof of the next epoch, as one server has it.
+pub(crate) async fn fetch_proof(
     http: &OperatorClients,
     committee_chain: &CommitteeChain,
+    proof: Proof,
     TrustedUrl { url, authority }: TrustedUrl,
 ) -> Result<CommitteeChain, Failure> {
     let epoch = u64::from(committee_chain.newest().terms().epoch) + 1;
-    let request = http.trusting(authority)?.get(format!("{}/v1/epochs/{epoch}", url.trim_end_matches('/')));
+    let request = http.trusting(authority)?.get(proof.url(&url, epoch));
     let long_poll = Duration::ZERO;
     let handover = Body::open(request, long_poll, HANDOVER_BYTES_MAX).await?.json().await?;
     let mut longer = committee_chain.clone();
-    longer.extend(handover).map(|()| longer).map_err(Failure::wrong)
+    let added = match proof {
+        Proof::Announcement => longer.announce(handover),
+        Proof::Handover => longer.extend(handover),
+    };
+    added.map(|()| longer).map_err(Failure::wrong)
 }

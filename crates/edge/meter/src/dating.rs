@@ -92,20 +92,31 @@ impl<S: Storage> Meter<S> {
         }
     }
 
+    /// The uptime at which an interval will close, by the clock of the last sample.
+    pub(crate) fn uptime_at_close(&self, interval: Interval) -> Option<u64> {
+        Some(self.schedule().close(interval).wrapping_sub(self.dating.offset_ms?))
+    }
+
     /// When to begin to ask for the time, if the next reading would otherwise have to wait for it.
+    pub(crate) fn time_wanted_from(&self, now: UnixMs) -> Option<UnixMs> {
+        let (next, asking_ms) = self.time_to_ask(now);
+        let is_dated = self.is_dated(next, self.uptime_at_close(next)?);
+        let is_in_doubt = self.dating.was_misdated && !self.dating.is_fresh;
+        (!is_dated || is_in_doubt).then_some(asking_ms)
+    }
+
+    /// The next interval to close, and when to ask for the time if its reading needs that.
     ///
     /// That is in the third quarter of the interval, at this meter's own moment. The last receipt has had time to come by
     /// then, and the links are idle.
-    pub(crate) fn time_wanted_from(&self, now: UnixMs) -> Option<UnixMs> {
+    pub(crate) fn time_to_ask(&self, now: UnixMs) -> (Interval, UnixMs) {
         let schedule = self.schedule();
         let next = schedule.last_closed(now).map_or(0, |closed| closed.saturating_add(1));
         let (close, interval_ms) = (schedule.close(next), schedule.interval_ms);
         // A division would take a time that depends on the secret.
         let spread_ms =
             ((u128::from(interval_ms / 4) * u128::from(self.config.secret.phase())) >> u32::BITS) as u64;
-        let is_dated = self.is_dated(next, close.wrapping_sub(self.dating.offset_ms?));
-        let is_in_doubt = self.dating.was_misdated && !self.dating.is_fresh;
-        (!is_dated || is_in_doubt).then_some(close.saturating_sub(interval_ms / 2 - spread_ms))
+        (next, close.saturating_sub(interval_ms / 2 - spread_ms))
     }
 
     fn is_dated(&self, interval: Interval, uptime_ms: u64) -> bool {

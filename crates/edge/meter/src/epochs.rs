@@ -1,4 +1,5 @@
 //! The committees that a meter reports to. It keeps only the last two, because the whole chain would outgrow its flash.
+//! An announced committee is one of the two.
 
 use crate::storage::{Found, RecordStore};
 use crate::{Error, Record, Storage};
@@ -9,10 +10,13 @@ use gridsum_protocol::{Hash, Interval, Shared};
 pub(crate) struct Epochs {
     /// The fingerprint of the committee that the meter was told to trust.
     root: Hash,
-    /// The newest committee's first interval. A handover is announced ahead of that.
+    /// The newest committee's first interval. A handover is adopted ahead of that.
     pub from: Interval,
     previous: Shared<Committee>,
     pub newest: Shared<Committee>,
+    /// The committee that is to follow the newest, and the earliest that its first interval can be.
+    #[cfg(feature = "announcements")]
+    pub announced: Option<(Interval, Shared<Committee>)>,
 }
 
 impl Epochs {
@@ -20,14 +24,29 @@ impl Epochs {
     /// `trusted` and learns the handovers again.
     pub fn load(store: &mut RecordStore<impl Storage>, trusted: Shared<Committee>) -> Result<Self, Error> {
         let root = trusted.fingerprint();
+        #[cfg(feature = "announcements")]
+        if let Some(epochs) = Self::load_announced(store, root)? {
+            return Ok(epochs);
+        }
         if let Found::Intact((began, from, previous, newest)) =
             store.read::<(Hash, Interval, CommitteeFile, CommitteeFile)>(Record::Epochs)?
             && let (Ok(previous), Ok(newest)) = (Committee::new(previous), Committee::new(newest))
             && [began, previous.fingerprint(), newest.fingerprint()].contains(&root)
         {
-            return Ok(Self { root, from, previous: Shared::new(previous), newest: Shared::new(newest) });
+            return Ok(Self::new(root, from, Shared::new(previous), Shared::new(newest)));
         }
-        Ok(Self { root, from: 0, previous: trusted.clone(), newest: trusted })
+        Ok(Self::new(root, 0, trusted.clone(), trusted))
+    }
+
+    fn new(root: Hash, from: Interval, previous: Shared<Committee>, newest: Shared<Committee>) -> Self {
+        Self {
+            root,
+            from,
+            previous,
+            newest,
+            #[cfg(feature = "announcements")]
+            announced: None,
+        }
     }
 
     pub fn verifies(&self, handover: &Handover) -> bool {
@@ -37,6 +56,8 @@ impl Epochs {
     pub fn adopt(&mut self, store: &mut RecordStore<impl Storage>, handover: Handover) -> Result<(), Error> {
         let from = handover.verify(&self.newest, self.from).or(Err(Error::Committee))?;
         let next = Committee::new(handover.committee).or(Err(Error::Committee))?;
+        #[cfg(feature = "announcements")]
+        drop(self.announced.take());
         // The new committee is used even if the write fails, because readings must not be dealt to the old keys.
         (self.from, self.previous) = (from, core::mem::replace(&mut self.newest, Shared::new(next)));
         Ok(store.write(Record::Epochs, &(self.root, from, self.previous.file(), self.newest.file()))?)
@@ -44,5 +65,37 @@ impl Epochs {
 
     pub fn at(&self, interval: Interval) -> &Shared<Committee> {
         if interval < self.from { &self.previous } else { &self.newest }
+    }
+}
+
+/// While a committee is announced, the record has the newest and that one, and then its earliest first interval.
+#[cfg(feature = "announcements")]
+impl Epochs {
+    fn load_announced(store: &mut RecordStore<impl Storage>, root: Hash) -> Result<Option<Self>, Error> {
+        if let Found::Intact((began, from, newest, next, earliest)) =
+            store.read::<(Hash, Interval, CommitteeFile, CommitteeFile, Interval)>(Record::Epochs)?
+            && let (Ok(newest), Ok(next)) = (Committee::new(newest).map(Shared::new), Committee::new(next))
+            && [began, newest.fingerprint()].contains(&root)
+        {
+            let announced = Some((earliest, Shared::new(next)));
+            return Ok(Some(Self { announced, ..Self::new(root, from, newest.clone(), newest) }));
+        }
+        Ok(None)
+    }
+
+    pub fn verifies_announcement(&self, announcement: &Handover) -> bool {
+        announcement.verify_announcement(&self.newest, self.from).is_ok()
+    }
+
+    /// The previous committee makes room, since only one that is in charge announces another.
+    pub fn announce(
+        &mut self,
+        store: &mut RecordStore<impl Storage>,
+        announcement: Handover,
+    ) -> Result<(), Error> {
+        let earliest = announcement.verify_announcement(&self.newest, self.from).or(Err(Error::Committee))?;
+        let next = Shared::new(Committee::new(announcement.committee).or(Err(Error::Committee))?);
+        (self.previous, self.announced) = (self.newest.clone(), Some((earliest, next.clone())));
+        Ok(store.write(Record::Epochs, &(self.root, self.from, self.newest.file(), next.file(), earliest))?)
     }
 }

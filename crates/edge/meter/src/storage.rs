@@ -45,7 +45,7 @@ pub enum Record {
     Outbox,
     /// A second copy of those intervals, and the sum of the registers' falls.
     Spent,
-    /// The two newest committees, once there has been a handover.
+    /// The two newest committees, once there has been an announcement or a handover.
     Epochs,
     /// The last few statements, if the meter bills.
     Statements,

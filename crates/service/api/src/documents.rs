@@ -55,6 +55,21 @@ pub async fn handover(service: Service, Path(epoch): Path<u32>) -> Result<Json<H
         .ok_or_else(|| Problem::not_found(format!("no committee has handed over to epoch {epoch}")))
 }
 
+/// Proof that an epoch's committee is announced
+///
+/// It has the form of a handover, and is served until the handover is. Only meters and gateways need it.
+#[utoipa::path(
+    get, path = "/v1/epochs/{epoch}/announcement", tag = "signed",
+    params(("epoch" = u32, Path, description = "From 1.")),
+    responses((status = OK, description = "The committee file, and the old committee's signatures.", body = Handover)),
+)]
+pub async fn announcement(service: Service, Path(epoch): Path<u32>) -> Result<Json<Handover>, Problem> {
+    let announcement = service.archive.committee_chain().announcement(epoch).cloned();
+    announcement
+        .map(Json)
+        .ok_or_else(|| Problem::not_found(format!("no announcement of epoch {epoch} waits")))
+}
+
 /// Amendments that one interval adopted
 ///
 /// Together, the adoptions are the history of the roster and the committee. `gridsum history` verifies them.

@@ -56,6 +56,7 @@ pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> io::Result<Route
         .routes(routes!(lists::stubs))
         .routes(routes!(documents::committee))
         .routes(routes!(documents::handover))
+        .routes(routes!(documents::announcement))
         .routes(routes!(documents::adoption))
         .routes(routes!(documents::roster))
         .routes(routes!(documents::evidence))

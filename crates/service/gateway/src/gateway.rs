@@ -59,8 +59,15 @@ impl Gateway {
 
     /// The times of the committee that is in charge of the newest interval, which is the one that meters ask.
     pub fn signed_times(&self) -> Option<SignedTimes> {
-        let interval = self.uploaders.follower.committee_chain().trusted().schedule().last_opened(now_ms());
-        Some(self.uploaders.to(interval.unwrap_or(0)).ok()?.signed_times())
+        let chain = self.uploaders.follower.committee_chain();
+        let interval = chain.trusted().schedule().last_opened(now_ms());
+        Some(self.uploaders.to(chain.committee_at(interval.unwrap_or(0))).ok()?.signed_times())
+    }
+
+    /// Those of the announced committee, without which no meter deals to it. They go after the others.
+    pub fn successors_times(&self) -> Option<SignedTimes> {
+        let chain = self.uploaders.follower.committee_chain();
+        Some(self.uploaders.to(chain.announced()?.1).ok()?.signed_times())
     }
 
     pub fn status(&self) -> GatewayStatus {
@@ -77,11 +84,12 @@ impl Gateway {
 
     /// Checks a parcel's epoch and interval, and returns the uploader for it and the quota that it counts against.
     fn admit(&self, parcel: &Parcel) -> Result<(Uploader, QuotaKey), Notice> {
-        let uploader = self.uploaders.to(parcel.interval()).or(Err(Notice::Busy))?;
-        let (schedule, interval) = (*uploader.committee().schedule(), parcel.interval());
-        if parcel.epoch() != uploader.committee().terms().epoch {
-            return Err(Notice::WrongEpoch);
-        }
+        let (chain, interval, epoch) =
+            (self.uploaders.follower.committee_chain(), parcel.interval(), parcel.epoch());
+        let mut committees = [chain.committee_at(interval)].into_iter().chain(chain.successor_at(interval));
+        let committee = committees.find(|it| it.terms().epoch == epoch).ok_or(Notice::WrongEpoch)?;
+        let (uploader, schedule) =
+            (self.uploaders.to(committee).or(Err(Notice::Busy))?, *committee.schedule());
         if self.forged.lock().get(&parcel.meter()) == Some(&parcel.id()) {
             return Err(Notice::BadSignature);
         }
@@ -97,7 +105,11 @@ impl Gateway {
         }
         Ok((
             uploader,
-            QuotaKey { meter: parcel.meter(), is_newest: Some(interval) >= schedule.last_opened(earliest) },
+            QuotaKey {
+                meter: parcel.meter(),
+                epoch,
+                is_newest: Some(interval) >= schedule.last_opened(earliest),
+            },
         ))
     }
 

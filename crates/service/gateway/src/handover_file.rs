@@ -4,15 +4,15 @@
 
 use gridsum_files::Draft;
 use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
-use gridsum_protocol::wire;
+use gridsum_protocol::{Hash, wire};
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 
-/// A file with every handover in a gateway's chain of committees.
+/// A file with every handover in a gateway's chain of committees, and then the announcement if one waits.
 pub struct HandoverFile {
     path: PathBuf,
-    /// The newest epoch that needs no writing.
-    kept_epoch: u32,
+    /// The tip of the last chain that needs no writing.
+    kept: Hash,
 }
 
 impl HandoverFile {
@@ -25,21 +25,20 @@ impl HandoverFile {
                 bytes => wire::decode_versioned(&bytes?)?,
             };
             let mut later = handovers.into_iter().filter(|it| it.committee.terms.epoch > trusted);
-            anyhow::Ok(later.try_for_each(|handover| committee_chain.extend(handover))?)
+            anyhow::Ok(later.try_for_each(|handover| committee_chain.add_proof(handover))?)
         };
         if let Err(error) = read() {
             tracing::warn!(%error, "cannot use all of {}, so the operators will be asked again", path.display());
         }
-        Self { path, kept_epoch: committee_chain.newest().terms().epoch }
+        Self { path, kept: committee_chain.tip() }
     }
 
     /// Writes the chain's handovers, if the file lacks any.
     pub fn keep(&mut self, committee_chain: &CommitteeChain) -> io::Result<()> {
-        let epoch = committee_chain.newest().terms().epoch;
-        if epoch > self.kept_epoch {
-            let bytes = wire::encode_versioned(&Vec::from_iter(committee_chain.handovers()));
+        if committee_chain.tip() != self.kept {
+            let bytes = wire::encode_versioned(&Vec::from_iter(committee_chain.proofs()));
             Draft::with(&self.path, 0o644, &bytes).and_then(Draft::replace)?;
-            self.kept_epoch = epoch;
+            self.kept = committee_chain.tip();
         }
         Ok(())
     }

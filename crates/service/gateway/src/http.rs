@@ -30,6 +30,7 @@ pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
         .route(batch::PATH, post(billing))
         .route(signed_time::PATH, post(time))
         .route("/v1/epochs/{epoch}", get(handover))
+        .route("/v1/epochs/{epoch}/announcement", get(announcement))
         .route("/v1/status", get(async |State(gateway): State<Arc<Gateway>>| Json(gateway.status())))
         .route("/healthz", get(async || "ok\n"))
         .fallback(async || Problem::new(StatusCode::NOT_FOUND, format!("a gateway serves POST {RELAY_PATH}")))
@@ -82,8 +83,9 @@ async fn time(State(gateway): State<Arc<Gateway>>) -> Result<Vec<u8>, Problem> {
     let end = Instant::now() + Duration::from_millis(HOLD_MS);
     loop {
         let times = gateway.signed_times().ok_or_else(|| problem(Notice::Busy))?;
+        let successors = gateway.successors_times().map(|it| it.latest).unwrap_or_default();
         if times.is_fresh || Instant::now() >= end {
-            return Ok(wire::encode_versioned(&times.latest));
+            return Ok(wire::encode_versioned(&[times.latest, successors].concat()));
         }
         sleep(TIME_TICK).await;
     }
@@ -92,6 +94,15 @@ async fn time(State(gateway): State<Arc<Gateway>>) -> Result<Vec<u8>, Problem> {
 async fn handover(State(gateway): State<Arc<Gateway>>, Path(epoch): Path<u32>) -> Result<Response, Problem> {
     let unknown = || Problem::new(StatusCode::NOT_FOUND, format!("the gateway knows of no epoch {epoch}"));
     Ok(Json(gateway.uploaders.follower.committee_chain().handover(epoch).ok_or_else(unknown)?)
+        .into_response())
+}
+
+async fn announcement(
+    State(gateway): State<Arc<Gateway>>,
+    Path(epoch): Path<u32>,
+) -> Result<Response, Problem> {
+    let unknown = || Problem::new(StatusCode::NOT_FOUND, format!("no announcement of epoch {epoch} waits"));
+    Ok(Json(gateway.uploaders.follower.committee_chain().announcement(epoch).ok_or_else(unknown)?)
         .into_response())
 }
 

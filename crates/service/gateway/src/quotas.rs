@@ -28,6 +28,8 @@ const FORWARDS_MAX: u8 = 3;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct QuotaKey {
     pub meter: MeterId,
+    /// In a stall a meter may deal to two committees.
+    pub epoch: u32,
     /// Whether the parcel is for the newest interval. Older ones are counted apart, so that replays of them cannot use
     /// up the quota for a meter's new parcel.
     pub is_newest: bool,
@@ -108,7 +110,7 @@ mod tests {
         let mut quotas = Quotas::new(Instant::now());
         let mut save = |meter| {
             let is_trusted = quotas.take_unvetted();
-            quotas.refund_unvetted(QuotaKey { meter, is_newest: true });
+            quotas.refund_unvetted(QuotaKey { meter, epoch: 0, is_newest: true });
             is_trusted
         };
         assert!((1..10_000).all(&mut save));
@@ -117,7 +119,8 @@ mod tests {
 
     #[test]
     fn passes_are_renewed_after_a_clock_that_was_a_day_ahead_has_come_back() {
-        let (mut quotas, quota_key) = (Quotas::new(Instant::now()), QuotaKey { meter: 1, is_newest: true });
+        let (mut quotas, quota_key) =
+            (Quotas::new(Instant::now()), QuotaKey { meter: 1, epoch: 0, is_newest: true });
         for newest in [[1, 1], [1, 97], [2, 98], [2, 2], [3, 3], [4, 4]] {
             quotas.renew(Instant::now(), newest);
             assert_eq!(
@@ -130,7 +133,8 @@ mod tests {
 
     #[test]
     fn a_meter_has_passes_for_each_new_interval_whatever_is_replayed() {
-        let (mut quotas, quota_key) = (Quotas::new(Instant::now()), QuotaKey { meter: 1, is_newest: true });
+        let (mut quotas, quota_key) =
+            (Quotas::new(Instant::now()), QuotaKey { meter: 1, epoch: 0, is_newest: true });
         for interval in [1, 2] {
             quotas.renew(Instant::now(), [interval; 2]);
             (0..1000).for_each(|_| _ = quotas.take_forward(QuotaKey { is_newest: false, ..quota_key }));

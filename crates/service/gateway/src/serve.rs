@@ -75,7 +75,7 @@ async fn watch_operators(uploaders: &Uploaders) {
     }
 }
 
-/// Asks for handovers often enough to learn of each in time. One is announced at least an interval before it takes
+/// Asks for handovers often enough to learn of each in time. One is adopted at least an interval before it takes
 /// effect.
 async fn watch_epochs(uploaders: &Uploaders) {
     let period_ms = uploaders.follower.committee_chain().trusted().schedule().interval_ms / 3;

@@ -2,7 +2,6 @@
 
 use crate::HandoverFile;
 use gridsum_client::{HandoverFollower, Uploader};
-use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -16,7 +15,7 @@ const FAILURE_STANDS: Duration = Duration::from_secs(1);
 /// Makes an uploader, or says why it cannot.
 pub type MakeUploader = Box<dyn Fn(Arc<Committee>) -> Result<Uploader, String> + Send + Sync>;
 
-/// Chooses the uploader for whichever committee is in charge of an interval.
+/// The uploader to each committee.
 pub struct Uploaders {
     pub(crate) follower: HandoverFollower,
     handover_file: Option<Mutex<HandoverFile>>,
@@ -40,17 +39,19 @@ impl Uploaders {
         let is_new = self.follower.refresh().await;
         let committee_chain = self.follower.committee_chain();
         if is_new {
-            tracing::info!(epoch = committee_chain.newest().terms().epoch, "learned of a new committee");
+            let epoch = committee_chain.last_fixed().terms().epoch;
+            match committee_chain.announced() {
+                Some(_) => tracing::info!(epoch, "learned that a committee is announced"),
+                None => tracing::info!(epoch, "learned of a new committee"),
+            }
         }
         if let Some(Err(error)) = self.handover_file.as_ref().map(|file| file.lock().keep(&committee_chain)) {
             tracing::error!(%error, "cannot write the file given as --handovers");
         }
     }
 
-    /// The uploader to the committee of an interval.
-    pub fn to(&self, interval: Interval) -> Result<Uploader, String> {
-        let committee_chain = self.follower.committee_chain();
-        let committee = committee_chain.committee_at(interval);
+    /// The uploader to one of the chain's committees.
+    pub fn to(&self, committee: &Arc<Committee>) -> Result<Uploader, String> {
         let (epoch, mut made) = (committee.terms().epoch, self.made.lock());
         let stands = |(when, result): &&Creation| result.is_ok() || when.elapsed() < FAILURE_STANDS;
         if let Some((_, result)) = made.get(&epoch).filter(stands) {

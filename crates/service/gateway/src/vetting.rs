@@ -20,9 +20,12 @@ const LINGER: Duration = Duration::from_millis(10);
 /// A callback that gets the parcel back if it is worth forwarding, or else the reason why it is not.
 type OnVetted = Box<dyn FnOnce(Result<Parcel, Notice>) + Send>;
 
+/// The epoch, the interval and the slice.
+type BatchKey = (u32, Interval, Slice);
+
 #[derive(Clone)]
 pub(crate) struct Vetting {
-    batches: Arc<Mutex<HashMap<(Interval, Slice), ManifestBatch>>>,
+    batches: Arc<Mutex<HashMap<BatchKey, ManifestBatch>>>,
     room: Arc<Semaphore>,
 }
 
@@ -40,7 +43,7 @@ impl Vetting {
     /// Call it inside the runtime. `then` is called later, unless there is no room.
     pub fn submit(&self, uploader: &Uploader, parcel: Parcel, then: OnVetted) -> Result<(), Notice> {
         let place = self.room.clone().try_acquire_owned().or(Err(Notice::Busy))?;
-        let key = (parcel.interval(), uploader.committee().slice_of(parcel.meter()));
+        let key = (parcel.epoch(), parcel.interval(), uploader.committee().slice_of(parcel.meter()));
         let mut batches = self.batches.lock();
         let batch = batches.entry(key).or_default();
         if batch.parcels.is_empty() {
@@ -63,7 +66,7 @@ impl Vetting {
 }
 
 impl ManifestBatch {
-    async fn vet(self, uploader: Uploader, (interval, slice): (Interval, Slice)) {
+    async fn vet(self, uploader: Uploader, (_, interval, slice): BatchKey) {
         let results = uploader.vet(interval, slice, &self.parcels).await;
         for ((parcel, (then, _place)), result) in self.parcels.into_iter().zip(self.waiters).zip(results) {
             then(result.map(|()| parcel));

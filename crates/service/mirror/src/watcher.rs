@@ -42,7 +42,7 @@ impl Snapshot {
         let status = Bytes::from(std::fs::read(folder.path(Item::Status)).unwrap_or_default());
         let index = folder.index()?;
         let committee_chain = match last {
-            Some(last) if last.committee_chain.newest().fingerprint() == index.newest_committee => {
+            Some(last) if last.committee_chain.tip() == index.newest_committee => {
                 last.committee_chain.clone()
             }
             _ => Arc::new(folder.value::<CommitteeChainFile>(Item::CommitteeChain)?.verify()?),

@@ -45,13 +45,14 @@ pub(crate) struct Epochs {
     next_look: Instant,
     /// The secrets of all epochs before this one are gone.
     erased_below: u32,
-    /// The last epoch whose adoption has been noted in the key folder, for the next ceremony to start from.
+    /// The last epoch whose announcement or adoption has been noted in the key folder, for the next ceremony to start from.
     noted_epoch: u32,
     /// Whether the data folder may hold a pad cache that no seat uses.
     unswept: bool,
     /// Whether it may hold a pad cache of an epoch that is over, which must be erased at once.
     sweep_now: bool,
-    /// The threads that were still deriving pads for a seat when it was dropped. They may yet write its cache.
+    /// The threads that were still deriving pads for a seat when it was dropped, or derive those of former rows. They
+    /// may yet write a cache.
     leaving: Vec<JoinHandle<bool>>,
     /// The last error that was logged, so that it is not repeated at every step.
     complaint: Option<String>,
@@ -145,14 +146,18 @@ impl Epochs {
         }
         if Instant::now() >= self.next_look {
             self.next_look = Instant::now() + KEYS_PERIOD;
-            let approved = self.keys.backed(history.committee_chain().newest().terms().epoch + 1);
+            let approved = self.keys.backed(history.committee_chain().last_fixed().terms().epoch + 1);
             self.approved = approved.into_iter().map(Arc::new).collect();
             membership_writer.approve(self.approved.clone());
         }
         // New seats copy their pads from the old seats and from the preparer, so they are made before either drops any.
         let mut changes = ComingChange::runs(history, oldest_live, waiting.as_deref());
-        changes.extend(self.approved.iter().filter_map(|next| ComingChange::handover(history, next)));
+        let announced = history.committee_chain().announced().map(|(_, committee)| committee);
+        let committees = announced.into_iter().chain(&self.approved);
+        changes.extend(committees.filter_map(|next| ComingChange::handover(history, next)));
         let mut outcome = self.begin(&changes, &worker.membership, history);
+        // Waiting reports are checked as soon as there is a seat, and some may need these.
+        membership_writer.expect_seats(self.preparer.seats());
         for &term in &needed {
             if !self.seats.contains_key(&term) {
                 outcome = outcome.and(self.seat(membership_writer, worker.membership.slice(), history, term));
@@ -206,13 +211,23 @@ impl Epochs {
         {
             tracing::warn!(%error, "cannot keep a copy of the slice, so the next start will scan the roster too");
         }
-        let seat = Arc::new(Seat::with_slice(committee, roster, secrets, slice)?);
+        let scan = |former| self.roster_file.scan(history, former, &committee, slice);
+        let replaced =
+            history.former_term(term).map(scan).transpose()?.map(|former| former.replaced_in(&roster));
+        let seat = Seat::with_slice(committee, roster, secrets, slice)?;
+        let seat = Arc::new(replaced.into_iter().try_fold(seat, Seat::with_former)?);
         // A round verifies thousands of its peers' signatures. The tables for that take 5 MB, and go with the seat.
         seat.committee.prepare_keys();
         let (cache, meters) = (PadCache::of(&seat), seat.roster.meters().len());
         let from_seats = || self.seats.values().map(|old| pads::carry_over(&old.seat, &seat)).max();
         let carry_over = || from_seats().unwrap_or(0).max(self.preparer.carry_over(&seat));
         let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over() };
+        if let Some(former) = &seat.former {
+            self.seats.values().for_each(|old| _ = pads::carry_over(&old.seat, former));
+            if !PadCache::of(former).load(&self.data_dir, former) {
+                self.leaving.push(self.derivers.start(PadCache::of(former), former)?);
+            }
+        }
         // The worker gets the seat before its pads are loaded. A round replays its log without pads, so after a restart
         // the two run side by side.
         membership_writer.take_seat(term, seat.clone());
@@ -285,7 +300,11 @@ impl Epochs {
                 (newest.keyset(), preparer::run_digest(&applied.run), newest.slices());
             PadCache { keyset, roster, operator: me.operator, slice: me.slice, slices }
         });
-        let seated = self.seats.values().map(|prepared| PadCache::of(&prepared.seat));
+        let seated = self
+            .seats
+            .values()
+            .flat_map(|it| it.seat.former.iter().chain([&it.seat]))
+            .map(|it| PadCache::of(it));
         seated.chain(self.preparer.caches()).chain(waiting).collect()
     }
 
@@ -305,7 +324,8 @@ impl Epochs {
     }
 
     fn note_adoptions(&mut self, history: &History) -> anyhow::Result<()> {
-        for (_, committee) in history.committee_chain().epochs().skip(self.noted_epoch as usize + 1) {
+        let chain = history.committee_chain();
+        for (_, committee) in chain.epochs().chain(chain.announced()).skip(self.noted_epoch as usize + 1) {
             self.keys.note_adopted(committee)?;
             self.noted_epoch = committee.terms().epoch;
         }

@@ -87,10 +87,10 @@ impl ComingChange {
             .collect()
     }
 
-    /// The handover to an approved committee, if that can be the next.
+    /// The next step towards an approved or announced committee, if that can be the next.
     pub fn handover(history: &History, next: &Arc<Committee>) -> Option<Self> {
         next.terms().may_follow(history.committee_chain().newest()).ok()?;
-        let digest = Amendment::handing_over(history.next_place(), next.file().clone()).digest();
+        let digest = history.step_towards(next).digest();
         Some(Self { digest, committee: next.clone(), run: None })
     }
 

@@ -267,9 +267,7 @@ impl Registrar {
         let rule = history.committee_chain().newest().terms().rule();
         let run = applied.run.iter().map(|amendment| match amendment.change() {
             Change::Roster(rows) => Ok(rows),
-            Change::Committee(_) => {
-                Err(anyhow::anyhow!("the utility has applied for something other than rows"))
-            }
+            _ => Err(anyhow::anyhow!("the utility has applied for something other than rows")),
         });
         let case = Case {
             first: &first,
@@ -286,8 +284,9 @@ impl Registrar {
 }
 
 /// How many amendments hold in the oldest interval whose lanes may not all have begun: the first that is not settled,
-/// or else the one before this one.
+/// or else the one before this one. Rows that overlap do not count yet, since keys that the register disowns still do.
 pub(crate) fn in_force(history: &History, settled: Interval, interval: Option<Interval>) -> u64 {
-    let adoptions = history.in_force(interval.unwrap_or(0).saturating_sub(1).min(settled));
+    let oldest = interval.unwrap_or(0).saturating_sub(1).min(settled);
+    let adoptions = history.in_force(history.former_term(oldest).unwrap_or(oldest));
     adoptions.iter().map(|adoption| adoption.amendments.len() as u64).sum()
 }

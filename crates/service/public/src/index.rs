@@ -16,7 +16,7 @@ pub struct Index {
     pub slice: Slice,
     /// The worker's link key, by which it knows its own mirror.
     pub link_key: [u8; 32],
-    /// The fingerprint of the newest committee in the committee chain.
+    /// The [tip](CommitteeChain::tip) of the committee chain.
     pub newest_committee: Hash,
     /// Whether the folder has had, since the node started, all the totals and adoptions that `2f` peers claimed. Until
     /// then, that it lacks something shows nothing.
@@ -41,7 +41,7 @@ pub struct Index {
     pub evidence: BTreeSet<Interval>,
 }
 
-/// The first committee and every handover since.
+/// The first committee and every handover since, and then the announcement if one waits.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct CommitteeChainFile {
     first: CommitteeFile,
@@ -53,7 +53,7 @@ impl CommitteeChainFile {
     pub fn of(committee_chain: &CommitteeChain) -> Self {
         Self {
             first: committee_chain.trusted().file().clone(),
-            handovers: committee_chain.handovers().cloned().collect(),
+            handovers: committee_chain.proofs().cloned().collect(),
         }
     }
 
@@ -62,7 +62,7 @@ impl CommitteeChainFile {
         let mut committee_chain =
             CommitteeChain::new(Arc::new(Committee::new(self.first).map_err(io::Error::other)?));
         for handover in self.handovers {
-            committee_chain.extend(handover).map_err(io::Error::other)?;
+            committee_chain.add_proof(handover).map_err(io::Error::other)?;
         }
         Ok(committee_chain)
     }

@@ -27,7 +27,7 @@ impl Ceiling {
         let first: u64 = case.first.districts().iter().map(|district| district.meters.len() as u64).sum();
         let enrolled = |change: &&Change| match change {
             Change::Roster(rows) => rows.enrol.iter().map(|rows| rows.meters.len() as u64).sum(),
-            Change::Committee(_) => 0,
+            _ => 0,
         };
         let rows_max = case.rows_max.unwrap_or(DEFAULT_ROWS_MIN.max(first + first / 2));
         Self { rows_max, listed: first + case.adopted.iter().map(enrolled).sum::<u64>(), held_back: 0 }

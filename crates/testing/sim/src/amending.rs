@@ -5,7 +5,7 @@ use crate::host::Host;
 use crate::log;
 use crate::machine::{Machine, ORIGIN_MS};
 use crate::stock::{SCHEDULE, Stock};
-use crate::succession::ADOPTION;
+use crate::succession::ANNOUNCEMENT;
 use crate::town::Term;
 use commonware_runtime::{Clock, Spawner, Supervisor};
 use gridsum_node::worker::{Confirmation, MembershipWriter, Preparation, Worker};
@@ -67,7 +67,7 @@ fn approve(
     log::count("epochs.rivals_approved", rivals.len() as u64);
     let next = stock.committee(Term::HandedOver);
     let is_due = Term::after(adopted) >= Term::after(2)
-        && worker.now() + APPROVING_MS >= ORIGIN_MS + SCHEDULE.close(ADOPTION);
+        && worker.now() + APPROVING_MS >= ORIGIN_MS + SCHEDULE.close(ANNOUNCEMENT);
     let approved = rivals.into_iter().chain((is_due || plan.is_newcomer(*index)).then_some(next));
     let approved: Vec<_> = approved.cloned().collect();
     membership_writer.approve(approved.clone());
@@ -77,9 +77,7 @@ fn approve(
 /// The stock's seats come with their pads, so a worker is prepared at once for every change that it knows of.
 fn prepare(worker: &Worker<Machine>, membership_writer: &MembershipWriter, approved: Vec<Arc<Committee>>) {
     let history = worker.membership.configuration().history;
-    let handover = |next: Arc<Committee>| {
-        (Amendment::handing_over(history.next_place(), next.file().clone()).digest(), next)
-    };
+    let handover = |next: Arc<Committee>| (history.step_towards(&next).digest(), next);
     let applied = worker.amendments.applied().and_then(|applied| applied.application.run.last().copied());
     let changes = approved
         .into_iter()

@@ -12,6 +12,8 @@ mod amending;
 mod anchor;
 mod campaign;
 mod disk;
+#[cfg(test)]
+mod hidden_changes;
 pub mod history;
 mod host;
 mod judge;

@@ -141,10 +141,9 @@ impl Stock {
         if hands_over {
             let successor = |seed| succession::successor(&rehearsal, Keys { seed, threshold });
             epochs.push(Epoch::new(keys, &successor(1)));
-            amendments.push(Amendment::handing_over(
-                amendments[1].next_place(),
-                epochs[1].committee.file().clone(),
-            ));
+            let next = || epochs[1].committee.file().clone();
+            amendments.push(Amendment::announcing(amendments[1].next_place(), next()));
+            amendments.push(Amendment::handing_over(amendments[2].next_place(), next()));
             rivals.extend([2, 3].map(|seed| succession::sign(&successor(seed))));
         }
         Self {

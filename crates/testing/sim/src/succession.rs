@@ -9,8 +9,10 @@ use std::sync::Arc;
 
 /// Short, so that an ordinary fault can outlast it.
 pub(crate) const NOTICE_INTERVALS: Interval = 3;
-/// The operators approve the handover in time for this interval's totals.
-pub(crate) const ADOPTION: Interval = 3;
+/// The operators approve the next committee in time for this interval's totals.
+pub(crate) const ANNOUNCEMENT: Interval = 3;
+/// The first interval that can then adopt the handover.
+pub(crate) const ADOPTION: Interval = ANNOUNCEMENT + NOTICE_INTERVALS + 1;
 /// Meters report to the new committee from this interval on. If faults move the handover, some address the wrong one.
 pub(crate) const BOUNDARY: Interval = ADOPTION + NOTICE_INTERVALS;
 /// The operator that leaves. A newcomer takes its number.

@@ -43,9 +43,9 @@ pub(crate) enum Term {
 }
 
 impl Term {
-    /// The term once so many adoptions hold.
+    /// The term once so many adoptions hold. The third only announces the second committee.
     pub fn after(adoptions: usize) -> Self {
-        [Self::First, Self::Amended, Self::Moved, Self::HandedOver][adoptions.min(3)]
+        [Self::First, Self::Amended, Self::Moved, Self::Moved, Self::HandedOver][adoptions.min(4)]
     }
 
     pub fn epoch(self) -> usize {

@@ -63,10 +63,10 @@ fn report(it: &Deployment, meter: MeterId, network: Network) {
     assert_eq!(device.receipt().unwrap().verify(&it.committee("epoch1")), Ok(Verdict::Saved));
 }
 
-struct Gateway(Child);
+pub struct Gateway(Child);
 
 impl Gateway {
-    fn start(it: &Deployment) -> (Self, Address) {
+    pub fn start(it: &Deployment) -> (Self, Address) {
         let listen = "--listen 127.0.0.1:0 --admin-listen 127.0.0.1:0";
         let mut command = it.command(&format!("gateway --tokens tokens --handovers handovers {listen}"));
         let mut gateway = Self(command.stdout(Stdio::piped()).spawn().unwrap());

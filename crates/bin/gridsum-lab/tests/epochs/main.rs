@@ -9,11 +9,13 @@ mod deployment;
 mod device;
 mod disowned;
 mod handing_in;
+mod hidden_handover;
 mod liars;
 #[path = "../../../../edge/client/tests/support/memory.rs"]
 mod memory;
 mod office;
 mod outages;
+mod overlap;
 mod pads;
 mod privacy;
 mod refusals;

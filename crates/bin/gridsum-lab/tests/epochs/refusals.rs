@@ -91,7 +91,7 @@ fn strangers_revoked_meters_unsigned_changes_and_replays_are_refused() {
         ]
         .concat(),
     );
-    let from = it.amend("roster change --remove remove.csv --enrol enrol.csv");
+    let from = it.amend("roster change --remove remove.csv --enrol enrol.csv --at-once");
     assert_eq!(it.run(0, "history --json").lines().count(), 1);
     assert!(it.run(0, "roster show").contains("\n3,Hill,household,"));
     let before = it.deliver(&committee, reports(&committee, from - 1, own_keys([1, 100])));

@@ -18,7 +18,7 @@ fn twenty_changes_of_one_row_leave_no_twenty_rosters_and_auditors_still_get_each
     let rekeyed = |meter| row(meter, "Harbour", 100 + meter);
     let change = |meter| {
         it.write("row.csv", rekeyed(meter));
-        let first = it.amend("roster change --enrol row.csv");
+        let first = it.amend("roster change --enrol row.csv --at-once");
         // One mirror can be ahead of the rest, and the next change must be signed to follow this one.
         let path = format!("/v1/adoptions/{}", meter - 1);
         let is_served =

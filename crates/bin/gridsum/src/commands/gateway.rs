@@ -102,8 +102,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             };
             Uploader::new(committee, config).map_err(|e| e.to_string())
         };
+        let first = follower.committee_chain().trusted().clone();
         let uploaders = Uploaders::new(follower, handover_file, Box::new(make));
-        uploaders.to(0).map_err(anyhow::Error::msg)?;
+        uploaders.to(&first).map_err(anyhow::Error::msg)?;
         let stop = gridsum_http::stop_signal()?;
         println!("listening on {}", listeners.url()?);
         tracing::info!(admin = listeners.admin_url()?, "serving metrics");

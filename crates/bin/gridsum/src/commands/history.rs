@@ -2,7 +2,7 @@
 
 use crate::remote::Connection;
 use anstream::{print, println};
-use gridsum_protocol::amendment::Change;
+use gridsum_protocol::amendment::{Change, Overlap};
 use gridsum_protocol::committee::Terms;
 use gridsum_protocol::quoted::Quoted;
 use gridsum_protocol::row::utc;
@@ -36,24 +36,34 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let backings = &adoption.certificate.backings;
         for amendment in &adoption.amendments {
             let (sequence, change) = (amendment.place().sequence, amendment.change());
+            let overlaps = amendment.overlap() == Overlap::UntilNextChange;
             if args.json {
                 let (digest, change) = (amendment.digest(), to_json(change));
                 let signed =
                     backings.iter().map(|it| json!({ "operator": it.operator, "ground": it.ground }));
                 let line = json!({
                     "sequence": sequence, "digest": digest, "adopted_in": interval, "holds_from": from, "change": change,
-                    "signed": Vec::from_iter(signed),
+                    "signed": Vec::from_iter(signed), "overlaps": overlaps,
                 });
                 println!("{line}");
                 continue;
             }
             let what = match change {
+                Change::Announcement(file) => {
+                    let (epoch, fingerprint) = (file.terms.epoch, file.terms.fingerprint());
+                    println!(
+                        "Announced (amendment {sequence}, adopted in interval {interval}): epoch {epoch}, fingerprint {fingerprint}"
+                    );
+                    continue;
+                }
                 Change::Committee(file) => describe(&file.terms),
+                Change::OverlapEnd => "the keys and classes that were replaced count no more".into(),
                 Change::Roster(rows) => {
                     format!(
-                        "{} meters enrolled, changed or moved, {} removed",
+                        "{} meters enrolled, changed or moved, {} removed{}",
                         rows.enrolments().count(),
-                        rows.remove.len()
+                        rows.remove.len(),
+                        if overlaps { "; former keys and classes count until the next change" } else { "" }
                     )
                 }
             };
@@ -85,6 +95,8 @@ fn describe(terms: &Terms) -> String {
 fn to_json(change: &Change) -> serde_json::Value {
     match change {
         Change::Committee(file) => json!({ "committee": file }),
+        Change::OverlapEnd => json!({ "overlap_end": true }),
+        Change::Announcement(file) => json!({ "announcement": file }),
         Change::Roster(rows) => {
             let enrol = rows.enrolments().map(|(district, e)| {
                 json!({

@@ -3,7 +3,7 @@
 use crate::totals::{Accumulator, Sum};
 use crate::{Key, Located, Seat};
 use gridsum_crypto::check::{self, Outlook};
-use gridsum_crypto::{Commitments, schnorr};
+use gridsum_crypto::{Commitments, Share, scalar_from_i64, schnorr};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use rand_chacha::ChaCha20Rng;
@@ -59,7 +59,7 @@ impl Checks {
     /// Checks the shares, and the proofs if they are asked for. Returns what each report adds to the sums, or `None`
     /// for a bad one.
     fn good_sums(&self, seat: &Seat, reports: &[Loaded], rng: &mut ChaCha20Rng) -> Vec<(Key, Option<Sum>)> {
-        let mut sums = extract_sums(seat, reports);
+        let mut sums = sums_as_dealt(seat, reports);
         let keyset = seat.committee.keyset();
         let items = sums.iter().zip(reports).filter_map(|((_, sum), (_, report))| {
             let Sum { share, commitments } = sum.as_ref()?;
@@ -72,7 +72,7 @@ impl Checks {
                 *sum = None;
             }
         }
-        sums
+        shift_to_enrolled_classes(seat, reports, sums)
     }
 }
 
@@ -91,17 +91,46 @@ pub(crate) fn authenticate<'a>(
     reports: impl Iterator<Item = (Slot, &'a Report)>,
     rng: &mut ChaCha20Rng,
 ) -> Vec<bool> {
-    let claims: Vec<_> =
-        reports.map(|(slot, report)| report.claim(seat.roster.meter(slot).signing_key)).collect();
-    schnorr::verify_all(&seat.committee.keyset(), &claims, rng)
+    let claim = |(slot, report): (Slot, &Report)| {
+        let (seat, slot) = seat.row_of(slot, report);
+        let row = seat.roster.meter(slot);
+        // In an overlap a report may have one row's class and the other's key.
+        (report.claim(row.signing_key), row.class == report.header().class)
+    };
+    let (claims, fits): (Vec<_>, Vec<_>) = reports.map(claim).unzip();
+    let signed = schnorr::verify_all(&seat.committee.keyset(), &claims, rng);
+    signed.into_iter().zip(fits).map(|(signed, fits)| signed && fits).collect()
 }
 
 /// Derives this operator's share of each report, and decodes its commitments. The share is not checked against them. A
 /// malformed report gives `None`.
 pub(crate) fn extract_sums(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
+    shift_to_enrolled_classes(seat, reports, sums_as_dealt(seat, reports))
+}
+
+/// A total is opened less the shifts of the enrolled classes. So a report under a former class gets the difference added.
+fn shift_to_enrolled_classes(
+    seat: &Seat,
+    reports: &[Loaded],
+    mut sums: Vec<(Key, Option<Sum>)>,
+) -> Vec<(Key, Option<Sum>)> {
+    for ((_, sum), (located, report)) in sums.iter_mut().zip(reports).filter(|_| seat.former.is_some()) {
+        let difference = seat.roster.meter(located.entry.slot).class.shift() - report.header().class.shift();
+        if let Some(sum) = sum.as_mut().filter(|_| difference != 0) {
+            let share = Share { value: scalar_from_i64(difference), ..Share::default() };
+            let commitments =
+                Commitments::decode(&[share.commitment().into()]).expect("it has just been encoded");
+            *sum += &Sum { share, commitments };
+        }
+    }
+    sums
+}
+
+fn sums_as_dealt(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
     let points: Vec<_> = reports.iter().map(|(_, report)| &report.header().commitments[..]).collect();
     let sum = |((located, report), commitments): (&Loaded, _)| {
-        let parts = seat.extract(located.entry.slot, report.header()).zip(commitments);
+        let (seat, slot) = seat.row_of(located.entry.slot, report);
+        let parts = seat.extract(slot, report.header()).zip(commitments);
         (located.key, parts.map(|(share, commitments)| Sum { share, commitments }))
     };
     reports.iter().zip(Commitments::decode_all(&points)).map(sum).collect()

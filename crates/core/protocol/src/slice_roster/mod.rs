@@ -12,7 +12,7 @@ pub use served::{KeyFingerprint, ServedMeter};
 use crate::cover::Count;
 use crate::lane::Slot;
 use crate::roster::{Enrolment, Roster, RosterError};
-use crate::{Hash, MeterId};
+use crate::{Hash, MeterId, wire};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -71,6 +71,19 @@ impl SliceRoster {
         Self::assemble(roster.digest(), extents, meters).expect("a roster has no meter twice")
     }
 
+    /// Keeps only the meters that a later roster has too, with another signing key or class. In an overlap these rows
+    /// still count. The result has a digest of its own, and one district.
+    pub fn replaced_in(&self, later: &Self) -> Self {
+        let is_replaced = |row: &&Enrolment| {
+            let now = later.slot(row.meter).map(|slot| later.meter(slot));
+            now.is_some_and(|now| (now.class, now.signing_key) != (row.class, row.signing_key))
+        };
+        let meters = Vec::from_iter(self.meters.iter().filter(is_replaced).copied());
+        let digest = wire::digest("gridsum/1 replaced rows", &(self.digest, later.digest));
+        let extents = vec![("replaced".into(), meters.len() as u64, meters.len() as u32)];
+        Self::assemble(digest, extents, meters).expect("a slice has no meter twice")
+    }
+
     /// Puts a slice together, on the caller's word that the roster with this digest has it. The extents must cover the meters.
     ///
     /// A meter that is listed twice is in one slice both times, so the slices together check the whole roster for that.
@@ -120,6 +133,11 @@ impl<R: Row> SliceRoster<R> {
     /// Finds a meter.
     pub fn slot(&self, meter: MeterId) -> Option<Slot> {
         self.slots.find(self.hasher.hash_one(meter), |&slot| self.meter(slot).number() == meter).copied()
+    }
+
+    /// A meter's row.
+    pub fn row(&self, meter: MeterId) -> Option<&R> {
+        self.slot(meter).map(|slot| self.meter(slot))
     }
 
     /// The index of a slot's district.

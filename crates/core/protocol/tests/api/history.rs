@@ -35,6 +35,10 @@ impl World {
         Change::Committee(Box::new(self.committee.file().clone()))
     }
 
+    pub fn announcing(&self) -> Change {
+        Change::Announcement(Box::new(self.committee.file().clone()))
+    }
+
     /// The utility signs the changes from `place` on, and this committee adopts them.
     pub fn adopt(&self, interval: Interval, mut place: Place, changes: Vec<Change>) -> Arc<Adoption> {
         let sign = |change| {
@@ -206,6 +210,39 @@ fn a_meter_follows_the_committees_from_handovers_alone() {
         .handovers()
         .for_each(|handover| committee_chain.extend(handover.clone()).unwrap());
     assert_eq!([14, 15, 26, 27].map(|k| committee_chain.committee_at(k).terms().epoch), [0, 1, 1, 2]);
+}
+
+#[test]
+fn an_announcement_fixes_the_next_committee_and_its_utility_but_starts_no_term() {
+    let first = World::new(7);
+    let (mut second, rival) = (first.successor(4), first.successor(10));
+    second.rehearsal.utility = gridsum_protocol::keys::SigningKey::from_seed(&[9; 32]);
+    second.rehearsal.terms.utility = second.rehearsal.utility.public();
+    second.committee = second.rehearsal.sign().unwrap();
+    let mut history = first.history();
+    history.extend(first.adopt(3, history.next_place(), vec![second.announcing()])).unwrap();
+    assert_eq!((history.term_of(99), history.committee_chain().committee_at(99).terms().epoch), (0, 0));
+    assert_eq!(history.committee_chain().announced().map(|(earliest, _)| earliest), Some(28));
+
+    let mut refusal =
+        |interval, change| history.extend(first.adopt(interval, history.next_place(), vec![change])).err();
+    for (interval, change) in
+        [(16, rival.announcing()), (16, rival.handing_over()), (15, second.handing_over())]
+    {
+        assert_eq!(refusal(interval, change), Some(AmendmentError::OutOfTurn));
+    }
+    assert_eq!(refusal(4, change(&[1], &[])), Some(AmendmentError::Unsigned));
+    let rows = Amendment::sign(history.next_place(), change(&[1], &[]), &second.rehearsal.utility);
+    history.extend(first.adopt_signed(4, vec![rows.into()])).unwrap();
+
+    let announcement = history.committee_chain().announcement(1).unwrap().clone();
+    history.extend(first.adopt(16, history.next_place(), vec![second.handing_over()])).unwrap();
+    assert_eq!([27, 28].map(|k| history.committee_chain().committee_at(k).terms().epoch), [0, 1]);
+    assert!(history.committee_chain().announced().is_none());
+    // Neither passes for the other.
+    assert_eq!(announcement.verify(&first.committee, 0), Err(AmendmentError::NotAdopted));
+    let handover = history.committee_chain().handover(1).unwrap();
+    assert_eq!(handover.verify_announcement(&first.committee, 0), Err(AmendmentError::NotAdopted));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use crate::history::{change, enrolment};
 use crate::world::{FACTORY, INTERVAL, World, class, secret, some_hash};
 use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_crypto::{Commitments, Point, Scalar, Share, commit, open, scalar_to_i64};
+use gridsum_protocol::amendment::{Amendment, Overlap, RosterChange};
 use gridsum_protocol::answer::{Frame, FrameBody, Group, Notice, Verdict};
 use gridsum_protocol::certificate::Ground;
 use gridsum_protocol::cover::{Count, Fate, Rule};
@@ -218,6 +219,38 @@ fn amendments() {
             "handover": history.committee_chain().handover(1),
             "holds_from": holds_from,
             "roster": history.roster_at(world.roster, holds_from).digest(),
+        }),
+    );
+}
+
+/// New keys overlap until the amendment that ends that. Then a committee is announced, and handed over to.
+#[test]
+fn announcements() {
+    let (world, mut adoptions) = (World::new(7), Vec::new());
+    let (mut history, next) = (world.history(), world.successor(4));
+    let rows = RosterChange::split(&[], [("Øvre Dal", secret(200).enrolment(1, Class::Household))]).remove(0);
+    let rows =
+        Amendment::sign_rows(history.next_place(), rows, Overlap::UntilNextChange, &world.rehearsal.utility);
+    let end = Amendment::ending_overlap(rows.next_place());
+    let announcement = Amendment::announcing(end.next_place(), next.committee.file().clone());
+    let handover = Amendment::handing_over(announcement.next_place(), next.committee.file().clone());
+    let mut served = None;
+    for (interval, amendment) in [(1, rows), (3, end), (4, announcement), (17, handover)] {
+        let (digest, adoption) = (amendment.digest(), world.adopt_signed(interval, vec![amendment.into()]));
+        let bytes = wire::encode_versioned(&adoption);
+        history.extend(wire::decode_versioned(&bytes).unwrap()).unwrap();
+        served = served.or(history.committee_chain().announcement(1).cloned());
+        adoptions.push(json!({ "bytes": hex(bytes), "digest": digest }));
+    }
+    let overlapping = Vec::from_iter((0..40).filter(|interval| history.former_term(*interval).is_some()));
+    assert_eq!(overlapping, [13, 14]);
+    pin(
+        "announcements",
+        json!({
+            "adoptions": adoptions,
+            "former_rows_count_in": overlapping,
+            "announcement": served,
+            "earliest_first_interval": served.as_ref().map(|it| it.verify_announcement(&world.committee, 0).unwrap()),
         }),
     );
 }

@@ -22,11 +22,11 @@ impl WorkerSource {
             let shorter = history.committee_chain().clone();
             history.extend(Arc::new(adoption)).map_err(Failure::wrong)?;
             // Retired keys can sign a handover too, so the history must keep to the committees that are known.
-            let newest = history.committee_chain().newest();
+            let (newest, last) = (history.committee_chain().newest(), history.committee_chain().last_fixed());
             let mut known = self.reader.committee_chain().epochs().map(|(_, committee)| committee);
-            if known.any(|it| {
-                it.terms().epoch == newest.terms().epoch && it.fingerprint() != newest.fingerprint()
-            }) {
+            if known
+                .any(|it| it.terms().epoch == last.terms().epoch && it.fingerprint() != last.fingerprint())
+            {
                 return Err(Failure::wrong("it hands over to another committee than the operators did"));
             }
             let is_handover = newest.terms().epoch > shorter.newest().terms().epoch;
@@ -65,7 +65,7 @@ impl Parts {
             if count > 1 && !matches!(amendment.change(), Change::Roster(_)) {
                 return Err(Failure::wrong(AmendmentError::NotAdopted));
             }
-            amendment.check_warrant(history.committee_chain().newest()).map_err(Failure::wrong)?;
+            amendment.check_warrant(history.basis_of(&amendment)).map_err(Failure::wrong)?;
             place = amendment.next_place();
             amendments.push(Arc::new(amendment));
         }

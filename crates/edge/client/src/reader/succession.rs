@@ -4,7 +4,7 @@
 //! of the outgoing operators serve it than can be lying.
 
 use super::{Failure, Reader};
-use crate::follower::{fetch_handover, operator_urls};
+use crate::follower::{Proof, fetch_proof, operator_urls};
 use crate::operator_clients::TrustedUrl;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -28,7 +28,7 @@ impl Reader {
     pub async fn follow(&self) -> Self {
         let mut committee_chain = self.committee_chain.clone();
         loop {
-            match self.successor(&committee_chain).await {
+            match self.next(&committee_chain, Proof::Handover).await {
                 Ok(longer) => committee_chain = Arc::new(longer),
                 Err(in_doubt_from) => {
                     return Self { committee_chain, in_doubt_from, ..self.clone() }.in_charge_now();
@@ -49,7 +49,7 @@ impl Reader {
         let urls = members
             .filter_map(|it| Some(TrustedUrl { authority: self.authority(it), ..TrustedUrl::of(it)? }));
         let mut running: FuturesUnordered<_> =
-            urls.map(|url| fetch_handover(&self.http, shorter, url)).collect();
+            urls.map(|url| fetch_proof(&self.http, shorter, Proof::Handover, url)).collect();
         let mut needed = self.committee.threshold().witnesses().min(self.operators.len());
         let deadline = Instant::now() + PATIENCE;
         while (1..=running.len()).contains(&needed)
@@ -60,15 +60,19 @@ impl Reader {
         needed == 0
     }
 
-    /// The chain with one more epoch. The error is the first interval, if any, that may be a later committee's all the same.
-    pub(crate) async fn successor(&self, chain: &CommitteeChain) -> Result<CommitteeChain, Option<Interval>> {
+    /// The chain with one more proof. The error is the first interval, if any, that may be a later committee's all the same.
+    pub(crate) async fn next(
+        &self,
+        chain: &CommitteeChain,
+        proof: Proof,
+    ) -> Result<CommitteeChain, Option<Interval>> {
         let (committee, start) = (chain.newest(), Instant::now());
         let (urls, needed) = match self.only {
             Some(operator) => (Vec::from_iter(committee.member(operator).and_then(TrustedUrl::of)), 1),
             None => (operator_urls(committee), committee.threshold().witnesses()),
         };
         let mut running: FuturesUnordered<_> =
-            urls.into_iter().map(|url| fetch_handover(&self.http, chain, url)).collect();
+            urls.into_iter().map(|url| fetch_proof(&self.http, chain, proof, url)).collect();
         let (mut denials, mut witnesses) = (0, BTreeMap::<_, usize>::new());
         // It stops at a quorum of denials, so that operators that are down cost no time.
         while denials < committee.threshold().quorum()
@@ -92,7 +96,7 @@ impl Reader {
     }
 }
 
-/// The summary that adopted it. That names its interval, its place in the history, and the next committee.
+/// The summary that adopted it, or the announcement. That names its interval, its place in the history, and the next committee.
 fn last_handover(chain: &CommitteeChain) -> Option<Hash> {
-    chain.handovers().last().map(|handover| handover.adoption.summary.digest())
+    chain.proofs().last().map(|handover| handover.adoption.summary.digest())
 }

@@ -2,13 +2,14 @@
 
 use super::{HANDOVER_BYTES_MAX, OfficeLink, RELAY_PATH, Transport};
 use crate::access::Access;
+use crate::follower::Proof;
 use crate::link::{Link, LinkError};
 use crate::reader::Failure;
 use crate::reader::body::Body;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use gridsum_protocol::committee_chain::Handover;
-use gridsum_protocol::datagram::{Request, Response};
+use gridsum_protocol::datagram::{Request, Response, Wanted};
 use gridsum_protocol::{signed_time, wire};
 use http::StatusCode;
 use std::sync::Arc;
@@ -36,7 +37,7 @@ pub(super) fn call(url: &str, request: &Request, access: &Access) -> HttpCall {
     Box::pin(async move {
         match request {
             Request::Parcel(parcel) => relay(&url, &access, parcel.encode().into()).await,
-            Request::Handover(wanted) => handover(&url, &access, wanted.epoch).await,
+            Request::Handover(wanted) => handover(&url, &access, wanted).await,
             Request::Time { .. } => times(&url, &access).await,
             Request::Billing(request) => {
                 let response = OfficeLink::new(&url, Transport::Http, &access)?.ask(&request).await?;
@@ -63,10 +64,12 @@ async fn times(url: &str, access: &Access) -> Result<HttpReply, String> {
     Ok(HttpReply::Response(Response::Times(times.map_err(|error| error.to_string())?)))
 }
 
-async fn handover(url: &str, access: &Access, epoch: u32) -> Result<HttpReply, String> {
+async fn handover(url: &str, access: &Access, wanted: Wanted) -> Result<HttpReply, String> {
+    let (proof, epoch) =
+        wanted.announced_epoch().map_or((Proof::Handover, wanted.epoch), |it| (Proof::Announcement, it));
     let client = access.client().map_err(|error| error.to_string())?;
     let fetch = async {
-        let request = client.build()?.get(format!("{url}/v1/epochs/{epoch}"));
+        let request = client.build()?.get(proof.url(url, epoch.into()));
         // The limit is on the binary encoding, and the JSON that HTTP brings is a few times longer.
         Body::open(request, Duration::ZERO, 4 * HANDOVER_BYTES_MAX).await?.json::<Handover>().await
     };

@@ -108,9 +108,9 @@ impl HandoverOffers {
         // An earlier run's clock may have been ahead.
         wait.since_ms = wait.since_ms.min(now);
         let alike = || self.offers.iter().filter(|(_, other)| *other == summary);
-        let operators = alike().filter(|(other, _)| other % sources.all >= sources.gateways).count();
         let is_enough = self.may_stand_alone(now, turn, sources) && alike().count() == self.offers.len();
-        if operators >= sources.witnesses || (is_enough && (is_repeated || self.offers.len() == sources.all))
+        if self.is_witnessed(summary, sources)
+            || (is_enough && (is_repeated || self.offers.len() == sources.all))
         {
             Next::Follow
         } else if is_first || is_enough {
@@ -118,6 +118,18 @@ impl HandoverOffers {
         } else {
             Next::Wait
         }
+    }
+
+    /// Whether `f + 1` operators have made this offer.
+    pub fn is_witnessed(&self, summary: Hash, sources: Sources) -> bool {
+        let alike = self.offers.iter().filter(|(_, other)| *other == summary);
+        alike.filter(|(other, _)| other % sources.all >= sources.gateways).count() >= sources.witnesses
+    }
+
+    /// Whether there is any offer of a successor to this epoch.
+    #[cfg(feature = "announcements")]
+    pub fn are_for(&self, epoch: u32) -> bool {
+        self.epoch == epoch && !self.is_empty()
     }
 
     /// How many turns in a row have brought the last offer, up to this one.

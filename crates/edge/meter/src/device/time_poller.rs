@@ -9,8 +9,9 @@ use crate::time_floor::TimeFloor;
 use crate::{Meter, Storage};
 use alloc::vec;
 use alloc::vec::Vec;
+use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Request, Response};
-use gridsum_protocol::{Operator, UnixMs, coap};
+use gridsum_protocol::{Operator, Shared, UnixMs, coap};
 
 /// CoAP's `ACK_TIMEOUT`. It doubles with each round that does not bring enough.
 const TIMEOUT_MS: u64 = 2_000;
@@ -20,8 +21,9 @@ const TIMEOUT_MS_MIN: u64 = 1_200;
 /// After so many rounds, every other one is padded in full. A server under a flood drops short requests first.
 const SHORT_ROUNDS: u8 = 2;
 
+/// It asks the committee that keeps the meter's time, or with `OF_SUCCESSOR` the announced one.
 #[derive(Default)]
-pub(super) struct TimePoller {
+pub(super) struct TimePoller<const OF_SUCCESSOR: bool = false> {
     /// It stays until the next search begins, since a late answer is as good.
     token: Option<Token>,
     /// How many rounds of requests this search has had. It is 0 while there is none.
@@ -37,7 +39,7 @@ pub(super) struct TimePoller {
     heard: (u32, Vec<Option<TimeFloor>>),
 }
 
-impl TimePoller {
+impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
     pub fn is_busy(&self) -> bool {
         self.rounds > 0
     }
@@ -72,7 +74,7 @@ impl TimePoller {
         network: &Network,
         tokens: &mut TokenGenerator,
     ) -> Option<Transmit> {
-        let committee = meter.timekeepers(now);
+        let committee = Self::committee(now, meter);
         let (epoch, threshold) = (committee.terms().epoch, committee.threshold());
         if self.rounds == 0 || self.heard.0 != epoch {
             *self = Self {
@@ -109,7 +111,10 @@ impl TimePoller {
                 }
             };
             if let Some(to) = to {
-                let payload = Request::time(count, self.rounds > SHORT_ROUNDS && self.rounds % 2 == 1);
+                // A gateway gives the announced committee's times after the others, if the request has room for both.
+                let is_whole =
+                    (OF_SUCCESSOR && count > 1) || (self.rounds > SHORT_ROUNDS && self.rounds % 2 == 1);
+                let payload = Request::time(count, is_whole);
                 let message_id = u32::from_le_bytes(tokens.draw()) as u16;
                 return Some(Transmit { to, datagram: coap::request(message_id, &self.token?, payload) });
             }
@@ -132,14 +137,15 @@ impl TimePoller {
         let Some((_, Response::Times(times))) = coap::read_response(datagram) else {
             return Reception::Doubted;
         };
-        let (committee, (epoch, heard)) = (meter.timekeepers(now).clone(), &mut self.heard);
+        let (committee, (epoch, heard)) = (Self::committee(now, meter).clone(), &mut self.heard);
         if self.rounds == 0 || *epoch != committee.terms().epoch {
             return Reception::Doubted;
         }
         // Anyone can replay a time. So while a reading waits, no answer shows that the server is there.
         let mut reception = if self.deadline.is_some() { Reception::Doubted } else { Reception::Believed };
         let witnesses = committee.threshold().witnesses();
-        for signed in times.iter().take(witnesses) {
+        let skipped = if OF_SUCCESSOR { times.len().saturating_sub(witnesses) } else { 0 };
+        for signed in times[skipped..].iter().take(witnesses) {
             let Some(known) = signed.verify(&committee).and_then(|it| heard.get_mut(it.index())) else {
                 (reception, self.doubt.0) = (Reception::Doubted, true);
                 break;
@@ -151,8 +157,23 @@ impl TimePoller {
         let times = || heard.iter().flatten().map(|floor| floor.at(uptime_ms));
         let is_vouched = |&time_ms: &UnixMs| times().filter(|&other| other >= time_ms).count() >= witnesses;
         if let Some(time_ms) = times().filter(is_vouched).max() {
-            meter.dating.is_fresh |= meter.raise_floor(&committee, TimeFloor { time_ms, uptime_ms });
+            let floor = TimeFloor { time_ms, uptime_ms };
+            #[cfg(feature = "announcements")]
+            if OF_SUCCESSOR {
+                meter.successor.floor =
+                    Some(floor).filter(|it| it.is_above(meter.successor.floor)).or(meter.successor.floor);
+                return reception;
+            }
+            meter.dating.is_fresh |= meter.raise_floor(&committee, floor);
         }
         reception
+    }
+
+    fn committee(now: UnixMs, meter: &Meter<impl Storage>) -> &Shared<Committee> {
+        #[cfg(feature = "announcements")]
+        if let Some(announced) = meter.announced().filter(|_| OF_SUCCESSOR) {
+            return announced;
+        }
+        meter.timekeepers(now)
     }
 }

@@ -146,6 +146,13 @@ impl Transmission {
         }
     }
 
+    /// Whether `f + 1` operators have shown that they have the report in a round. Their committee is then in charge.
+    #[cfg(feature = "announcements")]
+    pub fn is_admitted(&self) -> bool {
+        let witnesses = self.committee.threshold().witnesses();
+        self.relayed.as_ref().is_some_and(|(_, it)| it.direct().holders().len() >= witnesses)
+    }
+
     /// Only the operators can refuse a report. What a gateway says may be a lie, or forged.
     pub fn is_refused(&self) -> bool {
         self.relayed.as_ref().is_some_and(|(_, exchange)| exchange.poll_timeout().is_none())

@@ -5,7 +5,7 @@ use gridsum_meter::{Config, Meter, MeterSecret};
 use gridsum_protocol::amendment::{Amendment, Place};
 use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::billing::{Approval, Calendar, SignedCalendar};
-use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee::{Committee, CommitteeFile};
 use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
 use gridsum_protocol::datagram::{GroupVerdict, Relay, Request, Response, Subject};
 use gridsum_protocol::keys::Endorsement;
@@ -65,13 +65,31 @@ impl World {
 
     /// Adopts a new committee in this interval. It takes over twelve later.
     pub fn hand_over(&mut self, interval: Interval) -> Handover {
+        let (handover, next) = self.prove(Amendment::handing_over, interval);
+        self.committee_chain.extend(handover.clone()).unwrap();
+        self.epochs.push(next);
+        handover
+    }
+
+    /// Announces that committee.
+    pub fn announce(&mut self, interval: Interval) -> Handover {
+        let (announcement, _) = self.prove(Amendment::announcing, interval);
+        self.committee_chain.announce(announcement.clone()).unwrap();
+        announcement
+    }
+
+    fn prove(
+        &self,
+        amend: fn(Place, CommitteeFile) -> Amendment,
+        interval: Interval,
+    ) -> (Handover, Rehearsal) {
         let (old, mut next) = (self.epochs.last().unwrap(), rehearsal(self.epochs.len() as u64));
         let (epoch, committee) = (old.terms.epoch, old.terms.fingerprint());
         (next.terms.epoch, next.terms.previous) = (epoch + 1, committee);
         next.terms.schedule = old.terms.schedule;
         (next.terms.utility, next.utility) = (old.terms.utility, old.utility.clone());
         let (place, file) = (Place { sequence: 0, previous: committee }, next.sign().unwrap().file().clone());
-        let amendment = Amendment::handing_over(place, file.clone());
+        let amendment = amend(place, file.clone());
         let (amendment, (roster, root)) = (Some(amendment.digest()), Default::default());
         let summary = Summary { committee, epoch, interval, roster, amendment, statements: 0, root };
         let endorse = |operator: Operator| Endorsement {
@@ -79,10 +97,7 @@ impl World {
             signature: old.operators[operator.index()].signing.sign(&summary.digest()),
         };
         let adoption = SignedSummary { summary, signatures: (1..=5).map(Operator).map(endorse).collect() };
-        let handover = Handover { place, committee: file, adoption };
-        self.committee_chain.extend(handover.clone()).unwrap();
-        self.epochs.push(next);
-        handover
+        (Handover { place, committee: file, adoption }, next)
     }
 
     /// Has the utility and so many of the newest committee sign.

@@ -282,11 +282,18 @@ impl CoapServer {
         }
         let Some(times) = self.gateway.signed_times() else { return self.time_requests.clear() };
         let is_due = times.is_fresh || self.time_requests.len() >= DEFERRED_MAX;
+        let both = self
+            .gateway
+            .successors_times()
+            .map(|it| Response::Times([&times.latest[..], &it.latest].concat()));
         let (now, response) = (Instant::now(), Response::Times(times.latest));
         while let Some(&(since, Requester { peer, caller })) = self.time_requests.front()
             && (is_due || now - since >= Duration::from_millis(HOLD_MS))
         {
-            caller.respond(&response).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
+            // Only a request that is padded in full has room for both committees' times.
+            let answer =
+                both.as_ref().and_then(|both| caller.respond(both)).or_else(|| caller.respond(&response));
+            answer.into_iter().for_each(|bytes| self.sender.push(peer, bytes));
             self.time_requests.pop_front();
         }
     }

@@ -69,8 +69,8 @@ impl Listeners {
     }
 }
 
-/// A utility whose key was lost is known by its new one from the moment that the handover is adopted.
+/// A utility whose key was lost is known by its new one from the moment that the next committee is announced.
 fn is_utility(node: &Node, token: &[u8]) -> bool {
     let history = node.worker.membership.configuration().history;
-    utility_token::verify(token, &history.committee_chain().newest().terms().utility, &node.operator_key)
+    utility_token::verify(token, &history.committee_chain().last_fixed().terms().utility, &node.operator_key)
 }

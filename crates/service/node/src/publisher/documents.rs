@@ -76,9 +76,9 @@ fn write_calendars(node: &Node, folder: &Folder, index: &mut Index) -> io::Resul
 }
 
 /// Copies what `gridsum ceremony rotate` has left in the key folder for the other operators. The newest epoch's files
-/// stay, because a slow operator may still need them after a quorum has handed over.
+/// stay, because a slow operator may still need them after a quorum has announced it.
 fn write_rotation(node: &Node, folder: &Folder) -> io::Result<()> {
-    let newest = node.worker.membership.configuration().history.committee_chain().newest().terms().epoch;
+    let newest = node.worker.membership.configuration().history.committee_chain().last_fixed().terms().epoch;
     let present = folder.numbers(|epoch| Item::Rotation(epoch as u32, "card"))?;
     let wanted = newest..=newest.saturating_add(1);
     for epoch in BTreeSet::from_iter(present.into_iter().map(|epoch| epoch as u32).chain(wanted.clone())) {

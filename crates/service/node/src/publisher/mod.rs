@@ -165,7 +165,7 @@ impl Publisher {
 
     fn write_committee_chain(&mut self) -> io::Result<()> {
         let history = self.shared.node.worker.membership.configuration().history;
-        let newest = history.committee_chain().newest().fingerprint();
+        let newest = history.committee_chain().tip();
         if self.index.newest_committee != newest || !self.is_chain_written {
             self.shared
                 .folder

@@ -31,6 +31,10 @@ impl<E: Runtime> LateIntervals<E> {
         }
     }
 
+    pub fn is_late(&self, interval: Interval) -> bool {
+        self.dates.lock().contains_key(&interval)
+    }
+
     pub fn is_undated(&self, interval: Interval) -> bool {
         self.undated.lock().contains(&interval)
     }

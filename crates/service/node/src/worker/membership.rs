@@ -170,6 +170,14 @@ impl Membership {
         self.configuration.borrow().history.committee_chain().cutoff(interval)
     }
 
+    /// The latest that an interval's cutoff can turn out to be, since the announced committee may be in charge of it.
+    pub(super) fn latest_cutoff(&self, interval: Interval) -> UnixMs {
+        let configuration = self.configuration.borrow();
+        let chain = configuration.history.committee_chain();
+        let successor = chain.successor_at(interval).filter(|_| interval >= configuration.horizon());
+        chain.cutoff(interval).max(successor.map_or(0, |it| it.schedule().cutoff(interval)))
+    }
+
     /// This worker's number among its operator's.
     pub fn slice(&self) -> Slice {
         self.slice
@@ -204,7 +212,7 @@ impl Membership {
         let configuration = self.configuration();
         let (history, oldest) = (&configuration.history, self.oldest_live());
         let opened = self.last_opened(now).unwrap_or(0).min(configuration.horizon());
-        let starts = history.adoptions().iter().rev().map(|adoption| history.holds_from(adoption));
+        let starts = history.terms().rev();
         let last_over = history.term_of(history.term_of(configuration.settled).saturating_sub(1));
         let live = starts
             .take_while(|from| *from > oldest && *from >= last_over)
@@ -306,7 +314,7 @@ impl Membership {
         peers
     }
 
-    /// The committee of an interval, those adopted after it, and those approved after them.
+    /// The committee of an interval, those adopted or announced after it, and those approved after them.
     fn committees_from(&self, interval: Interval) -> Vec<Arc<Committee>> {
         let history = self.configuration().history;
         let (committee_chain, epoch) =
@@ -316,7 +324,8 @@ impl Membership {
             adopted.filter(|committee| epoch(committee) >= epoch(committee_chain.committee_at(interval)));
         let approved = self.approved.borrow();
         adopted
-            .chain(approved.iter().filter(|next| epoch(next) > epoch(committee_chain.newest())))
+            .chain(committee_chain.announced().map(|(_, committee)| committee))
+            .chain(approved.iter().filter(|next| epoch(next) > epoch(committee_chain.last_fixed())))
             .cloned()
             .collect()
     }

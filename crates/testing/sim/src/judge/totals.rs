@@ -5,7 +5,7 @@ use crate::log;
 use crate::plan::{REPORTS_KEPT_FOR_GOOD, Role};
 use crate::stock::Pick;
 use crate::stock::SCHEDULE;
-use crate::succession::ADOPTION;
+use crate::succession::{ANNOUNCEMENT, NOTICE_INTERVALS};
 use crate::town::{DISTRICTS, Term};
 use gridsum_aggregator::Peer;
 use gridsum_protocol::amendment::Change;
@@ -87,10 +87,10 @@ impl Judge {
     }
 
     /// What is still owed: to the utility each of its amendments, and to auditors `f + 1` honest operators that serve
-    /// every listed report. The last amendment is the handover, which is not owed once its newcomer is gone for good.
+    /// every listed report. The last two amendments are for the handover, which is not owed once its newcomer is gone for good.
     pub fn debt(&self, is_newcomer_gone: bool) -> Option<String> {
         let totals = self.totals.lock();
-        let owed = self.stock.amendments.len() - usize::from(is_newcomer_gone);
+        let owed = self.stock.amendments.len() - 2 * usize::from(is_newcomer_gone);
         if self.plan.amendment_to.is_some() && totals.adoptions().count() < owed {
             return Some("an amendment is not adopted".into());
         }
@@ -103,7 +103,8 @@ impl Judge {
     }
 
     /// Once nothing disturbs the honest operators, a change that they all sign for is adopted within `f + 1`
-    /// intervals: each liar can lead in one, and leave it out. Only a handover may wait for a newcomer's faults too.
+    /// intervals: each liar can lead in one, and leave it out. Only an announcement may wait for a newcomer's faults too.
+    /// Its handover is due a notice later, which begins again at a node that restarts.
     pub fn check_adoptions_were_prompt(&self, last_fault_ms: u64, last_fault_of_all_ms: u64) {
         if self.plan.handover.is_none() {
             return;
@@ -114,8 +115,9 @@ impl Judge {
         let (adoptions, mut next) = (Vec::from_iter(self.totals.lock().adoptions()), 0);
         for (adopted, amendment) in adoptions.into_iter().zip(&self.stock.amendments) {
             let due = next.max(match amendment.change() {
-                Change::Committee(_) => calm(last_fault_of_all_ms).max(ADOPTION),
-                Change::Roster(_) => calm(last_fault_ms),
+                Change::Announcement(_) => calm(last_fault_of_all_ms).max(ANNOUNCEMENT),
+                Change::Committee(_) => calm(last_fault_ms).max(next) + NOTICE_INTERVALS,
+                Change::Roster(_) | Change::OverlapEnd => calm(last_fault_ms),
             });
             log::count("epochs.adoptions_timed", u64::from(adopted >= due));
             log::count("epochs.adoptions_put_off", u64::from(adopted > due));
@@ -155,7 +157,7 @@ impl Judge {
 
     /// The second committee's first interval, once its handover is adopted.
     pub fn boundary(&self) -> Option<Interval> {
-        self.totals.lock().adoptions().nth(Term::Moved as usize).map(|adopted| self.holds_from(adopted))
+        self.totals.lock().adoptions().nth(3).map(|adopted| self.holds_from(adopted))
     }
 
     fn holds_from(&self, adopted: Interval) -> Interval {

@@ -3,7 +3,9 @@
 
 use super::attacks::Theme;
 use super::{Cue, Draft, Effect, Hosts, Loss, Role, Start, one_of, peers, weighted};
-use crate::succession::{ADOPTION, BOUNDARY, REPLACED};
+use crate::stock::{Kind, Pick};
+use crate::succession::{ADOPTION, ANNOUNCEMENT, BOUNDARY, NOTICE_INTERVALS, REPLACED};
+use crate::town::METERS;
 use gridsum_adversary::Strategy;
 use gridsum_protocol::OperatorSet;
 use rand::RngExt;
@@ -22,7 +24,7 @@ pub(crate) struct Handover {
 }
 
 impl Draft {
-    /// The three changes, among any faulty operators.
+    /// The changes, among any faulty operators.
     fn handover(&mut self) {
         self.invite_newcomer();
         self.add_faulty_operators();
@@ -66,16 +68,23 @@ impl Draft {
         let faults = weighted(&mut self.rng, &[(0, 1), (2, 3), (4, 3), (8, 1)]);
         (0..faults).for_each(|_| self.add_passing_fault());
 
-        // The newcomer may start late, and the handover must then wait for it.
+        // The newcomer may start late, and the announcement must then wait for it.
         let newcomers = self.plan.everyone().iter().filter(|&host| self.plan.is_newcomer(host)).collect();
-        let joins_ms = self.rng.random_range(1..self.plan.schedule.cutoff(BOUNDARY) + 3_000);
+        let joins_ms =
+            self.rng.random_range(1..self.plan.schedule.cutoff(ANNOUNCEMENT + NOTICE_INTERVALS) + 3_000);
         self.strike(newcomers, Effect::Kill(Loss::Memory), Start::At(0), Some(joins_ms));
         self.strike_at_a_change();
+
+        // A crowd at the bound seldom gets a total, so the new committee has a whole town to open as well.
+        let interval = if crowded == BOUNDARY + 1 { BOUNDARY } else { BOUNDARY + 1 };
+        let town = (0..METERS).map(|meter| Pick { interval, meter, kind: Kind::Honest });
+        self.send_to_all(self.plan.schedule.close(interval), interval, town.collect());
     }
 
     fn strike_at_a_change(&mut self) {
         let everyone = self.plan.everyone();
-        let interval = one_of(&mut self.rng, &[0, 1, ADOPTION, ADOPTION, BOUNDARY - 1, BOUNDARY - 1]);
+        let interval =
+            one_of(&mut self.rng, &[0, 1, ANNOUNCEMENT, ADOPTION, ADOPTION, BOUNDARY - 1, BOUNDARY - 1]);
         let cue = one_of(&mut self.rng, &[Cue::Vote, Cue::Sums, Cue::Endorsement]);
         let start = Start::On { cue, interval, by: everyone, after_ms: self.rng.random_range(0..300) };
         // Up to four intervals, which is longer than the notice.

@@ -5,14 +5,16 @@ use crate::amending::{POLL_PAUSE, SPREAD_PATIENCE, Waiting, refused};
 use anyhow::{Context, bail};
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Failure, Reader, Unanswered};
-use gridsum_protocol::amendment::{AmendmentError, RUN_AMENDMENTS_MAX, RosterChange};
+use gridsum_protocol::amendment::{
+    Amendment, AmendmentError, Change, Overlap, RUN_AMENDMENTS_MAX, RosterChange,
+};
 use gridsum_protocol::application::{Application, Objection};
 use gridsum_protocol::history::History;
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::label::Label;
-use gridsum_protocol::{Operator, OperatorSet};
+use gridsum_protocol::{MeterId, Operator, OperatorSet};
 use gridsum_register::RowChange;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -40,6 +42,8 @@ pub struct Applicant<'a> {
     pub key: SigningKey,
     pub history: History,
     pub backlog: Backlog,
+    /// The meters whose former keys or class are to count beside the new ones for a while.
+    pub overlapping: HashSet<MeterId>,
 }
 
 impl Applicant<'_> {
@@ -76,6 +80,9 @@ impl Applicant<'_> {
             }
             let mut since = self.history.adoptions().iter().skip(known.saturating_sub(1));
             let Some(adoption) = since.find(|it| it.proof.summary.amendment.as_ref() == run.last()) else {
+                // The operators make these by themselves, so they are no sign of a second applicant.
+                let mut rivals = self.history.amendments().skip(head.sequence as usize);
+                anyhow::ensure!(rivals.any(|it| matches!(it.change(), Change::Roster(_))), Overtaken);
                 return refused(&"another change was adopted in its place; run this again");
             };
             self.waiting.report(&self.history, adoption);
@@ -109,8 +116,7 @@ impl Applicant<'_> {
         if pieces.len() > RUN_AMENDMENTS_MAX {
             return refused(&AmendmentError::RunLength).map(|_| None);
         }
-        let (application, run) =
-            Application::sign(now_ms(), self.history.next_place(), pieces.to_vec(), &self.key);
+        let (application, run) = self.sign(pieces.to_vec());
         let submit = async || self.reader.submit(&application, &run, &self.key).await;
         let mut outcome = submit().await;
         if outcome.as_ref().is_err_and(|errors| refusals(errors) > 0) {
@@ -131,9 +137,18 @@ impl Applicant<'_> {
         if pieces.len() > RUN_AMENDMENTS_MAX {
             return refused(&AmendmentError::RunLength).map(|_| None);
         }
-        let (application, run) = Application::sign(now_ms(), self.history.next_place(), pieces, &self.key);
+        let (application, run) = self.sign(pieces);
         let outcome = self.reader.submit(&application, &run, &self.key).await;
         self.judge(application, outcome)
+    }
+
+    fn sign(&self, pieces: Vec<RosterChange>) -> (Application, Vec<Amendment>) {
+        let overlaps = pieces
+            .iter()
+            .flat_map(RosterChange::enrolments)
+            .any(|(_, row)| self.overlapping.contains(&row.meter));
+        let overlap = if overlaps { Overlap::UntilNextChange } else { Overlap::None };
+        Application::sign_with(overlap, now_ms(), self.history.next_place(), pieces, &self.key)
     }
 
     /// Returns nothing if the operators have refused it, having said why.

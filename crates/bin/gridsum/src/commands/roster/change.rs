@@ -11,7 +11,7 @@ use gridsum_protocol::cover::{Fate, Rule};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::Registry;
-use gridsum_protocol::roster::{District, Roster, RosterError};
+use gridsum_protocol::roster::{District, Enrolment, Roster, RosterError};
 use gridsum_protocol::row::nearest_district;
 use gridsum_register::RowChange;
 use gridsum_register::roster_csv::{self, MeterList, Row};
@@ -37,6 +37,9 @@ pub struct Args {
     /// Give up the rows that wait from earlier changes. Otherwise they are kept, but for meters that these files name
     #[arg(long, group = "rows")]
     drop_waiting: bool,
+    /// End the former keys and classes as soon as the rows hold, as for a stolen key. Otherwise both count until the next change does
+    #[arg(long)]
+    at_once: bool,
     /// Only say what would change
     #[arg(long)]
     dry_run: bool,
@@ -74,7 +77,7 @@ async fn attempt(
         Some(key) => key.clone(),
         None => key.insert(read_secrets(&args.utility_key)?.signing).clone(),
     };
-    if key.public() != history.committee_chain().newest().terms().utility {
+    if key.public() != history.committee_chain().last_fixed().terms().utility {
         return refused(&AmendmentError::Unsigned);
     }
     let backlog = Backlog::beside(&args.utility_key);
@@ -91,6 +94,12 @@ async fn attempt(
     let kept = waiting_rows.filter(|row| !in_files.contains(&row.meter()));
     tally.still_waiting = kept.clone().count();
     let pieces = RowChange::pack(kept.chain(pieces.iter().flat_map(RowChange::all_of)));
+    let is_replaced = |new: &&Enrolment| {
+        let old = registry.find(new.meter).and_then(|old| old.row);
+        !args.at_once && old.is_some_and(|old| (old.class, old.signing_key) != (new.class, new.signing_key))
+    };
+    let rows = pieces.iter().flat_map(RosterChange::enrolments).map(|(_, row)| row);
+    let overlapping = rows.filter(is_replaced).map(|row| row.meter).collect();
     let changes: Vec<_> = pieces.iter().cloned().map(Change::Roster).collect();
     changes.iter().for_each(|change| registry.apply(change));
     let after = registry.roster();
@@ -114,7 +123,7 @@ async fn attempt(
     if args.dry_run || (pieces.is_empty() && waiting.is_empty() && !args.drop_waiting) {
         return Ok(ExitCode::SUCCESS);
     }
-    let applicant = Applicant { waiting: &args.waiting, reader: &reader, key, history, backlog };
+    let applicant = Applicant { waiting: &args.waiting, reader: &reader, key, history, backlog, overlapping };
     if pieces.is_empty() { applicant.withdraw().await } else { applicant.pursue(&pieces).await }
 }
 

@@ -11,6 +11,7 @@ use gridsum_aggregator::{Arrival, Phase, Progress, RequestId, Seat};
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::datagram::Credential;
 use gridsum_protocol::lane::Slot;
+use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, Interval, UnixMs};
 use parking_lot::Mutex;
@@ -38,8 +39,8 @@ pub(crate) struct AdmissionQueue {
     pub seat: Arc<Seat>,
     pub cutoff: UnixMs,
     pub relayed: RelayMarks,
-    /// How many of the files of reports that waited for it the round has been given.
-    pub files_given: AtomicU16,
+    /// How many of the files of reports that waited for it the round has been given, and in an overlap given again.
+    pub files_given: [AtomicU16; 2],
     /// For each slot: 0 until a report has come, 1 if only late ones have, and 2 once one has come on time.
     reported: Vec<AtomicU8>,
     /// For each slot, the meter's last fresh datagram. The low 32 bits are its counter, and the high 32 bits are the
@@ -91,7 +92,7 @@ impl AdmissionQueue {
             cutoff: seat.committee.schedule().cutoff(interval),
             seat,
             relayed: RelayMarks::new(meters),
-            files_given: 0.into(),
+            files_given: Default::default(),
             reported: (0..meters).map(|_| AtomicU8::default()).collect(),
             polled: (0..meters).map(|_| AtomicU64::default()).collect(),
             queue: Mutex::default(),
@@ -116,6 +117,19 @@ impl AdmissionQueue {
     /// Whether a meter's report has come on time, from the meter, a gateway or a relay. A fetched one does not count.
     pub fn has_report(&self, slot: Slot) -> bool {
         self.reported[slot as usize].load(Relaxed) == 2
+    }
+
+    /// Refuses a report for now if it must [wait](super::waiting) until the cutoff. `key` is its good ticket's.
+    pub fn check_turn(
+        &self,
+        slot: Slot,
+        report: Option<&Report>,
+        key: TicketKey,
+        on_time: bool,
+    ) -> Result<(), Notice> {
+        let waits =
+            on_time && report.is_some_and(|report| is_under_former_row(&self.seat, slot, report, key));
+        if waits { Err(Notice::Busy) } else { Ok(()) }
     }
 
     /// Classifies a meter's datagram, and records its counter if that is new. The ticket must have been checked.
@@ -204,5 +218,16 @@ pub(crate) fn check_ticket(
 ) -> Result<TicketKey, Notice> {
     seat.keyring.get(slot).ok_or(Notice::Busy)?;
     let key = seat.keyring.ticket_key(slot).ok_or(Notice::BadTicket)?;
-    (key.ticket(&ticketed, credential.counter) == credential.ticket).then_some(key).ok_or(Notice::BadTicket)
+    if key.ticket(&ticketed, credential.counter) == credential.ticket {
+        return Ok(key);
+    }
+    let (former, slot) = seat.former_row(slot).ok_or(Notice::BadTicket)?;
+    check_ticket(former, slot, ticketed, credential)
+}
+
+/// Whether a report that has been screened, and has a good ticket under this key, needs its meter's former row.
+pub(super) fn is_under_former_row(seat: &Seat, slot: Slot, report: &Report, key: TicketKey) -> bool {
+    seat.former_row(slot).is_some()
+        && (seat.keyring.ticket_key(slot) != Some(key)
+            || seat.roster.meter(slot).class != report.header().class)
 }

@@ -6,7 +6,7 @@ use super::{AdmissionQueue, AnswerSender, Ingress, Reply, Route, Stamp, Submissi
 use crate::Runtime;
 use crate::background::BackgroundWork;
 use bytes::Bytes;
-use gridsum_aggregator::{Arrival, Asker};
+use gridsum_aggregator::{Arrival, Asker, Seat};
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice};
 use gridsum_protocol::datagram::{Credential, Subject};
 use gridsum_protocol::lane::Entry;
@@ -54,19 +54,22 @@ impl<E: Runtime> Ingress<E> {
     /// Checks the tickets of a gateway's manifest, and returns the reason for refusing each item, if there is one.
     /// Nothing is stored.
     ///
-    /// Beyond the horizon a good ticket passes, so that its report is uploaded and can wait. Nothing is refused there.
+    /// Beyond the horizon a ticket passes if it is good under any terms that may hold, so that its report is uploaded and
+    /// can wait. Nothing is refused there.
     pub fn vet(&self, manifest: &Manifest) -> Objections {
         let is_certain = manifest.interval < self.membership.configuration().horizon();
         let seat = self.membership.likely_seat(manifest.interval);
-        let check = |&Item { meter, id, ticket }| {
-            let seat = seat.as_deref().ok_or(Notice::Busy)?;
+        let check = |seat: &Seat, &Item { meter, id, ticket }: &Item| {
             check_ticket(seat, seat.find(meter)?, id.into(), Credential { counter: 0, ticket })
         };
-        manifest
-            .items
-            .iter()
-            .map(|item| check(item).err().map(|why| if is_certain { why } else { Notice::Busy }))
-            .collect()
+        let object = |item| match seat.as_deref().ok_or(Notice::Busy).and_then(|seat| check(seat, item)) {
+            Err(why) if is_certain => Some(why),
+            Err(_) if !self.membership.any_coming_seat(|seat| check(seat, item).is_ok()) => {
+                Some(Notice::Busy)
+            }
+            _ => None,
+        };
+        manifest.items.iter().map(object).collect()
     }
 
     /// Puts each report that has a good ticket in the round's queue, and answers the rest at once.
@@ -80,6 +83,7 @@ impl<E: Runtime> Ingress<E> {
             let report = report.ok_or(Notice::Malformed)?;
             let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
             check_ticket(&admission.seat, entry.slot, entry.id.into(), Credential { counter: 0, ticket })
+                .and_then(|key| admission.check_turn(entry.slot, Some(&report), key, on_time && !late))
                 .inspect_err(|notice| self.keep_uploaded(*notice, &report, ticket, (arrived, late)))?;
             // An upload that is `late` only asks for verdicts, and stores no report. Anyone who has seen a
             // ticket can send one, so it must not count as the meter's first report on time.

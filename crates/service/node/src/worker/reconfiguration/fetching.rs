@@ -80,10 +80,10 @@ impl<E: Runtime> Reconfiguration<E> {
         // catching up has many to read.
         if self.missing.and_then(|motion| self.next_missing_for(&motion)) == item {
             let history = self.membership.configuration().history;
-            let newest = history.committee_chain().newest();
+            let basis = history.basis_of(&amendment);
             let checked = match amendment.change() {
-                Change::Committee(_) => amendment.check(newest).map(drop),
-                Change::Roster(_) => amendment.check_warrant(newest),
+                Change::Roster(_) => amendment.check_warrant(basis),
+                _ => amendment.check(basis).map(drop),
             };
             return checked.map(|()| self.pending.insert(amendment)).or(Err(DropReason::RefusedAmendment));
         }

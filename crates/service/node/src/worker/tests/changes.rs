@@ -196,24 +196,45 @@ fn a_silent_newcomer_keeps_its_handover_waiting() {
     });
 }
 
-/// A quorum votes for a handover in interval 0, whose totals then take longer than the notice. No meter can know of it.
+/// Its operator has approved nothing, since an announcement is for good. Its totals come five intervals late.
 #[test]
-#[should_panic(expected = "known issue: short-notice")]
-fn a_handover_that_is_published_late_holds_for_no_interval_that_meters_have_reported() {
+fn a_handover_is_signed_for_only_once_its_announcement_has_been_served_for_a_whole_notice() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
-        let (next, head) = (Arc::new(it.successor().sign().unwrap()), it.history().next_place());
-        let change = Amendment::handing_over(head, next.file().clone()).digest();
-        it.grounds.approve(vec![next.clone()]);
-        it.grounds.prepare(vec![Preparation { change, committee: next, is_patient: false }]);
-        it.wait(3_000).await;
-        it.certify(Motion { interval: 0, head, last: change }).await;
-        let reported = it.committee.terms().notice_intervals;
-        it.wait(it.committee.schedule().cutoff(reported) - it.worker.now()).await;
-        it.publish(0, Some(change)).await;
-        let chain = it.history().committee_chain().clone();
-        assert_eq!(chain.newest().terms().epoch, 1);
-        assert!(chain.committee_at(reported).terms().epoch == 0, "known issue: short-notice");
+        let (next, schedule) = (it.successor().sign().unwrap(), *it.committee.schedule());
+        let announcement = it.history().step_towards(&next);
+        it.certify(Motion { interval: 0, head: announcement.place(), last: announcement.digest() }).await;
+        it.wait(schedule.cutoff(5) + 2_000 - it.worker.now()).await;
+        it.publish(0, Some(announcement.digest())).await;
+        it.send(AmendmentMessage::Amendment(Arc::new(announcement))).await;
+        let (handover, mut interval) = (it.history().step_towards(&next), 1);
+        assert!(matches!(handover.change(), Change::Committee(_)));
+        loop {
+            it.wait((schedule.cutoff(interval) + 500).saturating_sub(it.worker.now())).await;
+            if it.has_signed(handover.digest(), interval) || interval > 30 {
+                break assert_eq!(interval, 5 + it.committee.terms().notice_intervals + 1);
+            }
+            it.publish(interval, None).await;
+            interval += 1;
+        }
+    });
+}
+
+#[test]
+fn a_leader_proposes_no_handover_that_was_not_announced() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let next = it.successor().sign().unwrap();
+        let handover = Amendment::handing_over(it.history().next_place(), next.file().clone());
+        let motion = Motion { interval: 0, head: handover.place(), last: handover.digest() };
+        let certificates = vec![it.all.certify(&it.committee, motion)];
+        it.wait(it.committee.schedule().cutoff(0) + 500 - it.worker.now()).await;
+        it.send(AmendmentMessage::Waiting(Box::new(Waiting { certificates, ..Waiting::default() }))).await;
+        it.send(AmendmentMessage::Amendment(Arc::new(handover))).await;
+        assert_eq!(it.on_disk().await, (0, 2), "it has the handover and its certificate");
+        it.seal_for_the_peers(0).await;
+        it.lead(0).await;
+        assert_eq!(it.signed.proposed.lock().last(), Some(&None));
     });
 }
 
@@ -223,7 +244,7 @@ fn prepare_for_a_newcomer(it: &Scene) -> (Arc<Committee>, Hash) {
     next.terms.members[3] = strangers.terms.members[3].clone();
     next.operators[3].signing = strangers.operators[3].signing.clone();
     let next = Arc::new(next.sign().unwrap());
-    let change = Amendment::handing_over(it.history().next_place(), next.file().clone()).digest();
+    let change = it.history().step_towards(&next).digest();
     it.grounds.approve(vec![next.clone()]);
     it.grounds.prepare(vec![Preparation { change, committee: next.clone(), is_patient: false }]);
     (next, change)

@@ -2,7 +2,8 @@
 
 use super::spill::{self, Spill};
 use super::{
-    QUEUE_MAX, Queue, TicketedArrival, WaitingReport, file_interval, file_name, has_pads, is_wanted,
+    QUEUE_MAX, Queue, TicketedArrival, WaitingInterval, WaitingReport, file_interval, file_name, has_pads,
+    is_wanted,
 };
 use crate::store::{IntervalStore, StoreError};
 use crate::worker::clock::MonotonicMs;
@@ -98,7 +99,14 @@ impl<E: Runtime> Courier<E> {
 
     /// Does one period's work, for the oldest interval first. A failure on the disk holds up no other interval.
     async fn turn(&mut self) -> Result<(), StoreError> {
-        let intervals = Vec::from_iter(self.services.waiting.intervals.lock().keys().copied());
+        // A long stall leaves hundreds of intervals that need nothing until they can have a round, or have totals.
+        let horizon = self.membership.configuration().horizon();
+        let published = self.services.archive.held().borrow().latest();
+        let has_work = |(interval, waiting): &(&Interval, &WaitingInterval)| {
+            **interval < horizon || Some(**interval) <= published || !waiting.is_on_disk()
+        };
+        let intervals =
+            Vec::from_iter(self.services.waiting.intervals.lock().iter().filter(has_work).map(|(it, _)| *it));
         let may_write = self.services.monotonic_ms() >= self.next_write_ms;
         let (mut outcome, mut given, mut over) = (Ok(()), 0, None);
         let mut is_rereading = false;
@@ -118,10 +126,12 @@ impl<E: Runtime> Courier<E> {
                 outcome = outcome.and(self.reread(interval, round.is_some()).await);
             }
             self.check(interval, round.is_some());
-            outcome = outcome.and(match round {
-                Some(admission) => self.give_some(interval, &admission, &mut given).await,
-                None => self.write(interval, may_write).await,
-            });
+            if round.as_ref().is_none_or(|it| it.seat.former.is_some() && !self.is_past_cutoff(interval)) {
+                outcome = outcome.and(self.write(interval, may_write).await);
+            }
+            if let Some(admission) = round {
+                outcome = outcome.and(self.give_some(interval, &admission, &mut given).await);
+            }
         }
         match over.filter(|_| given == 0) {
             Some(interval) => outcome.and(self.remove(interval).await),
@@ -225,9 +235,9 @@ impl<E: Runtime> Courier<E> {
         given: &mut usize,
     ) -> Result<(), StoreError> {
         while *given < FILE_REPORTS {
-            let files_given = admission.files_given.load(Relaxed);
+            let files_given = admission.files_given.each_ref().map(|it| it.load(Relaxed));
             *given += self.give(interval, admission).await?;
-            if admission.files_given.load(Relaxed) == files_given {
+            if admission.files_given.each_ref().map(|it| it.load(Relaxed)) == files_given {
                 break;
             }
         }
@@ -236,21 +246,41 @@ impl<E: Runtime> Courier<E> {
 
     /// Gives a round its next file, or else what is in memory. Returns how many reports that was.
     ///
-    /// The files stay until the interval is published, so that a round which is opened again is given them again.
+    /// The files stay until the interval is published, so that a round which is opened again is given them again. In an
+    /// overlap each is read a second time after the cutoff, for the reports under former rows.
     async fn give(&self, interval: Interval, admission: &AdmissionQueue) -> Result<usize, StoreError> {
-        let number = admission.files_given.load(Relaxed);
-        let is_from_file = number < self.services.waiting.with(interval, |waiting| waiting.files);
-        let reports = match is_from_file {
-            true => self.files.get(file_name(interval, number)).await?.unwrap_or_default(),
-            false => self.oldest(interval, Queue::Ticketed, FILE_REPORTS),
+        let (seat, [first, second]) = (&admission.seat, &admission.files_given);
+        let (files, in_memory) =
+            self.services.waiting.with(interval, |it| (it.files, it.queue(Queue::Ticketed).len()));
+        let (files_given, takes_former) = if first.load(Relaxed) < files {
+            (Some(first), false)
+        } else if seat.former.is_none() {
+            (None, false)
+        } else if !self.is_past_cutoff(interval) {
+            return Ok(0);
+        } else {
+            (Some(second).filter(|it| in_memory == 0 && it.load(Relaxed) < files), true)
+        };
+        let reports = match files_given {
+            Some(number) => {
+                self.files.get(file_name(interval, number.load(Relaxed))).await?.unwrap_or_default()
+            }
+            None => self.oldest(interval, Queue::Ticketed, FILE_REPORTS),
         };
         let count = reports.len();
-        let reports = Vec::from_iter(reports.into_iter().filter_map(WaitingReport::decode));
+        let mut reports = Vec::from_iter(reports.into_iter().filter_map(WaitingReport::decode));
+        let is_former = |(report, ticketed): &(Report, TicketedArrival)| {
+            seat.former.is_some() && has_pads(seat, report) && ticketed.is_former(seat, report)
+        };
+        match files_given {
+            Some(_) => reports.retain(|it| is_former(it) == takes_former),
+            None => reports.sort_by_cached_key(is_former),
+        }
         let arrivals =
             reports.iter().filter_map(|(report, ticketed)| arrival(admission, interval, report, ticketed));
         admission.submit(Submission::unanswered(arrivals.collect()));
-        if is_from_file {
-            admission.files_given.store(number + 1, Relaxed);
+        if let Some(files_given) = files_given {
+            files_given.fetch_add(1, Relaxed);
         } else {
             // If that round fails before it has stored them, these meters may wait again.
             self.services.waiting.with(interval, |waiting| {
@@ -318,7 +348,7 @@ impl<E: Runtime> Courier<E> {
     }
 
     fn is_past_cutoff(&self, interval: Interval) -> bool {
-        self.watermark.read(|| self.services.now()) > self.membership.cutoff(interval)
+        self.watermark.read(|| self.services.now()) > self.membership.latest_cutoff(interval)
     }
 
     /// Copies the oldest reports of a queue. They stay in it, and so hold admission open, until they are forgotten.

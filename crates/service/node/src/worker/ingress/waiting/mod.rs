@@ -5,6 +5,9 @@
 //! its report again after the cutoff, so such a report waits here. That signs nothing and promises nothing: the meter
 //! is told `Busy` all the same.
 //!
+//! In an overlap, a report under its meter's former row waits here until the cutoff. A device that has been replaced
+//! and still reports then takes no place from its replacement, at any operator.
+//!
 //! The `courier` writes the reports to the disk, and gives them to their round once that is open. The round does not
 //! end admission before then. Those that cannot be checked yet `spill` to the disk too, if there are many.
 
@@ -14,7 +17,7 @@ mod spill;
 pub(in crate::worker) use courier::Courier;
 
 use super::rate_limit::RateLimit;
-use super::{AdmissionQueue, check_ticket};
+use super::{AdmissionQueue, check_ticket, is_under_former_row};
 use crate::Runtime;
 use crate::worker::{Membership, Services};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -27,6 +30,7 @@ use gridsum_protocol::report::Report;
 use gridsum_protocol::{Hash, Interval, MeterId, UnixMs};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Notify;
 
@@ -63,7 +67,7 @@ struct WaitingInterval {
     /// By [`Queue`]. Only the courier removes a report, and only once that is in its next place.
     queues: [VecDeque<WaitingReport>; 3],
     /// The meters that have a ticketed report here. They are emptied once no more can come. The first set is for the
-    /// newest known terms, and the second for changes that wait, so that a device does not take its replacement's place.
+    /// newest known terms, and the second for changes that wait and for former rows, so that a device does not take its replacement's place.
     meters: [BTreeSet<MeterId>; 2],
     /// The newest known terms when those sets were begun. A report that is good under later ones needs a place too.
     terms: Option<Scope>,
@@ -101,7 +105,9 @@ impl Waiting {
         ticketed: TicketedArrival,
     ) -> bool {
         let (interval, meter) = (report.header().interval, report.header().meter);
-        if ticketed.arrived_ms > membership.cutoff(interval) || !is_wanted(services, membership, interval) {
+        if ticketed.arrived_ms > membership.latest_cutoff(interval)
+            || !is_wanted(services, membership, interval)
+        {
             return false;
         }
         let terms = membership.likely_seat(interval).map(|seat| seat.scope(interval));
@@ -138,7 +144,8 @@ impl Waiting {
         self.intervals.lock().get(&interval).is_some_and(|waiting| {
             waiting.queues.iter().any(|queue| !queue.is_empty())
                 || waiting.has_spilled
-                || admission.files_given.load(Relaxed) < waiting.files
+                || admission.files_given[usize::from(admission.seat.former.is_some())].load(Relaxed)
+                    < waiting.files
         })
     }
 
@@ -163,6 +170,13 @@ impl Waiting {
 }
 
 impl WaitingInterval {
+    /// Whether all that it has is checked, and in its files.
+    fn is_on_disk(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
+            && self.meters.iter().all(BTreeSet::is_empty)
+            && !self.has_spilled
+    }
+
     fn queue(&self, queue: Queue) -> &VecDeque<WaitingReport> {
         &self.queues[queue as usize]
     }
@@ -178,6 +192,19 @@ impl TicketedArrival {
     fn check(&self, seat: &Seat, report: &Report) -> Result<Slot, Notice> {
         let slot = seat.screen(report.header().interval, report.header())?;
         check_ticket(seat, slot, self.digest, self.credential).map(|_| slot)
+    }
+
+    fn is_former(&self, seat: &Seat, report: &Report) -> bool {
+        let slot = seat.find(report.header().meter);
+        slot.and_then(|slot| {
+            Ok(is_under_former_row(
+                seat,
+                slot,
+                report,
+                check_ticket(seat, slot, self.digest, self.credential)?,
+            ))
+        })
+        .unwrap_or(false)
     }
 }
 
@@ -203,19 +230,22 @@ fn is_wanted<E: Runtime>(services: &Services<E>, membership: &Membership, interv
         && (membership.current_or_next_committee(interval).is_some() || !membership.knows_approvals())
 }
 
-/// Checks a report by the newest known terms, and says where it waits, and whether its ticket is good only under a
-/// change that may yet be adopted. `None` means that it can never count.
+/// Checks a report by the newest known terms, and says where it waits, and whether its ticket is good under a
+/// former row, or only under a change that may yet be adopted. `None` means that it can never count.
 fn sort(membership: &Membership, report: &Report, ticketed: TicketedArrival) -> Option<(Queue, bool)> {
     let interval = report.header().interval;
     // This is read first, since the terms cannot change once they are certain.
     let is_certain = interval < membership.configuration().horizon();
-    match membership.likely_seat(interval).ok_or(Notice::Busy).and_then(|it| ticketed.check(&it, report)) {
-        Ok(_) => Some((Queue::Ticketed, false)),
-        Err(Notice::Busy) => Some((Queue::Unchecked, false)),
-        Err(_) if is_certain => None,
-        Err(_) if membership.any_coming_seat(|seat| ticketed.check(seat, report).is_ok()) => {
+    let is_former =
+        |seat: Arc<Seat>| ticketed.check(&seat, report).map(|_| ticketed.is_former(&seat, report));
+    match membership.likely_seat(interval).ok_or(Notice::Busy).and_then(is_former) {
+        Ok(is_former) => Some((Queue::Ticketed, is_former)),
+        // A newcomer has no other seat until it knows of the handover.
+        Err(_) if !is_certain && membership.any_coming_seat(|seat| ticketed.check(seat, report).is_ok()) => {
             Some((Queue::Ticketed, true))
         }
+        Err(Notice::Busy) => Some((Queue::Unchecked, false)),
+        Err(_) if is_certain => None,
         Err(_) => Some((Queue::Doubtful, false)),
     }
 }
