@@ -30,6 +30,12 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Stalls](stalls.md): totals in pieces, what a liar can do with "lost", and a seal on command.
 - [Breaking up the round](breaking-up-the-round.md): one owner for each piece of state, and how we knew that nothing changed.
 - [Owners in the round](owners-in-the-round.md): the synchronizer in parts, one writer for each field, and types for ids.
+- [The anchor](anchor.md): a second machine that may only say no. [Its service](anchor-service.md): cells, their store, and what an answer proves.
+- [Announced handovers](announced-handovers.md), and rows that overlap, so that a stall loses no reading.
+- [Mass disowning](mass-disowning.md): telling a depot from a bad register by its size.
+- [A limit on open rounds](round-limit.md), whatever the notice.
+- [The office's journal](office-journal.md): a receipt that stands for two copies. [Settling by the display](displays.md).
+- [A steady pace](steady-pace.md): samples that do not follow the load, and homes that use nothing.
 
 ## Getting in
 
@@ -37,6 +43,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Datagrams](datagrams.md): polling collapsed, so verdicts come unasked.
 - [The cutoff](the-cutoff.md): exact, or with a drain.
 - [Late through a gateway](late-through-gateways.md): two waits for a core, and a fix that only moved one.
+- [Dating uploads by the kernel's stamps](upload-stamps.md): tried, and not kept.
 
 ## Speed
 
@@ -89,6 +96,12 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [One sender for every meter](one-device.md): Linux drives the firmware's device, with HTTP underneath it.
 - [A meter in 35 KB of RAM](small-meters.md): tables in flash, full words, power cuts, and two aims that were missed.
 - [A meter's timers](meter-timers.md): when to send, to send again, and to give up on UDP.
+- [Real inputs](real-inputs.md): real meters' telegrams, and real people's files.
+- [Inherited settings](inherited-settings.md): one place for an operator's tokens and certificate.
+- [Rows that wait](waiting-rows.md), and how the next change keeps them.
+- [What a page does not know](what-a-page-does-not-know.md): a failed fetch, a missing total and an old one.
+- [Opening what an early build stored](opening-early-files.md).
+- [What changed before the anchor](changes-before-the-anchor.md): the long changelog of version 0.3.0.
 
 ## Attacking it
 

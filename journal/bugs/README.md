@@ -3,6 +3,7 @@
 One entry for each bug: how it showed, its cause, the fix, its test and its cost. Its first line says whether it is **fixed**, **open** or **a limit**.
 
 - [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
+- [added-worker-lacks-tokens](bug-added-worker-lacks-tokens.md): a new worker refuses the gateways' uploads.
 - [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
 - [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
@@ -13,25 +14,29 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.
 - [bench-time-takes-share](bug-bench-time-takes-share.md): days on a test bench take a share of a new meter's first whole period.
 - [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
-- [blank-last-stay](bug-blank-last-stay.md) (open): a household's last stay is estimated for good if it is blank.
+- [blank-last-stay](bug-blank-last-stay.md): a household's last stay is estimated for good if it is blank.
 - [blank-spare](bug-blank-spare.md): a spare with no record passes for a first start.
 - [blank-stay-drops-energy](bug-blank-stay-drops-energy.md): the energy of a blank stay was never billed.
 - [boot-clears-unconfirmed-clock](bug-boot-clears-unconfirmed-clock.md): a boot kept a wrong clock's earlier stays from being marked.
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
-- [booted-together](bug-booted-together.md) (open): a restored machine relies on others that have booted too.
+- [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
+- [breaker-in-words](bug-breaker-in-words.md): a breaker that was `OFF` counted as closed.
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
 - [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md): beside two faulty operators, `busy` kept a relayed meter from its receipt for over a minute.
 - [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
 - [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.
 - [card-stops-gateways](bug-card-stops-gateways.md): one character in a card stopped every gateway.
+- [cells-beyond-header](bug-cells-beyond-header.md): a register confirmed a meter whose row said `removed`.
+- [ceremony-forgets-options](bug-ceremony-forgets-options.md): the ceremony is given a certificate and a register, and tells the node of neither.
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
+- [check-passes-without-secrets](bug-check-passes-without-secrets.md): the check passes a node that lacks its epoch's secrets.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
 - [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
 - [clock-steps-hurry-rival](bug-clock-steps-hurry-rival.md): steps of the clock let a gateway outrun the operators.
-- [clock-wrong-from-boot](bug-clock-wrong-from-boot.md) (open): a clock that is wrong from a boot on is believed if the meter has never heard the operators.
+- [clock-wrong-from-boot](bug-clock-wrong-from-boot.md): a clock that is wrong from a boot on is believed if the meter has never heard the operators.
 - [closed-readers-evict-uploads](bug-closed-readers-evict-uploads.md): readers that had been closed still crowded uploads out.
 - [coarse-registers](bug-coarse-registers.md): among meters that show whole kWh, a total ended in one home's reading.
 - [common-token-to-former-url](bug-common-token-to-former-url.md): the common token still goes to a URL that its operator has given up.
@@ -45,37 +50,44 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [crowd-ends-audit](bug-crowd-ends-audit.md): one cut connection at each mirror ended an audit.
 - [crowd-outnumbers-places](bug-crowd-outnumbers-places.md) (a limit): a crowd of thousands closes readers that wait for a mirror.
 - [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
+- [cutoff-outlasts-notice](bug-cutoff-outlasts-notice.md): with a cutoff longer than the notice no node is ever ready.
 - [daily-figures-by-clock](bug-daily-figures-by-clock.md): whoever set the clock got a figure for each day.
 - [damaged-own-roster](bug-damaged-own-roster.md): a damaged roster spoilt its public copy, and was read without a pause.
 - [damaged-record-loses-statement](bug-damaged-record-loses-statement.md): one damaged record lost a period.
 - [damaged-records](bug-damaged-records.md): one damaged file cost every receipt, or stopped the meter.
 - [damaged-totals-denied](bug-damaged-totals-denied.md): a mirror denied totals that waited for their repair.
 - [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
+- [database-taken-for-file](bug-database-taken-for-file.md): `--database` took whatever it did not know for a file.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
+- [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
-- [district-taken-away](bug-district-taken-away.md) (open): nine tenths of a district in a depot still count as cover.
+- [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
 - [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
-- [early-spare](bug-early-spare.md) (open): two machines both pass for an operator's first.
+- [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
+- [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
+- [empty-home-never-counted](bug-empty-home-never-counted.md): a home that used nothing was never counted.
 - [empty-slice-stops-audit](bug-empty-slice-stops-audit.md): one slice's empty list kept an interval from being audited.
 - [enquiry-shows-unmetered-time](bug-enquiry-shows-unmetered-time.md): a stranger could tell that a statement has unmetered time.
 - [equal-reading-sent-again](bug-equal-reading-sent-again.md): a clock that was set back learned which quarter hours were equal.
 - [equal-reading-submitted-again](bug-equal-reading-submitted-again.md): a clock that was set back learned whether two submitted readings were equal.
 - [equal-readings-show](bug-equal-readings-show.md): two reports for a forgotten interval showed whether their readings were equal.
+- [error-code-as-serial](bug-error-code-as-serial.md): a swap was unseen behind an error code.
 - [estimate-shows-few-in-a-band](bug-estimate-shows-few-in-a-band.md): an estimate followed the few homes that fed in during one band.
 - [estimate-shows-former-household](bug-estimate-shows-former-household.md): a new household's estimate was the statement of the one before.
-- [estimates-across-restore](bug-estimates-across-restore.md) (open): estimates from before and after a restore show the statement that came between.
+- [estimates-across-restore](bug-estimates-across-restore.md): estimates from before and after a restore show the statement that came between.
 - [estimates-leak](bug-estimates-leak.md): an estimate showed a few neighbours' statements.
 - [estimates-of-two-runs](bug-estimates-of-two-runs.md): two estimates for one period show the statement that came between.
 - [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
 - [export-stale](bug-export-stale.md): a corrected feed looked no newer.
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
+- [failed-fetch-as-no-totals](bug-failed-fetch-as-no-totals.md): the control room showed wrong figures for what it could not fetch.
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
 - [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
-- [fall-before-reset-silences](bug-fall-before-reset-silences.md) (open): a fall before a reset costs readings until the old level is reached.
+- [fall-before-reset-silences](bug-fall-before-reset-silences.md): a fall before a reset costs readings until the old level is reached.
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (a limit): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
 - [far-lone-holder](bug-far-lone-holder.md) (a limit): hundreds of readings that only a very far operator holds are left out.
@@ -84,11 +96,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [fetch-waits-for-disk](bug-fetch-waits-for-disk.md): each round trip for reports waited for the syncs of a slow disk.
 - [few-witnesses-strand-meters](bug-few-witnesses-strand-meters.md): a meter never followed a handover that only one or two operators still served.
+- [finer-prices](bug-finer-prices.md): an hourly committee took each hour's first price.
 - [firmware-outgrew-flash](bug-firmware-outgrew-flash.md): the Cortex-M0's image no longer fitted 256 KB.
 - [firmware-reset](bug-firmware-reset.md): two liars ran the firmware out of memory.
 - [first-reading-late](bug-first-reading-late.md): the README's first reading could be told `late`.
 - [first-sample-forgets-falls](bug-first-sample-forgets-falls.md): a new meter's wrong first sample has the old one's leap billed as exact.
 - [fleet-slow-verdicts](bug-fleet-slow-verdicts.md): the lab's fleet waited where a meter would not.
+- [float-sensor-called-frozen](bug-float-sensor-called-frozen.md): a sensor that is a 32-bit float was taken for a frozen one.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md) (a limit): a stranger can put off the end of admission at a node that lacks pads.
 - [flood-fills-starting-socket](bug-flood-fills-starting-socket.md): a flood kept reports out of a node that was starting.
 - [flood-passes-for-slow-link](bug-flood-passes-for-slow-link.md): a flood lengthened a meter's timeouts to a minute.
@@ -129,6 +143,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
+- [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
 - [idle-restart-shows-load](bug-idle-restart-shows-load.md) (a limit): a restart just after an idle interval shows one bit of the load.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
 - [index-hides-means](bug-index-hides-means.md): one flipped bit in an index let two estimates show a neighbour's statement.
@@ -159,8 +174,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [liars-strand-calendar](bug-liars-strand-calendar.md): two liars could strand a calendar.
 - [logs-name-meters](bug-logs-name-meters.md) (a limit): a few errors name single meters.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
+- [long-calendar-approved](bug-long-calendar-approved.md): operators approve a calendar that no meter can hold.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md) (a limit): datagrams that outgrow a paused node's socket are lost.
-- [long-tolerance-shows-load](bug-long-tolerance-shows-load.md) (open): under a long tolerance, an old time still shows when the last sample came.
+- [long-tolerance-shows-load](bug-long-tolerance-shows-load.md): under a long tolerance, an old time still shows when the last sample came.
 - [losses-hide-cut-down](bug-losses-hide-cut-down.md): a share of a statement passed for exact in the losses.
 - [losses-hide-gaps](bug-losses-hide-gaps.md): energy that was spread into another period was a loss.
 - [losses-hide-metered-elsewhen](bug-losses-hide-metered-elsewhen.md): a statement of other intervals than were enrolled passed for exact in the losses.
@@ -172,17 +188,19 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [margin-on-readers-word](bug-margin-on-readers-word.md): the margin rested on the reader's word in the API and on the page.
 - [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
 - [marks-show-load](bug-marks-show-load.md): a power cut or a gap made a statement show whether a home had just used 1.1 kWh.
-- [memory-snapshot](bug-memory-snapshot.md) (open): a machine that is restored with its memory does not know it.
+- [memory-snapshot](bug-memory-snapshot.md): a machine that is restored with its memory does not know it.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
 - [metered-elsewhen-exact](bug-metered-elsewhen-exact.md): an invoice was exact if two counts happened to agree.
 - [meters-taken-away](bug-meters-taken-away.md): meters that the utility had taken away still counted as cover.
 - [mirror-holds-port](bug-mirror-holds-port.md): a node of the lab finds its own UDP port taken.
 - [mirror-memory](bug-mirror-memory.md): a besieged mirror took far more than its bounds.
 - [misdated-hours](bug-misdated-hours.md): a clock that stayed wrong gave wrong readings and unmarked bills.
+- [misleading-area-and-move](bug-misleading-area-and-move.md): two messages give the wrong reason.
 - [misread-lanes](bug-misread-lanes.md): meters with two reports kept a far operator from following the lanes.
 - [mixed-authorities](bug-mixed-authorities.md): the file of authorities cut off public certificates.
 - [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
-- [move-waits](bug-move-waits.md) (open): a node on a new machine serves nothing beside two absent operators.
+- [move-waits](bug-move-waits.md): a node on a new machine serves nothing beside two absent operators.
+- [names-as-formulas](bug-names-as-formulas.md): a district's name could run as a formula.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
@@ -192,7 +210,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [office-ready-on-full-disk](bug-office-ready-on-full-disk.md): an office that could store nothing was ready.
 - [office-token-never-sent](bug-office-token-never-sent.md): an office that needed a token got no statement.
 - [offset-steps](bug-offset-steps.md): a coarse register with an odd offset passed as cover.
-- [old-backup-loses-statements](bug-old-backup-loses-statements.md) (open): a statement that no meter holds any more is lost with the database.
+- [old-backup-loses-statements](bug-old-backup-loses-statements.md): a statement that no meter holds any more is lost with the database.
 - [old-calendar-not-signed-again](bug-old-calendar-not-signed-again.md): an earlier standing file's calendar was not signed again.
 - [old-device-takes-place](bug-old-device-takes-place.md): a report that waits under old terms keeps out one under the new.
 - [old-evidence-called-false](bug-old-evidence-called-false.md): a true proof from before a rotation was called false.
@@ -225,8 +243,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [ran-elsewhere](bug-ran-elsewhere.md): a machine does not know that its node has served from another.
 - [ready-too-soon](bug-ready-too-soon.md): a node that had restarted said that it was ready before it could save a reading.
 - [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
-- [reboot-holds-calendars](bug-reboot-holds-calendars.md) (open): after reboots beside absent operators, calendars wait.
-- [reboot-waits](bug-reboot-waits.md) (open): after a reboot beside two absent operators, the open intervals wait.
+- [reboot-holds-calendars](bug-reboot-holds-calendars.md) (a limit): after reboots beside absent operators, calendars wait.
+- [reboot-waits](bug-reboot-waits.md): after a reboot beside two absent operators, the open intervals wait.
 - [recall-misses-statements](bug-recall-misses-statements.md): a meter dropped statements that a restored office lacked.
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
 - [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.
@@ -235,6 +253,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
 - [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
+- [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
 - [renewal-not-retried](bug-renewal-not-retried.md): a renewed certificate that could not be read was not tried again.
 - [repeat-makes-full-office-ready](bug-repeat-makes-full-office-ready.md): a statement that is sent again makes an office on a full disk ready.
@@ -272,22 +291,26 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [series-invents-power-cut-load](bug-series-invents-power-cut-load.md): the series had load in a power cut.
 - [series-misses-bills](bug-series-misses-bills.md) (a limit): the final series alone does not add up to the bills.
 - [series-refused-intervals](bug-series-refused-intervals.md): a refused total was filled in with the band's mean.
+- [service-variables-stop-node](bug-service-variables-stop-node.md): a Kubernetes Service named gridsum-node stops the node.
 - [shallow-reset](bug-shallow-reset.md) (a limit): a register that is put back to an earlier value loses the energy in between.
 - [share-accuses-district](bug-share-accuses-district.md): honest meters were called under-stated after several blank stays.
 - [share-starves-handover](bug-share-starves-handover.md): a gateway whose uploads waited gave no meter a whole handover.
 - [shelf-time-takes-share](bug-shelf-time-takes-share.md): a new meter's first whole period was billed only in part.
 - [short-gap-exact](bug-short-gap-exact.md): an invoice with short gaps was marked exact.
 - [short-next-stay-drops-carry](bug-short-next-stay-drops-carry.md): energy that was carried and stated was not billed.
-- [short-notice](bug-short-notice.md) (open): a stall that outlasts a change's notice loses readings.
+- [short-notice](bug-short-notice.md): a stall that outlasts a change's notice loses readings.
 - [short-unmetered-exact](bug-short-unmetered-exact.md): an invoice that left out some hours was marked exact.
 - [shuttle](bug-shuttle.md): tiny forks cost a far operator three round trips each.
 - [signed-on-others-consent](bug-signed-on-others-consent.md) (a limit): a node signs a calendar that its own files do not make.
-- [signers-restored-together](bug-signers-restored-together.md) (open): three restored key folders vouch for each other's calendars.
+- [signers-restored-together](bug-signers-restored-together.md): three restored key folders vouch for each other's calendars.
+- [silence-shows-load](bug-silence-shows-load.md): whether a meter reported showed its load.
 - [silent-database-hangs-office](bug-silent-database-hangs-office.md): one silent connection stopped the office.
 - [silent-disowned-refuse-district](bug-silent-disowned-refuse-district.md): disowned meters that sent nothing could cost a district its total.
+- [silent-empty-input](bug-silent-empty-input.md): an input that gave nothing said nothing, or too much.
 - [silent-peers-stop-calendars](bug-silent-peers-stop-calendars.md): two silent operators stopped all calendars.
 - [silent-works-as-household](bug-silent-works-as-household.md): a silent works was estimated as a household.
 - [skipped-reading](bug-skipped-reading.md): a meter passed over a reading that could still count.
+- [slight-fall-silences](bug-slight-fall-silences.md): a fall of 1 Wh in an idle register cost a day of readings.
 - [slightly-early-reading](bug-slightly-early-reading.md) (a limit): a reading can be shifted by a tenth of an interval.
 - [slow-after-catching-up](bug-slow-after-catching-up.md) (a limit): beside two liars, the decision takes over 10 s from an operator's catching up.
 - [slow-audit](bug-slow-audit.md): on a slow link two liars could hold an audit until the stubs were pruned.
@@ -302,6 +325,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.
 - [slower-lone-holder](bug-slower-lone-holder.md): a reading that only a much slower operator holds is left out.
 - [slowest-links-audit](bug-slowest-links-audit.md) (a limit): on a link under 2 Mbit/s two liars can still outlast the stubs.
+- [small-district-fails-job](bug-small-district-fails-job.md): one district that was too small failed every monthly job.
 - [small-falls-push-out-large](bug-small-falls-push-out-large.md): four small falls make a meter forget a large one.
 - [small-jobs-starve-rounds](bug-small-jobs-starve-rounds.md): a stream of small applications could take the cores from the rounds.
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
@@ -328,7 +352,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stored-rows-rot](bug-stored-rows-rot.md): one changed value beside the statements gave wrong invoices, and leaks.
 - [stored-statement-rot](bug-stored-statement-rot.md): a flipped bit in the database was billed as exact.
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
-- [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (open): one undecided interval later holds up all totals.
+- [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
@@ -338,11 +362,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
+- [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
 - [two-signers-restored](bug-two-signers-restored.md): two restored key folders vouched for each other's calendars.
+- [unbounded-rounds](bug-unbounded-rounds.md): a long notice opens rounds until no thread is left.
 - [unchecked-reports-crowded-out](bug-unchecked-reports-crowded-out.md): a flood kept out reports whose tickets could not be checked yet.
 - [unconfirmed-time-signed](bug-unconfirmed-time-signed.md): a node signed whatever time it started with.
 - [uncontradicted-clock](bug-uncontradicted-clock.md): a wrong clock is believed while the meter hears no operator.
-- [uncontradicted-sample](bug-uncontradicted-sample.md) (open): a wrong sample is believed if a real home could have given it.
+- [uncontradicted-sample](bug-uncontradicted-sample.md) (a limit): a wrong sample is believed if a real home could have given it.
 - [undated-meter-slow-to-follow](bug-undated-meter-slow-to-follow.md): after an outage, a meter that had missed a handover found it too late.
 - [undated-reading-returns](bug-undated-reading-returns.md): an outbox that went back could bring a second reading.
 - [undercut-boundary-billed](bug-undercut-boundary-billed.md): a sample that the next one showed to be too high was billed as exact.
@@ -351,16 +377,17 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
 - [unheard-amendment-billed](bug-unheard-amendment-billed.md): an office that could not hear of amendments billed a thief's statement as exact.
 - [unheard-seal](bug-unheard-seal.md): a restored operator acks beyond a seal that only liars heard.
-- [unmarked-late-upload](bug-unmarked-late-upload.md) (open): a node that stood still counts a late upload that does not say so.
+- [unmarked-late-upload](bug-unmarked-late-upload.md) (a limit): a node that stood still counts a late upload that does not say so.
 - [unmetered-time-exact](bug-unmetered-time-exact.md): a stay that was mostly unmetered was marked exact.
 - [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-district.md) (a limit): silent disowned meters are discounted where workers cannot name them.
 - [unnoted-vote](bug-unnoted-vote.md): a vote whose note cannot be written leaves all the same.
 - [unpublished-pages-nobody](bug-unpublished-pages-nobody.md): a node that could publish nothing said that it was ready.
 - [unread-requests-fill-node](bug-unread-requests-fill-node.md): a burst of requests was read before any was handled.
+- [unread-telegrams](bug-unread-telegrams.md): some meters and dongles gave no reading at all.
 - [unreceipted-statement-forgotten](bug-unreceipted-statement-forgotten.md): a meter forgot statements that had no receipt.
 - [unseen-leap-billed-as-exact](bug-unseen-leap-billed-as-exact.md): a leap at a restart, or just after another, was billed as exact.
 - [unseen-outage](bug-unseen-outage.md) (a limit): a meter that is not told of an outage still signs 0 Wh.
-- [untold-pace-shows-load](bug-untold-pace-shows-load.md) (open): samples at each change show the load, unless the meter is told of them.
+- [untold-pace-shows-load](bug-untold-pace-shows-load.md) (a limit): samples at each change show the load, unless the meter is told of them.
 - [untold-workers-refuse-district](bug-untold-workers-refuse-district.md): with several workers, silent disowned meters could cost a district its total.
 - [unusable-copy-of-keys](bug-unusable-copy-of-keys.md): a worker vouched for keys that it could not use.
 - [unusable-key-moves-deadline](bug-unusable-key-moves-deadline.md): forgeries in the name of a meter that has no pads held up every node.
@@ -371,6 +398,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [votes-rot](bug-votes-rot.md): damaged votes are cut off in silence.
 - [waiting-reports-dropped](bug-waiting-reports-dropped.md): a node that starts or wakes throws away the reports that wait for it.
 - [waiting-reports-lost-at-restart](bug-waiting-reports-lost-at-restart.md): a node without its roster loses what waits when it restarts.
+- [waiting-rows-dropped](bug-waiting-rows-dropped.md): the next change drops the rows that wait.
 - [who-stays](bug-who-stays.md): the utility chose who stayed behind in an approved merger.
 - [wiped-records](bug-wiped-records.md): a meter whose records were gone signed twice.
 - [witness-wait-never-ends](bug-witness-wait-never-ends.md): a clock that is corrected each day keeps a meter from its last honest operator.
