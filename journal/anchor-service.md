@@ -72,3 +72,8 @@ Each case was played once, with seed 0 and a debug build, on five cores.
 
 In `restored-three` all five signers of the first totals go back in time, and the other two never heard of them. The anchors rightly stop a second run, so no machine serves that interval again, and it holds up later ones from `notice_intervals` on.
 An anchor could not mend that without keeping the inclusion lists, 52 bytes a meter. The rule and the case were left as they are.
+
+With seed 9151, `resumed-with-memory`, `spare-early`, `clones-before` and `small` kept every rule too. So did `snapshot-before`, `restored-two-within`, `spare-late` and `rebuild-liars` with `--anchors forgetful`.
+
+On one machine each write costs a further sync on the disk that all share. While other programs saturated that disk, two tests with intervals of 1 and 2 s fell tens of seconds behind and failed, and the week of bills was stopped after six minutes.
+All three passed with their folders in memory. They were not timed on that disk without anchors, so the anchor's share is unknown.
