@@ -15,7 +15,7 @@ Each entry proves that no rule inside a node can do better: all that it remember
 ## First, one owner
 
 `Standing` was kept by both the round and the node's driver, which copied it in both directions, and it entered the round by three setters. Now `Restart` hears it as `Event::Past`, answers `may_ack`, `may_seal` and `may_vote`,
-and tells the record by `Action::Confirm`. Ninety seeds of five kinds kept their fingerprints, which cover every step of every task and every byte sent. The wait before a seal was left alone, and a node's clearance is still worked out in the node, since it belongs to no one round.
+and tells the record by `Action::Confirm`. The fuzzer of rounds sends that event too. Ninety seeds of five kinds kept their fingerprints, which cover every step of every task and every byte sent. The wait before a seal was left alone, and a node's clearance is still worked out in the node, since it belongs to no one round.
 
 ## What the obvious design gets wrong
 
@@ -69,11 +69,19 @@ Seven nodes and their anchors shared five cores of a busy machine, in the `dev` 
 
 | mean, and range | no anchor | anchor | target |
 |---|--:|--:|--:|
-| a node's CPU, s | 2.18 (2.08 to 2.35) | 2.24 (2.14 to 2.41), 2.6% more | under 5% more |
-| half of the receipts, ms | 547 (539 to 551) | 548 (519 to 580) | under 50 more |
-| 99% of the receipts, ms | 918 (831 to 1,030) | 937 (828 to 1,154) | under 50 more |
-| cutoff to totals, ms | 104 (98 to 115) | 101 (84 to 109) | under 50 more |
+| **folders on the disk** | | | |
+| a node's CPU, s | 2.39 (2.22 to 2.52) | 2.47 (2.28 to 2.66), 3% more | under 5% more |
+| half of the receipts, ms | 562 (555 to 579) | 569 (551 to 591) | under 50 more |
+| 99% of the receipts, ms | 912 (856 to 949) | 897 (816 to 951) | under 50 more |
+| cutoff to totals, ms | 122 (105 to 131) | 141 (128 to 148) | under 50 more |
+| **folders in memory** | | | |
+| a node's CPU, s | 2.18 (2.08 to 2.35) | 2.24 (2.14 to 2.41), 3% more | |
+| half of the receipts, ms | 547 (539 to 551) | 548 (519 to 580) | |
+| cutoff to totals, ms | 104 (98 to 115) | 101 (84 to 109) | |
 
-Every difference is within the noise. **The targets were set for a round trip of 1 ms, which was not measured.** The anchors were on the loopback, and all folders in memory, since the shared disk was so busy that nodes took 89 s to start.
+Only the totals on the disk differ by more than the noise. The two series overlapped in part. A first pair on the disk is left out, since other work had so saturated it that nodes took 89 s and 18 s to start:
+it gave 2.69 s of CPU, 1,291 ms and 1,618 ms with anchors, and 2.38 s, 1,005 ms and 828 ms without. An anchor's slow disk costs as a node's does.
+
+**The targets were set for a round trip of 1 ms, which was not measured:** the anchors were on the loopback.
 By count, about three writes in a row lie before a receipt and about ten before the totals. So each millisecond of round trip and sync should add about 3 and 10 ms.
 The cost is small because a write is a few hundred bytes for each sync, however many reports that covers, and overlaps the sync of the participation record.
