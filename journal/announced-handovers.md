@@ -65,3 +65,5 @@ Announcing does nothing for rows: new keys are another device, which a person st
 | what a meter fetches for each epoch | 3 kB from each of three operators | twice that |
 
 In such a stall each operator keeps two reports for each meter, so its disk fills in half the time. A replaced meter that has not been switched over gets its receipt after the cutoff, and sends to all operators. Each report of a meter with a former row takes up to three more signature checks, one at a time.
+
+The Cortex-M4's image grew by 9 KB. The M0's has no room for that, so it leaves the feature `announcements` out.
