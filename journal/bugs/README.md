@@ -268,6 +268,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md) (a limit): a meter that is restored across a boot can sign twice.
 - [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
+- [restored-signers-forget-totals](bug-restored-signers-forget-totals.md) (open): totals that only liars and restored machines held are served by nobody.
 - [restored-together](bug-restored-together.md): two restored machines vouch for each other.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
 - [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.

@@ -112,7 +112,8 @@ async fn a_client_that_stalls_all_its_memory_and_connections_takes_none_of_anoth
     for _ in 0..70 {
         stalled.push(it.begin("north", 1).await);
     }
-    it.until(|it| it.counts.refusals(Refusal::Connections) > 0).await;
+    // All share one address here, and so its places on probation. Those are free once the 70 have been read.
+    it.until(|it| it.counts.refusals(Refusal::Connections) >= 6 && it.counts.connections() == 64).await;
     assert_eq!([it.status("south", 3 * MIB).await, it.status("utility", MIB).await], [200, 200]);
 
     drop(stalled);

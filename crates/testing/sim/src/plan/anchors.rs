@@ -45,6 +45,16 @@ impl Plan {
         self
     }
 
+    /// The same plan, in which links that are cut after the start stay cut. Liars who fall silent then never speak again.
+    pub fn with_later_cuts_for_good(mut self) -> Self {
+        for fault in &mut self.faults {
+            if matches!((fault.effect, fault.start), (Effect::Lose { .. }, Start::At(1..))) {
+                fault.lasts_ms = None;
+            }
+        }
+        self
+    }
+
     /// `f` operators are gone for good, and one more loses its data amid interval 0. Nobody helps, and the run goes on until
     /// that interval would hold up later ones. Its anchor may have restarted meanwhile.
     pub fn wiped_beside_absent(seed: u64, has_anchor_restarted: bool) -> Self {
