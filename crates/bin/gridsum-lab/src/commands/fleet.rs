@@ -46,7 +46,7 @@ pub struct Args {
     #[arg(long)]
     hacked: bool,
     /// How long reports are gathered for one upload. A part with few meters needs longer to fill one
-    #[arg(long, value_name = "MS", default_value_t = 5, conflicts_with = "datagrams")]
+    #[arg(long, value_name = "MS", default_value_t = 5, requires = "batched")]
     linger_ms: u64,
     #[command(flatten)]
     keys: KeyArgs,
