@@ -631,7 +631,7 @@ Someone who did not write the change has checked it. **It is as strict.** It has
 
 ## Restores that are real
 
-These changed with [the office's journal](office-journal.md). Nobody else has checked them yet.
+These changed with [the office's journal](office-journal.md). [An attack](attacking-the-office-journal.md#the-changed-tests) has checked them.
 
 | test | was | is |
 |---|---|---|

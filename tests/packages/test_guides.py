@@ -36,6 +36,12 @@ def install_from_the_archive(machine):
     # The kernel's settings are not the machine's own, so it may not change them.
     machine.run("ln -sf /bin/true /usr/sbin/sysctl")
     machine.run(*commands("docs/installing.md", "On any other Linux"))
+    # It is also a neighbour's anchor, which the guide has set up in the same way under its own name.
+    machine.run(
+        "useradd --system --user-group gridsum-anchor\n"
+        "install -d -m 710 -o gridsum-anchor -g gridsum-anchor /var/lib/gridsum-anchor\n"
+        "install -m 644 gridsum-*/deploy/systemd/gridsum-anchor.service /etc/systemd/system/"
+    )
 
 
 def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
@@ -102,6 +108,13 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
         utility.run(f"systemctl is-active gridsum-{service}")
     utility.run(office_status)
     utility.run("test -s /var/lib/gridsum-office-journal/office.journal")
+    # A backup from before the journal does not name it, and a command that is run by hand must find it all the same.
+    forget = "import sqlite3; sqlite3.connect('office.sqlite', isolation_level=None).execute(input())"
+    utility.run(
+        "systemctl stop gridsum-office; cd /var/lib/gridsum-office\n"
+        f'runuser -u gridsum-office -- python3 -c "{forget}" <<<"DELETE FROM settings WHERE name = \'journal\'"'
+    )
+    assert "not level" in utility.run(office_status)
     for operator in (operators[0], operators[-1]):
         # The monthly rotation shares the node's folder, and must leave it open to the mirror.
         operator.run("systemctl start gridsum-rotate")

@@ -12,7 +12,10 @@ on_both!(
     every_backup_and_none_give_the_same_invoices,
     a_journal_that_is_missing_or_behind_stops_the_office_until_one_is_written,
     a_database_that_never_had_a_journal_is_copied_into_one,
-    a_replay_that_lacks_a_calendar_holds_up_invoices_until_it_has_it
+    a_replay_that_lacks_a_calendar_holds_up_invoices_until_it_has_it,
+    a_statement_that_was_set_aside_stays_there_in_a_new_journal,
+    an_office_of_schema_5_stores_no_statement_once_its_database_is_upgraded,
+    a_journal_that_was_begun_by_mistake_is_joined_to_the_real_one
 );
 
 const TARIFF: &str = "currency = 'EUR'\nimport = { night = 0.1, day = 0.3 }\nexport = { '*' = 0 }";
@@ -37,6 +40,15 @@ fn stored(town: &Town) -> Vec<String> {
 fn moves(town: &Town, arguments: &str, rows: &str) {
     town.write("moves.csv", &format!("meter,day\n{rows}\n"));
     town.run(0, &format!("moves moves.csv {arguments}"));
+}
+
+/// Makes the database look like one of schema 5, which knows no journal.
+fn downgrade(town: &Town) {
+    town.execute(
+        "DELETE FROM settings WHERE name = 'journal'; DROP TABLE displays;
+         ALTER TABLE statements RENAME COLUMN row_checksum TO checksum;
+         UPDATE settings SET value = '5' WHERE name = 'schema'",
+    );
 }
 
 /// The backup is seven weeks old. A meter keeps six statements, so only the journal has the oldest.
@@ -154,7 +166,6 @@ fn a_journal_that_is_missing_or_behind_stops_the_office_until_one_is_written(dat
     }
 }
 
-/// The database is made to look like one of schema 5, and its journal is dropped.
 fn a_database_that_never_had_a_journal_is_copied_into_one(database: Option<String>) {
     let town = town(database, &[("Harbour", 0..60)]);
     let week = week(&town, 0);
@@ -163,10 +174,7 @@ fn a_database_that_never_had_a_journal_is_copied_into_one(database: Option<Strin
     invoices(&town, "2025-10-20");
     town.send(&town.open_office(), [honest(&week, 55)]);
     let before = invoices(&town, "2025-10-20");
-    town.execute(
-        "DELETE FROM settings WHERE name = 'journal'; DROP TABLE displays;
-         UPDATE settings SET value = '5' WHERE name = 'schema'",
-    );
+    downgrade(&town);
     std::fs::remove_file(town.path(JOURNAL)).unwrap();
     assert_eq!(invoices(&town, "2025-10-20"), before);
     drop(town.open_office());
@@ -323,4 +331,91 @@ fn a_journal_serves_one_deployment_and_its_folder_is_never_made() {
     assert!(run(&first.path(JOURNAL)).contains("another deployment"));
     assert!(run(Path::new("volume/office.journal")).contains("mount its volume"));
     assert!(run(Path::new("committee.toml")).contains("no office's journal"));
+}
+
+/// Meter 1's row is deleted, whereupon it states something else. A replay then sets its first statement aside.
+fn a_statement_that_was_set_aside_stays_there_in_a_new_journal(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..3)]);
+    let (week, office) = (week(&town, 0), town.open_office());
+    town.send(&office, [honest(&week, 1)]);
+    town.execute("DELETE FROM statements");
+    town.send(&office, [Statement { meter: 1, ..honest(&week, 5) }]);
+    let before = invoices(&town, "2025-10-20");
+    drop(office);
+    for _ in 0..2 {
+        town.restore(None);
+        drop(town.open_office());
+        assert_eq!(invoices(&town, "2025-10-20"), before);
+        assert_eq!(select(&town, &["COUNT(*)"], "superseded_statements"), ["1"]);
+        std::fs::remove_file(town.path(JOURNAL)).unwrap();
+        town.run(0, &format!("new-journal {JOURNAL}"));
+    }
+}
+
+/// No office has started since the restore. Without the move, one household would be billed for two, and called exact.
+#[test]
+fn a_command_on_a_backup_from_before_the_journal_finds_the_one_beside_it() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let week = week(&town, 0);
+    town.send(&town.open_office(), [honest(&week, 1)]);
+    town.execute("DELETE FROM settings WHERE name = 'journal'");
+    town.back_up("backup");
+    town.send(&town.open_office(), [honest(&week, 2)]);
+    moves(&town, "", "1,2025-10-23");
+    let before = invoices(&town, "2025-10-20");
+    town.restore(Some("backup"));
+    assert_eq!(invoices(&town, "2025-10-20"), before);
+}
+
+/// A trigger stops the command where a kill might: the old journal names the new one, which is still empty.
+#[test]
+fn a_new_journal_that_is_cut_short_loses_nothing_of_the_old_one() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let (week, office) = (week(&town, 0), town.open_office());
+    town.back_up("backup");
+    town.send(&office, [honest(&week, 1)]);
+    town.execute(
+        r#"CREATE TRIGGER cut BEFORE UPDATE ON settings WHEN NEW.value LIKE '%"generation":2%'
+           BEGIN SELECT RAISE(ABORT, 'cut short'); END"#,
+    );
+    assert!(town.run(3, "new-journal second.journal").1.contains("cut short"));
+    let has_receipt = town.post(&office, &[town.seal(honest(&week, 2))]) != [Response::Wait];
+    drop(office);
+    town.restore(Some("backup"));
+    assert!(town.run(3, "export").1.contains("second.journal; give that as --journal"));
+    town.run(0, "export --journal second.journal");
+    assert_eq!((stored(&town).len(), has_receipt), (1, false));
+}
+
+/// Such an office looks at the schema only when it starts. This is how it writes, with no word to the journal.
+fn an_office_of_schema_5_stores_no_statement_once_its_database_is_upgraded(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..3)]);
+    drop(town.open_office());
+    downgrade(&town);
+    let sql = "INSERT INTO statements (period, meter, from_day, until_day, metered_intervals, believed_intervals,
+               over_class, import_kwh, export_kwh, statement, checksum) VALUES (0, 1, 0, 7, 0, 0, 0, 0, 0, '', 0)";
+    town.runtime.block_on(async {
+        let store = gridsum_office::Store::open(&town.database).await.unwrap();
+        assert!(sqlx::raw_sql(sql).execute(store.pool()).await.unwrap_err().to_string().contains("checksum"));
+    });
+}
+
+/// An empty database is started while the journal is away. Pins a limit: journal/bugs/bug-empty-database-passes-for-new.md.
+fn a_journal_that_was_begun_by_mistake_is_joined_to_the_real_one(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..3)]);
+    let week = week(&town, 0);
+    town.send(&town.open_office(), [honest(&week, 1)]);
+    std::fs::rename(town.path(JOURNAL), town.path("real.journal")).unwrap();
+    town.restore(None);
+    town.send(&town.open_office(), [honest(&week, 2)]);
+    assert_eq!(stored(&town).len(), 1);
+    assert!(town.run(3, "export --journal real.journal").1.contains("another's"));
+
+    town.execute("DELETE FROM settings WHERE name = 'journal'");
+    std::fs::rename(town.path("real.journal"), town.path(JOURNAL)).unwrap();
+    for _ in 0..2 {
+        drop(town.open_office());
+        assert_eq!(stored(&town).len(), 2);
+        town.restore(None);
+    }
 }

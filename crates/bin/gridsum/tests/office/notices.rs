@@ -28,7 +28,7 @@ fn damaged_and_refused_meters_are_named_in_the_database_and_not_in_the_log(datab
     let office = town.open_office();
     town.send(&office, [enrolment, statement, rekeyed].map(|meter| honest(&week, meter)));
     change(&town, &format!("UPDATE enrolments SET district = 'Farm' WHERE meter = {enrolment}"), None);
-    change(&town, &format!("UPDATE statements SET checksum = 0 WHERE meter = {statement}"), None);
+    change(&town, &format!("UPDATE statements SET row_checksum = 0 WHERE meter = {statement}"), None);
     town.amend(week.period().end - 1, &[enrolment, statement], &[(rekeyed, 70)]);
     town.await_office();
     town.post(&office, &[town.seal(honest(&week, stranger))]);
@@ -91,7 +91,7 @@ fn statements_are_taken_without_the_table_and_the_next_start_makes_it(database: 
 fn a_commands_error_names_a_damaged_statements_meter_and_no_figure() {
     let (town, week) = harbour(None);
     town.send(&town.open_office(), [honest(&week, METERS[0])]);
-    change(&town, "UPDATE statements SET checksum = 0", None);
+    change(&town, "UPDATE statements SET row_checksum = 0", None);
     let (_, said) = town.run(3, "invoices --tariff tariff.toml --period 2025-10-20");
     assert!(said.contains("damaged"), "{said}");
     assert!(said.contains(&METERS[0].to_string()) && !said.contains("Wh"), "{said}");

@@ -36,7 +36,7 @@ impl Settlement {
             }
             let meters = Vec::from_iter(open.keys().copied());
             let sql = format!(
-                "SELECT meter, statement, believed_intervals, checksum FROM statements
+                "SELECT meter, statement, believed_intervals, row_checksum FROM statements
                  WHERE period = {} AND from_day = 0 AND meter IN ({})",
                 period.key(),
                 list(meters.iter().copied())

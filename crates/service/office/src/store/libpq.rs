@@ -129,6 +129,13 @@ impl Connection {
             self.get("port").is_none_or(|it| it.parse::<u16>().is_ok()),
             "its port is no number. {ESCAPING}"
         );
+        // After a wrong separator, or a value that was left empty, the server would repeat it as part of a name.
+        for (name, value) in self.0.iter().filter(|it| *it.0 != "password") {
+            ensure!(
+                !["password=", "pwd=", "://"].iter().any(|it| value.to_lowercase().contains(it)),
+                "it has a password or a URL inside its {name}; look for an empty value, or a wrong separator"
+            );
+        }
         for (name, variable, rule) in PARAMETERS {
             if let (Only(allowed), Some(value)) = (rule, self.get(name))
                 && !allowed.contains(&value)

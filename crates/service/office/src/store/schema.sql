@@ -89,7 +89,7 @@ CREATE TABLE statements (
     import_kwh         BIGINT NOT NULL,
     export_kwh         BIGINT NOT NULL,
     statement          BYTEA NOT NULL,
-    checksum           BIGINT NOT NULL,
+    row_checksum       BIGINT NOT NULL,
     PRIMARY KEY (period, meter, from_day)
 );
 

@@ -27,15 +27,17 @@ impl Writer {
     /// Takes one step, and returns the version that it has reached.
     async fn upgrade_from(&mut self, version: &str) -> anyhow::Result<&'static str> {
         match version {
-            // Version 5 also knows no journal, and so must not write to this database again.
-            "5" => self.add_tables_of_6().await.map(|()| "6"),
+            "5" => self.upgrade_from_5().await.map(|()| "6"),
             "2" => self.upgrade_from_2().await.map(|()| "5"),
             _ => bail!("the database has schema {version}, which this version of gridsum does not know"),
         }
     }
 
-    /// A database of schema 5 may have the first two already.
-    async fn add_tables_of_6(&mut self) -> anyhow::Result<()> {
+    async fn upgrade_from_5(&mut self) -> anyhow::Result<()> {
+        // An earlier office that still runs knows no journal. Now it can store no statement, and gives no receipt.
+        let rename = "ALTER TABLE statements RENAME COLUMN checksum TO row_checksum";
+        sqlx::raw_sql(rename).execute(self.sql()).await?;
+        // It may have the first two already.
         for table in [super::SUPERSEDED, super::notices::TABLE, crate::displays::TABLE] {
             let sql = table.replace("BYTEA", self.store.engine.blob());
             sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).execute(self.sql()).await?;

@@ -10,6 +10,8 @@ use std::path::{Path, PathBuf};
 
 const LOCAL: &str = "office.sqlite";
 const SERVICE_FOLDER: &str = "/var/lib/gridsum-office";
+/// The unit's default. A backup from before the journal does not name it.
+const SERVICE_JOURNAL: &str = "/var/lib/gridsum-office-journal/office.journal";
 const SERVICE_SETTINGS: &str = "/etc/gridsum/office.env";
 
 /// Whatever is not given comes from the service's settings, if this runs in its folder.
@@ -28,9 +30,13 @@ fn service_settings() -> anyhow::Result<String> {
     if folder(SERVICE_FOLDER).is_none_or(|service| Some(service) != folder(".")) {
         return Ok(String::new());
     }
+    let unit = match Path::new(SERVICE_JOURNAL).exists() {
+        true => format!("GRIDSUM_JOURNAL={SERVICE_JOURNAL}\n"),
+        false => String::new(),
+    };
     match std::fs::read_to_string(SERVICE_SETTINGS) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
-        read => read.with_context(|| {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(unit),
+        read => read.map(|settings| unit + &settings).with_context(|| {
             format!("cannot read {SERVICE_SETTINGS}, which may name the database; give --database")
         }),
     }

@@ -4,7 +4,7 @@ use crate::displays::Display;
 use crate::intake::judge;
 use crate::store::writer::Writer;
 use crate::store::{Period, enrolments, periods};
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::billing::SignedStatement;
 use gridsum_protocol::{MeterId, wire};
@@ -46,26 +46,36 @@ pub(crate) enum Entry {
     Afresh,
     /// The journal goes on in this file.
     Replaced(String),
+    /// Statements that were set aside, each with its meter. One may be well signed, and is still not to be billed.
+    Aside {
+        period: i64,
+        statements: Vec<(i64, Vec<u8>)>,
+    },
 }
 
 impl Writer {
-    /// Does again what some frames say was done.
-    pub(super) async fn replay(&mut self, frames: &[Vec<u8>]) -> anyhow::Result<()> {
-        let periods = periods::all(self.sql()).await?;
+    /// Does again what some frames say was done. Returns where the journal goes on, if they say that it was replaced.
+    pub(super) async fn replay(&mut self, frames: &[Vec<u8>]) -> anyhow::Result<Option<String>> {
+        let (periods, mut successor) = (periods::all(self.sql()).await?, None);
         for frame in frames {
             for entry in borsh::from_slice::<Vec<Entry>>(frame)? {
-                self.apply(entry, &periods).await?;
+                successor = self.apply(entry, &periods).await?.or(successor);
             }
         }
-        Ok(())
+        Ok(successor)
     }
 
-    async fn apply(&mut self, entry: Entry, periods: &[Period]) -> anyhow::Result<()> {
+    async fn apply(&mut self, entry: Entry, periods: &[Period]) -> anyhow::Result<Option<String>> {
+        let find = |key| periods.iter().find(|it| it.key() == key).context(UNFETCHED);
         match entry {
             Entry::Statements { period, adoptions, statements } => {
-                let period = periods.iter().find(|it| it.key() == period).context(UNFETCHED)?;
                 ensure!(self.adoptions().await? >= Some(adoptions as usize), UNFETCHED);
-                self.replay_statements(period, statements).await?;
+                self.replay_statements(find(period)?, statements).await?;
+            }
+            Entry::Aside { period, statements } => {
+                for (meter, bytes) in statements {
+                    self.set_aside(find(period)?, meter.cast_unsigned(), bytes).await?;
+                }
             }
             Entry::Moves { undo, moves } => drop(self.change_moves(undo, moves).await?),
             Entry::Displays { undo, displays } => drop(self.change_displays(undo, displays).await?),
@@ -79,9 +89,9 @@ impl Writer {
                     sqlx::query(AssertSqlSafe(format!("DELETE FROM {table}"))).execute(self.sql()).await?;
                 }
             }
-            Entry::Replaced(path) => bail!("the journal was replaced by {path}; give that as --journal"),
+            Entry::Replaced(path) => return Ok(Some(path)),
         }
-        Ok(())
+        Ok(None)
     }
 
     /// They are judged as when they came. One whose key has been replaced since is set aside, as it was then.
@@ -132,22 +142,27 @@ impl Writer {
         let sql = "SELECT period, meter, from_day, statement FROM statements
                    WHERE (period, meter, from_day) > ($1, $2, $3) ORDER BY period, meter, from_day LIMIT $4";
         let query = sqlx::query_as(sql).bind(after.0).bind(after.1).bind(after.2).bind(COPIED_AT_ONCE as i64);
-        let mut rows: Vec<(i64, i64, i64, Vec<u8>)> = query.fetch_all(self.sql()).await?;
+        let rows: Vec<(i64, i64, i64, Vec<u8>)> = query.fetch_all(self.sql()).await?;
         let next = rows.get(COPIED_AT_ONCE - 1).map(|row| (row.0, row.1, row.2));
-        let mut entries = Vec::new();
+        let (mut entries, mut aside) = (Vec::new(), Vec::new());
         if next.is_none() {
             let sql = "SELECT period, meter, period, statement FROM superseded_statements ORDER BY period";
-            rows.extend(sqlx::query_as(sql).fetch_all(self.sql()).await?);
+            aside = sqlx::query_as(sql).fetch_all(self.sql()).await?;
             entries.extend(is_afresh.then_some(Entry::Afresh));
             entries.extend(self.decisions().await?);
         }
         // A row whose period is damaged would hold up every replay.
         let periods = periods::all(self.sql()).await?;
-        rows.retain(|row| periods.iter().any(|period| period.key() == row.0));
-        for rows in rows.chunk_by(|one, other| one.0 == other.0) {
-            let adoptions = self.adoptions().await?.context(UNFETCHED)? as u64;
-            let statements = rows.iter().map(|(_, meter, _, bytes)| (*meter, bytes.clone())).collect();
-            entries.push(Entry::Statements { period: rows[0].0, adoptions, statements });
+        for (mut rows, is_aside) in [(rows, false), (aside, true)] {
+            rows.retain(|row| periods.iter().any(|period| period.key() == row.0));
+            for rows in rows.chunk_by(|one, other| one.0 == other.0) {
+                let (period, adoptions) = (rows[0].0, self.adoptions().await?.context(UNFETCHED)? as u64);
+                let statements = rows.iter().map(|(_, meter, _, bytes)| (*meter, bytes.clone())).collect();
+                entries.push(match is_aside {
+                    true => Entry::Aside { period, statements },
+                    false => Entry::Statements { period, adoptions, statements },
+                });
+            }
         }
         Ok((entries, next))
     }

@@ -48,6 +48,8 @@ pub(super) enum Fault {
     OtherDeployment,
     #[error("is older than the database, or is another's. Check its volume and --journal")]
     Behind,
+    #[error("was replaced by {0}; give that as --journal")]
+    Replaced(String),
     #[error("was added to by another process meanwhile")]
     Raced,
     #[error("cannot be used: {0}")]

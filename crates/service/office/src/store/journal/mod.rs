@@ -41,6 +41,8 @@ struct Mark {
     applied: Position,
     /// Where to go on, while the database is being copied into a journal that is new to it.
     copied: Option<Cursor>,
+    /// The file that has replaced it. The database has all of this one by then, as the other's copy may be unfinished.
+    successor: Option<String>,
 }
 
 /// The journal of a [`Writer`] that may add to it.
@@ -59,7 +61,7 @@ struct Unusable {
 
 /// How the database stands to its journal.
 enum Standing {
-    /// No office of this version has run on it, and none is named.
+    /// No office of this version has run on it, and none is named or lies beside it.
     NoJournal,
     /// It has never seen this journal.
     Stranger(JournalFile, Head),
@@ -71,7 +73,9 @@ impl Standing {
         match self {
             Self::NoJournal => true,
             Self::Stranger(..) => false,
-            Self::Known(_, head, mark) => mark.applied == head.end && mark.copied.is_none(),
+            Self::Known(_, head, mark) => {
+                mark.applied == head.end && mark.copied.is_none() && mark.successor.is_none()
+            }
         }
     }
 }
@@ -87,6 +91,7 @@ impl Store {
         if mark.is_none() && !path.exists() {
             let made = JournalFile::create(&path, deployment, FIRST_GENERATION);
             made.with_context(|| format!("cannot create the journal {}; check --journal", path.display()))?;
+            tracing::warn!(journal = %path.display(), "began a journal; if this office had one, stop it now, and give that as --journal");
         }
         (self.journal, writer.store.journal) = (Some(path.clone()), Some(path.clone()));
         match writer.standing().await? {
@@ -108,7 +113,7 @@ impl Store {
     /// Writes a journal from the database, in place of one that is lost. It replaces no file.
     pub async fn new_journal(mut self, path: &Path) -> anyhow::Result<()> {
         // A journal that can still be read may have what the database lacks.
-        let has_old = is_usable(self.catch_up().await)?;
+        let has_old = is_usable(self.catch_up().await)? && self.setting(MARK).await?.is_some();
         let (path, deployment) = (resolved(path)?, self.deployment().await?.parse()?);
         let generation = Mark::decode(self.setting(MARK).await?)?.map_or(0, |mark| mark.generation) + 1;
         match JournalFile::create(&path, deployment, generation) {
@@ -119,8 +124,11 @@ impl Store {
         }
         if has_old {
             // Older backups name the old journal, and must not take it for whole. Its disk may be full.
-            let mut writer = self.level_writer().await?;
-            writer.record(Entry::Replaced(path.display().to_string()));
+            let (mut writer, successor) = (self.level_writer().await?, path.display().to_string());
+            writer.record(Entry::Replaced(successor.clone()));
+            if let Some(appender) = &mut writer.appender {
+                appender.mark.successor = Some(successor);
+            }
             is_usable(writer.commit().await)?;
         }
         self.journal = Some(path);
@@ -193,8 +201,8 @@ impl Store {
                 Standing::Known(file, head, mark) if mark.applied != head.end => {
                     let read = move |file: &JournalFile| file.read(mark.applied, REPLAYED_BYTES);
                     let (frames, applied) = on_disk(&file, read).await?;
-                    writer.replay(&frames).await?;
-                    writer.mark(&Mark { applied, ..mark }).await?;
+                    let successor = writer.replay(&frames).await?;
+                    writer.mark(&Mark { applied, successor, ..mark }).await?;
                 }
                 Standing::Known(file, _, mark @ Mark { copied: Some(cursor), .. }) => {
                     let (entries, copied) = writer.copy(cursor, mark.generation > FIRST_GENERATION).await?;
@@ -225,7 +233,9 @@ impl Store {
 
     fn journal_path(&self, mark: Option<&Mark>) -> Option<PathBuf> {
         let stored = || Some(self.folder.as_deref().unwrap_or(Path::new("")).join(&mark?.path));
-        self.journal.clone().or_else(stored)
+        // A backup from before the journal names none.
+        let beside = || Some(self.folder.as_ref()?.join(DEFAULT_NAME)).filter(|path| path.exists());
+        self.journal.clone().or_else(stored).or_else(beside)
     }
 
     fn shortened(&self, path: &Path) -> PathBuf {
@@ -271,6 +281,9 @@ impl Writer {
             bail!(Unusable { path: file.0, fault: Fault::OtherDeployment });
         }
         Ok(match mark.filter(|mark| mark.generation >= head.generation) {
+            Some(Mark { successor: Some(path), .. }) => {
+                bail!(Unusable { path: file.0, fault: Fault::Replaced(path) })
+            }
             Some(mark) => Standing::Known(file, head, mark),
             None => Standing::Stranger(file, head),
         })
@@ -280,7 +293,8 @@ impl Writer {
     async fn adopt(&mut self, file: &JournalFile, head: Head) -> anyhow::Result<()> {
         let copied = (self.has_entries().await? || head.end == head.start).then_some(BEFORE_ALL);
         let path = self.store.shortened(&resolved(&file.0)?);
-        self.mark(&Mark { path, generation: head.generation, applied: head.start, copied }).await
+        self.mark(&Mark { path, generation: head.generation, applied: head.start, copied, successor: None })
+            .await
     }
 
     async fn mark(&mut self, mark: &Mark) -> anyhow::Result<()> {
