@@ -19,9 +19,9 @@ So these sources keep their fixed moment, just over halfway to the cutoff.
 
 ## Home Assistant
 
-Its `last_reported` looked like a sign of life for free, but the REST API [serves a cached one](https://github.com/home-assistant/core/issues/181392). So the user names a sensor, such as the meter's clock.
+Its `last_reported` looked like a sign of life for free, but the REST API [serves a cached one](https://github.com/home-assistant/core/issues/181392). So a sensor must serve, such as the meter's clock.
 
-Requiring that would have stopped every installed meter, and most homes' power changes with each update. Without it any change is a sign, as before, and those signs can follow the load. So the samples are not the signs, but every poll within 30 s of one.
+At first that was an option, and without it any change was a sign, which still showed a low load. Now it is [looked for, and required](attacking-the-steady-pace.md#home-assistant). A voltage changes irregularly, so the samples are not the signs, but every poll within 30 s of one.
 Polls that the last sign did not reach are withheld, and given with the next sign's values if that reaches them. This is a timer of the driver's, but a device that hangs gives nothing beyond the tolerance, within which its last sample could always stand for a boundary.
 The reach is also held to an eighth of the interval, since the core can no longer see that a reading is short.
 

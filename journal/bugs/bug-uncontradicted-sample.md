@@ -23,6 +23,6 @@ A dip's return is believed too if the meter has [lost both of its records](bug-l
 **Attack.** Five of the rows were read, and hold for a meter that sees only its registers. A telegram that also gives the power could show a frozen register, and that is not used.
 The argument never covered restarts: a leap that was seen [is now stored](bug-leap-misjudged.md), and one across a restart [is now noticed too](bug-restart-hides-small-leap.md).
 
-**Fixed in part.** The power is now used, in telegrams as with Home Assistant: [a register that lags behind it](bug-hourly-register.md) gives no reading. That leaves a lag of up to 20 Wh or 45 s, a part of a sum that freezes while the rest moves, and every source without a power.
+**Fixed in part.** The power is now used, in telegrams as with Home Assistant: [a register that lags behind it](bug-hourly-register.md) gives no reading. That leaves a lag of up to 20 Wh or 75 s, a part of a sum that freezes while the rest moves, and every source without a power.
 
 **Test.** `a_leap_within_the_class_at_an_intervals_only_sample_is_reported_as_the_register_shows_it` was the expected failure, and now pins the edge.

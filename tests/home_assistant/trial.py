@@ -52,7 +52,9 @@ def trial(folder):
     (options,) = re.findall(r"^SOURCE=(.*)", blocks("home-assistant.md", "sh")[0], re.M)
     options = re.sub(r"http://\S+", url, options).replace("/etc/gridsum/home-assistant.token", "config/token")
     for name in METERS:
-        own = options.replace(" sensor.", f" sensor.{name}_")
+        own = options.replace(" sensor.meter_", f" sensor.{name}_")
+        if name == "hanging":
+            own += " --alive-sensor sensor.hanging_timestamp"
         start(f"gridsum-meter run --dir {name} {own} --tolerance 3", name)
 
     # The sensors hang from the middle of one interval to the middle of the next but one, as a dongle might.
@@ -64,6 +66,7 @@ def trial(folder):
     for interval in range(hung - 1, hung + 5):
         check_total(interval, ["healthy"] if hung <= interval <= hung + 2 else ["healthy", "hanging"])
     assert "the sensors are stale" in log("hanging")
+    assert "signs of life from sensor.healthy_timestamp" in log("healthy")
     assert "is too coarse" in log("coarse")
     assert "no readings are made" not in log("healthy")
 
@@ -100,8 +103,6 @@ def start_committee():
     for n in OPERATORS:
         addresses = f"--url https://127.0.0.1:{free_port()} --peer-address 127.0.0.1:{free_port()}"
         addresses += f" --upload-url https://127.0.0.1:{free_port()}"
-        addresses += f" --authority operator{n}/tls/ca.pem"
-        run(f"gridsum certificate --host 127.0.0.1 --out $PWD/operator{n}/tls >tls{n}.toml")
         addresses += f" --authority tls{n}/ca.pem"
         run(f"gridsum certificate --host 127.0.0.1 --out $PWD/tls{n} >tls{n}.toml")
         run(f"gridsum ceremony card --exchange epoch0 --dir operator{n} --name Operator{n} {addresses}")

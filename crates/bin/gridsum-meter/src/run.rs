@@ -101,7 +101,7 @@ struct Sensors {
     /// The sensor for the power given to the grid, unless --power-sensor shows that as negative
     #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
     export_power_sensor: Option<String>,
-    /// The same meter's sensor for anything that changes every few seconds whatever the load, such as its clock or the voltage. It tells a home that uses nothing from a device that has hung
+    /// The same meter's sensor for anything that changes every few seconds whatever the load, such as its clock or the voltage. It tells a home that uses nothing from a device that has hung. By default they are looked for by name
     #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
     alive_sensor: Option<String>,
 }
@@ -113,9 +113,10 @@ impl Sensors {
         {
             anyhow::bail!("{twice} is given twice, so its energy would be counted twice or cancel out");
         }
-        if self.alive_sensor.is_none() {
-            tracing::warn!(
-                "give --alive-sensor, or a minute in which no sensor changes will cost a reading, which anyone can see"
+        seen.extend(self.power_sensor.iter().chain(&self.export_power_sensor));
+        if let Some(alive) = self.alive_sensor.as_ref().filter(|it| seen.contains(it)) {
+            anyhow::bail!(
+                "{alive} follows the load, so it is no sign of life; give the meter's clock or its voltage"
             );
         }
         Ok(HomeAssistant {

@@ -45,6 +45,13 @@ pub enum DaemonError {
          is known to hold; without those, the reports would show the home's load"
     )]
     NoSignOfLife,
+    /// Home Assistant has no sensor of the meter that is known to change whatever the load.
+    #[error(
+        "no sensor was found that shows the meter to be alive while the home uses nothing, so missing reports would show a \
+         low load. On the meter's device page in Home Assistant, enable its timestamp or its voltage, and add \
+         --alive-sensor with that sensor's id. If it has neither, read the meter's port with --serial, --tcp or --mqtt"
+    )]
+    NoAliveSensor,
     /// A source is paced by use, and was not said to be.
     #[error(
         "a sample comes at each step of the register, so the reports would show the home's load. Have them come at a steady \

@@ -36,7 +36,9 @@ impl Feed {
     ) -> Result<Vec<Entry>, DaemonError> {
         match event {
             SourceEvent::Sample(sample, _) => {
-                if now.abs_diff(sample.at_ms) <= self.tolerance_ms && self.pace.follows_load(sample) {
+                if now.abs_diff(sample.at_ms) <= self.tolerance_ms
+                    && self.pace.follows_load(sample, self.tolerance_ms)
+                {
                     return Err(DaemonError::PacedByUse);
                 }
                 let power = self.watch.observe(&sample, self.power_w.take());

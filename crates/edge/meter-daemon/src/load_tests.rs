@@ -9,7 +9,7 @@ use crate::home_assistant::freshness::Freshness;
 use crate::sample::{Sampler, SourceEvent, TimeSource, Timing};
 use crate::{HomeAssistant, SampleSource, csv};
 use gridsum_meter::home::{Home, Identity};
-use gridsum_meter::{Entry, Loss, MeterSecret};
+use gridsum_meter::{Entry, Loss, MeterSecret, Sample};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::schedule::Schedule;
@@ -33,10 +33,11 @@ enum Source {
     Rows,
     /// With a sign of life every ten seconds.
     RowsOnChange,
-    /// Home Assistant, with a power that wavers.
+    /// Home Assistant, with a power that wavers and a clock that is updated every second.
     Sensors,
+    /// With a steady power, and a clock that is updated every ten seconds.
     SensorsWithClock,
-    /// With a steady power and no clock, so that only the energy changes.
+    /// The same, but every half minute.
     Pulses,
 }
 
@@ -72,7 +73,8 @@ fn events(source: Source, shown: Shown, tolerance_ms: u64) -> Vec<(UnixMs, Sourc
     match source {
         Source::Telegrams => {
             for (wh, w) in (0..SECONDS).step_by(10).map(shown) {
-                let body = format!("/ABC5\r\n\r\n1-0:1.8.0({wh}*Wh)\r\n1-0:1.7.0({w}*W)\r\n!");
+                let code = if w < 0 { "16.7.0" } else { "1.7.0" };
+                let body = format!("/ABC5\r\n\r\n1-0:1.8.0({wh}*Wh)\r\n1-0:{code}({w}*W)\r\n!");
                 let crc = crc::Crc::<u16>::new(&crc::CRC_16_ARC).checksum(body.as_bytes());
                 write!(text, "{body}{crc:04X}\r\n").unwrap();
             }
@@ -116,14 +118,18 @@ fn rows(shown: Shown, has_row: impl Fn(u64) -> bool, has_signs: bool) -> String 
 
 fn polls(source: Source, shown: Shown, tolerance_ms: u64) -> Vec<(UnixMs, SourceEvent)> {
     let (url, token_file, export_energy, power, export_power) = Default::default();
-    let (import_energy, alive) =
-        (vec!["sensor.energy".into()], (source == Source::SensorsWithClock).then(String::new));
+    let (import_energy, alive) = (vec!["sensor.energy".into()], None);
+    let update_s = match source {
+        Source::Sensors => 1,
+        Source::Pulses => 30,
+        _ => 10,
+    };
     let sensors = HomeAssistant { url, token_file, import_energy, export_energy, power, export_power, alive };
     let mut freshness = Freshness::new(&sensors, INTERVAL_S * 1000, tolerance_ms);
     let poll = |second| {
         let ((wh, w), now_ms) = (shown(second), time_ms(second));
         let power_w = w as f64 + if source == Source::Sensors { (second % 5) as f64 - 2.0 } else { 0.0 };
-        let alive = sensors.alive.as_ref().map(|_| (second / 10).to_string());
+        let alive = vec![(second / update_s).to_string()];
         let values = SensorValues { import_wh: vec![wh], export_wh: vec![], power_w, alive };
         freshness
             .check(values, now_ms, at(now_ms))
@@ -225,8 +231,8 @@ fn their_samples_have_the_same_times_even_under_a_long_tolerance() {
 }
 
 #[test]
-fn sensors_that_change_only_with_each_wh_give_one_moment_from_60_w_up() {
-    let moments = [67, 103, 210, 430, 1010, 2300, 7100].map(|watts| {
+fn sensors_that_change_only_with_each_wh_give_one_moment_under_any_load() {
+    let moments = [0, 7, 31, 67, 103, 210, 430, 1010, 2300, 7100].map(|watts| {
         let outcome = play(Source::Pulses, &steady(watts, 1));
         assert_all_are_read(&outcome, watts, 2, "pulses");
         outcome.sent
@@ -294,6 +300,22 @@ fn rows_that_come_at_each_step_are_refused_though_nobody_has_said_so() {
     }
 }
 
+/// A car charges, so that each second's telegram is 1 Wh further. The dongle's radio holds them up now and then.
+#[test]
+fn telegrams_that_are_held_up_under_a_steady_load_do_not_stop_the_meter() {
+    for (watts, pace_s, stall_s) in [(3680, 1, 3), (3600, 1, 9), (10_800, 1, 14), (360, 10, 25)] {
+        let events = (0..SECONDS).step_by(pace_s as usize).map(|second| {
+            let cycle_s = second % (17 * pace_s);
+            let at_ms = time_ms(second + stall_s.max(cycle_s) - cycle_s);
+            let import_wh = steady(watts, 1)(second).0;
+            let sample = Sample { at_ms, uptime_ms: at_ms, import_wh, export_wh: 0, device: 1 };
+            (at_ms, SourceEvent::Sample(sample, Default::default()))
+        });
+        let outcome = live(events.collect(), false, 30_000).unwrap_or_else(|it| panic!("{watts} W: {it}"));
+        assert_all_are_read(&outcome, watts, watts * stall_s / 3600 + 1, "held up");
+    }
+}
+
 /// A steady sampler gives the same rows.
 ///
 /// Pins a limit: journal/bugs/bug-untold-pace-shows-load.md.
@@ -349,6 +371,87 @@ fn one_that_is_updated_every_half_minute_or_at_each_boundary_loses_nothing() {
 }
 
 #[test]
+fn one_that_is_updated_every_minute_is_read_under_any_load() {
+    let updated = |second: u64| (second + 3600 - LEAD_S - 10) / 60 * 60;
+    for watts in [200, 2500] {
+        let outcome =
+            play(Source::Telegrams, &|second| (7_654_321 + updated(second) * watts / 3600, watts as i64));
+        assert_all_are_read(&outcome, watts, 1, "every minute");
+    }
+}
+
+/// It lags by less than two steps, as a register that works does.
+///
+/// Pins a limit: journal/bugs/bug-slow-register-shows-load.md.
+#[test]
+fn one_that_is_updated_every_five_minutes_is_read_while_the_load_has_always_been_low() {
+    let read = [200, 400].map(|watts| {
+        let shown = |second: u64| (7_654_321 + (second + 300) / 300 * 300 * watts / 3600, watts as i64);
+        play(Source::Telegrams, &shown).readings.len()
+    });
+    assert_eq!(read, [8, 0]);
+}
+
+/// Its readings would show when the load is low again.
+#[test]
+fn one_that_has_been_late_three_times_gives_no_reading_until_it_moves_quickly() {
+    let low_s = LEAD_S + 3 * INTERVAL_S + 200;
+    let true_wh = |second: u64| 7_654_321 + (second.min(low_s) * 780 + second * 124) / 3600;
+    for (mended_s, read) in [(SECONDS, 0), (LEAD_S + 5 * INTERVAL_S + 400, 2)] {
+        let updated = |second: u64| if second < mended_s { second / 300 * 300 } else { second };
+        let shown = |second: u64| (true_wh(updated(second)), if second < low_s { 904 } else { 124 });
+        assert_eq!(play(Source::Telegrams, &shown).readings, vec![31; read]);
+    }
+}
+
+/// It is frozen at each of the first three boundaries. Its samples are too far apart to show any quicker movement.
+#[test]
+fn or_until_it_moves_with_two_samples_in_a_row() {
+    let events = (LEAD_S..SECONDS).step_by(300).zip(0..).flat_map(|(second, count)| {
+        let (at_ms, moves) =
+            (time_ms(second), if count < 10 { u64::next_multiple_of(count, 3) } else { count + 2 });
+        let sample =
+            Sample { at_ms, uptime_ms: at_ms, import_wh: 1001 + moves * 101, export_wh: 0, device: 1 };
+        [SourceEvent::Power(1212), SourceEvent::Sample(sample, Default::default())].map(|it| (at_ms, it))
+    });
+    assert_eq!(live(events.collect(), false, 30_000).unwrap().readings, [303; 4]);
+}
+
+/// Telegrams with both registers, each second's given by its import, its export and its power.
+fn both_ways(shown: impl Fn(u64) -> (u64, u64, i64)) -> Outcome {
+    let events = (0..SECONDS).step_by(10).flat_map(|second| {
+        let ((import_wh, export_wh, watts), at_ms) = (shown(second), time_ms(second));
+        let sample = Sample { at_ms, uptime_ms: at_ms, import_wh, export_wh, device: 1 };
+        [SourceEvent::Power(watts), SourceEvent::Sample(sample, Default::default())].map(|it| (at_ms, it))
+    });
+    live(events.collect(), false, 30_000).unwrap()
+}
+
+#[test]
+fn a_meter_whose_power_has_no_sign_is_read_while_the_home_exports() {
+    for step_wh in [1, 10] {
+        assert_eq!(both_ways(|second| (1001, steady(720, step_wh)(second).0, 730)).readings, [-180; 8]);
+    }
+}
+
+#[test]
+fn a_rising_export_does_not_vouch_for_a_frozen_import() {
+    let flowed_wh = |second: u64| 1001 + (second / 600 * 300 + (second % 600).min(300)) / 3;
+    let outcome = both_ways(|second| {
+        let watts = if second / 300 % 2 == 0 { 1200 } else { -1200 };
+        (flowed_wh(second.min(700)), flowed_wh(second + 300), watts)
+    });
+    assert_eq!(outcome.losses, [Loss::Lag; 8]);
+}
+
+/// A diverter of surplus sun switches a heater so fast that the meter counts nothing in either direction.
+#[test]
+fn a_power_that_swings_about_zero_silences_no_meter() {
+    let outcome = both_ways(|second| (1001, 2002, if second / 20 % 2 == 0 { 1500 } else { -1500 }));
+    assert_eq!(outcome.readings, [0; 8]);
+}
+
+#[test]
 fn a_register_that_freezes_costs_the_intervals_at_whose_ends_it_is_frozen() {
     for source in WITH_POWER {
         // The second has been frozen since long before the source started, and thaws in the second interval.
@@ -371,6 +474,15 @@ fn so_does_one_that_was_frozen_already_when_its_source_started_just_before_a_bou
     let mut events = events(Source::Telegrams, &shown, 30_000);
     events.retain(|it| it.0 >= time_ms(first));
     assert_eq!(live(events, false, 30_000).unwrap().readings, [300; 6]);
+}
+
+/// It has a backstop, and so no register for export. Its silence would show when the sun gives more than the home uses.
+#[test]
+fn a_meter_that_does_not_count_export_is_read_while_the_home_exports() {
+    let sunrise = LEAD_S + 2 * INTERVAL_S + 7;
+    let shown =
+        |second: u64| (steady(1200, 1)(second.min(sunrise)).0, if second < sunrise { 1200 } else { -600 });
+    assert_eq!(play(Source::Telegrams, &shown).readings, [300, 300, 0, 0, 0, 0, 0, 0]);
 }
 
 #[test]

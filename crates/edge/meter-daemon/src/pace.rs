@@ -17,7 +17,6 @@ const FIRST_SIGN_MS_MAX: u64 = 60_000;
 const RUN_SAMPLES: u32 = 4;
 /// A pause makes two changes of the pace. So many are no accident.
 const CHANGES_MAX: u32 = 6;
-const JITTER_MS: u64 = 2000;
 
 /// Holds a source's last values between its signs of life.
 #[derive(Default)]
@@ -109,7 +108,8 @@ struct EqualSteps {
 }
 
 impl PaceCheck {
-    pub fn follows_load(&mut self, sample: Sample) -> bool {
+    /// A steady source's samples may be held up by `delay_ms_max`, which is no change of its pace.
+    pub fn follows_load(&mut self, sample: Sample, delay_ms_max: u64) -> bool {
         let both = |it: Sample| it.import_wh.wrapping_add(it.export_wh);
         let step_wh = self.last.replace(sample).map_or(0, |last| both(sample).wrapping_sub(both(last)));
         let run = &mut self.run;
@@ -121,8 +121,9 @@ impl PaceCheck {
         if run.samples == 0 {
             let span_ms =
                 sample.uptime_ms.wrapping_sub(std::mem::replace(&mut run.since_ms, sample.uptime_ms));
-            let differs =
-                |other_ms: u64| other_ms.abs_diff(span_ms) > JITTER_MS.max(span_ms.min(other_ms) / 2);
+            let differs = |other_ms: u64| {
+                other_ms.abs_diff(span_ms) > (2 * delay_ms_max).max(span_ms.min(other_ms) / 2)
+            };
             run.changes += u32::from(run.span_ms.replace(span_ms).is_some_and(differs));
         }
         run.changes >= CHANGES_MAX

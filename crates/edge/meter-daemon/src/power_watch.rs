@@ -11,6 +11,8 @@ const STEP_WH: f64 = 10.0;
 const UNCOUNTED_WH_MAX: f64 = 2.0 * STEP_WH;
 /// A meter may show a power that is below its starting current, and never count it.
 const STARTING_W: i64 = 20;
+/// Registers that have cost a reading and then caught up so often, with no quick movement between, are updated too seldom.
+const LATE_MOVES_MAX: u8 = 3;
 const MS_PER_HOUR: f64 = 3_600_000.0;
 
 /// Follows one source from sample to sample.
@@ -31,12 +33,17 @@ struct Seen {
     /// Import and export. With one sum, a rising export would vouch for a frozen import.
     registers: [Register; 2],
     is_distrusted: bool,
+    /// See [`LATE_MOVES_MAX`].
+    late_moves: u8,
+    /// The uptime at which the power last changed its direction, unless a register has moved since.
+    turned_ms: Option<u64>,
 }
 
 #[derive(Default)]
 struct Register {
     wh: u64,
-    has_moved: bool,
+    /// The uptime at which it last moved.
+    moved_ms: Option<u64>,
     /// The energy that the power has shown since it last moved, and for how long that has flowed.
     uncounted_wh: f64,
     uncounted_ms: u64,
@@ -44,7 +51,7 @@ struct Register {
 
 impl PowerWatch {
     pub fn new(interval_ms: u64, tolerance_ms: u64) -> Self {
-        Self { interval_ms, patience_ms: tolerance_ms.min(interval_ms / 2) * 3 / 2, seen: None }
+        Self { interval_ms, patience_ms: (tolerance_ms * 5 / 2).min(interval_ms * 3 / 4), seen: None }
     }
 
     /// Takes the next sample, with its net power if that is known.
@@ -57,7 +64,19 @@ impl PowerWatch {
             shown_wh: 0.0,
             registers: values_wh.map(|wh| Register { wh, ..Register::default() }),
             is_distrusted: false,
+            late_moves: 0,
+            turned_ms: None,
         });
+        let is_recent = |since_ms: u64| sample.uptime_ms.wrapping_sub(since_ms) <= self.patience_ms;
+        let has_any_moved = seen.registers.iter().zip(values_wh).any(|(register, wh)| wh != register.wh);
+        seen.turned_ms.take_if(|_| has_any_moved);
+        // A meter may net a power that swings to and fro, as a diverter of surplus sun makes it, and count nothing.
+        if seen.turns_to(power_w) && seen.turned_ms.replace(sample.uptime_ms).is_some_and(is_recent) {
+            seen.registers.iter_mut().for_each(Register::excuse);
+            seen.is_distrusted = false;
+        }
+        let before_ms = seen.power.map(|(_, uptime_ms)| uptime_ms);
+        let is_quick = |moved_ms| is_recent(moved_ms) || Some(moved_ms) == before_ms;
         let (flow_w, span_ms) = seen.flow_until(sample.uptime_ms, power_w, self.interval_ms);
         let flow_wh = flow_w.abs() as f64 * span_ms as f64 / MS_PER_HOUR;
         seen.shown_wh += flow_wh;
@@ -65,16 +84,23 @@ impl PowerWatch {
         for ((register, wh), own_w) in seen.registers.iter_mut().zip(values_wh).zip([flow_w, -flow_w]) {
             if wh != register.wh {
                 seen.is_distrusted &= lags(register);
-                *register = Register { wh, has_moved: true, ..Register::default() };
+                seen.late_moves = match register.moved_ms.is_some_and(is_quick) {
+                    true => 0,
+                    false => seen.late_moves.saturating_add(seen.is_distrusted.into()),
+                };
+                *register = Register { wh, moved_ms: Some(sample.uptime_ms), ..Register::default() };
+            } else if own_w > STARTING_W && has_any_moved {
+                // The other register counts what flows, so the power's sign does not say which way that is.
+                register.excuse();
             } else if own_w > STARTING_W {
                 register.uncounted_wh += flow_wh;
                 register.uncounted_ms += span_ms;
             }
         }
         match seen.registers.iter().find(|it| lags(it)) {
-            Some(Register { has_moved: false, .. }) => Power::NeverCounted,
+            Some(Register { moved_ms: None, .. }) => Power::NeverCounted,
             Some(_) => Power::Uncounted,
-            None if seen.is_distrusted => Power::Uncounted,
+            None if seen.is_distrusted || seen.late_moves >= LATE_MOVES_MAX => Power::Uncounted,
             None if seen.power.is_some() && seen.shown_wh <= STEP_WH => Power::Idle,
             None => Power::Counted,
         }
@@ -87,7 +113,21 @@ impl PowerWatch {
     }
 }
 
+impl Register {
+    fn excuse(&mut self) {
+        (self.uncounted_wh, self.uncounted_ms) = (0.0, 0);
+    }
+}
+
 impl Seen {
+    /// Whether this power flows the other way than the last.
+    fn turns_to(&self, power_w: Option<i64>) -> bool {
+        let both = self.power.zip(power_w);
+        both.is_some_and(|((from_w, _), to_w)| {
+            from_w.min(to_w) < -STARTING_W && from_w.max(to_w) > STARTING_W
+        })
+    }
+
     /// The power since the last that was known, and for how long. Nobody knows when it went from one value to the
     /// other, so the one that is nearer to zero counts.
     fn flow_until(&mut self, uptime_ms: u64, power_w: Option<i64>, span_ms_max: u64) -> (i64, u64) {

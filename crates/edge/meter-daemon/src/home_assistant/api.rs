@@ -31,8 +31,8 @@ pub(crate) struct SensorValues {
     pub export_wh: Vec<u64>,
     /// The net power, which is negative during export.
     pub power_w: f64,
-    /// The state of [`HomeAssistant::alive`], which may be any text.
-    pub alive: Option<String>,
+    /// The state of each sensor that gives [signs of life](HomeAssistant::alive), which may be any text.
+    pub alive: Vec<String>,
 }
 
 impl SensorValues {
@@ -61,9 +61,9 @@ impl<'a> ApiClient<'a> {
     }
 
     /// Fetches every sensor once. The energy comes last, so that it is at least as new as the sign of life and the power.
-    pub fn fetch(&self) -> Result<SensorValues, ApiError> {
-        let HomeAssistant { import_energy, export_energy, power, export_power, alive, .. } = self.source;
-        let alive = alive.as_deref().map(|sensor| self.state(sensor)).transpose()?;
+    pub fn fetch(&self, alive: &[String]) -> Result<SensorValues, ApiError> {
+        let HomeAssistant { import_energy, export_energy, power, export_power, .. } = self.source;
+        let alive = alive.iter().map(|sensor| self.state(sensor)).collect::<Result<_, _>>()?;
         let mut power_w = self.value(power, POWER_UNITS)?;
         if let Some(sensor) = export_power {
             power_w -= self.value(sensor, POWER_UNITS)?;
@@ -77,7 +77,7 @@ impl<'a> ApiClient<'a> {
         })
     }
 
-    fn state(&self, sensor: &str) -> Result<String, ApiError> {
+    pub fn state(&self, sensor: &str) -> Result<String, ApiError> {
         let entity = self.runtime.block_on(self.entity(sensor))?;
         let state = entity["state"].as_str().filter(|state| !matches!(*state, "unavailable" | "unknown"));
         state.map(str::to_owned).ok_or_else(|| ApiError::Unavailable(sensor.into()))

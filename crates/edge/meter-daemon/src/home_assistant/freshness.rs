@@ -1,10 +1,10 @@
 //! Decides which polls are samples. Nothing here does I/O.
 //!
 //! Home Assistant's own timestamps move only when a value does, so they do not tell a device that has hung from a home
-//! that uses nothing. A *sign of life* does. It is a change of the [sensor for that](HomeAssistant::alive), or without one
-//! of any sensor, and counts only if the change before it was recent.
+//! that uses nothing. A *sign of life* does. It is a change of a [sensor for that](HomeAssistant::alive), and counts
+//! only if the change before it was recent.
 //!
-//! Every poll near a sign is a sample, so that the samples keep the polls' pace even if the signs follow the load. A device
+//! Every poll near a sign is a sample, so that the samples keep the polls' pace even if the signs are irregular. A device
 //! that has hung gives none beyond that reach. All times are uptimes, so neither machine's wall clock plays a part.
 
 use super::HomeAssistant;
@@ -124,8 +124,7 @@ impl<'a> Freshness<'a> {
         answered: ClockReading,
     ) -> Result<Vec<SourceEvent>, SensorFault> {
         let has_changed = values != history.values;
-        let is_sign =
-            if self.sensors.alive.is_some() { values.alive != history.values.alive } else { has_changed };
+        let is_sign = values.alive != history.values.alive;
         let coarse = history.take(values);
         let pause_ms = answered.uptime_ms.saturating_sub(history.signed_ms);
         history.withheld.retain(|poll| answered.uptime_ms.saturating_sub(poll.uptime_ms) <= self.reach_ms);

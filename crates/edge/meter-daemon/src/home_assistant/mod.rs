@@ -6,13 +6,14 @@
 
 pub(crate) mod api;
 pub(crate) mod freshness;
+mod signs;
 #[cfg(test)]
 mod tests;
 
 use crate::clock::{self, ClockReading};
 use crate::error::DaemonError;
 use crate::sample::SourceEvent;
-use api::ApiClient;
+use api::{ApiClient, ApiError};
 use freshness::Freshness;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -37,8 +38,8 @@ pub struct HomeAssistant {
     pub power: String,
     /// The power that is being given to the grid, if the meter has a separate sensor for that.
     pub export_power: Option<String>,
-    /// A sensor that changes every few seconds whatever the load, such as the meter's clock. Without one, a home whose
-    /// sensors all stand still for a minute looks like a device that has hung.
+    /// A sensor that changes every few seconds whatever the load, such as the meter's clock. If none is given, one is
+    /// looked for among the meter's sensors. A meter that has none is refused: when idle, it would look as if it had hung.
     pub alive: Option<String>,
 }
 
@@ -52,9 +53,23 @@ impl HomeAssistant {
     ) -> Result<(), DaemonError> {
         let api = ApiClient::new(self).map_err(|error| DaemonError::Input(self.url.clone(), error))?;
         let mut freshness = Freshness::new(self, interval_ms, tolerance_ms);
+        let mut alive = Vec::from_iter(self.alive.clone());
         loop {
             let asked_ms = clock::uptime_ms();
-            let values = match api.fetch() {
+            let fetched = if alive.is_empty() {
+                match self.find_alive(&api) {
+                    Ok(found) if found.is_empty() => return Err(DaemonError::NoAliveSensor),
+                    Ok(found) => {
+                        tracing::info!("taking signs of life from {}", found.join(", "));
+                        alive = found;
+                        continue;
+                    }
+                    Err(error) => Err(error),
+                }
+            } else {
+                api.fetch(&alive)
+            };
+            let values = match fetched {
                 Ok(values) => values,
                 Err(error) => {
                     freshness.forget();
@@ -69,5 +84,25 @@ impl HomeAssistant {
             }
             std::thread::sleep(POLL_PAUSE);
         }
+    }
+
+    /// The meter's own sensors that change whatever the load, if it has any.
+    fn find_alive(&self, api: &ApiClient) -> Result<Vec<String>, ApiError> {
+        // While Home Assistant starts, a sensor that is missing may be yet to come.
+        api.fetch(&[])?;
+        let mut found = Vec::new();
+        for group in signs::candidates(self) {
+            for sensor in group {
+                match api.state(&sensor) {
+                    Ok(_) => found.push(sensor),
+                    Err(ApiError::NoSuchSensor(_) | ApiError::Unavailable(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            if !found.is_empty() {
+                break;
+            }
+        }
+        Ok(found)
     }
 }

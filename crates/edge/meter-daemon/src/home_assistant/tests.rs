@@ -34,7 +34,7 @@ fn home(power_w: impl Fn(u64) -> f64) -> Vec<SensorValues> {
             import_wh: vec![import_wh as u64, 7000],
             export_wh: vec![export_wh as u64],
             power_w,
-            alive: None,
+            alive: vec![second.to_string()],
         }
     };
     (0..HOUR_S).map(second).collect()
@@ -46,7 +46,7 @@ fn at(now_ms: u64) -> ClockReading {
 
 /// The seconds for which there was a sample, and each different fault that was told.
 fn play(shown: impl Fn(usize) -> SensorValues) -> (Vec<usize>, Vec<SensorFault>) {
-    let sensors = HomeAssistant { alive: shown(0).alive.map(|_| "sensor.clock".into()), ..sensors() };
+    let sensors = sensors();
     let mut freshness = Freshness::new(&sensors, INTERVAL_MS, TOLERANCE_MS);
     let (mut used, mut faults) = (vec![], vec![]);
     for second in 0..HOUR_S {
@@ -75,21 +75,16 @@ fn samples_keep_the_pace_of_the_polls_however_often_the_sensors_change() {
 #[test]
 fn a_device_that_hangs_gives_no_sample_beyond_the_tolerance_until_it_is_back() {
     let (truth, hung) = (home(|_| 1234.0), 1000..2000);
-    for has_clock in [false, true] {
-        let (used, faults) = play(|second| {
-            let second = if hung.contains(&second) { 999 } else { second };
-            SensorValues { alive: has_clock.then(|| second.to_string()), ..truth[second].clone() }
-        });
-        assert_eq!(used, Vec::from_iter((1..=1029).chain(2001..3600)));
-        assert_eq!(faults, [SensorFault::Stale(60)]);
-    }
+    let (used, faults) = play(|second| truth[if hung.contains(&second) { 999 } else { second }].clone());
+    assert_eq!(used, Vec::from_iter((1..=1029).chain(2001..3600)));
+    assert_eq!(faults, [SensorFault::Stale(60)]);
 }
 
 /// It would otherwise give readings only under a load.
 #[test]
 fn a_sensor_for_signs_of_life_that_stands_still_gives_no_sample_whatever_the_others_do() {
     let truth = home(|_| 1234.0);
-    let shown = |second: usize| SensorValues { alive: Some("on".into()), ..truth[second].clone() };
+    let shown = |second: usize| SensorValues { alive: vec!["on".into()], ..truth[second].clone() };
     assert_eq!(play(shown), (vec![], vec![SensorFault::Stale(60)]));
 }
 
@@ -125,7 +120,8 @@ fn an_answer_that_was_held_up_is_no_sample() {
     assert_eq!(is_used(41, 41_000, 80_000), Err(SensorFault::Slow));
 }
 
-/// Serves sensors as Home Assistant does. `sensor.rising` gains 7 Wh with each request.
+/// Serves sensors as Home Assistant does. `sensor.rising` gains 7 Wh with each request. The meters `dsmr`, `p1` and `bare`
+/// are in homes that use nothing.
 fn stand_in() -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/", listener.local_addr().unwrap());
@@ -145,7 +141,16 @@ fn stand_in() -> String {
                 "/api/states/sensor.nan" => Some(("nan", "kWh")),
                 "/api/states/sensor.net" => Some(("-3.5", "kWh")),
                 "/api/states/sensor.endless" => Some((&*endless, "Wh")),
-                _ => None,
+                "/api/states/sensor.bare_voltage" => Some(("unknown", "V")),
+                path => match path.strip_prefix("/api/states/sensor.").and_then(|id| id.split_once('_')) {
+                    Some((_, "energy" | "energy_2")) => Some(("1234.567", "kWh")),
+                    Some((_, "power" | "power_2")) => Some(("0", "W")),
+                    Some(("dsmr", "timestamp") | ("p1", "voltage_phase_2") | ("bare", "plug_voltage")) => {
+                        Some((&*rising, ""))
+                    }
+                    Some(("dsmr" | "p1", "voltage_phase_1")) => Some(("230", "V")),
+                    _ => None,
+                },
             };
             let is_let_in = head.iter().any(|line| line == "authorization: Bearer secret");
             let status = if is_let_in { sensor.map_or(404, |_| 200) } else { 401 };
@@ -166,7 +171,7 @@ fn with_token(token: &str) -> (HomeAssistant, tempfile::NamedTempFile) {
 
 #[test]
 fn values_are_read_in_any_unit_and_each_mistake_has_its_error() {
-    let fetch = |source: HomeAssistant| ApiClient::new(&source).unwrap().fetch();
+    let fetch = |source: HomeAssistant| ApiClient::new(&source).unwrap().fetch(source.alive.as_slice());
     let (source, _file) = with_token("secret");
     assert_eq!(
         fetch(HomeAssistant {
@@ -178,7 +183,7 @@ fn values_are_read_in_any_unit_and_each_mistake_has_its_error() {
             import_wh: vec![1_234_567, 8_200_000],
             export_wh: vec![40],
             power_w: -750.0,
-            alive: Some("0.25".into())
+            alive: vec!["0.25".into()]
         })
     );
     for (sensor, error) in [
@@ -195,18 +200,54 @@ fn values_are_read_in_any_unit_and_each_mistake_has_its_error() {
     assert_eq!(fetch(stranger), Err(ApiError::Token));
 }
 
+/// It fails if a complaint comes first.
+fn first_sample(source: &HomeAssistant) -> Result<Sample, DaemonError> {
+    let mut first = None;
+    let ended = source.read(INTERVAL_MS, 2000, |event| match event {
+        SourceEvent::Sample(sample, _) => Err(DaemonError::Stopped).inspect_err(|_| first = Some(sample)),
+        SourceEvent::Skipped(why) => Err(DaemonError::NoReading(why)),
+        _ => Ok(()),
+    });
+    first.ok_or(ended.unwrap_err())
+}
+
 #[test]
 fn a_sample_is_the_sum_of_the_tariffs() {
     let (source, _file) = with_token("secret");
-    let source =
-        HomeAssistant { import_energy: vec!["sensor.night".into(), "sensor.rising".into()], ..source };
-    let mut first = None;
-    let ended = source.read(INTERVAL_MS, TOLERANCE_MS, |event| {
-        let SourceEvent::Sample(sample, _) = event else { return Ok(()) };
-        first = Some(sample);
-        Err(DaemonError::Stopped)
-    });
-    assert!(matches!(ended, Err(DaemonError::Stopped)));
-    let Sample { import_wh, export_wh, .. } = first.unwrap();
-    assert!(import_wh > 8_200_000 && (import_wh - 8_200_000) % 7 == 0 && export_wh == 40, "{first:?}");
+    let import_energy = vec!["sensor.night".into(), "sensor.rising".into()];
+    let source = HomeAssistant { import_energy, alive: Some("sensor.dsmr_timestamp".into()), ..source };
+    let Sample { import_wh, export_wh, .. } = first_sample(&source).unwrap();
+    assert!(import_wh > 8_200_000 && (import_wh - 8_200_000) % 7 == 0 && export_wh == 40, "{import_wh}");
+}
+
+fn idle_meter(source: &HomeAssistant, energy: &str, power: &str) -> HomeAssistant {
+    let (import_energy, power) = (vec![format!("sensor.{energy}")], format!("sensor.{power}"));
+    HomeAssistant { import_energy, export_energy: vec![], power, ..source.clone() }
+}
+
+#[test]
+fn a_home_that_uses_nothing_is_sampled_by_its_meters_own_clock_or_voltages() {
+    let (source, _file) = with_token("secret");
+    for (device, signs) in [("dsmr", &["timestamp"][..]), ("p1", &["voltage_phase_1", "voltage_phase_2"])] {
+        let meter = idle_meter(&source, &format!("{device}_energy"), &format!("{device}_power"));
+        assert_eq!(first_sample(&meter).unwrap().import_wh, 1_234_567);
+        let signs = signs.iter().map(|name| format!("sensor.{device}_{name}")).collect();
+        assert_eq!(meter.find_alive(&ApiClient::new(&meter).unwrap()), Ok(signs));
+    }
+}
+
+#[test]
+fn a_meter_with_no_sign_of_life_of_its_own_is_refused() {
+    let (source, _file) = with_token("secret");
+    for (energy, power) in [
+        ("bare_energy", "bare_power"),
+        ("dsmr_energy_2", "dsmr_power_2"),
+        ("p1_energy", "dsmr_power"),
+        ("rising", "power"),
+    ] {
+        let ended = first_sample(&idle_meter(&source, energy, power));
+        assert!(matches!(ended, Err(DaemonError::NoAliveSensor)), "{power}: {ended:?}");
+    }
+    let starting = first_sample(&idle_meter(&source, "gone", "power"));
+    assert!(matches!(starting, Err(DaemonError::NoReading(_))), "it waits: {starting:?}");
 }
