@@ -41,6 +41,6 @@ pub use cells::{CONTENT_BYTES_MAX, Cell, Cells, Owner, Refusal, Stamp, StoreId, 
 pub use client::{Client, Read, Transport, Written};
 pub use in_memory::InMemory;
 pub use key::Key;
-pub use message::About;
+pub use message::{About, Start};
 pub use server::{ADMIN_PORT, PORT, Server};
 pub use tcp::Tcp;

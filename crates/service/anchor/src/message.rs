@@ -81,13 +81,16 @@ pub struct About {
 }
 
 impl About {
-    /// A time since which the anchor had been up when it answered. `now_ms` is the node's time, read after the answer came.
-    ///
-    /// It goes by the later clock, so that it is too early only if both are behind.
-    pub fn up_since(&self, now_ms: UnixMs) -> UnixMs {
-        now_ms.max(self.now_ms).saturating_sub(self.up_ms)
+    /// When the anchor seems to have started. That is too early if the node read its clock before it asked, and too late
+    /// if it read it after the answer.
+    pub fn start(&self, node_ms: UnixMs) -> Start {
+        [node_ms, self.now_ms].map(|now_ms| now_ms.saturating_sub(self.up_ms))
     }
 }
+
+/// When an anchor started, by the node's clock and by its own. One that has restarted seems to have started later by both,
+/// and one that was resumed with its memory by the node's. Each is compared only with itself, since either may be wrong.
+pub type Start = [UnixMs; 2];
 
 fn seal(message: &impl BorshSerialize, key: &Key, purpose: Purpose, subject: &[u8]) -> Vec<u8> {
     let mut bytes = wire::encode(message);

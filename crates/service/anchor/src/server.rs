@@ -16,7 +16,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
@@ -60,8 +60,8 @@ impl Server {
             None => QuotaServer::bind_private((Ipv4Addr::LOCALHOST, ADMIN_PORT).into())
                 .or_else(|_| QuotaServer::bind_private((Ipv4Addr::LOCALHOST, 0).into())),
         };
-        let (metrics, began_ms) = (Arc::new(ServerMetrics::new()), gridsum_clock::monotonic_ms());
-        let mut keeper = Keeper { key, store, cells, metrics, began_ms };
+        let (metrics, began) = (Arc::new(ServerMetrics::new()), Instant::now());
+        let mut keeper = Keeper { key, store, cells, metrics, began };
         keeper.take_stock();
         Ok(Self { listener, admin: admin.context("cannot serve the metrics")?, keeper })
     }
@@ -111,7 +111,8 @@ struct Keeper {
     store: Store,
     cells: Cells,
     metrics: Arc<ServerMetrics>,
-    began_ms: u64,
+    /// By a clock that stands while the machine is suspended. One that counted that time would hide a return to an old image.
+    began: Instant,
 }
 
 impl Keeper {
@@ -131,7 +132,7 @@ impl Keeper {
                 self.store.save(&changes, &self.cells)?;
             }
             self.take_stock();
-            let up_ms = gridsum_clock::monotonic_ms().saturating_sub(self.began_ms);
+            let up_ms = self.began.elapsed().as_millis() as u64;
             let about = self.cells.about(up_ms, gridsum_clock::wall_ms());
             for (sealed, outcome, back) in answers {
                 self.metrics.requests.with_label_values(&[label(&outcome)]).inc();

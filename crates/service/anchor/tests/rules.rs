@@ -149,7 +149,7 @@ fn a_request_under_another_key_changes_nothing() {
 }
 
 #[test]
-fn one_clock_that_is_behind_does_not_make_an_anchor_older() {
+fn neither_clock_hides_what_the_other_says_of_an_anchors_start() {
     let about = About { store: [0; 16], up_ms: 100, now_ms: 1000, was_damaged: false };
-    assert_eq!([400, 1000, 1300].map(|now_ms| about.up_since(now_ms)), [900, 900, 1200]);
+    assert_eq!([400, 1000, 1300].map(|now_ms| about.start(now_ms)), [[300, 900], [900, 900], [1200, 900]]);
 }

@@ -83,7 +83,11 @@ impl Anchor {
                     Server::blank(0, rng)
                 };
             }
-            AnchorFault::Kill | AnchorFault::Pause | AnchorFault::Slow { .. } => {}
+            AnchorFault::Kill
+            | AnchorFault::Pause
+            | AnchorFault::Slow { .. }
+            | AnchorFault::Late { .. }
+            | AnchorFault::Ahead { .. } => {}
         }
     }
 
@@ -106,7 +110,9 @@ impl Anchor {
                 self.server = Server::blank(now, rng);
             }
             log::count("anchor.calls", 1);
-            let answer = self.server.cells.answer(&key(), &call.request, now - self.server.started, now);
+            let ahead_ms = |fault| if let AnchorFault::Ahead { ms } = fault { ms } else { 0 };
+            let wall_ms = now + faults.into_iter().map(ahead_ms).sum::<u64>();
+            let answer = self.server.cells.answer(&key(), &call.request, now - self.server.started, wall_ms);
             let _ = call.answer.send(answer.expect("a node's request is authentic"));
         }
         &self.server.cells
@@ -150,7 +156,9 @@ impl Transport for Line {
                 answer = answered => answer.or(Err(io::ErrorKind::ConnectionRefused))?,
                 () = self.machine.sleep(PATIENCE) => return Err(io::ErrorKind::TimedOut.into()),
             };
-            self.machine.sleep(Duration::from_millis(self.delay_ms())).await;
+            let late_ms = |fault| if let AnchorFault::Late { ms } = fault { ms } else { 0 };
+            let late_ms = faults(&self.network, self.host).into_iter().map(late_ms).sum::<u64>();
+            self.machine.sleep(Duration::from_millis(self.delay_ms() + late_ms)).await;
             Ok(answer)
         })
     }

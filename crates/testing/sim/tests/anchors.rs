@@ -86,6 +86,27 @@ fn an_anchor_that_is_restored_with_its_site_or_is_a_spares_own_stands_in_for_nob
     });
 }
 
+/// These plans hold without anchors, so only an anchor that vouches falsely can break them.
+fn hold(plan: impl Fn(u64) -> Plan + Sync) {
+    let play = |seed| [Anchors::Declined, Anchors::Kept].map(|it| broken_rule(plan(seed), it));
+    assert_eq!((0..4).into_par_iter().map(play).collect::<Vec<_>>(), [[None; 2]; 4]);
+}
+
+#[test]
+fn a_resumed_anchor_vouches_for_nobody_although_its_clock_was_ahead() {
+    hold(|seed| Plan::resumed_anchor_that_seemed_younger(seed, true));
+}
+
+#[test]
+fn a_resumed_anchor_vouches_for_nobody_although_an_answer_was_held_back() {
+    hold(|seed| Plan::resumed_anchor_that_seemed_younger(seed, false));
+}
+
+#[test]
+fn a_resumed_anchor_vouches_for_nobody_although_it_was_whole_a_moment_ago() {
+    hold(Plan::told_to_recover_from_a_resumed_anchor);
+}
+
 #[test]
 fn what_holds_without_anchors_holds_with_them_and_with_ones_that_forget_everything() {
     let ranges = [
@@ -135,6 +156,20 @@ fn a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_only_while_the_anch
     assert_eq!(broken_rule(plan.clone(), Anchors::Kept), None);
     let wiped = plan.with_anchors_wiped_at_returns().without_blame_for_returns();
     assert_eq!(broken_rule(wiped, Anchors::Kept), Some(Rule::Agreement));
+}
+
+/// A machine that has moved claims its life at once, so no peer tells it of the spare, and only the anchor could.
+#[test]
+fn a_second_move_with_the_first_files_is_safe_only_if_the_spare_had_the_same_anchor() {
+    (0..4).into_par_iter().for_each(|seed| {
+        let plan = |has_own_anchor| Plan::second_move_with_the_first_files(seed, has_own_anchor);
+        let broken = [
+            broken_rule(plan(false), Anchors::Kept),
+            broken_rule(plan(true), Anchors::Declined),
+            broken_rule(plan(true).without_blame_for_returns(), Anchors::Kept),
+        ];
+        assert_eq!(broken, [None, None, Some(Rule::Agreement)], "seed {seed}");
+    });
 }
 
 /// The anchor has never known this machine, and might be a spare's own.

@@ -6,7 +6,7 @@
 use super::Refusal;
 use crate::anchor::Link;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_anchor::{About, Read, Stamp, Topic};
+use gridsum_anchor::{About, Read, Stamp, Start, Topic};
 use gridsum_protocol::billing::Calendar;
 use gridsum_protocol::{Hash, Interval, UnixMs, wire};
 use parking_lot::Mutex;
@@ -51,9 +51,7 @@ struct Notes {
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Voucher {
     from: Interval,
-    /// When the anchor had started, by the node's clock and by its own. One that has restarted seems to have started later
-    /// by both, and one that was resumed with its memory by the node's.
-    started_ms: [UnixMs; 2],
+    started_ms: Start,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -91,7 +89,7 @@ impl Anchored {
         own.iter().chain(calendar).for_each(|calendar| notes.add(calendar));
         // An anchor that is any younger could restart, and seem to be the same.
         if let Some(from) = approved_end.filter(|_| seen.whole_from.is_none() && about.up_ms > 2 * SLACK_MS) {
-            notes.voucher = Some(Voucher { from, started_ms: started_ms(asked_ms, &about) });
+            notes.voucher = Some(Voucher { from, started_ms: about.start(asked_ms) });
         }
         // A read may be a replay. But a note that was ever in the cell has kept out every rival since.
         if notes != held {
@@ -116,7 +114,7 @@ impl Anchored {
             Some((&FORMAT, notes)) => wire::decode(notes).map_err(|_| Refusal::Unanchored)?,
             Some(_) => return Err(Refusal::Unanchored),
         };
-        let now = started_ms((self.wall_ms)(), &about);
+        let now = about.start((self.wall_ms)());
         let holds =
             |it: &Voucher| it.started_ms.iter().zip(now).all(|(then, now)| then.abs_diff(now) <= SLACK_MS);
         *seen = Seen { version: cell.version, whole_from: notes.voucher.filter(holds).map(|it| it.from) };
@@ -132,10 +130,6 @@ impl Anchored {
             .block_on(async { tokio::time::timeout(PATIENCE, call).await })
             .or(Err(Refusal::Unanchored))
     }
-}
-
-fn started_ms(node_ms: UnixMs, about: &About) -> [UnixMs; 2] {
-    [node_ms, about.now_ms].map(|now_ms| now_ms.saturating_sub(about.up_ms))
 }
 
 impl Notes {

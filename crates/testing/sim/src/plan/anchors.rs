@@ -104,6 +104,53 @@ impl Plan {
         }
         draft.plan
     }
+
+    /// A machine serves interval 1 and is restored, and its anchor is resumed with its memory. Before their snapshot, the
+    /// anchor's answers were late or its clock was ahead, by more than the time that it then loses.
+    pub fn resumed_anchor_that_seemed_younger(seed: u64, was_clock_ahead: bool) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
+        let (restored, restore_ms) = draft.two_sides(1, 0);
+        let (since_ms, ms) = (draft.plan.schedule.opening(1) - 500, 35_000);
+        let fault = if was_clock_ahead { AnchorFault::Ahead { ms } } else { AnchorFault::Late { ms } };
+        draft.strike(restored, Effect::Anchor(fault), Start::At(15_000), Some(since_ms - 15_000));
+        let machine = Effect::Kill(Loss::Machine { since_ms, with_memory: false });
+        let anchor = Effect::Anchor(AnchorFault::Restore { since_ms, with_memory: true });
+        draft.strike(restored, machine, Start::At(restore_ms), Some(200));
+        draft.strike(restored, anchor, Start::At(restore_ms), Some(0));
+        draft.plan
+    }
+
+    /// A machine serves interval 0 and loses its data. Once it is back, its anchor is resumed with its memory from before
+    /// the vote, and its operator tells it to recover.
+    pub fn told_to_recover_from_a_resumed_anchor(seed: u64) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
+        let (wiped, wipe_ms) = draft.two_sides(0, 0);
+        let since_ms = draft.plan.schedule.opening(0) + 400;
+        let anchor = Effect::Anchor(AnchorFault::Restore { since_ms, with_memory: true });
+        draft.strike(wiped, Effect::Kill(Loss::Everything), Start::At(wipe_ms), Some(200));
+        draft.strike(wiped, anchor, Start::At(wipe_ms + 3_000), Some(0));
+        draft.strike(wiped, Effect::Recover, Start::At(wipe_ms + 3_500), Some(0));
+        draft.plan
+    }
+
+    /// A spare that all peers note serves interval 0, with an anchor of its own if so asked. The operator then moves to a
+    /// third machine, with the first one's files and its anchor, which has run on.
+    pub fn second_move_with_the_first_files(seed: u64, has_own_anchor: bool) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
+        let (hosts, back_ms) = draft.two_sides(0, draft.plan.schedule.close(0) - 500);
+        draft.strike(hosts, Effect::Kill(Loss::Move), Start::At(500), Some(200));
+        if has_own_anchor {
+            let anchor = Effect::Anchor(AnchorFault::Replace { is_copy: false });
+            draft.strike(hosts, anchor, Start::At(500), Some(back_ms - 500));
+        }
+        let first = Loss::Machine { since_ms: 450, with_memory: false };
+        draft.strike(hosts, Effect::Kill(first), Start::At(back_ms), Some(200));
+        draft.strike(hosts, Effect::Kill(Loss::Move), Start::At(back_ms + 100), Some(200));
+        draft.plan
+    }
 }
 
 impl Draft {

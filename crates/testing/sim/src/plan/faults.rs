@@ -119,6 +119,10 @@ pub(crate) enum AnchorFault {
     Wipe,
     /// Each round trip takes this much longer.
     Slow { ms: u64 },
+    /// Each answer is held back for this long, and is then taken. A node that asks again sends the same request.
+    Late { ms: u64 },
+    /// Its wall clock is this far ahead.
+    Ahead { ms: u64 },
     /// Its machine goes back to this time.
     Restore { since_ms: u64, with_memory: bool },
     /// Until the fault ends the host uses another: a copy that starts now, or a blank one that has long been up.
@@ -164,7 +168,8 @@ impl Effect {
             Self::Anchor(AnchorFault::Kill) => "fault.killed_anchors",
             Self::Anchor(AnchorFault::Pause) => "fault.paused_anchors",
             Self::Anchor(AnchorFault::Wipe) => "fault.wiped_anchors",
-            Self::Anchor(AnchorFault::Slow { .. }) => "fault.slow_anchors",
+            Self::Anchor(AnchorFault::Slow { .. } | AnchorFault::Late { .. }) => "fault.slow_anchors",
+            Self::Anchor(AnchorFault::Ahead { .. }) => "fault.skewed_anchors",
             Self::Anchor(AnchorFault::Restore { .. }) => "fault.restored_anchors",
             Self::Anchor(AnchorFault::Replace { .. }) => "fault.replaced_anchors",
             Self::Busy { .. } => "fault.busy_readers",

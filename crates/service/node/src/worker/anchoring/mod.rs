@@ -11,11 +11,12 @@ use super::{Membership, Services};
 use crate::Runtime;
 use crate::store::StoreError;
 use gridsum_aggregator::Anchored;
-use gridsum_anchor::{Client, Stamp, Topic};
+use gridsum_anchor::{Client, Stamp, Start, Topic};
 use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Interval, UnixMs, wire};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use voucher::Whole;
 
 /// How long after a start the anchor may stand in for a peer. Peers that are there have answered by then, and their word
 /// does not rest on one machine.
@@ -25,8 +26,8 @@ pub(super) const STAND_IN_MS: u64 = 5_000;
 pub(super) struct Anchoring {
     /// `None` if the operator has no anchor.
     pub client: Option<Client>,
-    /// The anchor has seen all that this worker has said since then, on any machine.
-    whole_since: Mutex<Option<UnixMs>>,
+    /// What the anchor was last found to be. It may have gone back since.
+    whole: Mutex<Option<Whole>>,
     /// When the process started, by the monotonic clock.
     started_ms: u64,
     lapses: Mutex<BTreeMap<Interval, Lapse>>,
@@ -90,8 +91,14 @@ impl Anchoring {
         self.lapses.lock().retain(|interval, _| *interval >= oldest_live);
     }
 
+    /// Whether the anchor can be expected to vouch for an interval. Only [`Self::vouches`] lets a worker act.
     pub fn has_missed_nothing_since(&self, opening: UnixMs) -> bool {
-        self.whole_since.lock().is_some_and(|since| since <= opening)
+        self.whole.lock().is_some_and(|it| it.since <= opening)
+    }
+
+    /// Whether an answer, which showed this start, came from an anchor that has missed nothing of an interval.
+    pub fn vouches(&self, opening: UnixMs, start: Start) -> bool {
+        self.whole.lock().is_some_and(|it| it.since <= opening && it.has_answered(start))
     }
 }
 
@@ -121,8 +128,7 @@ pub(super) async fn follow<E: Runtime>(
         return Ok(());
     }
     let read = client.read(Topic::Interval(interval)).await;
-    let is_vouched =
-        anchor.has_missed_nothing_since(opening) && read.about.up_since(services.now()) <= opening;
+    let is_vouched = anchor.vouches(opening, read.about.start(services.now()));
     let cell = wire::decode_versioned::<Anchored>(&read.cell.content).ok().filter(|_| is_vouched);
     let Anchored { heads, votes, .. } = cell.ok_or(Unfollowable::Unvouched(interval))?;
     if !votes.is_empty() {

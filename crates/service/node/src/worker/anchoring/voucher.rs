@@ -11,7 +11,7 @@ use crate::worker::supervisor::Withheld;
 use crate::worker::{Membership, Services};
 use crate::{Life, Runtime};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_anchor::{Client, Topic};
+use gridsum_anchor::{Client, Start, Topic};
 use gridsum_protocol::{Interval, UnixMs, wire};
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,9 +29,21 @@ const START_SLACK_MS: u64 = 2_000;
 struct Acquaintance {
     /// The last machine to have used this anchor without a break.
     life: Life,
-    since: UnixMs,
-    /// An anchor that seems to have started after this is not the one that took the write.
-    started_by: UnixMs,
+    whole: Whole,
+}
+
+/// One run of an anchor, which has seen all that the worker has said since some time, on any machine.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Whole {
+    pub since: UnixMs,
+    started_by: Start,
+}
+
+impl Whole {
+    /// Whether an answer came from that run. An anchor that seems to have started later has restarted or been resumed.
+    pub fn has_answered(&self, start: Start) -> bool {
+        start.iter().zip(self.started_by).all(|(start, limit)| *start <= limit)
+    }
 }
 
 /// What the worker knows of its own machine.
@@ -58,8 +70,8 @@ impl<E: Runtime> Voucher<E> {
             let is_due = last.is_none_or(|(before, at)| before != machine || now >= at + RENEW_MS);
             if is_due && self.services.clock.trusted_ms().is_some() {
                 let is_broken = machine.has_rival && last.is_none_or(|(before, _)| !before.has_rival);
-                let since = self.renew(&client, machine, is_broken).await;
-                *self.services.anchor.whole_since.lock() = since;
+                let whole = self.renew(&client, machine, is_broken).await;
+                *self.services.anchor.whole.lock() = whole;
                 last = Some((machine, now));
                 recovering = self.recover(recovering).await;
             }
@@ -96,25 +108,30 @@ impl<E: Runtime> Voucher<E> {
     }
 
     /// Writes the cell again, and returns since when it has had no break.
-    async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<UnixMs> {
-        let read = client.read(Topic::Machine).await;
-        let now = self.services.now();
-        let up_since = read.about.up_since(now);
+    async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
+        // A slow answer cannot show when the anchor started, and a limit that came from it would hide as much lost time.
+        let (asked, read, now) = loop {
+            let (asked, read, now) =
+                (self.services.now(), client.read(Topic::Machine).await, self.services.now());
+            if now.abs_diff(asked) <= START_SLACK_MS {
+                break (asked, read, now);
+            }
+        };
         let own = wire::decode_versioned::<Acquaintance>(&read.cell.content).ok();
         let own = own.filter(|it| self.services.participation.has_had(it.life));
-        let unbroken = own.filter(|it| up_since <= it.started_by && !is_broken);
-        let started_by = now.min(up_since + START_SLACK_MS);
+        let unbroken = own.filter(|it| it.whole.has_answered(read.about.start(now)) && !is_broken);
+        let (start, clocks) = (read.about.start(asked), [now, read.about.now_ms]);
+        let started_by = std::array::from_fn(|at| clocks[at].min(start[at] + START_SLACK_MS));
+        let acquaintance = |life, since| Some(Acquaintance { life, whole: Whole { since, started_by } });
         let next = match (unbroken, machine.life) {
-            (Some(known), life) => {
-                Some(Acquaintance { life: life.unwrap_or(known.life), started_by, ..known })
-            }
-            (None, Some(life)) if machine.is_cleared => Some(Acquaintance { life, since: now, started_by }),
+            (Some(known), life) => acquaintance(life.unwrap_or(known.life), known.whole.since),
+            (None, Some(life)) if machine.is_cleared => acquaintance(life, now),
             // The break must outlast this process.
             (None, _) if own.is_some() => None,
             (None, _) => return None,
         };
         let content = next.as_ref().map(wire::encode_versioned).unwrap_or_default();
         let written = client.write(Topic::Machine, read.cell.stamp(), content, 0).await.ok()?;
-        next.filter(|_| written.about.store == read.about.store && !written.was_behind).map(|it| it.since)
+        next.filter(|_| written.about.store == read.about.store && !written.was_behind).map(|it| it.whole)
     }
 }

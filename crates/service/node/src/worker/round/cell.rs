@@ -3,8 +3,8 @@
 use crate::Runtime;
 use crate::gate::Gate;
 use crate::worker::Services;
-use gridsum_anchor::{Client, Refusal, Stamp, Topic};
-use gridsum_protocol::{Interval, UnixMs, wire};
+use gridsum_anchor::{Client, Refusal, Stamp, Start, Topic};
+use gridsum_protocol::{Interval, wire};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::oneshot;
@@ -36,8 +36,8 @@ pub(super) struct CellWriter<E: Runtime> {
     pub client: Client,
     pub interval: Interval,
     pub gate: Arc<Gate>,
-    /// Since when the anchor had been up when it took the first write, and so found nothing forgotten.
-    pub up_since: Arc<OnceLock<UnixMs>>,
+    /// The start of the anchor that took the first write, and so found nothing forgotten.
+    pub start: Arc<OnceLock<Start>>,
     /// Whether the worker has written enough before this round that an anchor cannot be blank.
     pub has_history: bool,
 }
@@ -46,6 +46,7 @@ impl<E: Runtime> CellWriter<E> {
     /// Ends only if the interval must be sat out.
     pub async fn run(self, context: E, ground: Ground) -> Result<(), Refused> {
         let (services, topic) = (&self.services, Topic::Interval(self.interval));
+        let has_rejoined = matches!(ground, Ground::Rejoined);
         let mut from = match ground {
             Ground::Disk => self.read(self.has_history).await?,
             Ground::Rejoined => self.client.read(topic).await.cell.stamp(),
@@ -65,13 +66,18 @@ impl<E: Runtime> CellWriter<E> {
             from = match self.client.write(topic, from, content, services.participation.floor()).await {
                 Ok(written) => {
                     services.outbox.disk.note_anchor(services.monotonic_ms().saturating_sub(began_ms));
-                    self.up_since.get_or_init(|| written.about.up_since(services.now()));
+                    self.start.get_or_init(|| written.about.start(services.now()));
                     self.gate.open_to(mark);
                     written.stamp
                 }
                 // That may be the last write of a process that has since died, which this disk accounts for. A clone's
                 // it never will, so two clones do not take turns.
                 Err(Refusal::Changed) => self.read(false).await?,
+                // No write can lower a floor, and the interval would otherwise hold up all later ones for good.
+                Err(Refusal::BelowFloor) if has_rejoined => {
+                    self.gate.open_to(mark);
+                    from
+                }
                 Err(refusal) => return Err(Refused::Write(refusal)),
             };
         }

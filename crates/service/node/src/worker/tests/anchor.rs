@@ -1,0 +1,43 @@
+//! A worker whose anchor knows more than it does.
+
+use super::*;
+use gridsum_anchor::{Client, InMemory, Key, Owner, Stamp, Topic};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// Notes whether a round has said anything.
+#[derive(Default)]
+struct Listener(AtomicBool);
+
+impl Transport for Listener {
+    fn send(&self, _: &[PublicKey], bytes: Bytes, _: bool) {
+        if matches!(Envelope::decode(&bytes), Ok(Envelope::Round(0, Message::Status(_)))) {
+            self.0.store(true, Ordering::Relaxed);
+        }
+    }
+}
+
+/// If all who had an interval's totals are restored, the anchors' floors have passed it, and it holds up all later ones.
+#[test]
+fn an_interval_below_the_anchors_floor_is_sat_out_until_its_operator_accepts_the_risk() {
+    Runner::default().start(async |context| {
+        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+        let (roster, threshold) = (Roster::new([] as [(&str, _); 0]).unwrap(), Threshold::new(4).unwrap());
+        let mut all = Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
+        all.terms.schedule = Schedule::new(0, 900_000, 60_000);
+        let seat = Arc::new(Seat::new(all.sign().unwrap(), &roster, all.operators[0].clone(), 0).unwrap());
+        let key = Key::from_bytes([7; 32]);
+        let owner = Owner { deployment: Hash::default(), operator: PublicKey([1; 32]), slice: 0 };
+        let client = Client::new(InMemory::new(key.clone()), key, owner, 0);
+        client.write(Topic::Interval(1), Stamp::NONE, Vec::new(), 1).await.unwrap();
+
+        let listener = Arc::new(Listener::default());
+        let parts = Parts { anchor: Some(client), ..parts(seat.into(), listener.clone()) };
+        let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
+        let state = || (worker.sitting_out(), listener.0.load(Ordering::Relaxed));
+        context.sleep(Duration::from_secs(3)).await;
+        assert_eq!(state(), (vec![0], false));
+        worker.rejoin(0).await.unwrap();
+        context.sleep(Duration::from_secs(3)).await;
+        assert_eq!(state(), (vec![], true));
+    });
+}
