@@ -29,7 +29,7 @@ Two clones cannot take turns that way, since their logs never agree again. For t
 Now entries are anchored only once an action rests on them, and a notice, which is not signed, rests on nothing. A moved spare still sends statuses, and so can still keep the first machine out.
 
 **"Up since the interval opened" is too weak a ground to vouch.** A spare's own anchor can have been up all along, and one that is resumed from a snapshot has a long uptime. The mutant `any-anchor-that-is-up-vouches` is that rule, and a restored site forks its lane under it.
-So a worker keeps one more cell, with its life and the anchor's apparent start. Only a machine that peers have cleared begins it. A resumed anchor seems to have started later by the time that it lost, and 2 s of that count as a break.
+So a worker keeps one more cell, with its life and the anchor's apparent start. Only a machine that peers have cleared begins it. A resumed anchor seems to have started later by the time that it lost, and 2 s of that count as a break. [An attack](attacking-the-anchor.md) found three ways to hide that time.
 A token in the participation record would have done the same, with a new format. Lives are such tokens already.
 
 **`rejoin` must answer for the interval that it names.** It first stopped at the oldest one that it could not recover. On real processes that was a published one which the wiped node had yet to fetch, so it advised a risk that there was no need to take.
