@@ -5,7 +5,7 @@ use crate::verify::checks::{Checks, Finding, Loaded, authenticate, extract_sums}
 use crate::{Chunk, ChunkId, Key, Located, Seat};
 use bytes::Bytes;
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::lane::Slot;
+use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Interval, Operator};
 use rand_chacha::ChaCha20Rng;
@@ -50,12 +50,28 @@ pub struct Done {
 
 #[derive(Debug)]
 pub(crate) enum JobOutcome {
-    Received { from: Operator, request: u32, reports: Vec<(Slot, Report)>, signed: Vec<bool> },
-    Verified { findings: Vec<(Key, Finding)>, accumulator: Accumulator },
+    Received {
+        from: Operator,
+        request: u32,
+        reports: Vec<(Slot, Report)>,
+        signed: Vec<bool>,
+        former: Vec<Entry>,
+    },
+    Verified {
+        findings: Vec<(Key, Finding)>,
+        accumulator: Accumulator,
+    },
     Extracted(Vec<(Key, Option<Sum>)>),
-    Recounted { summed: Vec<Key>, accumulator: Accumulator },
+    Recounted {
+        summed: Vec<Key>,
+        accumulator: Accumulator,
+    },
     ConflictProved(Option<Evidence>),
-    Served { to: Operator, request: u32, reports: Vec<Bytes> },
+    Served {
+        to: Operator,
+        request: u32,
+        reports: Vec<Bytes>,
+    },
 }
 
 impl Job {
@@ -75,7 +91,12 @@ impl Job {
                     reports.into_iter().filter_map(|bytes| screened(Report::decode(bytes).ok()?)).collect();
                 let signed =
                     authenticate(&seat, reports.iter().map(|(slot, report)| (*slot, report)), &mut rng);
-                JobOutcome::Received { from, request, reports, signed }
+                let former = reports
+                    .iter()
+                    .filter(|(slot, report)| seat.former_row_of(*slot, report).is_some())
+                    .map(|(slot, report)| Entry { slot: *slot, id: report.id() })
+                    .collect();
+                JobOutcome::Received { from, request, reports, signed, former }
             }
             Task::Verify(checks, mut accumulator) => {
                 let mut findings: Vec<_> =

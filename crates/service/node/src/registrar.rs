@@ -177,10 +177,13 @@ impl Registrar {
         self.checked = Some(((history.next_place().previous, interval), Instant::now()));
         let rule = history.committee_chain().newest().terms().rule();
         let check = self.first_roster.read().map_err(|error| format!("{error:#}")).map(|first| {
-            let check = |count| RosterCheck::of(&history.registry(&first, count), register, rule);
-            let newest = check(u64::MAX);
+            let last = history.registry(&first, u64::MAX);
+            let newest = RosterCheck::of(&last, register, rule);
             // A meter whose removal is adopted is still counted until the notice has run out.
-            let present = (in_force < history.amendments().count() as u64).then(|| check(in_force));
+            let present = (in_force < history.amendments().count() as u64).then(|| {
+                let present = history.registry(&first, in_force);
+                RosterCheck::of(&present, register, rule).follow_moves(&present, &last)
+            });
             let disowned = newest.discounts(present.as_ref());
             self.disowned_until = (disowned != newest.discounts(None)).then_some(in_force);
             writer.disown(disowned.clone());

@@ -43,6 +43,20 @@ impl RosterCheck {
         Self { by_district, exposed, unregistered }
     }
 
+    /// Adds each meter to the district that `later` gives it, if it has other keys there than in the roster that was
+    /// `checked`. In an overlap the former keys count in that district.
+    pub fn follow_moves(mut self, checked: &Registry, later: &Registry) -> Self {
+        let key = |registry: &Registry, meter| Some(registry.find(meter)?.row?.signing_key);
+        for meter in Vec::from_iter(self.meters()) {
+            if let Some(record) = later.find(meter).filter(|it| it.row.is_some())
+                && key(checked, meter) != key(later, meter)
+            {
+                self.by_district.entry(record.district.to_owned()).or_default().insert(meter);
+            }
+        }
+        self
+    }
+
     /// How many enrolled meters the register disowns.
     pub fn disowned(&self) -> u64 {
         self.by_district.values().map(|meters| meters.len() as u64).sum()

@@ -22,6 +22,7 @@ use gridsum_protocol::application::Application;
 use gridsum_protocol::certificate::Ground;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::Response;
+use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::history::History;
 use gridsum_protocol::keys::{OperatorSecrets, PublicKey};
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -39,6 +40,8 @@ const SCHEDULE: Schedule = Schedule::new(ORIGIN_MS + 30_000, 30_000, 24_000);
 const STEP: Duration = Duration::from_millis(100);
 /// These have new keys, another class, and both, in that order.
 const CHANGED: [MeterId; 3] = [0, 1, 2];
+/// The hosts that lie, in the runs that have liars.
+const LIARS: [usize; 2] = [5, 6];
 
 #[test]
 fn a_stall_of_4_intervals_across_a_handover_loses_no_reading() {
@@ -76,6 +79,23 @@ fn a_device_and_its_replacement_that_both_report_through_a_stall_count_once_and_
     assert_eq!(lost(Kind::Rows(Overlap::UntilNextChange, Switch::RunBoth), 7, 50, 4), []);
 }
 
+#[test]
+fn liars_that_pass_a_replaced_devices_reports_early_take_no_place_from_its_replacement() {
+    assert_eq!(lost(Kind::Rows(Overlap::UntilNextChange, Switch::RunBothBesideLiars(7)), 7, 50, 4), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue: two-devices-split-passes")]
+fn a_replacement_that_reaches_three_honest_operators_counts_though_the_others_hear_the_old_device() {
+    let lost = lost(Kind::Rows(Overlap::UntilNextChange, Switch::RunBothBesideLiars(3)), 7, 50, 4);
+    assert_eq!(lost, [], "known issue: two-devices-split-passes");
+}
+
+#[test]
+fn two_operators_that_ignore_meters_in_a_stall_across_a_newcomers_handover_lose_no_reading() {
+    assert_eq!(lost(Kind::NewcomerBesideLiars, 7, 50, 4), []);
+}
+
 /// These two show that the stall strikes.
 #[test]
 fn a_meter_that_hears_no_announcement_loses_its_readings_from_the_end_of_the_notice_to_that_of_the_stall() {
@@ -92,9 +112,22 @@ fn rows_that_do_not_overlap_lose_those_readings_too() {
 enum Kind {
     Rotation,
     Newcomer,
+    /// The liars answer no meter, so a second report needs the newcomer's word on the time.
+    NewcomerBesideLiars,
     /// A rotation whose announcement is served to no meter.
     Unheard,
     Rows(Overlap, Switch),
+}
+
+impl Kind {
+    fn has_newcomer(self) -> bool {
+        matches!(self, Self::Newcomer | Self::NewcomerBesideLiars)
+    }
+
+    fn is_liar(self, host: usize) -> bool {
+        matches!(self, Self::NewcomerBesideLiars | Self::Rows(_, Switch::RunBothBesideLiars(_)))
+            && LIARS.contains(&host)
+    }
 }
 
 /// What is done at a home whose row changes.
@@ -104,6 +137,9 @@ enum Switch {
     Replace,
     /// The new device also runs from the start.
     RunBoth,
+    /// The old device runs on in the overlap, reports first, and reads 0. The liars treat its row as the present one.
+    /// The new device reaches so many hosts. If that is not all, meters report just before the cutoff.
+    RunBothBesideLiars(usize),
 }
 
 /// Plays a run, and returns the readings that are on no list.
@@ -147,7 +183,7 @@ impl Stage {
         }
         let (mut next, replaced) = (successor(&first, Keys { seed: 1, ..keys }), REPLACED.index());
         next.terms.members[replaced].workers[0].url = url(operators);
-        if kind != Kind::Newcomer {
+        if !kind.has_newcomer() {
             next.terms.members[replaced] = first.terms.members[replaced].clone();
             next.operators[replaced].signing = first.operators[replaced].signing.clone();
         }
@@ -182,8 +218,15 @@ impl Stage {
     ) -> Option<Arc<Seat>> {
         let (secrets, whole) =
             (self.secrets(host, committee.terms().epoch)?, |it| SliceRoster::new(it, |_| true));
-        let seat = Seat::new(committee.clone(), roster, secrets.clone(), 0).unwrap();
-        let replaced = former.as_ref().map(|former| whole(former).replaced_in(&whole(roster)));
+        let (mut present, mut former) = (whole(roster), former.as_ref().map(whole));
+        if let Some(former) = former.as_mut().filter(|_| self.kind.is_liar(host)) {
+            let rows = former.meters().to_vec();
+            let extents = vec![("A".into(), rows.len() as u64, rows.len() as u32)];
+            let preferred = SliceRoster::assemble(roster.digest(), extents, rows).unwrap();
+            *former = std::mem::replace(&mut present, preferred);
+        }
+        let replaced = former.map(|former| former.replaced_in(&present));
+        let seat = Seat::with_slice(committee.clone(), present, secrets.clone(), 0).unwrap();
         let seat = replaced.into_iter().try_fold(seat, Seat::with_former).unwrap();
         (0..seat.roster.meters().len() as u32).for_each(|slot| seat.warm(slot));
         Some(Arc::new(seat))
@@ -341,7 +384,7 @@ impl Run {
         let devices = first.chain(replacements).zip(0..).map(device).collect();
         let mut run =
             Self { stage: stage.clone(), links, sites: Vec::new(), devices, responses: Arc::default() };
-        for host in 0..stage.keys.threshold.size() + usize::from(stage.kind == Kind::Newcomer) {
+        for host in 0..stage.keys.threshold.size() + usize::from(stage.kind.has_newcomer()) {
             let process = Arc::new(Process::new(host, Arc::default()));
             run.add_site(Machine::new(context.child("host").with_attribute("host", host), process), host)
                 .await;
@@ -414,7 +457,18 @@ impl Run {
         while self.links.stalled().is_none_or(|it| interval <= it + self.links.stall + NOTICE_INTERVALS + 4) {
             assert!(interval < 20 || self.links.stalled().is_some(), "the change is never decided on");
             self.run_until(SCHEDULE.close(interval)).await;
-            let (now, first_devices) = (self.links.now(), self.stage.roster.districts()[0].meters.len());
+            let first_devices = self.stage.roster.districts()[0].meters.len();
+            if matches!(self.stage.kind, Kind::Rows(_, Switch::RunBothBesideLiars(_))) && is_switched {
+                let now = self.links.now();
+                for meter in CHANGED {
+                    self.devices[meter as usize].meter().post_by_clock(now, now, interval, 0).unwrap();
+                }
+                self.run_until(now + SCHEDULE.cutoff_ms / 2).await;
+            }
+            if matches!(self.stage.kind, Kind::Rows(_, Switch::RunBothBesideLiars(..7))) && is_switched {
+                self.run_until(SCHEDULE.cutoff(interval) - 1_100).await;
+            }
+            let now = self.links.now();
             for (index, meter) in self.devices.iter_mut().map(Device::meter).enumerate() {
                 let is_in_use = match self.stage.kind {
                     Kind::Rows(_, Switch::RunBoth) if index >= first_devices => true,
@@ -441,6 +495,7 @@ impl Run {
     }
 
     async fn run_until(&mut self, end: UnixMs) {
+        let first_devices = self.stage.roster.districts()[0].meters.len();
         while let now = self.links.now()
             && now < end
         {
@@ -449,7 +504,17 @@ impl Run {
             }
             for (index, device) in self.devices.iter_mut().enumerate() {
                 while let Some(transmit) = device.poll_transmit(now).unwrap() {
-                    self.sites[usize::from(transmit.to.port)].1.take(index, now, &transmit.datagram);
+                    let host = usize::from(transmit.to.port);
+                    let arrives = match self.stage.kind {
+                        Kind::NewcomerBesideLiars => !LIARS.contains(&host),
+                        Kind::Rows(_, Switch::RunBothBesideLiars(hosts)) => {
+                            index < first_devices || host < hosts
+                        }
+                        _ => true,
+                    };
+                    if arrives {
+                        self.sites[host].1.take(index, now, &transmit.datagram);
+                    }
                 }
             }
             self.sites.iter_mut().for_each(|(_, intake)| intake.flush());
@@ -469,7 +534,12 @@ impl Run {
             assert_eq!(history.amendments().next_back().map(|it| it.change()), Some(&Change::OverlapEnd));
             assert_eq!(history.former_term(intervals - 1), None, "the former rows still count");
         }
-        assert!(self.sites.iter().all(|(worker, _)| worker.archive().intervals_with_evidence(..).is_empty()));
+        for (worker, _) in &self.sites {
+            for interval in worker.archive().intervals_with_evidence(..) {
+                let is_liar = |it| matches!(it, Culprit::Operator(it) if self.stage.kind.is_liar(it.index()));
+                assert!(worker.archive().evidence(interval).await.iter().map(Evidence::accused).all(is_liar));
+            }
+        }
         let (meters, mut lost) = (self.stage.roster.districts()[0].meters.len() as MeterId, Vec::new());
         for interval in 0..intervals {
             let totals = archive.totals(interval).await.unwrap();

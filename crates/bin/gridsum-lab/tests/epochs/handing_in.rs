@@ -10,8 +10,8 @@ use gridsum_protocol::amendment::{Amendment, Place, RosterChange};
 use gridsum_protocol::application::Application;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::{Hash, Operator, Threshold, wire};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::net::TcpListener;
 
@@ -89,6 +89,52 @@ fn rows_are_handed_in_again_if_the_operators_were_behind_the_history() {
         it.amend("roster change --enrol enrol.csv");
     }
     assert_eq!((refusals.load(Relaxed), it.history().len()), (4, 2));
+}
+
+/// Operator 4's stand-in says for ever that the first application waits. Honest nodes hold none after an adoption.
+#[test]
+fn a_liar_can_neither_bring_back_rows_that_were_withdrawn_nor_stop_the_next_change_with_them() {
+    let rows = (1..=120).map(|meter| row(meter, if meter <= 60 { "Harbour" } else { "Hill" }, meter));
+    let mut it = Deployment::found(&[1, 2, 3, 4], rows.collect(), "--interval 2s --cutoff 1s --notice 6");
+    let port = Port::reserve().unwrap();
+    (1..=4).for_each(|operator| it.set(operator, "take_utilitys_word = true"));
+    (1..=3).for_each(|operator| it.start_node((operator, 0)));
+    it.start_node_with((4, 0), &[("GRIDSUM_NODE_UPLOAD_LISTEN", port.address().to_string().into())]);
+    let (node, first, is_withholding) =
+        (port.address(), Arc::new(OnceLock::new()), Arc::new(AtomicBool::new(false)));
+    let withholds = is_withholding.clone();
+    let lie = async move |method, uri: axum::http::Uri, headers: HeaderMap, body: Bytes| {
+        if uri.path() == "/v1/amendments" {
+            first.get_or_init(|| wire::decode_versioned::<(Application, Amendment)>(&body).unwrap());
+        }
+        match first.get().zip(uri.path().strip_prefix("/v1/application")) {
+            Some(((application, _), "")) => (StatusCode::OK, wire::encode_versioned(&Some(application))),
+            Some(_) if withholds.load(Relaxed) => (StatusCode::NOT_FOUND, Vec::new()),
+            Some(((_, amendment), _)) => (StatusCode::OK, wire::encode_versioned(amendment)),
+            None => {
+                let client = Access::default().client().unwrap().build().unwrap();
+                let request = client.request(method, format!("http://{node}{uri}")).headers(headers);
+                let response = request.body(body).send().await.unwrap();
+                (response.status(), response.bytes().await.unwrap().into())
+            }
+        }
+    };
+    let listener = it.runtime.block_on(TcpListener::bind(it.upload_address((4, 0)))).unwrap();
+    it.runtime.spawn(axum::serve(listener, axum::Router::new().fallback(lie)).into_future());
+    it.publication(0);
+    let change = |code, rows, options| {
+        it.write("enrol.csv", rows);
+        it.run(code, &format!("roster change --enrol enrol.csv --utility-key utility.key {options}"))
+    };
+
+    change(1, row(1, "Hill", 1), "--wait 180");
+    assert!(change(0, row(501, "Harbour", 501), "--dry-run").contains("1 row(s) that still wait"));
+    change(0, row(501, "Harbour", 501), "--drop-waiting --wait 180");
+    for withholds in [false, true] {
+        is_withholding.store(withholds, Relaxed);
+        let said = change(0, row(502, "Harbour", 502), "--dry-run");
+        assert!(!said.contains("still wait"), "{said}");
+    }
 }
 
 fn committee_at(urls: &[String]) -> (Rehearsal, Reader) {

@@ -73,8 +73,7 @@ fn a_stolen_register_that_all_share_stops_no_total_that_is_nearly_whole() {
     disown(&mut bench, [1_112; 7]);
     (bench.node(6).round, bench.node(7).round) = (None, None);
     bench.send_own_numbers(0..1_001);
-    assert_eq!(bench.finish().statements[0].counted, 1_001);
-    assert!(bench.finish().statements[0].wh().is_some());
+    assert_eq!(figures(&bench.finish())[0], (Some((0..1_001).sum()), 1_001));
 }
 
 #[test]

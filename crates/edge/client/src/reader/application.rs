@@ -4,8 +4,9 @@ use super::body::Body;
 use super::{Failure, ReadError, Reader, Unanswered, WorkerSource};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Amendment};
+use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Amendment, Change};
 use gridsum_protocol::application::{APPLICATION_BYTES_MAX, Application};
+use gridsum_protocol::history::History;
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::{Hash, wire};
 use std::time::Duration;
@@ -17,9 +18,13 @@ const STRAGGLER_PATIENCE: Duration = Duration::from_secs(3);
 impl Reader {
     /// The newest application that this key has signed and any operator holds, with its amendments. An operator can
     /// only withhold one or give an older one, so more must answer than can be lying.
+    ///
+    /// Honest operators hold none once theirs is adopted, so that a liar's would be the newest. One that adopted rows
+    /// have overtaken therefore counts only if more hold it than can be lying.
     pub async fn application(
         &self,
         utility: &SigningKey,
+        history: &History,
     ) -> Result<Option<(Application, Vec<Amendment>)>, Unanswered> {
         let ask =
             |source: WorkerSource| async move { source.application(utility).await.map(|it| (source, it)) };
@@ -39,7 +44,12 @@ impl Reader {
         }
         let held = Vec::from_iter(answers.into_iter().filter_map(|(source, it)| Some((source, it?))));
         let newer = |one, other| if Application::replaces(other, one) { other } else { one };
-        let Some(newest) = held.iter().map(|(_, application)| application).reduce(newer) else {
+        let last_rows = history.amendments().rfind(|it| matches!(it.change(), Change::Roster(_)));
+        let may_wait = |application: &&Application| {
+            last_rows.is_none_or(|rows| rows.place().sequence < application.head.sequence)
+                || held.iter().filter(|(_, it)| it == *application).count() >= needed
+        };
+        let Some(newest) = held.iter().map(|(_, it)| it).filter(may_wait).reduce(newer) else {
             return Ok(None);
         };
         for (source, _) in held.iter().filter(|(_, application)| application == newest) {

@@ -1,6 +1,7 @@
 //! Meters that are still enrolled, though the register says that they are gone or have other keys.
 
-use crate::operator::{OWN_KEYS, Operator, RULE, Row, register, removals, signed_for};
+use crate::operator::{OWN_KEYS, Operator, RULE, Row, pieces, register, removals, signed_for};
+use gridsum_protocol::amendment::Change;
 use gridsum_protocol::application::Objection::*;
 use gridsum_protocol::cover::Count;
 use gridsum_protocol::registry::Registry;
@@ -163,6 +164,18 @@ fn meters_give_no_cover_if_the_utility_has_taken_away_nine_tenths_of_a_district(
         check(&Operator::new(&[("Harbour", 55)]), &register).discounts(None)["Harbour"].len() as u64;
     let fates = RULE.apply_discounting([(Count { counted: 50, enrolled: 55 }, discount)]).fates;
     assert!(!fates[0].is_in_system_total(), "one home and 49 in a depot get a total");
+}
+
+#[test]
+fn former_keys_give_no_cover_in_the_district_that_their_meters_have_moved_to() {
+    let mut operator = Operator::new(&[("Harbour", 100), ("Hill", 100)]);
+    let moves = [rows(1000..1049, "Harbour", 2), rows(1049..1060, "Harbour", OWN_KEYS)].concat();
+    let (register, before) = (register(&moves), operator.roster());
+    operator.adopted.extend(pieces(&moves).into_iter().map(Change::Roster));
+    let (after, former) = (operator.roster(), Registry::new(&before));
+    let present = RosterCheck::of(&former, &register, RULE).follow_moves(&former, &Registry::new(&after));
+    let discounts = check(&operator, &register).discounts(Some(&present));
+    assert_eq!(discounts.get("Harbour"), Some(&(1000..1049).collect()));
 }
 
 /// Pins a limit: journal/bugs/bug-district-taken-away.md.

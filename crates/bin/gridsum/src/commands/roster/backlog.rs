@@ -35,7 +35,7 @@ impl Backlog {
         key: &SigningKey,
         history: &History,
     ) -> anyhow::Result<Vec<RosterChange>> {
-        let held = reader.application(key).await.context(
+        let held = reader.application(key, history).await.context(
             "cannot learn which rows wait from earlier changes; try again, or give them up with --drop-waiting",
         )?;
         let held: Option<Handed> = held
