@@ -107,7 +107,7 @@ struct Sensors {
 }
 
 impl Sensors {
-    fn at(self, url: String) -> anyhow::Result<HomeAssistant> {
+    fn at(self, url: String, folder: &std::path::Path) -> anyhow::Result<HomeAssistant> {
         let mut seen = HashSet::new();
         if let Some(twice) = self.import_sensor.iter().chain(&self.export_sensor).find(|it| !seen.insert(*it))
         {
@@ -127,6 +127,7 @@ impl Sensors {
             power: self.power_sensor.unwrap_or_default(),
             export_power: self.export_power_sensor,
             alive: self.alive_sensor,
+            refusal_file: folder.join("needs-alive-sensor"),
         })
     }
 }
@@ -141,7 +142,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 (args.mqtt_topic.unwrap_or_default(), args.mqtt_user.zip(args.mqtt_password_file));
             SampleSource::Mqtt(Topic { host, port, name, login })
         }
-        Input { home_assistant: Some(url), .. } => SampleSource::HomeAssistant(args.sensors.at(url)?),
+        Input { home_assistant: Some(url), .. } => {
+            SampleSource::HomeAssistant(args.sensors.at(url, &args.reporting.folder.dir)?)
+        }
         Input { file: Some(path), .. } => SampleSource::File(path),
         Input { .. } => SampleSource::Csv { is_paced_by_use: args.paced_by_use },
     };

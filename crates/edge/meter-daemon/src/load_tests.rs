@@ -124,7 +124,16 @@ fn polls(source: Source, shown: Shown, tolerance_ms: u64) -> Vec<(UnixMs, Source
         Source::Pulses => 30,
         _ => 10,
     };
-    let sensors = HomeAssistant { url, token_file, import_energy, export_energy, power, export_power, alive };
+    let sensors = HomeAssistant {
+        url,
+        token_file,
+        import_energy,
+        export_energy,
+        power,
+        export_power,
+        alive,
+        refusal_file: Default::default(),
+    };
     let mut freshness = Freshness::new(&sensors, INTERVAL_S * 1000, tolerance_ms);
     let poll = |second| {
         let ((wh, w), now_ms) = (shown(second), time_ms(second));

@@ -14,7 +14,7 @@ use crate::clock::{self, ClockReading};
 use crate::error::DaemonError;
 use crate::sample::SourceEvent;
 use api::{ApiClient, ApiError};
-use freshness::Freshness;
+use freshness::{Freshness, SensorFault};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -39,8 +39,10 @@ pub struct HomeAssistant {
     /// The power that is being given to the grid, if the meter has a separate sensor for that.
     pub export_power: Option<String>,
     /// A sensor that changes every few seconds whatever the load, such as the meter's clock. If none is given, one is
-    /// looked for among the meter's sensors. A meter that has none is refused: when idle, it would look as if it had hung.
+    /// looked for among the meter's sensors. Failing that, the power and the energy serve until they first stand still.
     pub alive: Option<String>,
+    /// Made when they have. The meter is then refused, since it would be silent whenever the home is idle.
+    pub refusal_file: PathBuf,
 }
 
 impl HomeAssistant {
@@ -53,12 +55,22 @@ impl HomeAssistant {
     ) -> Result<(), DaemonError> {
         let api = ApiClient::new(self).map_err(|error| DaemonError::Input(self.url.clone(), error))?;
         let mut freshness = Freshness::new(self, interval_ms, tolerance_ms);
-        let mut alive = Vec::from_iter(self.alive.clone());
+        let (mut alive, mut follows_load) = (Vec::from_iter(self.alive.clone()), false);
         loop {
             let asked_ms = clock::uptime_ms();
             let fetched = if alive.is_empty() {
                 match self.find_alive(&api) {
-                    Ok(found) if found.is_empty() => return Err(DaemonError::NoAliveSensor),
+                    Ok(found) if found.is_empty() && self.refusal_file.exists() => {
+                        return Err(DaemonError::NoAliveSensor);
+                    }
+                    Ok(found) if found.is_empty() => {
+                        tracing::warn!(
+                            "the meter's clock and voltage were not found, so it runs only until its power and \
+                             energy first stand still. Enable one of them, and give --alive-sensor"
+                        );
+                        (alive, follows_load) = (self.load_sensors(), true);
+                        continue;
+                    }
                     Ok(found) => {
                         tracing::info!("taking signs of life from {}", found.join(", "));
                         alive = found;
@@ -80,10 +92,21 @@ impl HomeAssistant {
             };
             match freshness.check(values, asked_ms, ClockReading::now()) {
                 Ok(events) => events.into_iter().try_for_each(&mut tell)?,
+                Err(SensorFault::Stale(_)) if follows_load => {
+                    let file = &self.refusal_file;
+                    std::fs::write(file, "")
+                        .map_err(|error| DaemonError::Input(file.display().to_string(), error))?;
+                    return Err(DaemonError::NoAliveSensor);
+                }
                 Err(fault) => tell(SourceEvent::Skipped(format!("no readings are made: {fault}")))?,
             }
             std::thread::sleep(POLL_PAUSE);
         }
+    }
+
+    fn load_sensors(&self) -> Vec<String> {
+        let energy = self.import_energy.iter().chain(&self.export_energy);
+        energy.chain([&self.power]).chain(&self.export_power).cloned().collect()
     }
 
     /// The meter's own sensors that change whatever the load, if it has any.

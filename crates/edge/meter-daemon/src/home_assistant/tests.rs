@@ -1,7 +1,6 @@
 //! The rules are played in virtual time against a made-up home, and the client against a stand-in for the API.
 
 use super::api::{ApiError, SensorValues};
-use super::freshness::SensorFault;
 use super::*;
 use gridsum_meter::Sample;
 use std::io::{BufRead, BufReader, Write};
@@ -20,6 +19,7 @@ fn sensors() -> HomeAssistant {
         power: "sensor.power".into(),
         export_power: None,
         alive: None,
+        refusal_file: PathBuf::new(),
     }
 }
 
@@ -237,16 +237,20 @@ fn a_home_that_uses_nothing_is_sampled_by_its_meters_own_clock_or_voltages() {
 }
 
 #[test]
-fn a_meter_with_no_sign_of_life_of_its_own_is_refused() {
+fn a_meter_with_no_sign_of_life_of_its_own_is_refused_for_good_once_it_has_stood_still() {
     let (source, _file) = with_token("secret");
-    for (energy, power) in [
-        ("bare_energy", "bare_power"),
-        ("dsmr_energy_2", "dsmr_power_2"),
-        ("p1_energy", "dsmr_power"),
-        ("rising", "power"),
-    ] {
-        let ended = first_sample(&idle_meter(&source, energy, power));
-        assert!(matches!(ended, Err(DaemonError::NoAliveSensor)), "{power}: {ended:?}");
+    for (energy, power) in
+        [("bare_energy", "bare_power"), ("dsmr_energy_2", "dsmr_power_2"), ("p1_energy", "dsmr_power")]
+    {
+        let folder = tempfile::tempdir().unwrap();
+        let source = HomeAssistant { refusal_file: folder.path().join("refusal"), ..source.clone() };
+        let busy = idle_meter(&source, "rising", "power");
+        assert!(first_sample(&busy).is_ok());
+        // Once it has been idle, a load does not bring it back.
+        for meter in [idle_meter(&source, energy, power), busy] {
+            let ended = first_sample(&meter);
+            assert!(matches!(ended, Err(DaemonError::NoAliveSensor)), "{power}: {ended:?}");
+        }
     }
     let starting = first_sample(&idle_meter(&source, "gone", "power"));
     assert!(matches!(starting, Err(DaemonError::NoReading(_))), "it waits: {starting:?}");

@@ -41,6 +41,14 @@ pub fn load_worker<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 /// Fills in what the settings from this file inherit, and returns the names of the files that it came from.
 fn inherit(settings: &mut Table, path: &Path) -> anyhow::Result<Vec<String>> {
     let (mut ancestors, mut path) = (Vec::new(), std::path::absolute(path)?);
+    // A further worker's file may take the first's name on a machine of its own. It then has nothing to inherit.
+    if settings
+        .get(INHERIT)
+        .and_then(Value::as_str)
+        .is_some_and(|name| path.with_file_name("").join(name) == path)
+    {
+        settings.remove(INHERIT);
+    }
     let mut next = settings.get(INHERIT).cloned();
     while let Some(name) = next {
         ensure!(ancestors.len() < ANCESTORS_MAX, "`{INHERIT}` goes in a circle");
@@ -103,6 +111,15 @@ mod tests {
             root.path().display()
         );
         assert_eq!(load_worker::<Table>(&root.path().join("node-1.toml"))?, expected.parse()?);
+        Ok(())
+    }
+
+    #[test]
+    fn a_file_that_has_taken_the_name_of_the_one_it_inherits_from_stands_alone() -> anyhow::Result<()> {
+        let root = tempfile::tempdir()?;
+        let path = root.path().join("node.toml");
+        std::fs::write(&path, "inherit = 'node.toml'\nworker = 1")?;
+        assert_eq!(load_worker::<Table>(&path)?, "worker = 1".parse()?);
         Ok(())
     }
 
