@@ -9,6 +9,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
+- [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
 - [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.
@@ -61,6 +62,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
+- [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
@@ -69,6 +71,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
 - [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
+- [empty-database-passes-for-new](bug-empty-database-passes-for-new.md) (a limit): a database that names no journal cannot miss one.
 - [empty-home-never-counted](bug-empty-home-never-counted.md): a home that used nothing was never counted.
 - [empty-slice-stops-audit](bug-empty-slice-stops-audit.md): one slice's empty list kept an interval from being audited.
 - [enquiry-shows-unmetered-time](bug-enquiry-shows-unmetered-time.md): a stranger could tell that a statement has unmetered time.
@@ -107,6 +110,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [flood-fills-starting-socket](bug-flood-fills-starting-socket.md): a flood kept reports out of a node that was starting.
 - [flood-passes-for-slow-link](bug-flood-passes-for-slow-link.md): a flood lengthened a meter's timeouts to a minute.
 - [floor-lost-at-restart](bug-floor-lost-at-restart.md): a meter's program forgot the time when it was started again.
+- [floor-outlasts-rejoin](bug-floor-outlasts-rejoin.md): `rejoin --accept-risk` could not pass the anchor's floor.
 - [follower-ends-on-one-fetch](bug-follower-ends-on-one-fetch.md): a command that followed totals ended on one failed fetch.
 - [forced-seal-forgotten](bug-forced-seal-forgotten.md): a restore hides a forced seal, and the votes that followed it.
 - [forged-call-repeats-statements](bug-forged-call-repeats-statements.md): a forged call made a meter send its statements again.
@@ -203,6 +207,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [names-as-formulas](bug-names-as-formulas.md): a district's name could run as a formula.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
+- [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
@@ -215,6 +220,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [old-device-takes-place](bug-old-device-takes-place.md): a report that waits under old terms keeps out one under the new.
 - [old-evidence-called-false](bug-old-evidence-called-false.md): a true proof from before a rotation was called false.
 - [old-key-wedges-node](bug-old-key-wedges-node.md): a copy of rows with the utility's old key wedged a node.
+- [old-office-skips-journal](bug-old-office-skips-journal.md): an office of 1bd5d95f gave receipts after the upgrade.
 - [old-register-on-a-worker](bug-old-register-on-a-worker.md): a further worker's old register undid its lead's discount.
 - [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
 - [older-rows-as-last](bug-older-rows-as-last.md): a worker that was behind gave older rows as the last before a time.
@@ -232,10 +238,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-frozen-by-long-answers](bug-page-frozen-by-long-answers.md): one liar froze the page at every poll.
 - [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
+- [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
 - [paused-uploads](bug-paused-uploads.md): an upload that lies in its socket at the cutoff is late.
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-key-read-twice](bug-piped-key-read-twice.md): a second try of `roster change` read the utility's key again.
 - [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
+- [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
 - [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
@@ -253,6 +261,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
 - [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
+- [release-cannot-be-packed](bug-release-cannot-be-packed.md): the lab's completions panicked.
 - [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
 - [renewal-not-retried](bug-renewal-not-retried.md): a renewed certificate that could not be read was not tried again.
@@ -270,6 +279,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
 - [restored-signers-forget-totals](bug-restored-signers-forget-totals.md) (open): totals that only liars and restored machines held are served by nobody.
 - [restored-together](bug-restored-together.md): two restored machines vouch for each other.
+- [resumed-anchor-vouches](bug-resumed-anchor-vouches.md): an anchor that had gone back could still vouch.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
 - [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.
 - [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
@@ -293,6 +303,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [series-misses-bills](bug-series-misses-bills.md) (a limit): the final series alone does not add up to the bills.
 - [series-refused-intervals](bug-series-refused-intervals.md): a refused total was filled in with the band's mean.
 - [service-variables-stop-node](bug-service-variables-stop-node.md): a Kubernetes Service named gridsum-node stops the node.
+- [set-aside-returns](bug-set-aside-returns.md): a new journal brought back a statement that had been replaced.
 - [shallow-reset](bug-shallow-reset.md) (a limit): a register that is put back to an earlier value loses the energy in between.
 - [share-accuses-district](bug-share-accuses-district.md): honest meters were called under-stated after several blank stays.
 - [share-starves-handover](bug-share-starves-handover.md): a gateway whose uploads waited gave no meter a whole handover.
@@ -320,6 +331,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-liar-blinds-follower](bug-slow-liar-blinds-follower.md): one liar kept totals from a reader who waited.
 - [slow-link-handover](bug-slow-link-handover.md): a slow link stranded a meter at the first rotation.
 - [slow-lone-holder](bug-slow-lone-holder.md): a reading that only a lagging operator holds is left out.
+- [slow-register-shows-load](bug-slow-register-shows-load.md) (a limit): a register that is updated every few minutes is read only under a low load.
 - [slow-rejection](bug-slow-rejection.md): two lying relays kept a meter from its answer for over a minute.
 - [slow-servers-keep-their-turns](bug-slow-servers-keep-their-turns.md): liars that served true handovers slowly made a meter late that slept through many.
 - [slow-start](bug-slow-start.md): a start waits for the whole filesystem.
@@ -405,5 +417,6 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [witness-wait-never-ends](bug-witness-wait-never-ends.md): a clock that is corrected each day keeps a meter from its last honest operator.
 - [word-adds-up](bug-word-adds-up.md): keys on the utility's word added up over approvals.
 - [word-moves-house](bug-word-moves-house.md): approved moves gathered keys on the utility's word.
+- [worker-inherits-from-itself](bug-worker-inherits-from-itself.md): a further worker on its own machine would not start.
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
 - [wrong-key-told-late](bug-wrong-key-told-late.md): a meter with another signing key was told that it was late.

@@ -31,9 +31,15 @@ pub fn load_worker<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let text = read(path)?;
     let load = || {
         let mut settings: Table = text.parse()?;
-        let ancestors = inherit(&mut settings, path)?;
-        let inherited = ancestors.iter().map(|file| format!("what it inherits from {file}"));
-        apply(settings, &text, inherited.collect(), PREFIX, variables())
+        // A further worker's file may take the first's name on a machine of its own, and then has no base.
+        let base = settings.get(INHERIT).and_then(Value::as_str);
+        let sources = if base.is_some_and(|name| path.with_file_name("").join(name) == path) {
+            settings.remove(INHERIT);
+            vec!["nothing to inherit".into()]
+        } else {
+            inherit(&mut settings, path)?.iter().map(|file| format!("what it inherits from {file}")).collect()
+        };
+        apply(settings, &text, sources, PREFIX, variables())
     };
     load().with_context(|| format!("cannot use {}", path.display()))
 }
@@ -41,14 +47,6 @@ pub fn load_worker<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
 /// Fills in what the settings from this file inherit, and returns the names of the files that it came from.
 fn inherit(settings: &mut Table, path: &Path) -> anyhow::Result<Vec<String>> {
     let (mut ancestors, mut path) = (Vec::new(), std::path::absolute(path)?);
-    // A further worker's file may take the first's name on a machine of its own. It then has nothing to inherit.
-    if settings
-        .get(INHERIT)
-        .and_then(Value::as_str)
-        .is_some_and(|name| path.with_file_name("").join(name) == path)
-    {
-        settings.remove(INHERIT);
-    }
     let mut next = settings.get(INHERIT).cloned();
     while let Some(name) = next {
         ensure!(ancestors.len() < ANCESTORS_MAX, "`{INHERIT}` goes in a circle");
