@@ -125,6 +125,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [format-taken-back](bug-format-taken-back.md) (a limit): a replayed time can undo what formatting gave up.
 - [formatted-ahead](bug-formatted-ahead.md): a meter that was formatted under a fast clock was silent until that date.
 - [former-office-key-stops-bills](bug-former-office-key-stops-bills.md): no calls after a change of the office's key.
+- [former-row-takes-place](bug-former-row-takes-place.md): liars choose the replaced device's reading.
 - [fractional-steps](bug-fractional-steps.md): a coarse register whose step is no whole number of Wh passed as cover.
 - [frozen-across-downtime](bug-frozen-across-downtime.md): a thaw just after a missed boundary leaves the earlier week unmarked.
 - [full-disk-pages-nobody](bug-full-disk-pages-nobody.md): a full disk silenced every alert.
@@ -204,6 +205,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [mixed-authorities](bug-mixed-authorities.md): the file of authorities cut off public certificates.
 - [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
 - [move-waits](bug-move-waits.md): a node on a new machine serves nothing beside two absent operators.
+- [moved-former-keys-give-cover](bug-moved-former-keys-give-cover.md): replaced devices hide a home in their new district.
 - [names-as-formulas](bug-names-as-formulas.md): a district's name could run as a formula.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
@@ -376,6 +378,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
 - [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
+- [two-devices-split-passes](bug-two-devices-split-passes.md) (open): a device and its replacement split the honest operators.
 - [two-signers-restored](bug-two-signers-restored.md): two restored key folders vouched for each other's calendars.
 - [unbounded-rounds](bug-unbounded-rounds.md): a long notice opens rounds until no thread is left.
 - [unchecked-reports-crowded-out](bug-unchecked-reports-crowded-out.md): a flood kept out reports whose tickets could not be checked yet.
@@ -414,6 +417,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [waiting-rows-dropped](bug-waiting-rows-dropped.md): the next change drops the rows that wait.
 - [who-stays](bug-who-stays.md): the utility chose who stayed behind in an approved merger.
 - [wiped-records](bug-wiped-records.md): a meter whose records were gone signed twice.
+- [withdrawn-rows-return](bug-withdrawn-rows-return.md): one liar brings back rows that the utility withdrew.
 - [witness-wait-never-ends](bug-witness-wait-never-ends.md): a clock that is corrected each day keeps a meter from its last honest operator.
 - [word-adds-up](bug-word-adds-up.md): keys on the utility's word added up over approvals.
 - [word-moves-house](bug-word-moves-house.md): approved moves gathered keys on the utility's word.

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 #[test]
 fn a_handover_moves_the_cutoff_from_its_first_interval_on() {
-    let mut it = Deployment::start();
+    // A cutoff must be shorter than the notice.
+    let mut it = Deployment::start_with_notice(8);
     let old = it.committee("epoch0");
     let new = it.ceremony("epoch1", &[1, 2, 3, 4], 1, "--after epoch0 --cutoff 15s --window 3s");
     assert_eq!([&old, &new].map(|committee| committee.schedule().window_ms), [1_000, 3_000]);
