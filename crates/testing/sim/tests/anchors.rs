@@ -151,11 +151,24 @@ fn beside_absent_operators_a_reboot_or_a_move_needs_nobody_unless_the_anchor_has
 
 /// The spare serves on the word of `2f` peers and the anchor. Once that is wiped, only the liars' side knows of it.
 #[test]
-fn a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_only_while_the_anchor_remembers() {
-    let plan = Plan::served_elsewhere(1, false);
-    assert_eq!(broken_rule(plan.clone(), Anchors::Kept), None);
-    let wiped = plan.with_anchors_wiped_at_returns().without_blame_for_returns();
-    assert_eq!(broken_rule(wiped, Anchors::Kept), Some(Rule::Agreement));
+fn a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_whatever_becomes_of_the_anchor() {
+    let spares = [(1, false), (2, false), (0, true), (1, true)];
+    let plans = spares.map(|(seed, is_clone)| Plan::served_elsewhere(seed, is_clone));
+    let plans =
+        Vec::from_iter(plans.iter().flat_map(Plan::with_anchors_struck_at_returns).chain(plans.clone()));
+    let broken: Vec<_> = plans.into_par_iter().map(|plan| broken_rule(plan, Anchors::Kept)).collect();
+    assert_eq!(broken, [None; 20]);
+}
+
+/// Pins a limit: journal/bugs/bug-move-waits.md.
+#[test]
+fn beside_absent_operators_a_restart_waits_only_if_its_anchor_could_have_vouched_for_a_spare_and_forgotten() {
+    let broken =
+        |down_ms, is_wiped, anchors| broken_rule(Plan::restart_beside_absent(0, down_ms, is_wiped), anchors);
+    assert_eq!(broken(8_000, false, Anchors::Kept), None);
+    assert_eq!(broken(8_000, true, Anchors::Forgetful), None);
+    assert_eq!(broken(4_000, true, Anchors::Kept), None);
+    assert_eq!(broken(5_000, true, Anchors::Kept), Some(Rule::Liveness));
 }
 
 /// A machine that has moved claims its life at once, so no peer tells it of the spare, and only the anchor could.

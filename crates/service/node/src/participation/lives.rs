@@ -132,7 +132,7 @@ impl Participation {
     pub(crate) async fn begin_move(&self, monotonic_ms: u64) -> Result<(), StoreError> {
         let assurance = Assurance::since(self.uptime_ms(monotonic_ms));
         self.change(|it| {
-            it.assurance = assurance;
+            it.assurance = Assurance { permit: it.assurance.permit, ..assurance };
             it.record.lives.note_move();
         })
         .await

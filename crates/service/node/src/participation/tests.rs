@@ -301,3 +301,35 @@ fn a_worker_that_the_lab_has_begun_has_a_life_that_a_blank_spare_has_not_had() {
     Participation::begin(&machine.record(), &machine.memory()).unwrap();
     assert!(machine.start().life().is_some_and(|life| !spare.start().has_had(life)));
 }
+
+#[tokio::test]
+async fn a_permit_and_the_doubt_that_it_brings_outlive_the_process() {
+    let machine = Machine::new();
+    Participation::begin(&machine.record(), &machine.memory()).unwrap();
+    let record = machine.start();
+    assert_eq!((record.has_permitted(), record.assured_for_ms(0)), (false, None));
+    record.confirm(5, Standing::Sure).await.unwrap();
+    record.permit(0, 100_000).await.unwrap();
+
+    let record = machine.start();
+    assert_eq!(record.unattended_ms(0, 700_000, 0), Some(600_000));
+    record.count_as_boot(0, 0).await.unwrap();
+    record.withdraw_permit().await.unwrap();
+    record.attend(0, 700_000).await.unwrap();
+
+    let record = machine.start();
+    assert!(!record.has_permitted() && record.assured_for_ms(0).is_some());
+    assert_eq!(record.standing(5), Standing::InDoubt);
+    machine.reboot();
+    assert!(machine.start().has_permitted(), "an earlier boot may have given one");
+}
+
+#[test]
+fn a_copy_from_before_there_were_anchors_has_no_permit() {
+    use gridsum_protocol::wire;
+    let standings = BTreeMap::from([(5 as Interval, Standing::Sure)]);
+    let ahead: (Interval, Interval) = (0, 0);
+    let old = (Some(7_u64), standings, ahead, true, false, calendars::Approved::default());
+    let assurance: Assurance = wire::decode(&wire::encode(&old)).unwrap();
+    assert!(assurance.permit == Permit::default() && assurance.since == Some(7) && assurance.needs_life);
+}

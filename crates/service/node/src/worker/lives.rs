@@ -12,6 +12,7 @@
 //! Two such sets meet only within one committee. So each epoch has its own clearance, and a machine that has ever moved
 //! must be noted again when the members change.
 
+use super::anchoring::permit;
 use super::clock::MonotonicMs;
 use super::{Membership, Services, neighbours};
 use crate::net::{ArchiveMessage, DropReason, Envelope, LivesMessage};
@@ -222,6 +223,7 @@ impl<E: Runtime> LifeKeeper<E> {
     async fn review(&mut self) -> Result<(), StoreError> {
         let services = self.services.clone();
         let (record, lives) = (&services.participation, &services.lives);
+        permit::end_if_declined(&services, &self.membership).await?;
         if !lives.is_waived() && (record.is_blank() || record.is_first_machine()) && self.has_never_served() {
             record.begin_on_time().await?;
             lives.waive();

@@ -34,15 +34,20 @@ impl Plan {
         self.with_anchors(Anchors::Kept)
     }
 
-    /// The same plan, in which an anchor loses its disk whenever its node returns to an earlier machine.
-    pub fn with_anchors_wiped_at_returns(mut self) -> Self {
-        let returns =
-            self.faults.iter().filter(|fault| matches!(fault.effect, Effect::Kill(Loss::Machine { .. })));
-        let wipes = Vec::from_iter(
-            returns.map(|fault| Fault { effect: Effect::Anchor(AnchorFault::Wipe), ..*fault }),
-        );
-        self.faults.extend(wipes);
-        self
+    /// The same plan four times. When a node returns to an earlier machine its anchor restarts, loses its disk, or goes
+    /// back to when that machine last ran, without or with its memory.
+    pub fn with_anchors_struck_at_returns(&self) -> [Self; 4] {
+        let damage = |fault: &Fault| {
+            let Effect::Kill(Loss::Machine { since_ms, .. }) = fault.effect else { return None };
+            let restored = |with_memory| AnchorFault::Restore { since_ms: since_ms + 99, with_memory };
+            let kinds = [AnchorFault::Kill, AnchorFault::Wipe, restored(false), restored(true)];
+            Some(kinds.map(|it| Fault { effect: Effect::Anchor(it), ..*fault }))
+        };
+        std::array::from_fn(|kind| {
+            let mut plan = self.clone();
+            plan.faults.extend(self.faults.iter().filter_map(damage).map(|faults| faults[kind]));
+            plan
+        })
     }
 
     /// The same plan, in which links that are cut after the start stay cut. Liars who fall silent then never speak again.
@@ -53,6 +58,22 @@ impl Plan {
             }
         }
         self
+    }
+
+    /// `f` operators are gone for good, and the process of one more is down for so long amid interval 0. Its anchor may
+    /// lose its disk meanwhile.
+    pub fn restart_beside_absent(seed: u64, down_ms: u64, is_anchor_wiped: bool) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, 1);
+        draft.add_every_meter(0);
+        let gone = draft.cast_all(Role::Unreliable);
+        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (restarted, at_ms) = (draft.split_honest(1).0, draft.plan.schedule.cutoff(0) - 100);
+        draft.strike(restarted, Effect::Kill(Loss::Memory), Start::At(at_ms), Some(down_ms));
+        if is_anchor_wiped {
+            draft.strike(restarted, Effect::Anchor(AnchorFault::Wipe), Start::At(at_ms), Some(0));
+        }
+        draft.plan
     }
 
     /// `f` operators are gone for good, and one more loses its data amid interval 0. Nobody helps, and the run goes on until

@@ -3,6 +3,7 @@
 //! An anchor's *no* always holds. Its *yes* counts only while it is known to have missed nothing, which `voucher` finds
 //! out. Then it can stand in for a fifth peer, and give a worker that has lost its log the heads to follow again.
 
+pub(super) mod permit;
 mod voucher;
 
 pub(super) use voucher::Voucher;
@@ -16,6 +17,7 @@ use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Interval, UnixMs, wire};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use voucher::Whole;
 
 /// How long after a start the anchor may stand in for a peer. Peers that are there have answered by then, and their word
@@ -30,6 +32,8 @@ pub(super) struct Anchoring {
     whole: Mutex<Option<Whole>>,
     /// When the process started, by the monotonic clock.
     started_ms: u64,
+    /// Whether this process has drawn the consequences of a permit that an earlier one gave.
+    is_reviewed: AtomicBool,
     lapses: Mutex<BTreeMap<Interval, Lapse>>,
 }
 

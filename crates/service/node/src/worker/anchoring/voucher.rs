@@ -4,7 +4,7 @@
 //! copied or restored with its site knows only the past. So the worker keeps a cell that names its life and the anchor's
 //! start. Only a machine that peers have cleared begins that cell, and any break begins it anew.
 
-use super::follow;
+use super::{follow, permit};
 use crate::worker::clock::MonotonicMs;
 use crate::worker::lives::{Clearance, committees};
 use crate::worker::supervisor::Withheld;
@@ -63,6 +63,10 @@ pub(in crate::worker) struct Voucher<E: Runtime> {
 
 impl<E: Runtime> Voucher<E> {
     pub async fn run(self, context: E, client: Client) {
+        futures::join!(self.keep_cell(&context, client), permit::attend(&context, &self.services));
+    }
+
+    async fn keep_cell(&self, context: &E, client: Client) {
         let mut last: Option<(Machine, MonotonicMs)> = None;
         let mut recovering = None;
         loop {
@@ -70,6 +74,9 @@ impl<E: Runtime> Voucher<E> {
             let is_due = last.is_none_or(|(before, at)| before != machine || now >= at + RENEW_MS);
             if is_due && self.services.clock.trusted_ms().is_some() {
                 let is_broken = machine.has_rival && last.is_none_or(|(before, _)| !before.has_rival);
+                if machine.is_cleared {
+                    probe(&client).await;
+                }
                 let whole = self.renew(&client, machine, is_broken).await;
                 *self.services.anchor.whole.lock() = whole;
                 last = Some((machine, now));
@@ -110,28 +117,49 @@ impl<E: Runtime> Voucher<E> {
     /// Writes the cell again, and returns since when it has had no break.
     async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
         // A slow answer cannot show when the anchor started, and a limit that came from it would hide as much lost time.
+        let mut was_slow = false;
         let (asked, read, now) = loop {
             let (asked, read, now) =
                 (self.services.now(), client.read(Topic::Machine).await, self.services.now());
             if now.abs_diff(asked) <= START_SLACK_MS {
                 break (asked, read, now);
             }
+            // One that is always slow must not keep the worker from being cleared.
+            if std::mem::replace(&mut was_slow, true) {
+                permit::review(&self.services, &self.membership, false).await.ok()?;
+            }
         };
         let own = wire::decode_versioned::<Acquaintance>(&read.cell.content).ok();
         let own = own.filter(|it| self.services.participation.has_had(it.life));
         let unbroken = own.filter(|it| it.whole.has_answered(read.about.start(now)) && !is_broken);
+        permit::review(&self.services, &self.membership, unbroken.is_some()).await.ok()?;
         let (start, clocks) = (read.about.start(asked), [now, read.about.now_ms]);
         let started_by = std::array::from_fn(|at| clocks[at].min(start[at] + START_SLACK_MS));
         let acquaintance = |life, since| Some(Acquaintance { life, whole: Whole { since, started_by } });
         let next = match (unbroken, machine.life) {
             (Some(known), life) => acquaintance(life.unwrap_or(known.life), known.whole.since),
-            (None, Some(life)) if machine.is_cleared => acquaintance(life, now),
+            (None, Some(life)) if machine.is_cleared && read.cell.version > 0 => acquaintance(life, now),
             // The break must outlast this process.
             (None, _) if own.is_some() => None,
-            (None, _) => return None,
+            // Another machine's cell can still vouch.
+            (None, _) if !read.cell.content.is_empty() => return None,
+            (None, _) => return self.services.participation.withdraw_permit().await.ok().and(None),
         };
+        if next.is_some() && !self.services.participation.has_permitted() {
+            self.services.participation.permit(self.services.monotonic_ms(), now).await.ok()?;
+        }
         let content = next.as_ref().map(wire::encode_versioned).unwrap_or_default();
         let written = client.write(Topic::Machine, read.cell.stamp(), content, 0).await.ok()?;
+        // Until the cell names this machine, an earlier one would take it for its own.
+        let next = next.filter(|_| machine.life.is_some());
         next.filter(|_| written.about.store == read.about.store && !written.was_behind).map(|it| it.whole)
+    }
+}
+
+/// Gives a blank anchor something to remember. One that cannot is given no permit, and so never makes a restart wait.
+async fn probe(client: &Client) {
+    let cell = client.read(Topic::Machine).await.cell;
+    if cell.version == 0 {
+        let _ = client.write(Topic::Machine, cell.stamp(), Vec::new(), 0).await;
     }
 }
