@@ -36,9 +36,28 @@ A token in the participation record would have done the same, with a new format.
 
 **Actions cannot wait without bound.** While the anchor hangs the writer goes on syncing reports, so its queue would grow for ever. After 5 s it drops messages and hangs up on askers, as a bad link would.
 
+## The permit
+
+Vouching first rested on the anchor's disk. Four peers note a spare that is vouched for, and four others can clear the old machine, with only the liars in both. So a wipe, a return, two liars and a partition gave two totals, where waiting had not.
+[The proof](bugs/bug-move-waits.md) that a move or a restart must wait assumes that the old machine cannot tell when a spare may have been vouched for. It can: only it writes the cell on which that rests.
+
+| option | why not, or why |
+|---|---|
+| Vouch for reboots only. | A move waits again. And a clone takes itself for a reboot, so by reading the same hole stays. |
+| Note the anchor's store in the record, and doubt if that changes. | An anchor that is restored to the old machine's last write has the same store, and is not behind. |
+| Doubt after any break of the anchor. | A node that crashes for a second with its anchor would wait. |
+| **Doubt after a break, if no process ran for 5 s.** | Chosen. Nobody is vouched for sooner after its start, so a shorter gap can hide no spare. |
+
+The doubt is that of a boot, which already lasts across restarts and needs five peers. A boot is in doubt anyway, so the permit is only in the record's copy: it takes no sync, and the record's format stays.
+A process renews it four times a second, by the uptime and the time of day, and the longer gap counts. Two more rules were needed. A spare is vouched for only once the cell names its own life, or the old machine would find the cell as it left it.
+And a blank anchor must first keep an empty cell, so one that forgets at every call gets no permit.
+
+Seeds 8,000,000,000 to 8,000,000,359 pass with it, and so does the check's `move-and-two-dead`. With anchors that forget everything, 91 of the first 200 fail, since most of those themes need an anchor: the same 91, by the same rules, as without it.
+The check's own forgetful anchor remembers until its node goes down, so it does get a permit. A kill of 5 s or more beside two faulty operators should then wait. That was not played.
+
 ## What it still gets wrong
 
-- **Vouching for a move rests on the anchor's disk.** [The proof](bugs/bug-move-waits.md) that a move or a restart must wait holds again once the anchor forgets, and a restart must not wait. So a wipe, a return to the old machine, two liars and a partition together give two totals, where waiting did not. A test pins that. Vouching for a reboot has no such price, since the rules for witnesses go on.
+- **A restart of 5 s or more waits if the anchor has had a break meanwhile,** beside two absent operators. That is the price of [the permit](#the-permit).
 - **A late first start still waits** beside two absent operators. To the anchor it looks like a blank spare with an anchor of its own.
 - **An anchor keeps no totals.** If all five signers of an interval go back, and the other two never heard it, only readers hold its totals. The anchors rightly stop a second run, so it stays stuck until `rejoin --accept-risk`. The check's case `restored-three` ends so, and breaks B16 and no other rule.
 - **Recovery needs every head.** It stalls if the node's own last batch was anchored and never sent, if a resumed node has written other batches into its log, or if a liar's lane has forked. `--accept-risk` is then left.

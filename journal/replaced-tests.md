@@ -641,3 +641,11 @@ These changed with [the office's journal](office-journal.md). [An attack](attack
 | `statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` | Its second office had a new database. | That office has a new journal too, so the meters must still send again. |
 | the case `bills` | One restore, after which meters send again. | The same with the journal lost, and a second restore with no meter running. |
 | `a_households_last_stay_is_blank_if_little_of_it_was_timed` | An expected failure that wanted the meter to state the energy. | It pins that the meter does not. The office's test demands the same 3,360 kWh on the invoice. |
+
+## A return from a spare that the anchor vouched for
+
+This changed with [the permit](anchor.md#the-permit). Nobody else has checked it yet.
+
+| test | was | is |
+|---|---|---|
+| `a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_whatever_becomes_of_the_anchor` | It pinned two totals after a wipe, in one plan that excused the node. | It demands every rule in 20 plans, that one among them, and excuses nobody. |

@@ -21,5 +21,9 @@ The fix stays, since two totals are worse than a wait.
 
 **Test.** `beside_absent_operators_a_reboot_or_a_move_needs_nobody_unless_the_anchor_has_forgotten`. `beside_two_absent_operators_a_late_first_start_waits_even_with_an_anchor` pins the first start.
 
-**Cost.** The proof above still holds once the anchor forgets. If it loses its disk after it has vouched for a spare, and the node then returns to the first machine without its key folder, two liars and a partition get two totals.
-Waiting survived that. `a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_only_while_the_anchor_remembers` pins it. Never start the old machine with the key folder that it has.
+**The fix's own fault.** At first the proof above held again once the anchor forgot. If it lost its disk after it had vouched for a spare, and the first machine's process started again, two liars and a partition got two totals. Waiting had survived that.
+Now that machine knows that it has given [a permit](../anchor.md#the-permit), and its start counts as a boot. `a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_whatever_becomes_of_the_anchor` plays 20 plans.
+Without the permit 6 of them failed: a wipe, a restore and a resumed snapshot of the anchor, in each of the two moves. The plans with a clone passed either way.
+
+**Cost.** The proof now falls on the restart: beside two absent operators, a process that was down for 5 s or more waits if its anchor has restarted or forgotten meanwhile. A test pins that edge.
+A machine that is still running, or only paused, while its spare serves is stopped by the anchor's memory alone. No rule stopped it before, once five peers had noted the spare.
