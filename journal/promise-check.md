@@ -1,6 +1,6 @@
 # The check of the promises, after the first fixes
 
-**A record** of runs on 6b793e02, before the release of 0.3.0. [The promises](../docs/promises.md#latest-results) has the latest results.
+**A record** of runs from 6b793e02 on. The newest are last. [The promises](../docs/promises.md#latest-results) has the latest results.
 
 [The check](../tests/promises/README.md) played its 56 cases with seed 0 on the release programs, ten at a time on 8 cores of a busy machine. None was spoilt.
 **No saved reading was lost, no total was wrong, and no two differed.** Four cases broke three of the 34 rules, each by being late. On 98886d6b, 15 of 44 cases broke seven of 31.
@@ -356,3 +356,45 @@ M3 has little room. The last answer came 58.1 s after its totals in `relayed-bus
 As before, `snapshot-liars` had an interval with no totals, so B1 could not be judged there.
 
 The check's changes since 9d21a6ac were read again. **No rule or older case became weaker,** and the list is the same. R5 spares only the workers that a fault does not strike, B11 can only demand more, and DB5 is new.
+
+## With anchors, on 2d9f9058
+
+Someone who wrote none of the code played 71 of the 122 cases with seed 0, on the release programs of 2d9f9058. Five to eight ran at a time, on 7 to 10 cores of a busy machine, until the time was up.
+**69 kept every rule. No saved reading was lost, no total was wrong, and no two differed.** The judge caught all 57 doctored copies of `small`. Later changes to the meter's sources and the office's journal were not played.
+What broke is compared with the earlier records above. The programs of 1bd5d95f were not played again.
+
+| case | rule | what happened | before |
+|---|---|---|---|
+| `new-late-two-away` | B8, B15 | Five blank nodes first started 3 s into an interval, and sat out until the two others came. The first totals were 152 s after their cutoff. It is what is left of [move-waits](bugs/bug-move-waits.md). | The same. |
+| `restored-three` | B16 | No node served the first interval's totals or list at the end: [restored-signers-forget-totals](bugs/bug-restored-signers-forget-totals.md). | Two totals. |
+| `real-workers-depot`, at first | spoilt, with B8, B15 and N1 | No second worker started, so there were no totals. The check installed `node-1.toml` as `node.toml`, which that file now names as `inherit`. An operator who does so for the packaged unit gets the same error. With both files side by side, as docs/scaling.md says, it kept every rule. | Kept. |
+
+`wiped-and-two-dead` and `blackout-one-away` used to break, and now kept every rule. As before, `snapshot-liars` had an interval with no totals, so B1 could not be judged there.
+
+**Kept:** `small`, `kill-two`, `wipe-two`, `old-disks`, `gateways`, `two-workers`, `hacked-meters`, `liars`, `liar-and-old-disk`, `kill-all`, `partitions`, `ack-drop-kill`, `storm-relayed`, `storm-direct`, `crashes`, `real`, `real-changes`, `slow-restart`, `slow-restart-uploads`, `paused-early`, `busy-gateways`, `gateways-hang-up`, `far-operator`, `slow-syncs-two-dead`, `slow-syncs-liars`, `late-newcomer`, `wiped-and-two-dead`, `long-partition`, `long-outage`, `reboot-two`, `reboot-all`, `snapshot-before`, `snapshot-within`, `snapshot-liars`, `bills`, `dying-at-cutoff`, `stop-with-readers`, `blank-two`, `rebuild-two`, `rebuild-liars`, `move-two`, `restored-two-before`, `restored-two-within`, `blackout-one-away`, `flood-at-first-start`, `flood-two-blank`, `flood-slow-start`, `copies-direct`, `real-copies`, `real-wrong-clocks`, `real-fresh-meters`, `new-rebuild-two`, `new-rebuild-liars`, `spare-late`, `size-limit-two-dead`, `far-holder`, `signs-twice-reboot`, `signs-twice-liars`, `real-depot`, `real-silent-depot`, `real-small-depot`, `real-whole-depot`, `depots-two-late`, `depots-all-restart`, `depots-liars`, `depots-restored`, `depots-all-late`, `real-workers-depot`, `calendar-restored-two`.
+
+**Kept with `--anchors none` too:** `snapshot-before`, `reboot-all`.
+
+**Not reached:** `calm`, `pause-two`, `cut-off-two`, `full-disks`, `slow-disks`, `wrong-clocks`, `liars-censor`, `liars-gateways`, `liars-production`, `pause-all`, `storm-workers`, `farther-operator`, `stall-receipts`, `slow-syncs`, `reboot-and-two-dead`, `liars-drip`, `liars-bait`, `liars-grind`, `liars-graft`, `liars-haul`, `move-and-two-dead`, `resumed-with-memory`, `first-start-one-away`, `first-start-two-away`, `copies-relayed`, `new-two-away`, `new-late-one-away`, `spare-early`, `full-disk-two-dead`, `long-partition-busy`, `relayed-busy`, `far-rush`, `farther-rush`, `calendar-restored-three`, `clones-before`, `clones-within`, `site-restored-before`, `site-restored-within`, `two-sites-restored`, `spare-own-anchor`, `blackout-with-anchors`, `anchors-killed`, `anchors-all-killed`, `anchors-paused`, `anchors-cut-off`, `anchors-wiped`, `anchors-damaged`, `anchors-hang-nodes-die`, `anchors-far`, `slow-syncs-far-anchor`, `far-operator-far-anchor`.
+
+**Could any system keep B16 in `restored-three`?** Nodes alone cannot. Two that are cut off look dead, so five must publish without a sixth holder, and then all five forget. But three anchors are sound in that case, and totals and lists verify themselves.
+A node that left them with its anchor could fetch them back. So it is a miss of this design, beyond two faults.
+
+### The check's changes since 1bd5d95f
+
+The list has lost no line. It has eleven more for new promises, from A4 on.
+
+| change | as strict? |
+|---|---|
+| B7 and E3 accept a refusal as `disowned` in a district that lists 90%. | **No.** A register can now stop such a total, which E3 had ruled out. In return E3 and E4 demand more cover. Both lines have their first words again, that sentence is marked as not kept, and E8 is the new promise. No case played it, so `real-whole-depot` is new. None reaches its exception. |
+| A handover may take a notice and an interval longer than 90 s. | **No,** by just the time of its announcement. |
+| Every case has anchors, which no older fault touches. | **Not for settings without one,** which no default case plays any more. Repeat the check with `--anchors none`. |
+| `real-changes` and `late-newcomer` have four more intervals. | Yes. Their faults are timed from the handover, and intervals still follow them. |
+| An operator whose anchor is down is faulty, and a clone counts as a lost disk. | Yes. No older case has those faults. |
+| B11 counts a short `slow` link as faultless, and B15 has times that are due. | They only demand more. |
+| R4 reads meters' ids with letters. | Yes. |
+| `bills` loses the journal in its first restore, and has a second with no meter running. | It only demands more. |
+| Eleven lines name a limit. | Their words and rules stand. Those of part 1 are thus misses of the brief. |
+| Further workers of a real deployment start from `node-1.toml`, and inherit a register. | Yes, as far as their logs show: they do not read it. Whoever made this change also judged it. |
+
+No case stalls across an announced handover, or plays an overlap of keys.
