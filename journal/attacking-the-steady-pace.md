@@ -47,4 +47,4 @@ A register that moves by the very same number of Wh every minute, among faster t
 | Home Assistant's frozen, hung and coarse sensors | Looser by design: 20 Wh for 3, polls up to 30 s into a hang, and steps of 10 Wh. Each pins its new edge. |
 | The two on old times, the two on sampling at each change, `tick.rs` and the program's `--paced-by-use` | As strict for what remains. The samples' times and the moments of sending are compared across loads. Firmware that samples at each change has lost its remedy. |
 | The two on whole kWh | Looser by design, and the old input is pinned. |
-| `vouches_for_clock` in the helpers, and the two boot tests | As strict. New tests cover a meter that does not vouch. |
+| `vouches_for_clock` in the tests' shared code, and the two boot tests | As strict. New tests cover a meter that does not vouch. |

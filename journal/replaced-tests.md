@@ -644,8 +644,42 @@ These changed with [the office's journal](office-journal.md). [An attack](attack
 
 ## A return from a spare that the anchor vouched for
 
-This changed with [the permit](anchor.md#the-permit). Nobody else has checked it yet.
+This changed with [the permit](anchor.md#the-permit). The next section has its check.
 
 | test | was | is |
 |---|---|---|
 | `a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_whatever_becomes_of_the_anchor` | It pinned two totals after a wipe, in one plan that excused the node. | It demands every rule in 20 plans, that one among them, and excuses nobody. |
+
+## The changes from 1bd5d95f to c21aef6a
+
+Someone who wrote none of these has compared each with its old text, by reading alone. **Two are weaker, and so is the simulator's judge in two places.**
+
+| weaker | what it no longer demands |
+|---|---|
+| `scripts/full-links`, since the relay became the lab's default | **Its `batched` runs go through relays.** It gives no option for that path, and was not given `--batched`. So no upload meets a full link, and those runs give relays a cutoff and a window that were meant for uploads. It must pass `--batched`. |
+| `a_meter_with_no_sign_of_life…`, and the made-up homes of Home Assistant | The test demanded that a busy meter with no clock is refused. It now demands that it is read until it first stands still, which is [a limit](bugs/bug-untold-pace-shows-load.md). That is by design, and the lasting refusal is one more demand. But the homes gained their clocks while such a meter was refused, and kept them when it was let back. So **none of them shows that a low and wavering load is read steadily with no clock,** as one did for an hour at 1bd5d95f. |
+| The judge's time for a handover | It is due a notice after its announcement, and a notice after the last fault. That is the design's cost. The announcement has the handover's old deadline, and the handover can no longer plead a newcomer's faults. |
+| The judge's count of those that keep reports | Since d599de85 a cloned operator counts among the `f + 1` honest ones that must serve each listed report. That loosens only plans with clones. |
+
+| as strict | why |
+|---|---|
+| `a_client_that_stalls_all_its_memory_and_connections…` | The old wait was a race. The new one demands more: six refusals, and all 64 places held. The same answers must follow. Neither shows that a client is served at a flood's own address while that is still unread. |
+| The tests that gained `--batched` | Every test of faults or liars in the lab, `scripts/soak`, `scripts/campaign` and the check of the promises keep their paths. The tests in `errors.rs` that kill a run or a node now use relays, and demand nothing of readings. `scripts/siege` now uses relays unless given `-- --batched`. |
+| `a_handover_moves_the_cutoff…` | Obsolete: a cutoff of 15 s needs a notice of 8 intervals of 2 s. Its times and demands are the same, and other tests keep their 6. |
+| `a_return_from_a_spare…` | Stricter. The plan that had to give two totals must now keep every rule, with 19 others, and nobody is excused. |
+| `neither_clock_hides…` | Its function is gone. The inputs are the same, and the greater of each new pair is the old answer. The pair is now weighed by its callers, which this test does not reach. |
+| `from_a_file` | It demands exit code 3 and "gave no reading", where it demanded 0 and no "saved". The other demands are the same. |
+| The simulator's handover seeds | They strike at the announcement too, the newcomer starts as late as before, and the new committee has a whole town to open. A seed now draws another plan, so its number does not replay its old case. |
+| `scripts/run-suites` | Every listed Rust test, every file of Python tests, each reproduction and the documentation's examples are jobs. Ignored tests run, or fail the run, for the same reasons. |
+
+**The 27 expected failures that became limits** are as strict. Each keeps its case, and demands the outcome that it used to excuse. None contradicts [the limits](../docs/limits.md). Some pin less than that page says:
+
+| limit | what its test does not hold |
+|---|---|
+| copies-pass-for-a-stall | That the receipt comes within a minute. It demands only that three copies make it late, and two do not. |
+| shallow-reset | How much energy is lost. Any loss passes, if it is marked. |
+| slightly-early-reading | The 90 s. It plays 50. |
+| rival-handover-on-the-only-route | The 5 to 12 s. On the only route it demands no receipt, for whatever reason. |
+| false-register-refuses-district | That a district which lists 90% can be refused. It plays 89 of 110. |
+| flood-delays-node-without-pads | The 15 to 30 s, which are an estimate. It plays a small flood. |
+| farther-haul | The 33 s. It allows 40. |
