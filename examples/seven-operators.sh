@@ -23,6 +23,7 @@ WEEK=56 # Intervals in a week.
 UNIT=20 # Meter m uses m times this many Wh in every interval.
 EARLY=5 # An interval opens this many seconds before its close.
 FEEDING=10 # The meters are given their registers within this many seconds.
+SETTLING=16 # Billing begins so many intervals later. Until the operators have confirmed a new meter's clock, its bill is marked.
 METERS=52
 
 HOMES=${HOMES:+$(realpath "$HOMES")}
@@ -208,7 +209,7 @@ say "Each operator approves the standing file once, and the nodes sign each week
 cat >>utility/weeks.toml <<END
 time_zone = "UTC"
 first_day = 2027-03-01
-first_interval = $first
+first_interval = $((first + SETTLING))
 interval_hours = 3
 every = "7 days"
 band = [{ name = "flat" }]
@@ -266,7 +267,7 @@ say "Each week ends, the meters send their statements, and the office writes the
 printf 'currency = "EUR"\nimport = { flat = 0.30 }\nexport = { "*" = 0 }\n' >utility/tariff.toml
 for ((week = 0; week < WEEKS; week++)); do
     day=2027-03-$(printf %02d $((1 + 7 * week)))
-    gridsum totals --interval $((first + WEEK * (week + 1))) --wait 120 >/dev/null
+    gridsum totals --interval $((first + SETTLING + WEEK * (week + 1))) --wait 120 >/dev/null
     eventually is_billed "$day"
     grep -E '^(meter|52),' "utility/invoices-$day.csv"
 done

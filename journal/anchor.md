@@ -101,6 +101,23 @@ Seven nodes and their anchors shared five cores of a busy machine, in the `dev` 
 Only the totals on the disk differ by more than the noise. The two series overlapped in part. A first pair on the disk is left out, since other work had so saturated it that nodes took 89 s and 18 s to start:
 it gave 2.69 s of CPU, 1,291 ms and 1,618 ms with anchors, and 2.38 s, 1,005 ms and 828 ms without. An anchor's slow disk costs as a node's does.
 
-**The targets were set for a round trip of 1 ms, which was not measured:** the anchors were on the loopback.
+Those anchors were on the loopback. For a round trip of 1 ms, a preloaded library made each anchor sleep that long before each send. That was played with release programs, 300,000 relayed meters and a window of 20 s,
+on a quiet 32-core EPYC, three times in turn. Every run passed `gridsum-lab check`.
+
+| | 1bd5d95f | c21aef6a, no anchors | c21aef6a, anchors 1 ms away |
+|---|--:|--:|--:|
+| an operator's CPU for a reading, µs | 110.8, 104.0, 128.3 | 118.2, 123.9, 120.8 | 116.2, 125.5, 116.0 |
+| half of the receipts, ms | 539, 532, 588 | 571, 576, 575 | 564, 581, 556 |
+| 99% of the receipts, ms | 711, 691, 852 | 769, 781, 781 | 750, 817, 732 |
+| cutoff to totals, ms | 177, 180, 195 | 176, 190, 184 | 200, 187, 198 |
+
+In the worst pair the anchors added 1.3% of CPU, 36 ms to the slow receipts and 24 ms to the totals. The median CPU is 5% above 1bd5d95f's, but inside its range, and no lower without anchors. We have not looked for a cause.
+
 By count, about three writes in a row lie before a receipt and about ten before the totals. So each millisecond of round trip and sync should add about 3 and 10 ms.
 The cost is small because a write is a few hundred bytes for each sync, however many reports that covers, and overlaps the sync of the participation record.
+
+## An anchor that dies with its node
+
+The permit broke five tests of real processes that the simulator had no reason to doubt. `gridsum-lab lab-node` starts an anchor as its own child if its settings name none, so each kill restarted the anchor too,
+and a restart beside two absent operators then waited for a fifth peer. Such an anchor can never vouch for a spare, so the lab now tells the node to give it no permit. The tests are unchanged.
+A real operator who restarts both processes, beside two absent ones, does meet that wait. It is in the limits.

@@ -656,7 +656,7 @@ Someone who wrote none of these has compared each with its old text, by reading 
 
 | weaker | what it no longer demands |
 |---|---|
-| `scripts/full-links`, since the relay became the lab's default | **Its `batched` runs go through relays.** It gives no option for that path, and was not given `--batched`. So no upload meets a full link, and those runs give relays a cutoff and a window that were meant for uploads. It must pass `--batched`. |
+| `scripts/full-links`, since the relay became the lab's default | **Its `batched` runs go through relays.** It gives no option for that path, and was not given `--batched`. So no upload meets a full link, and those runs give relays a cutoff and a window that were meant for uploads. It must pass `--batched`, and now does. It was not played again. |
 | `a_meter_with_no_sign_of_life…`, and the made-up homes of Home Assistant | The test demanded that a busy meter with no clock is refused. It now demands that it is read until it first stands still, which is [a limit](bugs/bug-untold-pace-shows-load.md). That is by design, and the lasting refusal is one more demand. But the homes gained their clocks while such a meter was refused, and kept them when it was let back. So **none of them shows that a low and wavering load is read steadily with no clock,** as one did for an hour at 1bd5d95f. |
 | The judge's time for a handover | It is due a notice after its announcement, and a notice after the last fault. That is the design's cost. The announcement has the handover's old deadline, and the handover can no longer plead a newcomer's faults. |
 | The judge's count of those that keep reports | Since d599de85 a cloned operator counts among the `f + 1` honest ones that must serve each listed report. That loosens only plans with clones. |
@@ -683,3 +683,8 @@ Someone who wrote none of these has compared each with its old text, by reading 
 | false-register-refuses-district | That a district which lists 90% can be refused. It plays 89 of 110. |
 | flood-delays-node-without-pads | The 15 to 30 s, which are an estimate. It plays a small flood. |
 | farther-haul | The 33 s. It allows 40. |
+
+## The example's first week
+
+`examples/seven-operators.sh` billed its first week from the meters' very first interval, and demanded an exact invoice. Since [clock-wrong-from-boot](bugs/bug-clock-wrong-from-boot.md) was fixed, a new meter's
+first intervals are marked by design, so that week was an estimate. Billing now begins 16 intervals later. The example still demands two exact weeks, across the same restarts and handovers.

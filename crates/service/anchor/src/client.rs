@@ -20,7 +20,9 @@ pub trait Transport: Send + Sync {
 
 /// Reads and writes one worker's cells. Each call asks until it has an authentic answer, however long that takes.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client(Arc<Shared>, MayVouch);
+
+type MayVouch = bool;
 
 struct Shared {
     transport: Arc<dyn Transport>,
@@ -58,7 +60,18 @@ impl Client {
     /// Its nonces count up from `nonce`, which should be random.
     pub fn new(transport: Arc<dyn Transport>, key: Key, owner: Owner, nonce: u64) -> Self {
         let (nonce, trouble, metrics) = (nonce.into(), Mutex::default(), ClientMetrics::new());
-        Self(Arc::new(Shared { transport, key, owner, nonce, trouble, metrics }))
+        Self(Arc::new(Shared { transport, key, owner, nonce, trouble, metrics }), true)
+    }
+
+    /// The same, for an anchor that restarts whenever its node does. That can stand in for no peer, so its node must not
+    /// permit it to, or every restart would be in doubt.
+    pub fn never_vouching(self) -> Self {
+        Self(self.0, false)
+    }
+
+    /// Whether the anchor may be permitted to stand in for a peer.
+    pub fn may_vouch(&self) -> bool {
+        self.1
     }
 
     /// Reads a cell.

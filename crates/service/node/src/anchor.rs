@@ -26,6 +26,9 @@ pub struct AnchorSettings {
     pub key_file: Option<PathBuf>,
     /// Whether the operator has chosen to run without an anchor, and so never to resume or clone the node's machine.
     pub declined: bool,
+    /// For the lab, whose anchor may be the node's child. See [`Client::never_vouching`].
+    #[serde(skip)]
+    pub dies_with_node: bool,
 }
 
 impl AnchorSettings {
@@ -70,9 +73,9 @@ impl Anchor {
         let (address, key_file) = match settings {
             None => return Ok(Self::Missing),
             Some(AnchorSettings { address: None, declined: true, .. }) => return Ok(Self::Declined),
-            Some(AnchorSettings { address: Some(address), key_file: Some(file), declined: false }) => {
-                (address.clone(), file)
-            }
+            Some(AnchorSettings {
+                address: Some(address), key_file: Some(file), declined: false, ..
+            }) => (address.clone(), file),
             Some(_) => bail!("[anchor] needs either `address` and `key_file`, or `declined = true`"),
         };
         Address::parse(&address).with_context(|| {
@@ -83,6 +86,8 @@ impl Anchor {
         let key = Key::read(key_file).context("cannot use `anchor.key_file`")?;
         let client =
             Client::new(Arc::new(Tcp::new(address.clone(), key.clone())), key, owner, rand::random());
+        let client =
+            if settings.is_some_and(|it| it.dies_with_node) { client.never_vouching() } else { client };
         Ok(Self::Linked(Link::new(client, address)))
     }
 

@@ -70,7 +70,7 @@ pub fn provide(config_file: &Path, config: &mut Config) -> Result<()> {
     let site = Site::at(child_folder(config_file))?;
     Key::establish(&site.key_file())?;
     let (address, key_file) = (Some(site.port.address().to_string()), Some(site.key_file()));
-    config.anchor = Some(AnchorSettings { address, key_file, declined: false });
+    config.anchor = Some(AnchorSettings { address, key_file, declined: false, dies_with_node: true });
     let mut command = site.command(&std::env::current_exe()?);
     // It shares the node's log.
     command.args(["--log", "error"]);

@@ -49,6 +49,7 @@ impl AnchorChoice {
             address,
             key_file,
             declined: self.no_anchor,
+            dies_with_node: false,
         })
     }
 }

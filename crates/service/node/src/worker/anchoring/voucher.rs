@@ -74,10 +74,12 @@ impl<E: Runtime> Voucher<E> {
             let is_due = last.is_none_or(|(before, at)| before != machine || now >= at + RENEW_MS);
             if is_due && self.services.clock.trusted_ms().is_some() {
                 let is_broken = machine.has_rival && last.is_none_or(|(before, _)| !before.has_rival);
-                if machine.is_cleared {
+                // Only a cleared machine begins the cell, and so gives a permit.
+                let is_cleared = machine.is_cleared && client.may_vouch();
+                if is_cleared {
                     probe(&client).await;
                 }
-                let whole = self.renew(&client, machine, is_broken).await;
+                let whole = self.renew(&client, Machine { is_cleared, ..machine }, is_broken).await;
                 *self.services.anchor.whole.lock() = whole;
                 last = Some((machine, now));
                 recovering = self.recover(recovering).await;
