@@ -4,7 +4,7 @@
 # lost utility key. No total is missed. It follows docs/ceremony.md, docs/epochs.md, docs/billing.md and docs/office.md.
 #
 # Each party has a folder of its own here, where it would have a machine. An interval lasts a second, and stands for
-# three hours. So a week passes in 56 s, and all of this takes three and a half minutes.
+# three hours. So a week passes in 56 s, and all of this takes four and a half minutes.
 # gridsum and gridsum-meter come from the path, or else from this repository's release build.
 #
 #   examples/seven-operators.sh [FOLDER]    FOLDER must be new, and is kept. By default a temporary one is used.
@@ -23,7 +23,9 @@ WEEK=56 # Intervals in a week.
 UNIT=20 # Meter m uses m times this many Wh in every interval.
 EARLY=5 # An interval opens this many seconds before its close.
 FEEDING=10 # The meters are given their registers within this many seconds.
-SETTLING=16 # Billing begins so many intervals later. Until the operators have confirmed a new meter's clock, its bill is marked.
+# Billing begins so many intervals after the meters. A new meter's bill is marked until the operators have confirmed its
+# clock, which takes up to 32 times the age of the gateway's signed times: two intervals in production, and here many.
+SETTLING=56
 METERS=52
 
 HOMES=${HOMES:+$(realpath "$HOMES")}

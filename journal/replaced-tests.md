@@ -687,4 +687,6 @@ Someone who wrote none of these has compared each with its old text, by reading 
 ## The example's first week
 
 `examples/seven-operators.sh` billed its first week from the meters' very first interval, and demanded an exact invoice. Since [clock-wrong-from-boot](bugs/bug-clock-wrong-from-boot.md) was fixed, a new meter's
-first intervals are marked by design, so that week was an estimate. Billing now begins 16 intervals later. The example still demands two exact weeks, across the same restarts and handovers.
+first intervals are marked by design, so that week was an estimate. Billing now begins a week later. The example still demands two exact weeks, and those span its handovers, though no longer its rolling restart.
+
+We first tried 16 intervals, and one meter of 51 still had four marked. By reading, a clock is confirmed only by a time that overtakes the last one, which a meter ages by 31/32 of its uptime. A gateway's times are up to a second old, so that can take half a minute.
