@@ -101,6 +101,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Rows that wait](waiting-rows.md), and how the next change keeps them.
 - [What a page does not know](what-a-page-does-not-know.md): a failed fetch, a missing total and an old one.
 - [Opening what an early build stored](opening-early-files.md).
+- [A shorter loop](the-loop.md): the release build, and CI side by side.
 - [One harness](one-harness.md) for real processes.
 - [What changed before the anchor](changes-before-the-anchor.md): the long changelog of version 0.3.0.
 

@@ -2,6 +2,36 @@
 
 This is the state of version 0.3.0, which is not yet released. [Promises](../docs/promises.md#latest-results) has its results, and [performance](../docs/performance.md) its figures.
 
+## Since 1bd5d95f
+
+Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md). Two new ones are open, and each has a fix left to try:
+[restored-signers-forget-totals](bugs/bug-restored-signers-forget-totals.md) and [two-devices-split-passes](bugs/bug-two-devices-split-passes.md).
+
+| target | must / aim | measured |
+|---|---|---|
+| resumed machines, early spares and restored signers | every rule kept | kept, with [anchors](anchor.md) |
+| three restores beside two liars | every rule kept | one total and no saved reading lost, but **nobody serves that total: missed** |
+| a reboot or a move beside two absent operators | every rule kept | kept |
+| stalls of 4, 48 and 200 intervals across a handover | no reading lost | none, in the simulator. **The Cortex-M0 lacks the flash for it.** |
+| the anchor's cost at a round trip of 1 ms | 5% of CPU, 50 ms | at worst 1.3%, 36 ms for slow receipts and 24 ms for totals |
+| an office restored from any backup, or none | every statement | every one, on both databases |
+| homes at 0, 100 and 1,500 W | counted alike | alike from five kinds of source. Home Assistant needs a sensor that shows life. |
+| estimates and empty homes | not taken for average ones | **missed** for those whose registers stand at multiples of 50 Wh, with no power shown |
+| a release build, core-minutes | 35 / 25 | [**38.1: missed**](the-loop.md), where 1bd5d95f took 43.6 |
+| `.ci/run` on 32 cores, minutes | 18 / 12 | [see the loop](the-loop.md#ci) |
+| words in the README | 800 / 600 | 658 |
+| words in docs/ | 60,000 / 48,000 | **107,000: not begun** |
+
+These are steps back from 1bd5d95f, each the price of a fix. All but the first are in the limits.
+
+- A replacement that overlaps with its old device can lose an unsaved reading beside two liars, which is the second open bug.
+- An operator who has used two anchors, or whose old machine still runs while the anchor forgets, can help two liars to a second total.
+- A node that was down for 5 s, and whose anchor restarted meanwhile, waits beside two absent operators.
+- A false register can refuse districts that list 90%.
+- A handover takes twice as long, and a new meter's first bill is marked.
+
+The rest of this page is of 1bd5d95f.
+
 ## The search for bugs
 
 A search of 98886d6b reproduced 109 bugs. [Each has an entry](bugs/README.md), as has each that was found in mending them or in attacking the fixes. [The older limits and suspicions](settled-leads.md) have been gone through too.
@@ -134,7 +164,7 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 
 ## Still open
 
-The README has [the open bugs](../docs/limits.md), each with an entry here and a test that is expected to fail. The following are no bugs, and so have neither.
+The limits have [the open bugs](../docs/limits.md), each with an entry here and a test that is expected to fail. The following are no bugs, and so have neither.
 
 | what | why it breaks no promise |
 |---|---|
