@@ -32,7 +32,7 @@ The node linked the client, and so the meter, for three small things. The simula
 
 ## CI
 
-Tests with real committees mostly wait. They ran four programs at a time, so a program's slowest tests ran alone at its end. Now each is a job, the longest first, with one for every two cores. The firmware's tests and the proofs run beside them.
+Tests with real committees mostly wait. They ran four programs at a time, so a program's slowest tests ran alone at its end. Now each is a job, the longest first, under one limit. The firmware's tests run beside the proofs.
 Everything is built before any test starts, since a build starves nodes and holds up their syncs.
 
 | cold, in a fresh clone | builds and lints | tests | firmware's tests | in all |
@@ -46,3 +46,6 @@ We had guessed that the committees were the long pole. It was the emulator: 29 t
 - Making the relay the lab's default renamed a group of options that another option named. clap checks such names only in its own debug build, which ours is not, so [the release could not be packed](bugs/bug-release-cannot-be-packed.md).
 - `scripts/full-links` relied on the old default, and played relays where it meant uploads, until [a second reader](replaced-tests.md) saw it.
 - `cargo build --workspace --bins` after `cargo test` costs 15 core-minutes, since the dependencies' features differ, and it replaces programs under running tests. So CI gives the firmware's tests the tests' own programs.
+- **The second try failed four tests, and was stopped.** With their times known, the 16 heaviest committees started together, beside six emulators, the simulator and the proofs. The load average passed 230, and the disk was saturated.
+  In each of the four a change of the committee or the roster was not adopted in its time. We take the cause to be overload, since pads are derived at the lowest priority, but did not trace it. No test was changed.
+  Now nothing runs beside the committees, and there is one for every four cores. That costs minutes.
