@@ -18,7 +18,7 @@ Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 | homes at 0, 100 and 1,500 W | counted alike | alike from five kinds of source. Home Assistant needs a sensor that shows life. |
 | estimates and empty homes | not taken for average ones | **missed** for those whose registers stand at multiples of 50 Wh, with no power shown |
 | a release build, core-minutes | 35 / 25 | [**38.1: missed**](the-loop.md), where 1bd5d95f took 43.6 |
-| `.ci/run` on 32 cores, minutes | 18 / 12 | [see the loop](the-loop.md#ci) |
+| `.ci/run` on 32 cores, minutes | 18 / 12 | [**missed**](the-loop.md#ci): the quick orders overloaded the machine |
 | words in the README | 800 / 600 | 658 |
 | words in docs/ | 60,000 / 48,000 | **107,000: not begun** |
 
