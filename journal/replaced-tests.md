@@ -690,3 +690,12 @@ Someone who wrote none of these has compared each with its old text, by reading 
 first intervals are marked by design, so that week was an estimate. Billing now begins a week later. The example still demands two exact weeks, and those span its handovers, though no longer its rolling restart.
 
 We first tried 16 intervals, and one meter of 51 still had four marked. By reading, a clock is confirmed only by a time that overtakes the last one, which a meter ages by 31/32 of its uptime. A gateway's times are up to a second old, so that can take half a minute.
+
+Someone who wrote none of it has compared 2f96365f with 6852836d, by reading. **It is weaker in two ways.** The invoices must be as exact as before, for the same 51 meters and as many weeks, and every total from the first interval on is still checked.
+
+| what it no longer demands | is it made up for? |
+|---|---|
+| An exact invoice for a new meter's first 56 intervals. It demands nothing of them, not even a marked one with the right energy. | In part. The mark is by design, and the price of a real fix. `a_clock_is_in_doubt_from_a_boot_until_the_operators_confirm_it` allows three marked intervals after a later boot, but of the core alone. Real meters were still marked after 16 here, and any number up to 56 now passes. |
+| That a billed week spans the roll-out and the rolling restart. | No. Which handovers the two weeks span depends on the machine's speed, as it did before, and nothing asserts it. |
+
+To be as strict as the design allows, it should bill the first week too, and demand the right energy and a bound on the marked intervals.
