@@ -398,3 +398,8 @@ The list has lost no line. It has eleven more for new promises, from A4 on.
 | Further workers of a real deployment start from `node-1.toml`, and inherit a register. | Yes, as far as their logs show: they do not read it. Whoever made this change also judged it. |
 
 No case stalls across an announced handover, or plays an overlap of keys.
+
+## Not played on 828c9ae4
+
+A run with seed 20270108 was planned on the release programs of 828c9ae4, once CI had left the machine. The time was up first, so **none of the 122 cases was reached,** and none was kept, broken or spoilt.
+The run above is still the latest. So this check has no record of the changes since 2d9f9058, among them those to the anchor, nor of the 51 cases that that run did not reach.
