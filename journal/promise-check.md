@@ -403,3 +403,8 @@ No case stalls across an announced handover, or plays an overlap of keys.
 
 A run with seed 20270108 was planned on the release programs of 828c9ae4, once CI had left the machine. The time was up first, so **none of the 122 cases was reached,** and none was kept, broken or spoilt.
 The run above is still the latest. So this check has no record of the changes since 2d9f9058, among them those to the anchor, nor of the 51 cases that that run did not reach.
+
+## Seven cases with seed 20270108
+
+The author of the last fix played these on the release programs of 828c9ae4, so this is no independent check. `resumed-with-memory`, `spare-early`, `clones-before`, `calendar-restored-three`,
+`reboot-and-two-dead`, `move-and-two-dead` and `real-workers-depot`, with its first set-up, kept every rule. `restored-three` had no verdict when the run was ended after five minutes.
