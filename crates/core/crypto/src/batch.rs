@@ -6,7 +6,6 @@
 //! False ones are looked for span by span. One more sum finds a lone one, and a span with more is halved. Where many are
 //! false, each is checked by itself. So a sender who spoils every equation can make the check only a few times dearer.
 
-use crate::check::Outlook;
 use alloc::{vec, vec::Vec};
 use core::iter::successors;
 use core::ops::Range;
@@ -55,12 +54,12 @@ pub(crate) fn weights(count: usize, rng: &mut dyn CryptoRng) -> Vec<Factor> {
 }
 
 /// Says which equations hold. `None` is false from the start.
-pub(crate) fn solve(bases: Fixed<'_>, equations: &[Option<Equation>], outlook: Outlook) -> Vec<bool> {
+pub(crate) fn solve(bases: Fixed<'_>, equations: &[Option<Equation>]) -> Vec<bool> {
     let mut valid: Vec<_> = equations.iter().map(Option::is_some).collect();
     let (positions, equations): (Vec<_>, Vec<_>) =
         equations.iter().enumerate().filter_map(|(i, equation)| Some((i, equation.as_ref()?))).unzip();
     let mut hunt = Hunt { bases, equations, tables: None, culprits: Vec::new() };
-    hunt.run(outlook);
+    hunt.run();
     hunt.culprits.iter().for_each(|&culprit| valid[positions[culprit]] = false);
     valid
 }
@@ -75,22 +74,21 @@ struct Hunt<'a> {
 }
 
 impl<'a> Hunt<'a> {
-    fn run(&mut self, outlook: Outlook) {
+    fn run(&mut self) {
         let (mut span, count) = (0..0, self.equations.len());
-        // The residue of all that is still to come, if it is known.
-        let mut rest = (outlook == Outlook::Clean && count > 0).then(|| self.residue(0..count));
-        while span.end < count && !rest.is_some_and(|rest| rest.is_identity()) {
+        // The residue of all that is still to come.
+        let mut rest = if count > 0 { self.residue(0..count) } else { Element::IDENTITY };
+        while span.end < count && !rest.is_identity() {
             // A short first span shows cheaply whether most are false.
             span = span.end..count.min(span.end + if span.end == 0 { SPAN_MIN } else { SPAN_MAX });
             let residue = if self.is_dense(span.start) {
                 self.one_by_one(span.clone())
             } else {
-                let known = rest.filter(|_| span.end == count);
-                let residue = known.unwrap_or_else(|| self.residue(span.clone()));
+                let residue = if span.end == count { rest } else { self.residue(span.clone()) };
                 self.locate(span.start, span.clone(), residue, None);
                 residue
             };
-            rest = rest.map(|rest| rest - residue);
+            rest = rest - residue;
         }
     }
 
@@ -211,7 +209,7 @@ mod tests {
     }
 
     /// Demands the right verdicts on a batch that is false in these places. Returns how many equations were summed.
-    fn summed(is_false: impl Fn(usize) -> bool, outlook: Outlook, is_secret: bool) -> usize {
+    fn summed(is_false: impl Fn(usize) -> bool, is_secret: bool) -> usize {
         let base = [bases::element(bases::VALUE)];
         let weights = weights(COUNT, &mut rand_chacha::ChaCha20Rng::from_seed([1; 32]));
         let equation = |(place, weight): (usize, Factor)| {
@@ -220,25 +218,23 @@ mod tests {
         };
         let equations: Vec<_> = weights.into_iter().enumerate().map(equation).collect();
         SUMMED.set(0);
-        let valid = solve(if is_secret { Fixed::Secret } else { Fixed::Public(&base) }, &equations, outlook);
+        let valid = solve(if is_secret { Fixed::Secret } else { Fixed::Public(&base) }, &equations);
         assert!(valid.into_iter().eq((0..COUNT).map(|place| !is_false(place))));
         SUMMED.get()
     }
 
     #[test]
     fn a_batch_that_is_all_false_is_not_halved_again_and_again() {
-        assert_eq!(summed(|_| true, Outlook::Hostile, false), SPAN_MIN);
-        assert_eq!(summed(|_| true, Outlook::Clean, true), COUNT + SPAN_MIN);
+        assert_eq!(summed(|_| true, true), COUNT + SPAN_MIN);
     }
 
     /// These go from sums to single checks and back, at many places.
     #[test]
     fn runs_of_false_equations_are_found_and_none_has_the_batch_summed_more_than_five_times() {
-        let cases = [(Outlook::Clean, true), (Outlook::Clean, false), (Outlook::Hostile, false)];
         for (period, run) in [(9, 1), (17, 1), (34, 2), (68, 4), (71, 30), (200, 9), (512, 1), (512, 504)] {
-            for (outlook, is_secret) in cases {
-                assert!(summed(|place| place % period < run, outlook, is_secret) <= 5 * COUNT);
-                assert!(summed(|place| place % period >= period - run, outlook, is_secret) <= 5 * COUNT);
+            for is_secret in [true, false] {
+                assert!(summed(|place| place % period < run, is_secret) <= 5 * COUNT);
+                assert!(summed(|place| place % period >= period - run, is_secret) <= 5 * COUNT);
             }
         }
     }

@@ -61,6 +61,10 @@ pub(crate) fn to_factor(scalar: &Scalar) -> Factor {
     Factor::reduce(scalar.as_bytes())
 }
 
+pub(crate) fn to_scalar(factor: Factor) -> Scalar {
+    Scalar::from_bytes_mod_order(factor.to_bytes())
+}
+
 /// Maps a signed number into the scalar field, without branching on its sign.
 pub fn scalar_from_i64(value: i64) -> Scalar {
     const HALF: u64 = 1 << 63;

@@ -65,7 +65,29 @@ pub(crate) struct SecretHasher {
 impl SecretHasher {
     /// As [`hash_wide`].
     pub fn wide(&mut self, tag: &str, parts: &[&[u8]]) -> &[u8; 64] {
-        self.reader.insert(absorb(self.state.reset(), tag, parts).finalize_xof()).fill(&mut self.output);
+        self.begin(tag, parts);
+        self.first_block()
+    }
+
+    /// Starts a new hash.
+    pub fn begin(&mut self, tag: &str, parts: &[&[u8]]) {
+        absorb(self.state.reset(), tag, parts);
+    }
+
+    /// Adds to its input.
+    pub fn update(&mut self, part: &[u8]) {
+        self.state.update(part);
+    }
+
+    /// The first 64 bytes of its output.
+    pub fn first_block(&mut self) -> &[u8; 64] {
+        self.reader = Some(self.state.finalize_xof());
+        self.next_block()
+    }
+
+    /// The 64 bytes that follow the last.
+    pub fn next_block(&mut self) -> &[u8; 64] {
+        self.reader.as_mut().expect("the first block has been read").fill(&mut self.output);
         &self.output
     }
 }

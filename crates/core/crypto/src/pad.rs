@@ -10,7 +10,7 @@ use crate::{Hash, OperatorSet, Point};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::fmt;
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 use gridsum_curve::Engine;
 use rand_core::CryptoRng;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
@@ -42,7 +42,7 @@ impl ExchangeSecret {
 
     /// The matching public key.
     pub fn public(&self) -> Point {
-        RistrettoPoint::mul_base(&self.0).into()
+        crate::bases::public_key(&self.0)
     }
 }
 

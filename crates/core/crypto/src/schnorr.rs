@@ -4,7 +4,7 @@
 //! on every input, and nobody but the signer can turn one valid signature into another.
 
 use crate::batch::{self, Equation, Fixed};
-use crate::check::Outlook;
+use crate::group::to_scalar;
 use crate::hash::hash_to_factor;
 use crate::{Hash, Point, bases, hash_to_scalar};
 use alloc::{vec, vec::Vec};
@@ -28,7 +28,7 @@ impl SigningKey {
     /// Derives the key from the meter's seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let secret = hash_to_scalar("gridsum/1 meter signing key", &[seed]);
-        Self { secret, public: RistrettoPoint::mul_base(&secret).into() }
+        Self { secret, public: bases::public_key(&secret) }
     }
 
     /// The matching public key.
@@ -40,8 +40,8 @@ impl SigningKey {
     pub fn sign(&self, keyset: &Hash, digest: &Hash) -> Signature {
         let parts: [&[u8]; 3] = [self.secret.as_bytes(), &keyset.0, &digest.0];
         let nonce = Zeroizing::new(hash_to_scalar("gridsum/1 signature nonce", &parts));
-        let r = Point::from(RistrettoPoint::mul_base(&nonce));
-        let c = Scalar::from_bytes_mod_order(challenge(&r, &self.public, keyset, digest).to_bytes());
+        let r = bases::public_key(&nonce);
+        let c = to_scalar(challenge(&r, &self.public, keyset, digest));
         let s = *nonce + c * self.secret;
         let mut signature = [0; 64];
         signature[..32].copy_from_slice(&r.0);
@@ -65,7 +65,7 @@ impl Claim {
     /// Checks this one claim.
     pub fn verify(&self, keyset: &Hash) -> bool {
         let (r, s) = self.halves();
-        let c = Scalar::from_bytes_mod_order(challenge(&r, &self.key, keyset, &self.digest).to_bytes());
+        let c = to_scalar(challenge(&r, &self.key, keyset, &self.digest));
         self.key()
             .and_then(|key| key.decode())
             .zip(Scalar::from_canonical_bytes(s).into_option())
@@ -89,7 +89,7 @@ impl Claim {
 /// Says of each claim what [`Claim::verify`] would, at a fraction of the cost.
 pub fn verify_all(keyset: &Hash, claims: &[Claim], rng: &mut impl CryptoRng) -> Vec<bool> {
     let equations = equations(keyset, claims, &batch::weights(claims.len(), rng));
-    batch::solve(Fixed::Public(&[bases::element(bases::VALUE)]), &equations, Outlook::Clean)
+    batch::solve(Fixed::Public(&[bases::element(bases::VALUE)]), &equations)
 }
 
 /// `R + c A - s G` for each claim.

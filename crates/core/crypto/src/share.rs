@@ -1,13 +1,14 @@
 //! Shares and commitments. Both add, which is what lets operators total readings that they cannot see.
 
-use crate::bases::{self, BLINDING, VALUE};
-use crate::group::{from_element, to_factor};
+use crate::bases::{self, VALUE};
+use crate::dealing::Dealing;
+use crate::group::from_element;
 use crate::{Operator, Point, commit};
 use alloc::vec::Vec;
 use core::fmt;
 use core::ops::{AddAssign, SubAssign};
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use gridsum_curve::{Element, Engine};
+use gridsum_curve::{Element, Engine, Factor};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
 /// One point on a value polynomial and on its blinding polynomial. At zero, it is the opening.
@@ -36,11 +37,6 @@ impl Share {
         Some(Self { value: scalar(bytes[0])?, blinding: scalar(bytes[1])? })
     }
 
-    /// As [`Self::commitment`].
-    pub(crate) fn element(&self) -> Element {
-        bases::sum(&[(VALUE, to_factor(&self.value)), (BLINDING, to_factor(&self.blinding))])
-    }
-
     fn add_scaled(&mut self, other: &Self, factor: &Scalar) {
         self.value += other.value * factor;
         self.blinding += other.blinding * factor;
@@ -61,57 +57,88 @@ pub fn open(shares: &[(Operator, &Share)]) -> Share {
 }
 
 /// Commitments to a polynomial's coefficients, constant term first. The default is the empty sum.
+///
+/// A report's commitment to its value is `C_0 + d G`. The offsets `d` are added up apart, and multiplied only when a sum is
+/// read, so no caller can leave them out.
 #[derive(Clone, Debug, Default)]
-pub struct Commitments(Vec<Element>);
+pub struct Commitments {
+    elements: Vec<Element>,
+    /// Each report's has at most 80 bits, so there is room for 2^47 of them.
+    offset: i128,
+}
 
 impl Commitments {
-    /// Returns `None` if any of them is not a group element.
+    /// Those of a report's value. Returns `None` if any of them is not a group element.
+    pub fn of(dealing: &Dealing<&[u8]>) -> Option<Self> {
+        Some(Self::decode_encodings(&[dealing.commitments()]).pop()??.plus(dealing.offset().cast_signed()))
+    }
+
+    /// Reads what [`Self::encode`] wrote. Returns `None` if any of them is not a group element.
     pub fn decode(points: &[Point]) -> Option<Self> {
         Self::decode_all(&[points]).pop()?
     }
 
-    /// Decodes the commitments of many dealings, in less than half the time that one by one takes.
-    pub fn decode_all(dealings: &[&[Point]]) -> Vec<Option<Self>> {
-        let elements = Point::decode_all(dealings.iter().copied().flatten().copied());
-        let mut rest = &elements[..];
-        let next = |points: &&[Point]| {
-            let mut decoded = Vec::with_capacity(points.len());
-            decoded.extend(rest.split_off(..points.len())?.iter().flatten());
-            (decoded.len() == points.len()).then_some(Self(decoded))
+    /// Decodes many, in less than half the time that one by one takes.
+    pub fn decode_all(sums: &[&[Point]]) -> Vec<Option<Self>> {
+        let elements = Point::decode_all(sums.iter().copied().flatten().copied());
+        Self::split(&elements, sums.iter().map(|points| points.len()))
+    }
+
+    pub(crate) fn decode_encodings(dealings: &[&[[u8; 32]]]) -> Vec<Option<Self>> {
+        Self::split(&Engine::fastest().decode(&dealings.concat()), dealings.iter().map(|points| points.len()))
+    }
+
+    fn split(mut rest: &[Option<Element>], counts: impl Iterator<Item = usize>) -> Vec<Option<Self>> {
+        let next = |count: usize| {
+            let mut elements = Vec::with_capacity(count);
+            elements.extend(rest.split_off(..count)?.iter().flatten());
+            (elements.len() == count).then_some(Self { elements, offset: 0 })
         };
-        dealings.iter().map(next).collect()
+        counts.map(next).collect()
+    }
+
+    /// The commitments to the secret plus a public number.
+    pub fn plus(self, number: i128) -> Self {
+        Self { offset: self.offset + number, ..self }
     }
 
     /// Encodes the first `count` of them; those that a short sum lacks are the identity.
     pub fn encode(&self, count: usize) -> Vec<Point> {
-        let mut points = Point::encode_all(&self.0);
-        points.resize(count, Point::default());
-        points
+        let mut elements = self.elements.clone();
+        elements.resize(count, Element::IDENTITY);
+        elements.iter_mut().take(1).for_each(|first| *first = self.with_offset(*first));
+        Point::encode_all(&elements)
     }
 
     /// The commitment to the secret itself. It costs two square roots, so add first and ask afterwards.
     pub fn constant(&self) -> RistrettoPoint {
-        from_element(self.first())
+        from_element(self.with_offset(self.elements.first().copied().unwrap_or_default()))
     }
 
     /// The commitment to one operator's share.
     pub fn at(&self, operator: Operator) -> RistrettoPoint {
-        from_element(Engine::fastest().evaluate(&[&self.0], operator.0)[0])
+        from_element(self.with_offset(Engine::fastest().evaluate(&[&self.elements], operator.0)[0]))
     }
 
-    pub(crate) fn first(&self) -> Element {
-        self.0.first().copied().unwrap_or_default()
-    }
-
+    /// The coefficients' commitments, of which the first lacks [`Self::offset`] times `G`.
     pub(crate) fn elements(&self) -> &[Element] {
-        &self.0
+        &self.elements
+    }
+
+    pub(crate) fn offset(&self) -> Factor {
+        let size = Factor::reduce(&self.offset.unsigned_abs().to_le_bytes());
+        if self.offset < 0 { -size } else { size }
+    }
+
+    fn with_offset(&self, element: Element) -> Element {
+        if self.offset == 0 { element } else { element + bases::sum(&[(VALUE, self.offset())]) }
     }
 
     fn aligned<'a>(&'a mut self, other: &'a Self) -> impl Iterator<Item = (&'a mut Element, &'a Element)> {
-        if self.0.len() < other.0.len() {
-            self.0.resize(other.0.len(), Element::IDENTITY);
+        if self.elements.len() < other.elements.len() {
+            self.elements.resize(other.elements.len(), Element::IDENTITY);
         }
-        self.0.iter_mut().zip(&other.0)
+        self.elements.iter_mut().zip(&other.elements)
     }
 }
 
@@ -132,12 +159,14 @@ impl SubAssign<&Share> for Share {
 impl AddAssign<&Commitments> for Commitments {
     fn add_assign(&mut self, other: &Commitments) {
         self.aligned(other).for_each(|(mine, theirs)| *mine += theirs);
+        self.offset += other.offset;
     }
 }
 
 impl SubAssign<&Commitments> for Commitments {
     fn sub_assign(&mut self, other: &Commitments) {
         self.aligned(other).for_each(|(mine, theirs)| *mine -= theirs);
+        self.offset -= other.offset;
     }
 }
 

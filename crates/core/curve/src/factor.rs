@@ -1,6 +1,5 @@
 //! Numbers modulo the group's order, on fiat-crypto's verified arithmetic.
 
-use alloc::vec::Vec;
 use core::ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub};
 use fiat_crypto::curve25519_scalar_64::{
     fiat_25519_scalar_add, fiat_25519_scalar_from_bytes, fiat_25519_scalar_from_montgomery,
@@ -63,20 +62,6 @@ impl Factor {
         (0..253).rev().fold(Self::ONE, |power, bit| {
             if exponent[bit / 8] >> (bit % 8) & 1 == 1 { power.square() * self } else { power.square() }
         })
-    }
-
-    /// Inverts all of them for the price of one. None may be zero.
-    pub fn invert_all(factors: &mut [Self]) {
-        let mut product = Self::ONE;
-        let mut before = Vec::with_capacity(factors.len());
-        for &factor in factors.iter() {
-            before.push(product);
-            product *= factor;
-        }
-        let mut inverse = product.invert();
-        for (factor, before) in factors.iter_mut().zip(before).rev() {
-            (*factor, inverse) = (inverse * before, inverse * *factor);
-        }
     }
 
     #[inline(always)]

@@ -1,6 +1,6 @@
 //! ristretto255 arithmetic in bulk.
 //!
-//! An operator decodes about ten points for each reading, and adds each into a long sum. General libraries
+//! An operator decodes about four points for each reading, and adds each into a long sum. General libraries
 //! work on one point at a time. Here the formulas are written once, over a field whose elements have several
 //! *lanes*, and an [`Engine`] runs them on eight points at once with AVX-512 IFMA, on four with AVX2, or on
 //! one anywhere else. [`StoredBases`] serves the other extreme, a meter with a few kilobytes of RAM.

@@ -10,8 +10,8 @@ use crate::{Element, Engine, Factor};
 use alloc::vec::Vec;
 use zeroize::Zeroizing;
 
-/// One more doubles the tables, and saves a third of the additions: see `journal/small-meters.md`.
-const TEETH: usize = 2;
+/// One more doubles the tables, which are read in full for each addition, and saves only a sixth of the additions.
+const TEETH: usize = 5;
 const SPACING: usize = 253usize.div_ceil(TEETH);
 /// The other half of the patterns of signs are the negatives of these.
 const ENTRIES: usize = 1 << (TEETH - 1);

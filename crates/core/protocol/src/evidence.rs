@@ -4,19 +4,18 @@ use crate::committee::Committee;
 use crate::keys::Endorsement;
 use crate::label::Label;
 use crate::lane::Link;
-use crate::report::Stub;
 use crate::roster::{Enrolment, Roster};
+use crate::stub::{Format, Stub};
 use crate::sums::{Basis, PartialSums};
 use crate::totals::{SignedSummary, Summary};
 use crate::wire::{self, DecodeError};
 use crate::{Interval, MeterId, Operator};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::{Commitments, Share};
-use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{fmt, io};
 
 /// Signed statements that no honest party, on an intact disk, makes together.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Evidence {
     /// Two batches at the same place in one lane.
     Fork(Box<[Link; 2]>),
@@ -26,7 +25,7 @@ pub enum Evidence {
     TwoRoots(Box<[(Summary, Endorsement); 2]>),
     /// A signature on another summary than the published one.
     FalseRoot(Box<(Summary, Endorsement, SignedSummary)>),
-    /// Two reports that one meter signed for one interval.
+    /// Two reports that one meter signed for one interval, in one wire format.
     TwoReadings(Box<[Stub; 2]>),
 }
 
@@ -99,6 +98,37 @@ impl Evidence {
     }
 }
 
+/// As Borsh would derive it, but that two readings have a number for each format of their stubs.
+impl BorshSerialize for Evidence {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Fork(links) => (0u8, links).serialize(writer),
+            Self::BadSums(proof) => (1u8, proof).serialize(writer),
+            Self::TwoRoots(roots) => (2u8, roots).serialize(writer),
+            Self::FalseRoot(proof) => (3u8, proof).serialize(writer),
+            Self::TwoReadings(stubs) if stubs[0].format() == Format::Three => (4u8, stubs).serialize(writer),
+            Self::TwoReadings(stubs) => (5u8, stubs).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Evidence {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let two_readings = |format: Format, reader: &mut R| {
+            Ok(Self::TwoReadings(Box::new([format.read(reader)?, format.read(reader)?])))
+        };
+        match u8::deserialize_reader(reader)? {
+            0 => Box::deserialize_reader(reader).map(Self::Fork),
+            1 => Box::deserialize_reader(reader).map(Self::BadSums),
+            2 => Box::deserialize_reader(reader).map(Self::TwoRoots),
+            3 => Box::deserialize_reader(reader).map(Self::FalseRoot),
+            4 => two_readings(Format::Three, reader),
+            5 => two_readings(Format::Four, reader),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an unknown kind of evidence")),
+        }
+    }
+}
+
 fn is_fork([a, b]: &[Link; 2]) -> bool {
     let place = |link: &Link| (link.scope, link.author, link.previous.batches);
     place(a) == place(b) && a.digest() != b.digest()
@@ -121,16 +151,20 @@ fn are_two_readings([a, b]: &[Stub; 2], committee: &Committee, enrolment: &Enrol
     let signed = |stub: &Stub| {
         stub.class == enrolment.class && stub.claim(enrolment.signing_key).verify(&committee.keyset())
     };
-    (a.meter, a.interval) == (b.meter, b.interval) && a.id() != b.id() && signed(a) && signed(b)
+    // One reading has another id in each format, so a mixed pair proves nothing.
+    (a.meter, a.interval, a.format()) == (b.meter, b.interval, b.format())
+        && a.id() != b.id()
+        && signed(a)
+        && signed(b)
 }
 
 /// Evidence as JSON: the proof in hex, beside labels that must agree with it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(into = "Labelled", try_from = "Labelled")]
 pub struct Accusation(pub Evidence);
 
 /// An accusation, and its proof.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Labelled {
     /// The interval that it is about.

@@ -99,6 +99,7 @@ pub mod signed_time;
 pub mod slice_roster;
 #[cfg(feature = "std")]
 pub mod status;
+pub mod stub;
 #[cfg(feature = "std")]
 pub mod sums;
 pub mod ticket;

@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::ops::RangeInclusive;
 use gridsum_crypto::Point;
-use gridsum_crypto::range::Width;
+use gridsum_crypto::dealing::Width;
 use serde::{Deserialize, Serialize};
 
 /// The most districts in a roster. One message must hold a sum for each.

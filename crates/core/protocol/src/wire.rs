@@ -5,8 +5,10 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use gridsum_crypto::{Hash, hash};
 
-/// The version of every format in this crate.
+/// The version of all that is stored, hashed or served. Users keep such files for years, so it rarely changes.
 pub const VERSION: u8 = 3;
+/// The version of reports, and of the datagrams and parcels that meters send and receive.
+pub const DATAGRAM_VERSION: u8 = 4;
 
 /// Bytes that do not hold what was expected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -16,6 +18,11 @@ pub enum DecodeError {
         "format version {0} is unknown (this program reads version {VERSION}); upgrade gridsum where it is older"
     )]
     Version(u8),
+    /// A report or a datagram of an older, a newer or a broken program.
+    #[error(
+        "wire format {0} is unknown (this program speaks format {DATAGRAM_VERSION}); upgrade gridsum where it is older"
+    )]
+    DatagramVersion(u8),
     /// Truncated, too long, or nonsense.
     #[error("malformed: {0}")]
     Malformed(String),
@@ -116,6 +123,25 @@ pub fn after_version(bytes: &[u8]) -> Result<&[u8], DecodeError> {
     match bytes {
         [VERSION, rest @ ..] => Ok(rest),
         [other, ..] => Err(DecodeError::Version(*other)),
+        [] => Err(DecodeError::Malformed("empty".into())),
+    }
+}
+
+/// Encodes a value behind [`DATAGRAM_VERSION`].
+pub fn encode_datagram(value: &impl BorshSerialize) -> Vec<u8> {
+    encode(&(DATAGRAM_VERSION, value))
+}
+
+/// Reads what [`encode_datagram`] wrote.
+pub fn decode_datagram<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    decode(after_datagram_version(bytes)?)
+}
+
+/// What follows the first byte, if that is [`DATAGRAM_VERSION`].
+pub fn after_datagram_version(bytes: &[u8]) -> Result<&[u8], DecodeError> {
+    match bytes {
+        [DATAGRAM_VERSION, rest @ ..] => Ok(rest),
+        [other, ..] => Err(DecodeError::DatagramVersion(*other)),
         [] => Err(DecodeError::Malformed("empty".into())),
     }
 }

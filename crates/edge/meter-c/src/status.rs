@@ -42,6 +42,8 @@ pub enum GridsumStatus {
     SampleSwitchedOff = -15,
     /// An interval gets no reading, because the registers have not yet shown that they count in steps of 10 Wh or less.
     SampleCoarse = -16,
+    /// The processor or the memory made a mistake in a report, which was not sent. It is made again later.
+    Glitch = -17,
 }
 
 impl From<Error> for GridsumStatus {
@@ -55,6 +57,7 @@ impl From<Error> for GridsumStatus {
             Error::Future | Error::Undated => Self::Clock,
             Error::NoReading => Self::NoReading,
             Error::Committee => Self::Committee,
+            Error::Glitch => Self::Glitch,
         }
     }
 }

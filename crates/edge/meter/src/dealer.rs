@@ -2,14 +2,16 @@
 
 use alloc::boxed::Box;
 use alloc::vec::Vec;
+use core::hint::black_box;
+use gridsum_crypto::dealing::{Draft, MeterKeys, Prover};
 use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, Pad};
-use gridsum_crypto::{Dealing, Nonce, deal, hash, scalar_from_i64, schnorr};
+use gridsum_crypto::{hash, schnorr};
 use gridsum_protocol::committee::{Committee, CommitteeError, Terms};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::{Class, Enrolment};
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Hash, Interval, MeterId, Threshold, wire};
+use gridsum_protocol::{Hash, Interval, MeterId, Threshold};
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 /// Makes one meter's reports for one committee. In secret sharing, the dealer is the party that splits the secret.
@@ -20,6 +22,7 @@ pub struct Dealer {
     class: Class,
     secret: MeterSecret,
     signing: schnorr::SigningKey,
+    keys: MeterKeys,
     epoch: u32,
     keyset: Hash,
     threshold: Threshold,
@@ -31,10 +34,12 @@ impl Dealer {
     /// Derives the meter's pads for this committee.
     pub fn new(meter: MeterId, class: Class, secret: MeterSecret, recipient: &Recipient) -> Self {
         let Recipient { epoch, keyset, threshold, ref keys } = *recipient;
-        let pads = keys.pads(&keyset, meter, &ExchangeSecret::from_seed(&secret.0));
+        let exchange = ExchangeSecret::from_seed(&secret.0);
+        let pads = keys.pads(&keyset, meter, &exchange);
         let signing = schnorr::SigningKey::from_seed(&secret.0);
         let ticket_keys = TicketKey::for_each_operator(threshold, &pads);
-        Self { meter, class, secret, signing, epoch, keyset, threshold, pads, ticket_keys }
+        let keys = MeterKeys { signing: signing.public(), exchange: exchange.public() };
+        Self { meter, class, secret, signing, keys, epoch, keyset, threshold, pads, ticket_keys }
     }
 
     /// Does what [`Self::new`] does, for a caller that has only one meter and so no [`Recipient`] to share.
@@ -61,56 +66,52 @@ impl Dealer {
     }
 
     /// As [`Self::report`], with the tickets.
-    pub fn parcel(&self, interval: Interval, wh: i64) -> Result<Parcel, OutOfRange> {
+    pub fn parcel(&self, interval: Interval, wh: i64) -> Result<Parcel, Refusal> {
         Ok(Parcel::new(&self.report(interval, wh)?, &self.ticket_keys))
     }
 
     /// Deals, proves and signs a reading. The same reading always gives the same bytes.
-    pub fn report(&self, interval: Interval, wh: i64) -> Result<Report, OutOfRange> {
-        let out_of_range = OutOfRange { class: self.class };
-        if !self.class.range().contains(&wh) {
-            return Err(out_of_range);
+    ///
+    /// One wrong step can put a mask or the signing key into a report. So it is made twice, and released only if both agree.
+    pub fn report(&self, interval: Interval, wh: i64) -> Result<Report, Refusal> {
+        let bytes = twice(&mut || black_box(self).report_once(black_box(interval), black_box(wh)))?;
+        Report::decode(bytes.into()).or(Err(Refusal::Glitch))
+    }
+
+    #[inline(never)]
+    fn report_once(&self, interval: Interval, wh: i64) -> Result<Zeroizing<Vec<u8>>, Refusal> {
+        let (header, width) = (self.header(interval), self.class.width());
+        let value = wh.wrapping_add(self.class.shift()).cast_unsigned();
+        if value >> width.bits() != 0 {
+            return Err(Refusal::OutOfRange(self.class));
         }
-        let (header, dealing) = self.deal(interval, wh);
-        let proof = header
-            .range_statement(&self.keyset)
-            .prove(
-                (wh + self.class.shift()).cast_unsigned(),
-                &dealing.opening.blinding,
-                &self.seed("gridsum/1 proof seed", interval, wh),
-            )
-            .ok_or(out_of_range)?;
-        Ok(self.sign(header, &proof).expect("the header and the proof were made for this class"))
+        let draft = self.prover().deal(&header.to_bytes(), width, value as u32).ok_or(Refusal::Glitch)?;
+        Ok(self.sign(&header, draft))
     }
 
-    /// The first step of [`Self::report`], with no check on the range.
-    pub fn deal(&self, interval: Interval, wh: i64) -> (Header, Dealing) {
-        let seed = self.seed("gridsum/1 nonce", interval, wh);
-        let nonce: Nonce = core::array::from_fn(|i| seed[i]);
-        let value = scalar_from_i64(wh) + scalar_from_i64(self.class.shift());
-        let dealing = deal(self.threshold, &self.pads, interval, &nonce, value);
-        let header = Header {
-            epoch: self.epoch,
-            meter: self.meter,
-            interval,
-            class: self.class,
-            nonce,
-            offset: dealing.offset.to_bytes(),
-            commitments: dealing.commitments.clone(),
-        };
-        (header, dealing)
+    /// The header of its report for an interval.
+    pub fn header(&self, interval: Interval) -> Header {
+        Header { epoch: self.epoch, meter: self.meter, interval, class: self.class }
     }
 
-    /// The last step of [`Self::report`].
-    pub fn sign(&self, header: Header, proof: &[u8]) -> Result<Report, wire::DecodeError> {
-        Report::sign(header, proof, &self.signing, &self.keyset)
+    /// Takes the first steps of [`Self::report`], with none of its safeguards. It is for tests that play a hacked meter.
+    pub fn prover(&self) -> Prover<'_> {
+        let Self { threshold, keyset, keys, secret, pads, .. } = self;
+        Prover { threshold: *threshold, keyset, keys, seed: &secret.0, pads }
     }
 
-    /// Derives a report's secret randomness. It depends on the reading, so two different readings never share a mask.
-    fn seed(&self, tag: &str, interval: Interval, wh: i64) -> Zeroizing<[u8; 32]> {
-        let context = wire::encode(&(self.keyset, self.meter, self.class, interval));
-        Zeroizing::new(hash(tag, &[&self.secret.0, &context, &wh.to_le_bytes()]).0)
+    /// Takes the last step, likewise.
+    pub fn sign(&self, header: &Header, draft: Draft<'_>) -> Zeroizing<Vec<u8>> {
+        Report::sign(header, draft, &self.signing, &self.keyset)
     }
+}
+
+/// Returns bytes that come out twice. Where two differ is secret, so all of them are compared.
+fn twice(make: &mut dyn FnMut() -> Result<Zeroizing<Vec<u8>>, Refusal>) -> Result<Vec<u8>, Refusal> {
+    let (mut first, second) = (make()?, make()?);
+    let difference = first.iter().zip(second.iter()).fold(0, |bits, (a, b)| black_box(bits | a ^ b));
+    let agree = difference == 0 && first.len() == second.len();
+    agree.then(|| core::mem::take(&mut *first)).ok_or(Refusal::Glitch)
 }
 
 /// A committee's public keys, prepared once for any number of meters.
@@ -177,10 +178,13 @@ impl core::fmt::Debug for MeterSecret {
     }
 }
 
-/// A reading that the meter's class does not allow. It is left out of the message, which may reach a log.
+/// Why no report was made. The reading is left out of the message, which may reach a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the reading is outside this meter's class, which allows {} to {} Wh", class.range().start(), class.range().end())]
-pub struct OutOfRange {
-    /// The meter's class.
-    pub class: Class,
+pub enum Refusal {
+    /// The meter's class does not allow the reading.
+    #[error("the reading is outside this meter's class, which allows {} to {} Wh", .0.range().start(), .0.range().end())]
+    OutOfRange(Class),
+    /// The meter's check of its own work failed.
+    #[error("the processor or the memory made a mistake in a report; replace the device if this recurs")]
+    Glitch,
 }

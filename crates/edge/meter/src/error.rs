@@ -1,6 +1,6 @@
 //! What a meter refuses, or fails at.
 
-use crate::StorageError;
+use crate::{Refusal, StorageError};
 
 /// Why a [`crate::Meter`] did not do what was asked. None of these quotes a reading, so all may be logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +40,18 @@ pub enum Error {
     /// Its keys are unusable, or it does not follow the newest that the meter knows.
     #[error("the committee cannot be used")]
     Committee,
+    /// A report came out differently twice, or failed its own proof. Nothing has left the meter, and the call may be made again.
+    #[error("the processor or the memory made a mistake in a report; replace the device if this recurs")]
+    Glitch,
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::OutOfRange(_) => Self::OutOfRange,
+            Refusal::Glitch => Self::Glitch,
+        }
+    }
 }
 
 impl From<StorageError> for Error {

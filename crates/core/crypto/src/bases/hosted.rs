@@ -1,6 +1,5 @@
-//! Tables in RAM, made on first use: up to 660 KiB for the bases, and 10 KiB for each exchange key.
+//! Tables in RAM, made on first use: up to 10 KiB for each base and each exchange key.
 
-use super::BITS_MAX;
 use crate::Point;
 use crate::group::to_factor;
 use crate::hash::hash_wide;
@@ -10,8 +9,6 @@ use curve25519_dalek::ristretto::RistrettoBasepointTable;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use gridsum_curve::{Bases, Element, Engine, Factor};
 use once_cell::race::OnceBox;
-use sha3::Shake256;
-use sha3::digest::{ExtendableOutput, Update, XofReader};
 use zeroize::Zeroizing;
 
 /// Adds up each factor times the base at its index, in constant time.
@@ -30,6 +27,11 @@ pub(crate) fn commit(value: &Scalar, blinding: &Scalar) -> RistrettoPoint {
     static TABLE: OnceBox<RistrettoBasepointTable> = OnceBox::new();
     let table = TABLE.get_or_init(|| Box::new(RistrettoBasepointTable::create(&blinding_base())));
     RistrettoPoint::mul_base(value) + blinding * table
+}
+
+/// `secret G`, in constant time.
+pub(crate) fn public_key(secret: &Scalar) -> Point {
+    RistrettoPoint::mul_base(secret).into()
 }
 
 /// Public keys, ready for Diffie-Hellman with any number of secrets.
@@ -59,23 +61,12 @@ impl ExchangeKeys {
 fn elements() -> &'static [Element] {
     static ELEMENTS: OnceBox<Vec<Element>> = OnceBox::new();
     ELEMENTS.get_or_init(|| {
-        let points =
-            [RISTRETTO_BASEPOINT_POINT, blinding_base()].into_iter().chain(chain(b'G')).chain(chain(b'H'));
-        let decoded = Point::decode_all(points.map(Point::from)).into_iter();
+        let decoded =
+            Point::decode_all([RISTRETTO_BASEPOINT_POINT, blinding_base()].map(Point::from)).into_iter();
         Box::new(decoded.map(|element| element.expect("every element's encoding decodes")).collect())
     })
 }
 
 fn blinding_base() -> RistrettoPoint {
     RistrettoPoint::from_uniform_bytes(&hash_wide("gridsum/1 blinding base", &[]))
-}
-
-/// The generators of `tari_bulletproofs_plus`.
-fn chain(letter: u8) -> impl Iterator<Item = RistrettoPoint> {
-    let mut reader = Shake256::default().chain(b"GeneratorsChain").chain([letter, 0, 0, 0, 0]).finalize_xof();
-    (0..BITS_MAX).map(move |_| {
-        let mut bytes = [0; 64];
-        reader.read(&mut bytes);
-        RistrettoPoint::from_uniform_bytes(&bytes)
-    })
 }

@@ -1,4 +1,4 @@
-//! The fixed points of commitments and proofs, and the tables that make their multiples cheap.
+//! The fixed points of commitments, and the tables that make their multiples cheap.
 //!
 //! A server or a fleet works out large tables on first use. A microcontroller has no RAM for them, so it reads small
 //! ones from flash. The target decides which, and both give the same bytes.
@@ -8,56 +8,31 @@ mod hosted;
 #[cfg(any(target_os = "none", test))]
 mod small;
 
-use crate::Point;
 #[cfg(not(target_os = "none"))]
-pub(crate) use hosted::{ExchangeKeys, commit, element, sum};
+pub(crate) use hosted::{ExchangeKeys, commit, element, public_key, sum};
 #[cfg(target_os = "none")]
-pub(crate) use small::{ExchangeKeys, commit, element, sum};
+pub(crate) use small::{ExchangeKeys, commit, element, public_key, sum};
 
 /// The index of `G`, the group's usual generator.
 pub(crate) const VALUE: usize = 0;
 /// The index of `H`, which comes from a hash so that nobody knows its logarithm to `G`.
 pub(crate) const BLINDING: usize = 1;
-/// The most bits that a range proof has. Each has two bases.
-const BITS_MAX: usize = 32;
-
-/// The index of a range proof's `G_i`.
-pub(crate) const fn g(i: usize) -> usize {
-    2 + i
-}
-
-/// The index of a range proof's `H_i`.
-pub(crate) const fn h(i: usize) -> usize {
-    2 + BITS_MAX + i
-}
-
-/// `G` and `H`.
-pub(crate) const PEDERSEN: [Point; 2] = [
-    Point([
-        0xe2, 0xf2, 0xae, 0x0a, 0x6a, 0xbc, 0x4e, 0x71, 0xa8, 0x84, 0xa9, 0x61, 0xc5, 0x00, 0x51, 0x5f, 0x58,
-        0xe3, 0x0b, 0x6a, 0xa5, 0x82, 0xdd, 0x8d, 0xb6, 0xa6, 0x59, 0x45, 0xe0, 0x8d, 0x2d, 0x76,
-    ]),
-    Point([
-        0x70, 0xfe, 0xed, 0xb1, 0x8a, 0x2d, 0x10, 0x09, 0xa8, 0x66, 0xce, 0x51, 0x30, 0x47, 0x10, 0xad, 0x28,
-        0x77, 0xa8, 0xfa, 0xe1, 0xbc, 0x49, 0xbb, 0x09, 0x57, 0x56, 0x3e, 0xe2, 0x2c, 0xb6, 0x6f,
-    ]),
-];
 
 #[cfg(test)]
 mod tests {
     extern crate std;
 
     use super::*;
+    use crate::Point;
     use crate::group::{random_scalar, to_factor};
     use alloc::vec::Vec;
     use gridsum_curve::{Factor, StoredBases};
     use rand_core::SeedableRng;
 
-    const COUNT: usize = h(BITS_MAX);
+    const COUNT: usize = 2;
 
     #[test]
     fn what_is_stored_is_what_the_definitions_give() {
-        assert_eq!(PEDERSEN, Point::encode_each([VALUE, BLINDING].map(element)));
         let tables: Vec<_> = (0..COUNT).flat_map(|index| StoredBases::table(&element(index))).collect();
         if std::env::var_os("GRIDSUM_WRITE_VECTORS").is_some() {
             std::fs::write(concat!(env!("CARGO_MANIFEST_DIR"), "/src/bases/tables.bin"), &tables).unwrap();
@@ -81,7 +56,8 @@ mod tests {
         assert!(small::sum(&[(VALUE, Factor::ZERO)]).is_identity());
         assert_eq!(small::commit(&scalars[0], &scalars[1]), commit(&scalars[0], &scalars[1]));
 
-        let keys = Point::encode_each([g(0), g(1), h(0)].map(element));
+        let keys: Vec<_> = scalars.iter().map(public_key).collect();
+        assert!(scalars.iter().map(small::public_key).eq(keys.iter().copied()));
         let (small, hosted) = (small::ExchangeKeys::new(&keys), ExchangeKeys::new(&keys));
         assert_eq!(small.unwrap().shared(&scalars[0]), hosted.unwrap().shared(&scalars[0]));
         assert!(

@@ -23,6 +23,10 @@ pub(crate) fn commit(value: &Scalar, blinding: &Scalar) -> RistrettoPoint {
     from_element(sum(&[(VALUE, to_factor(value)), (BLINDING, to_factor(blinding))]))
 }
 
+pub(crate) fn public_key(secret: &Scalar) -> Point {
+    Point::encode_each([sum(&*Zeroizing::new([(VALUE, to_factor(secret))]))])[0]
+}
+
 pub(crate) struct ExchangeKeys(Vec<Point>);
 
 impl ExchangeKeys {
