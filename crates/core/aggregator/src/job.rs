@@ -25,7 +25,7 @@ pub struct Job {
 pub(crate) enum Task {
     /// Check the signatures of reports from a peer.
     Receive { from: Operator, request: u32, reports: Vec<Bytes> },
-    /// Check shares, and perhaps signatures and proofs, and add the good reports to the accumulator.
+    /// Check proofs and shares, and perhaps signatures, and add the good reports to the accumulator.
     Verify(Checks, Accumulator),
     /// Extract this operator's share and the commitments from each report. The round uses them to correct its running
     /// sums, where those differ from the decided list.

@@ -7,18 +7,15 @@ use gridsum_crypto::pad::{Pad, operator_pads};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::TicketKey;
 use std::ops::Deref;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{OnceLock, PoisonError, RwLock};
+use std::sync::OnceLock;
 
 /// Each meter's pads, derived on first use. Deriving costs ten times as much as verifying a report, so the
 /// node fills this ahead of time and keeps a copy on disk.
 pub struct Keyring {
     /// By slot.
     meters: Vec<OnceLock<MeterKeys>>,
-    /// By slot, the meters' public keys from which pads are derived. It is emptied once all pads are known.
-    exchange_keys: RwLock<Vec<Point>>,
-    /// How many meters have no pads yet.
-    unknown: AtomicUsize,
+    /// By slot, the meters' public keys from which pads are derived. Every report's masks depend on its meter's too.
+    exchange_keys: Box<[Point]>,
 }
 
 struct MeterKeys {
@@ -59,7 +56,6 @@ impl Keyring {
     pub(crate) fn new(exchange_keys: Vec<Point>) -> Self {
         Self {
             meters: exchange_keys.iter().map(|_| OnceLock::new()).collect(),
-            unknown: exchange_keys.len().into(),
             exchange_keys: exchange_keys.into(),
         }
     }
@@ -79,39 +75,21 @@ impl Keyring {
         self.fill(slot, || pads);
     }
 
+    pub(crate) fn exchange_key(&self, slot: Slot) -> Point {
+        self.exchange_keys[slot as usize]
+    }
+
     pub(crate) fn pads(&self, seat: &Seat, slot: Slot) -> Option<&[Pad]> {
         let MeterKeys { pads, .. } = self.fill(slot, || {
-            // These pads are still counted as unknown, so the exchange keys have not been dropped.
-            let key = self.exchange_keys.read().unwrap_or_else(PoisonError::into_inner)[slot as usize];
+            let key = self.exchange_key(slot);
             let (meter, keyset) = (seat.roster.meter(slot).meter, seat.committee.keyset());
             operator_pads(&keyset, meter, &key, &seat.secrets.coalitions).unwrap_or_default().into()
         })?;
         (!pads.is_empty()).then_some(&**pads)
     }
 
-    /// Gives a meter its pads, unless it has them. After the last meter, it drops the exchange keys.
+    /// Gives a meter its pads, unless it has them.
     fn fill(&self, slot: Slot, pads: impl FnOnce() -> Box<[Pad]>) -> Option<&MeterKeys> {
-        Some(self.meters.get(slot as usize)?.get_or_init(|| {
-            let keys = MeterKeys::from(pads());
-            if self.unknown.fetch_sub(1, Ordering::AcqRel) == 1 {
-                *self.exchange_keys.write().unwrap_or_else(PoisonError::into_inner) = Vec::new();
-            }
-            keys
-        }))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_exchange_keys_are_kept_until_every_meter_has_its_pads() {
-        let keyring = Keyring::new(vec![Point([1; 32]); 2]);
-        let kept = [0, 0, 2, 1].map(|slot| {
-            keyring.restore(slot, Box::default());
-            keyring.exchange_keys.read().unwrap().capacity()
-        });
-        assert_eq!(kept, [2, 2, 2, 0]);
+        Some(self.meters.get(slot as usize)?.get_or_init(|| pads().into()))
     }
 }

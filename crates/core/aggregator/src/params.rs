@@ -8,7 +8,7 @@ pub(crate) const JOBS_PER_SERVICE: u8 = 5;
 /// So many replies of a peer that is still checking after the cutoff are taken though their requests were given up.
 /// That is one for each retry in the longest wait for such a peer.
 pub(crate) const BELATED_REPLIES_MAX: usize = 8;
-/// In a backlog, peers may take one part in this many longer over their proofs before this operator steps in.
+/// In a backlog, peers may take one part in this many longer over their checks before this operator steps in.
 pub(crate) const SLACK_PARTS: u64 = 8;
 /// The most such slack. A long wait says more about a pause or a partition than about anyone's pace.
 pub(crate) const SLACK_MS_MAX: u64 = 1_000;
@@ -130,7 +130,7 @@ pub struct Tuning {
     pub retry_ms: u64,
     /// How far apart jobs that are not full start, until the cutoff. A receipt waits for up to three, or seven beside faults.
     pub job_spacing_ms: u64,
-    /// How long each operator in line waits for those before it to check a proof, before it does so itself.
+    /// How long each operator in line waits for those before it to check a signature, before it does so itself.
     pub patience_ms: u64,
     /// How long a report that a peer mentions may take to arrive from its meter, before it is fetched.
     pub fetch_delay_ms: u64,

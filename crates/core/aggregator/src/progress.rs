@@ -36,8 +36,8 @@ pub struct Counters {
     pub fetched: u64,
     /// Admitted reports whose signatures did not verify.
     pub forged: u64,
-    /// Range proofs checked here, and not taken on the word of other passers.
-    pub proofs_checked: u64,
+    /// Signatures checked here, and not taken on the word of other passers.
+    pub signatures_checked: u64,
     /// Reports with a bad proof or share.
     pub invalid: u64,
     /// Reports that have a quorum of passes.

@@ -1,7 +1,7 @@
 //! Who this worker is, and whom it serves.
 
 use crate::{Keyring, Peer};
-use gridsum_crypto::{Scalar, Share, ShareKey};
+use gridsum_crypto::dealing::{MeterKeys, Submission, Verifier};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::committee::{Committee, CommitteeError};
 use gridsum_protocol::keys::OperatorSecrets;
@@ -26,10 +26,11 @@ pub struct Seat {
     pub keyring: Keyring,
     /// In an overlap, a seat for the rows that have been replaced and still count. A meter has one place for both.
     pub former: Option<Arc<Seat>>,
-    share_key: ShareKey,
+    /// Checks reports, and takes this operator's shares of them.
+    pub verifier: Verifier,
 }
 
-/// A slice of the roster without its exchange keys. The [`Keyring`] has those, for as long as it needs them.
+/// A slice of the roster without its exchange keys. The [`Keyring`] has those.
 pub type ServedRoster = SliceRoster<ServedMeter>;
 
 impl Seat {
@@ -57,16 +58,8 @@ impl Seat {
         }
         let (roster, exchange_keys) = roster.split_off_exchange_keys();
         let (roster, keyring) = (Arc::new(roster), Keyring::new(exchange_keys));
-        let share_key = ShareKey::new(committee.threshold(), operator);
-        Ok(Self {
-            committee,
-            me: Peer { operator, slice },
-            secrets,
-            roster,
-            keyring,
-            former: None,
-            share_key,
-        })
+        let verifier = Verifier::new(committee.threshold(), committee.keyset(), operator);
+        Ok(Self { committee, me: Peer { operator, slice }, secrets, roster, keyring, former: None, verifier })
     }
 
     /// Lets the rows count that [`SliceRoster::replaced_in`] has found.
@@ -145,12 +138,12 @@ impl Seat {
         self.former_row(slot).into_iter().for_each(|(former, slot)| former.warm(slot));
     }
 
-    /// This operator's share of a report. `None` if the dealing is malformed.
-    pub(crate) fn extract(&self, slot: Slot, header: &Header) -> Option<Share> {
-        if header.commitments.len() != self.threshold().witnesses() {
-            return None;
-        }
-        let offset = Option::from(Scalar::from_canonical_bytes(header.offset))?;
-        Some(self.share_key.share(self.keyring.pads(self, slot)?, header.interval, &header.nonce, offset))
+    /// A signed report, with the keys and pads of the row in this slot. `None` if its exchange key is no group element.
+    pub fn submission<'a>(&'a self, slot: Slot, report: &'a Report) -> Option<Submission<'a>> {
+        let keys = MeterKeys {
+            signing: self.roster.meter(slot).signing_key,
+            exchange: self.keyring.exchange_key(slot),
+        };
+        Some(Submission { dealing: report.dealing(), keys, pads: self.keyring.pads(self, slot)? })
     }
 }

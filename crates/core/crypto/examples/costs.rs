@@ -6,12 +6,12 @@
 #![allow(clippy::unwrap_used)]
 
 use cpu_time::ThreadTime;
-use ed25519_dalek::{Signer, Verifier};
-use gridsum_crypto::check::{self, Item, Outlook};
+use ed25519_dalek::{Signer, Verifier as _};
+use gridsum_crypto::check::{self, Item};
+use gridsum_crypto::dealing::{Dealing, MeterKeys, Part, Prover, Submission, Verifier, Width, Witness};
 use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, operator_pads};
-use gridsum_crypto::range::{Statement, Width};
 use gridsum_crypto::schnorr::{self, Claim, SigningKey};
-use gridsum_crypto::{Commitments, Engine, Hash, Operator, Share, ShareKey, Threshold, deal, hash};
+use gridsum_crypto::{Commitments, Engine, Hash, Operator, Point, Threshold, hash};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 use std::hint::black_box;
@@ -32,81 +32,69 @@ fn main() {
     let (meter_key, pads) = (meter.public(), keys.pads(&KEYSET, 1, &meter));
     let my_pads = operator_pads(&KEYSET, 1, &meter_key, &held).unwrap();
 
-    let nonce = |i: usize| (i as u128).to_le_bytes();
-    let deal = |i: usize| deal(threshold, &pads, 0, &nonce(i), (i as u64).into());
-    let dealings: Vec<_> = (0..READINGS).map(deal).collect();
-    let context = |i: usize| hash("costs", &[&nonce(i)]);
-    let statement = |i: usize| Statement {
-        width: Width::Bits16,
-        context: context(i),
-        commitment: dealings[i].commitments[0],
+    let row_keys = MeterKeys { signing: signer.public(), exchange: meter_key };
+    let prover = Prover { threshold, keyset: &KEYSET, keys: &row_keys, seed: &[2; 32], pads: &pads };
+    // A bad proof is found at no cost. Bad commitments under a good proof are the hardest kind to find.
+    let deal = |i: usize, is_bad: bool| {
+        let mut draft = prover.begin(&[0; 22], Width::Bits16, &(i as u128).to_le_bytes());
+        draft.part_mut(Part::Commitments).rotate_left(32 * usize::from(is_bad));
+        draft.finish(&[Witness::find(i as u16)]);
+        Dealing::parse(draft.sign(|_| [0; 64]).to_vec(), Width::Bits16).unwrap()
     };
-    let prove =
-        |i: usize| statement(i).prove(i as u64, &dealings[i].opening.blinding, &context(i).0).unwrap();
+    let digest = |i: usize| hash("costs", &[&i.to_le_bytes()]);
     let sign =
-        |i| Claim { key: signer.public(), digest: context(i), signature: signer.sign(&KEYSET, &context(i)) };
-    let share_key = ShareKey::new(threshold, ME);
-    let share = |i: usize| share_key.share(&my_pads, 0, &nonce(i), dealings[i].offset);
-    let decode = |i: usize| Commitments::decode(&dealings[i].commitments).unwrap();
+        |i| Claim { key: signer.public(), digest: digest(i), signature: signer.sign(&KEYSET, &digest(i)) };
 
     println!("engine: {}", Engine::fastest().name());
     println!("{:52} {:>8} {:>7}", format!("for one reading, in batches of {batch}"), "µs", "units");
     row("the unit: one ed25519-dalek verification", 200, || _ = unit());
     row("meter: pads, once an epoch", 50, || each(50, |_| keys.pads(&KEYSET, 1, &meter)));
-    row("meter: deal and commit", 100, || each(100, deal));
-    row("meter: prove 16 bits", 20, || each(20, prove));
+    row("meter: deal and prove 16 bits, once", 100, || {
+        each(100, |i| prover.deal(&[0; 22], Width::Bits16, i as u32))
+    });
     row("meter: sign", 200, || each(200, sign));
     row("operator: pads, once an epoch", 50, || each(50, |_| operator_pads(&KEYSET, 1, &meter_key, &held)));
 
     let claims: Vec<_> = (0..READINGS).map(sign).collect();
-    let shares: Vec<_> = (0..READINGS).map(share).collect();
-    let commitments: Vec<_> = (0..READINGS).map(decode).collect();
-    let proofs: Vec<_> = (0..READINGS).map(|i| (statement(i), prove(i))).collect();
-    let points: Vec<_> = dealings.iter().map(|dealing| &dealing.commitments[..]).collect();
-    let common = row("operator: signature", READINGS, || {
+    let signature = row("operator: signature", READINGS, || {
         claims
             .chunks(batch)
             .for_each(|claims| assert!(!schnorr::verify_all(&KEYSET, claims, rng).contains(&false)));
-    }) + row("operator: take its share", READINGS, || each(READINGS, share))
-        + row("operator: decode commitments", READINGS, || {
-            points.chunks(batch).for_each(|points| drop(black_box(Commitments::decode_all(points))));
-        });
-
+    });
     let forged: Vec<_> = claims.iter().map(|&claim| Claim { digest: KEYSET, ..claim }).collect();
     row("operator: signature, all bad", READINGS, || {
         forged.chunks(batch).for_each(|claims| drop(black_box(schnorr::verify_all(&KEYSET, claims, rng))));
     });
 
-    // Half of the bad reports have a bad share, and half a bad proof, both of the kind that is hardest to find.
-    let wrong_share = Share::default();
-    let mut check = |with_proofs: bool, bad_percent: u32| {
-        let item = |i: usize| {
-            let (mut share, mut statement) = (&shares[i], proofs[i].0);
-            match rng.next_u32() % 200 {
-                draw if draw < bad_percent => share = &wrong_share,
-                draw if draw < 2 * bad_percent => statement.context = KEYSET,
-                _ => {}
-            }
-            Item {
-                share,
-                commitments: &commitments[i],
-                proof: with_proofs.then_some((statement, &proofs[i].1[..])),
-            }
-        };
-        let items: Vec<_> = (0..READINGS).map(item).collect();
-        let outlook = Outlook::after(100, bad_percent.into());
-        let good = items
-            .chunks(batch)
-            .flat_map(|items| check::dealings(ME, items, outlook, rng))
-            .filter(|&good| good);
-        assert!(good.count() == READINGS || bad_percent > 0);
+    let dealings: Vec<_> = (0..READINGS).map(|i| [false, true].map(|is_bad| deal(i, is_bad))).collect();
+    let verifier = Verifier::new(threshold, KEYSET, ME);
+    let submit = |i: usize, is_bad: bool| Submission {
+        dealing: dealings[i][usize::from(is_bad)].borrowed(),
+        keys: row_keys,
+        pads: &my_pads,
     };
+    let good: Vec<_> = (0..READINGS).map(|i| submit(i, false)).collect();
+    let dealt: Vec<_> = verifier.extract_all(&good).into_iter().flatten().collect();
+    let points: Vec<_> = dealt.iter().map(|(_, commitments)| commitments.encode(3)).collect();
+    let points: Vec<&[Point]> = points.iter().map(Vec::as_slice).collect();
+    let items: Vec<_> = dealt.iter().map(|(share, commitments)| Item { share, commitments }).collect();
+    row("operator: decode commitments", READINGS, || {
+        points.chunks(batch).for_each(|points| drop(black_box(Commitments::decode_all(points))));
+    });
+    row("operator: the same, with its share and the proof", READINGS, || {
+        good.chunks(batch).for_each(|good| drop(black_box(verifier.extract_all(good))));
+    });
+    row("operator: hold the share to the commitments", READINGS, || {
+        items.chunks(batch).for_each(|items| assert!(!check::shares(ME, items, rng).contains(&false)));
+    });
     for (bad_percent, case) in [(0, "all good"), (1, "1% bad"), (10, "10% bad"), (100, "all bad")] {
-        let without = row(&format!("operator: check share, {case}"), READINGS, || check(false, bad_percent));
-        let with =
-            row(&format!("operator: check share and proof, {case}"), READINGS, || check(true, bad_percent));
-        let total = common + (3.0 * with + 4.0 * without) / 7.0;
-        println!("{:52} {:8} {total:7.3}", format!("OPERATOR, 3 proofs in 7, {case}"), "");
+        let reports: Vec<_> = (0..READINGS).map(|i| submit(i, rng.next_u32() % 100 < bad_percent)).collect();
+        let check = row(&format!("operator: all but the signature, {case}"), READINGS, || {
+            let good = reports.chunks(batch).flat_map(|reports| verifier.check_all(reports, rng)).flatten();
+            assert!(good.count() == READINGS || bad_percent > 0);
+        });
+        let total = check + 3.0 * signature / 7.0;
+        println!("{:52} {:8} {total:7.3}", format!("OPERATOR, 3 signatures in 7, {case}"), "");
     }
 }
 

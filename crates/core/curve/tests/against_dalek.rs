@@ -190,9 +190,8 @@ fn factors_are_scalars() {
     assert!(Factor::decode(&order).is_none() && Factor::decode(&[0xff; 32]).is_none());
     for (x, y) in awkward_scalars().into_iter().zip(random_scalars()) {
         let (a, b) = (factor(&x), factor(&y));
-        let mut inverses = [b, b.square(), Factor::ONE];
-        Factor::invert_all(&mut inverses);
-        let ours = [a + b, a - b, a * b, -a, a.invert(), inverses[0], inverses[1], inverses[2]];
+        let ours =
+            [a + b, a - b, a * b, -a, a.invert(), b.invert(), b.square().invert(), Factor::ONE.invert()];
         let theirs = [x + y, x - y, x * y, -x, x.invert(), y.invert(), (y * y).invert(), Scalar::ONE];
         assert_eq!(ours.map(Factor::to_bytes), theirs.map(|scalar| scalar.to_bytes()));
     }

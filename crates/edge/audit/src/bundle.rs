@@ -1,8 +1,8 @@
 //! A bundle: one interval's public data in one file, to audit after the operators have pruned it.
 //!
-//! The file is [`MAGIC`], a version byte, then sections, each a 64-bit little-endian length and that many bytes
-//! of Borsh: the first committee file, the adoptions, the publication and the first roster, and then for each slice its
-//! list, any number of runs of stubs, an empty run, and its evidence. It needs no checksum, because
+//! The file is [`MAGIC`], a version byte, then sections, each a 64-bit little-endian length and that many bytes:
+//! the first committee file, the adoptions, the publication and the first roster, and then for each slice its
+//! list, any number of runs of stubs, an empty run, and its evidence. All but the runs are Borsh. It needs no checksum, because
 //! the audit checks all of it against the committee's signatures.
 
 use crate::{Audit, Claims, EvidenceError};
@@ -11,8 +11,8 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::list::Listed;
-use gridsum_protocol::report::Stub;
 use gridsum_protocol::slice_roster::{self, ScanError};
+use gridsum_protocol::stub::{self, Stub};
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::wire;
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -21,7 +21,9 @@ use std::sync::Arc;
 /// How every bundle starts.
 pub const MAGIC: &[u8; 15] = b"gridsum bundle\n";
 /// The version of the layout.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
+/// This one is read too. It has a 32-bit count before each run of stubs.
+const VERSION_COUNTED: u8 = 3;
 
 /// Audits a bundle against its own committee or an earlier one, holding one slice at a time.
 pub fn audit(
@@ -31,11 +33,11 @@ pub fn audit(
 ) -> Result<Audit, BundleError> {
     let mut start = Vec::new();
     input.by_ref().take(MAGIC.len() as u64 + 1).read_to_end(&mut start)?;
-    match start.strip_prefix(MAGIC) {
-        Some([VERSION]) => {}
+    let version = match start.strip_prefix(MAGIC) {
+        Some(&[version @ (VERSION | VERSION_COUNTED)]) => version,
         Some([other]) => return Err(BundleError::Version(*other)),
         _ => return Err(BundleError::NotABundle),
-    }
+    };
     let first =
         Committee::new(read(&mut input, "committee")?).map_err(|error| damaged("committee", error))?;
     if first.terms().epoch > 0 {
@@ -86,7 +88,7 @@ pub fn audit(
         slice.allow_former_rows(&history, input.by_ref().take(roster_bytes)).map_err(unusable)?;
         input.seek(SeekFrom::Start(reports_start))?;
         loop {
-            let stubs: Vec<Stub> = read(&mut input, "reports")?;
+            let stubs = read_stubs(&mut input, version)?;
             if stubs.is_empty() {
                 break;
             }
@@ -132,16 +134,21 @@ impl<W: Write> Writer<W> {
         self.write(list)
     }
 
-    /// Writes one run of stubs.
+    /// Writes one run of stubs, which are of one wire format.
     pub fn add_stubs(&mut self, stubs: &[&Stub]) -> io::Result<()> {
-        if stubs.is_empty() { Ok(()) } else { self.write(stubs) }
+        if stubs.is_empty() { Ok(()) } else { self.write_section(&stub::encode_run(stubs.iter().copied())) }
     }
 
     /// Ends the slice, with the evidence that concerns it. After the last, the bundle is whole.
     pub fn end_slice(&mut self, evidence: &[Evidence]) -> io::Result<()> {
-        self.write(&Vec::<Stub>::new())?;
+        self.write_section(&[])?;
         self.write(evidence)?;
         self.0.flush()
+    }
+
+    fn write_section(&mut self, bytes: &[u8]) -> io::Result<()> {
+        (bytes.len() as u64).serialize(&mut self.0)?;
+        self.0.write_all(bytes)
     }
 
     fn write(&mut self, value: &(impl BorshSerialize + ?Sized)) -> io::Result<()> {
@@ -177,13 +184,29 @@ pub enum BundleError {
     Io(#[from] io::Error),
 }
 
-/// The vector grows as bytes arrive, so a false length cannot choose an allocation.
 fn read<T: BorshDeserialize>(input: &mut impl Read, name: &'static str) -> Result<T, BundleError> {
+    wire::decode(&section(input, name)?).map_err(|error| damaged(name, error))
+}
+
+fn read_stubs(input: &mut impl Read, version: u8) -> Result<Vec<Stub>, BundleError> {
+    let bytes = section(input, "reports")?;
+    let (mut run, unreadable) = (&bytes[..], |error| damaged("reports", error));
+    let count =
+        (version == VERSION_COUNTED).then(|| wire::take::<u32>(&mut run)).transpose().map_err(unreadable)?;
+    let stubs = stub::decode_run(run).map_err(unreadable)?;
+    if count.is_some_and(|count| count as usize != stubs.len()) {
+        return Err(damaged("reports", "their count is wrong"));
+    }
+    Ok(stubs)
+}
+
+/// The vector grows as bytes arrive, so a false length cannot choose an allocation.
+fn section(input: &mut impl Read, name: &'static str) -> Result<Vec<u8>, BundleError> {
     let (length, mut bytes) = (length(input, name)?, Vec::new());
     if (input.take(length).read_to_end(&mut bytes)? as u64) < length {
         return Err(damaged(name, "the file ends early"));
     }
-    wire::decode(&bytes).map_err(|error| damaged(name, error))
+    Ok(bytes)
 }
 
 fn length(input: &mut impl Read, name: &'static str) -> Result<u64, BundleError> {

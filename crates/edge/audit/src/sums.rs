@@ -9,13 +9,15 @@ use gridsum_protocol::totals::{Outcome, Publication, Statement};
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sum {
     pub commitment: RistrettoPoint,
+    /// The sum of their offsets `d`, of 80 bits each, by which their values exceed what that commits to.
+    pub offset: u128,
     /// What their meters added to their readings. The roster's size keeps it far inside 64 bits.
     pub shift: i64,
 }
 
 impl Sum {
     fn opens_to(&self, wh: i64, blinding: [u8; 32]) -> bool {
-        let value = scalar_from_i64(wh) + scalar_from_i64(self.shift);
+        let value = scalar_from_i64(wh) + scalar_from_i64(self.shift) - Scalar::from(self.offset);
         let blinding: Option<Scalar> = Scalar::from_canonical_bytes(blinding).into();
         blinding.is_some_and(|blinding| commit(&value, &blinding) == self.commitment)
     }
@@ -25,7 +27,11 @@ impl std::ops::Add for Sum {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
-        Self { commitment: self.commitment + other.commitment, shift: self.shift + other.shift }
+        Self {
+            commitment: self.commitment + other.commitment,
+            offset: self.offset + other.offset,
+            shift: self.shift + other.shift,
+        }
     }
 }
 

@@ -188,3 +188,24 @@ pub enum Refusal {
     #[error("the processor or the memory made a mistake in a report; replace the device if this recurs")]
     Glitch,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Trap 4 of `docs/range-proof.md`.
+    #[test]
+    fn a_glitch_in_any_byte_of_either_run_releases_no_report() {
+        let release = |runs: [Vec<u8>; 2]| {
+            let mut runs = runs.into_iter();
+            twice(&mut || Ok(runs.next().unwrap().into()))
+        };
+        let report = alloc::vec![7; 342];
+        for (run, place) in (0..2).flat_map(|run| (0..report.len()).map(move |place| (run, place))) {
+            let mut runs = [report.clone(), report.clone()];
+            runs[run][place] ^= 1;
+            assert_eq!(release(runs), Err(Refusal::Glitch));
+        }
+        assert_eq!(release([report.clone(), report.clone()]), Ok(report));
+    }
+}

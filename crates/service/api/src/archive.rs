@@ -62,7 +62,7 @@ pub trait Archive: Send + Sync + 'static {
     /// The Merkle leaves of this slice's part of the district whose statement has this position.
     fn leaves(&self, interval: Interval, district: usize) -> Result<Vec<Hash>, Missing>;
 
-    /// The encoded stub of every report on this slice's list, back to back, in any order.
+    /// A run of the stubs of all reports on this slice's list, in any order.
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing>;
 
     /// Those of these intervals about which this worker holds evidence. It does not block.

@@ -129,7 +129,7 @@ pub async fn entries(service: Service, Path(at): Path<At>) -> Result<Response, P
 /// The reports on this worker's list, without their range proofs
 #[utoipa::path(
     get, path = "/v1/intervals/{interval}/stubs", tag = "audit", params(At),
-    responses((status = OK, description = "Stubs back to back, in any order.", content_type = "application/octet-stream")),
+    responses((status = OK, description = "A run of stubs, in any order.", content_type = "application/octet-stream")),
 )]
 pub async fn stubs(service: Service, Path(at): Path<At>) -> Result<Response, Problem> {
     let at = at.written(&service, LongFile::Stubs).await?;

@@ -149,7 +149,7 @@ impl Default for AccessSettings {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Retention {
-    /// The stubs of reports, which an audit needs: 150 bytes for each meter and interval.
+    /// The stubs of reports, which an audit needs: 160 bytes for each meter and interval.
     pub reports: u64,
     /// Inclusion lists, which answer meters that ask late: 52 bytes for each meter and interval.
     pub lists: u64,

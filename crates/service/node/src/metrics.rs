@@ -248,7 +248,7 @@ fn named(counters: &Counters) -> impl Iterator<Item = (&'static str, u64)> + use
         ("admitted", counters.admitted),
         ("fetched", counters.fetched),
         ("forged", counters.forged),
-        ("proof_checked", counters.proofs_checked),
+        ("signature_checked", counters.signatures_checked),
         ("invalid", counters.invalid),
         ("certified", counters.certified),
         ("conflict", counters.conflicts),

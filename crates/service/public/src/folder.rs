@@ -36,7 +36,7 @@ pub enum Item {
     Totals(Interval),
     /// An interval's inclusion list, which [`Folder::list`] opens.
     List(Interval),
-    /// The stubs of the reports on that list, back to back.
+    /// The stubs of the reports on that list, as one run.
     Stubs(Interval),
     /// The versioned evidence about an interval.
     Evidence(Interval),

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use gridsum_client::now_ms;
 use gridsum_crypto::schnorr::SigningKey;
+use gridsum_fixtures::{blank, signed_by};
 use gridsum_meter::{Dealer, Recipient};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::rehearsal::LAB_TOKEN;
@@ -16,7 +17,7 @@ use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::ticket::{Ticket, TicketKey};
 use gridsum_protocol::upload::{UPLOAD_BYTES_MAX, UPLOAD_REPORTS_MAX, Upload};
-use gridsum_protocol::{MeterId, Operator, OperatorSet, wire};
+use gridsum_protocol::{MeterId, Operator, OperatorSet};
 use rand::seq::IndexedRandom;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -141,24 +142,18 @@ impl Flood {
             )
         };
         let (model, key, ticket_keys) = &self.model;
-        let header = || Header { interval, nonce: rand::random(), ..model.header().clone() };
+        let header = Header { interval, ..*model.header() };
+        let blank = |header| Bytes::from(blank(&header, &rand::random(), self.committee.threshold()));
         let noise = |length| Bytes::from_iter(rand::random_iter().take(length));
         Ok(match (self.junk, rand::random_range(0..3)) {
             (Junk::Signed, _) => {
-                let sign = |_| Report::sign(header(), model.proof(), key, &self.committee.keyset());
+                let sign = |_| signed_by(&Report::decode(blank(header))?, key, &self.committee.keyset());
                 let reports: Vec<_> = (0..256).map(sign).collect::<Result<_, _>>()?;
                 let ticket = |report: &Report| ticket_keys[victim.index()].ticket(&report.id(), 0);
                 post(&Upload::encode(interval, false, reports.iter().map(|it| (&it.bytes()[..], ticket(it)))))
             }
             (Junk::Forged, size) => {
-                let forge = |&(meter, class): &(MeterId, Class)| {
-                    let mut bytes = wire::encode_versioned(&(
-                        Header { meter, class, ..header() },
-                        model.stub().signature,
-                    ));
-                    bytes.resize(bytes.len() + class.width().proof_bytes(), 0);
-                    Bytes::from(bytes)
-                };
+                let forge = |&(meter, class): &(MeterId, Class)| blank(Header { meter, class, ..header });
                 let victims = (0..[30, 60, 1000][size]).filter_map(|_| self.meters.choose(&mut rand::rng()));
                 post(&upload(victims.map(forge).collect()))
             }

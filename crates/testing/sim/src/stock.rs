@@ -7,8 +7,9 @@ use crate::town::{
     self, DISTRICTS, FILLERS_FROM, LEAVER, METERS, MOVER, NEWCOMER, SILENT, SILENT_LEAVERS, Term,
 };
 use gridsum_aggregator::{Peer, Seat};
-use gridsum_crypto::{Scalar, Share, ShareKey};
-use gridsum_fixtures::{Flaw, Keys, Reading, Signed};
+use gridsum_crypto::Share;
+use gridsum_crypto::dealing::Part;
+use gridsum_fixtures::{Flaw, Keys, Reading, Signed, altered};
 use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::SigningKey;
@@ -19,6 +20,8 @@ use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, Slice, Threshold, wire};
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -70,6 +73,8 @@ pub(crate) enum Kind {
     Unsigned,
     /// The honest report as a `phantom` liar damages it, with good tickets.
     Damaged,
+    /// Far out of range, with a proof that holds for these `f` operators. Its commitments fit every share.
+    Aimed(OperatorSet),
 }
 
 impl Kind {
@@ -89,6 +94,8 @@ pub(crate) struct Made {
     pub wh: i64,
     /// By operator.
     pub shares: Vec<Share>,
+    /// The operators for whom both its proof and its commitments hold.
+    pub fits: OperatorSet,
 }
 
 impl Stock {
@@ -212,6 +219,7 @@ impl Stock {
         let dice = wire::digest("gridsum/1 simulated reading", &(interval, meter, format!("{kind:?}"))).0;
         let wh = match kind {
             Kind::OutOfRange => class.range().end() + 1 + i64::from(dice[0]),
+            Kind::Aimed(_) => 1_000_000_000_000 + i64::from(dice[0]),
             _ => i64::from(i32::from_le_bytes([dice[0], dice[1], dice[2], dice[3]])) % class.shift(),
         };
         let spared = threshold.coalitions().cycle().nth(dice[4].into()).unwrap_or_default();
@@ -221,39 +229,35 @@ impl Stock {
                 Flaw::BadShare(threshold.operators().filter(|it| *it != operator).collect())
             }
             Kind::Forged => Flaw::Forged,
+            Kind::Aimed(dupes) => Flaw::Aimed(dupes),
             _ => Flaw::None,
         };
         let signed =
             self.epochs[self.addressed(interval)].maker.signed(&Reading { meter, class, interval, wh, flaw });
         let signed = signed.expect("the maker makes every kind of report");
         let report = Report::decode(signed.parcel.report().clone()).expect("a parcel holds a report");
-        let shares = threshold.operators().map(|operator| self.share(operator, &report)).collect();
-        Made { report, signed, wh, shares }
+        self.reveal(report, signed, wh)
     }
 
     fn spoil(&self, pick: Pick) -> Made {
         let Made { report, signed: Signed { keys, .. }, wh, .. } =
             &*self.report(Pick { kind: Kind::Honest, ..pick });
-        let (mut bytes, signature) = (report.bytes().to_vec(), report.stub().signature);
-        let field = if pick.kind == Kind::Damaged { &report.header().nonce[..] } else { &signature[32..] };
-        let start = bytes.windows(field.len()).position(|bytes| bytes == field);
-        bytes[start.expect("a report holds its fields")] ^= 1;
-        let report = Report::decode(bytes.into()).expect("any bits will do there");
-        let shares = self
-            .committee(Term::First)
-            .threshold()
-            .operators()
-            .map(|operator| self.share(operator, &report))
-            .collect();
-        Made {
-            signed: Signed { parcel: Parcel::new(&report, keys), keys: keys.clone() },
-            report,
-            wh: *wh,
-            shares,
-        }
+        let (part, byte) = if pick.kind == Kind::Damaged { (Part::Nonce, 0) } else { (Part::Signature, 32) };
+        let report = altered(report, part, |bytes| bytes[byte] ^= 1).expect("any bits will do there");
+        let signed = Signed { parcel: Parcel::new(&report, keys), keys: keys.clone() };
+        self.reveal(report, signed, *wh)
     }
 
-    fn share(&self, operator: Operator, report: &Report) -> Share {
+    fn reveal(&self, report: Report, signed: Signed, wh: i64) -> Made {
+        let operators = self.committee(Term::First).threshold().operators();
+        let (shares, fits): (_, Vec<_>) =
+            operators.clone().map(|operator| self.share(operator, &report)).unzip();
+        let fits = operators.filter(|operator| fits[operator.index()]).collect();
+        Made { report, signed, wh, shares, fits }
+    }
+
+    /// An operator's share, and whether the report fits it.
+    fn share(&self, operator: Operator, report: &Report) -> (Share, bool) {
         let header = report.header();
         let peer = Peer { operator, slice: self.slice_of(header.meter) };
         let seat = match (header.epoch, header.meter) {
@@ -264,10 +268,11 @@ impl Stock {
             _ => self.seat(peer, Term::HandedOver),
         };
         let slot = seat.roster.slot(header.meter).expect("that roster has the meter");
-        seat.warm(slot);
-        let pads = seat.keyring.get(slot).unwrap_or_default();
-        let offset = Scalar::from_bytes_mod_order(header.offset);
-        ShareKey::new(seat.threshold(), operator).share(pads, header.interval, &header.nonce, offset)
+        let batch = [seat.submission(slot, report).expect("the meter's keys are sound")];
+        match seat.verifier.check_all(&batch, &mut ChaCha20Rng::from_seed(report.id().0)).remove(0) {
+            Some((share, _)) => (share, true),
+            None => (seat.verifier.extract_all(&batch).remove(0).expect("it is well formed").0, false),
+        }
     }
 }
 

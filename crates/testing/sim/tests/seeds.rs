@@ -2,7 +2,9 @@
 
 #![allow(clippy::unwrap_used)]
 
-use gridsum_sim::{ACCIDENT_SEEDS, HANDOVER_SEEDS, Plan, RELAY_SEEDS, STALL_SEEDS, campaign, run};
+use gridsum_sim::{
+    ACCIDENT_SEEDS, AIMED_SEEDS, HANDOVER_SEEDS, Plan, RELAY_SEEDS, STALL_SEEDS, campaign, run,
+};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -130,6 +132,11 @@ fn handovers_keep_every_promise_and_come_to_pass() {
 #[test]
 fn accidents_beside_liars_keep_every_promise_and_need_no_person() {
     play(ACCIDENTS, ACCIDENT_PATHS);
+}
+
+#[test]
+fn a_huge_reading_that_fits_f_honest_operators_is_not_counted_though_the_liars_pass_it() {
+    play(AIMED_SEEDS.start..AIMED_SEEDS.start + 16, &["lies.abet", "meter.invalid", "round.corrections"]);
 }
 
 #[test]

@@ -79,7 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 Flood::new(committee, keys, meters, junk)?.run(victims, args.connections, duration).await?;
             println!("Sent {} requests and {} MB.", volume.requests, volume.bytes / 1_000_000);
         } else {
-            let flood = DatagramFlood::new(committee, keys, meters, overheard)?;
+            let flood = DatagramFlood::new(committee, meters, overheard)?;
             let (fakes, rate) = (args.datagrams.clone(), args.rate.unwrap_or_default());
             let exchange =
                 tokio::task::spawn_blocking(move || flood.run(&fakes, victims, rate, duration)).await??;

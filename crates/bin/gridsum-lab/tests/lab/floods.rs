@@ -49,8 +49,7 @@ fn withstands_datagrams(fake: Fake) -> (u64, u64) {
     let overheard = Fleet::prepare(&scenario, Part::WHOLE, keys(7), None).unwrap();
     let running = Running::start_direct(&scenario);
     let meters = scenario.meters.iter().map(|meter| (meter.id, meter.class)).collect();
-    let flood =
-        DatagramFlood::new(running.testbed.committee().clone(), running.keys, meters, Some(overheard));
+    let flood = DatagramFlood::new(running.testbed.committee().clone(), meters, Some(overheard));
     let exchange = flood.unwrap().run(&[fake], EVERYONE, 2000, Duration::from_secs(4)).unwrap();
 
     let system = running.publication(0).statements.pop().unwrap();

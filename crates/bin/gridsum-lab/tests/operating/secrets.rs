@@ -6,8 +6,9 @@ use crate::support::{Guarded, expect, gridsum, town};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use gridsum_client::access::Access;
 use gridsum_client::now_ms;
+use gridsum_crypto::dealing::Part;
 use gridsum_crypto::pad::{ExchangeSecret, operator_pads};
-use gridsum_crypto::{Scalar, ShareKey};
+use gridsum_fixtures::{Flaw, Reading, flawed, opening, share};
 use gridsum_lab::keys::Keys;
 use gridsum_lab::testbed::Port;
 use gridsum_meter::{Dealer, Identity};
@@ -118,21 +119,21 @@ impl Search {
         self.site.client.access.ca_pem = Some(authorities);
     }
 
-    /// Meter 1 signs two readings, and meter 2 has the proof of another. Returns the interval, if it has a total.
+    /// Meter 1 signs two readings, and meter 2 has a bad proof. Returns the interval, if it has a total.
     fn burst(&mut self) -> Option<Interval> {
         let interval = self.site.committee.schedule().last_opened(now_ms())? + 1;
         let recipient = self.keys.recipient().unwrap();
         let mut reports = Vec::new();
         for (meter, wh) in (1..HOMES[0]).chain([1]).zip((1_200_000_007..).step_by(1_000_003)) {
             let dealer = Dealer::new(meter, CLASS, self.keys.meter(meter), &recipient);
-            let (header, dealing) = dealer.deal(interval, wh);
             let report = match meter {
-                2 => dealer.sign(header, dealer.report(interval, 0).unwrap().proof()).unwrap(),
+                2 => flawed(&dealer, &Reading { meter, class: CLASS, interval, wh, flaw: Flaw::BadProof })
+                    .unwrap(),
                 _ => dealer.report(interval, wh).unwrap(),
             };
             self.know_reading(wh);
-            self.needles.add_bytes("a blinding", &dealing.opening.to_bytes()[1]);
-            self.know_shares(&report);
+            self.needles.add_bytes("a blinding", &opening(&dealer, &report).unwrap().to_bytes()[1]);
+            self.know_shares(&dealer, &report);
             self.know_hidden_part(&report);
             reports.push(Parcel::new(&report, dealer.ticket_keys()));
         }
@@ -148,23 +149,23 @@ impl Search {
     }
 
     fn know_hidden_part(&mut self, report: &Report) {
-        let header = report.header();
-        self.needles.add_bytes("a nonce", &header.nonce);
-        self.needles.add_bytes("an offset", &header.offset);
-        self.needles.add_bytes("a share's commitment", &header.commitments[1].0);
-        self.needles.add_bytes("a range proof", report.proof());
+        let dealing = report.dealing();
+        self.needles.add_bytes("a nonce", dealing.part(Part::Nonce));
+        self.needles.add_bytes("the offsets", &dealing.part(Part::Offsets)[8..]);
+        self.needles.add_bytes("a share's commitment", &dealing.commitments()[1]);
+        for part in [Part::Norms, Part::Tag, Part::Claims] {
+            self.needles.add_bytes("a range proof", dealing.part(part));
+        }
     }
 
-    fn know_shares(&mut self, report: &Report) {
+    fn know_shares(&mut self, dealer: &Dealer, report: &Report) {
         let (header, threshold) = (report.header(), self.keys.threshold);
         let key = self.keys.meter(header.meter).enrolment(header.meter, CLASS).exchange_key;
-        let offset = Scalar::from_bytes_mod_order(header.offset);
         for (operator, secrets) in threshold.operators().zip(self.keys.operators()) {
             let pads = operator_pads(&self.site.committee.keyset(), header.meter, &key, &secrets.coalitions)
                 .unwrap();
             pads.iter().for_each(|pad| self.needles.add_bytes("a pad", &pad.0));
-            let share =
-                ShareKey::new(threshold, operator).share(&pads, header.interval, &header.nonce, offset);
+            let share = share(dealer, operator, report).unwrap();
             share.to_bytes().iter().for_each(|half| self.needles.add_bytes("a share", half));
         }
     }

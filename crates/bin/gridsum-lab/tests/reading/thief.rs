@@ -3,13 +3,13 @@
 use crate::support::{Running, expect, town};
 use crate::{DISTRICTS, command, receipt};
 use gridsum_client::access::Access;
+use gridsum_crypto::dealing::{Header, MeterKeys, Nonce, Part, Prover, Witness};
 use gridsum_crypto::pad::{Pad, operator_pads};
-use gridsum_crypto::{Nonce, Point, deal, scalar_from_i64};
 use gridsum_meter::Dealer;
 use gridsum_protocol::evidence::{Accusation, Evidence};
-use gridsum_protocol::report::Report;
+use gridsum_protocol::report::{Report, Stub};
 use gridsum_protocol::roster::Class;
-use gridsum_protocol::{MeterId, Threshold, wire};
+use gridsum_protocol::{Hash, MeterId, Threshold};
 use rayon::prelude::*;
 use serde_json::Value;
 use std::collections::BTreeSet;
@@ -41,18 +41,20 @@ fn all_seven_keys_open_nothing_that_is_published() {
     drop(running);
     let published = excerpts(&loot);
     for (wh, report) in READINGS.into_iter().zip(reports) {
-        let commitment = report.stub().commitment;
-        assert!(!thief.confirms(wh, commitment, &published));
+        let stub = (report.header().to_bytes(), report.stub());
+        assert!(!thief.confirms(wh, &stub, &published));
         assert!(hidden_fields(&report).iter().all(|field| !published.contains(&field[..16])));
 
-        // The attack is sound: with the whole header, which a stub of version 1 had, it tells the reading from another.
-        let header = excerpts(&[wire::encode(report.header())]);
-        assert!(thief.confirms(wh, commitment, &header) && !thief.confirms(wh + 1, commitment, &header));
+        // The attack is sound: with the start of the report itself, it tells the reading from another.
+        let header = excerpts(&[report.bytes()[..64].to_vec()]);
+        assert!(thief.confirms(wh, &stub, &header) && !thief.confirms(wh + 1, &stub, &header));
     }
 }
 
 struct Thief {
     threshold: Threshold,
+    keyset: Hash,
+    keys: MeterKeys,
     pads: Vec<Pad>,
 }
 
@@ -62,16 +64,26 @@ impl Thief {
         let stolen: Vec<_> = keys.operators().iter().flat_map(|secrets| secrets.coalitions.clone()).collect();
         let secret = |coalition| stolen.iter().find(|(set, _)| *set == coalition).unwrap().clone();
         let secrets: Vec<_> = threshold.coalitions().map(secret).collect();
-        let enrolled_key = keys.meter(VICTIM).enrolment(VICTIM, Class::Household).exchange_key;
-        Self { threshold, pads: operator_pads(&keys.keyset(), VICTIM, &enrolled_key, &secrets).unwrap() }
+        let (row, keyset) = (keys.meter(VICTIM).enrolment(VICTIM, Class::Household), keys.keyset());
+        let pads = operator_pads(&keyset, VICTIM, &row.exchange_key, &secrets).unwrap();
+        Self {
+            threshold,
+            keyset,
+            keys: MeterKeys { signing: row.signing_key, exchange: row.exchange_key },
+            pads,
+        }
     }
 
-    /// Deals the guess as the meter would have, with each candidate as the nonce.
-    fn confirms(&self, wh: i64, commitment: Point, nonces: &BTreeSet<Nonce>) -> bool {
-        let value = scalar_from_i64(wh + Class::Household.shift());
-        nonces
-            .par_iter()
-            .any(|nonce| deal(self.threshold, &self.pads, 0, nonce, value).commitments[0] == commitment)
+    /// Deals the guess as the meter would have, with each candidate as the nonce, and looks for the stub's offset.
+    fn confirms(&self, wh: i64, (header, stub): &(Header, Stub), nonces: &BTreeSet<Nonce>) -> bool {
+        let Self { threshold, keyset, keys, pads } = self;
+        let prover = Prover { threshold: *threshold, keyset, keys, seed: &[0; 32], pads };
+        let witnesses = [Witness::find((wh + stub.class.shift()) as u16)];
+        nonces.par_iter().any(|nonce| {
+            let mut draft = prover.begin(header, stub.class.width(), nonce);
+            draft.finish(&witnesses);
+            draft.part_mut(Part::Offsets)[..8] == stub.offset().to_le_bytes()[..8]
+        })
     }
 }
 
@@ -131,11 +143,10 @@ fn excerpts(documents: &[Vec<u8>]) -> BTreeSet<Nonce> {
 }
 
 fn hidden_fields(report: &Report) -> Vec<&[u8]> {
-    let header = report.header();
-    let commitments = header.commitments[1..].iter().map(|point| &point.0[..]);
-    [&header.nonce[..], &header.offset]
+    let place = |part| report.dealing().place(part);
+    let after_the_first_commitment = place(Part::Commitments).start + 32..place(Part::Claims).end;
+    [place(Part::Nonce), after_the_first_commitment]
         .into_iter()
-        .chain(commitments)
-        .chain(report.proof()[1..].chunks(32))
+        .flat_map(|it| report.bytes()[it].chunks(16))
         .collect()
 }

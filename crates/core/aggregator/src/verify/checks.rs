@@ -1,20 +1,18 @@
-//! The cryptographic checks on a batch of reports: their signatures, this operator's shares, and their range proofs.
+//! The cryptographic checks on a batch of reports: first their signatures, then their range proofs and this operator's
+//! shares.
 
 use crate::totals::{Accumulator, Sum};
 use crate::{Key, Located, Seat};
-use gridsum_crypto::check::{self, Outlook};
+use gridsum_crypto::dealing::Submission;
 use gridsum_crypto::{Commitments, Share, scalar_from_i64, schnorr};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use rand_chacha::ChaCha20Rng;
 
-/// A batch of reports to verify. Every share is checked, and so is every signature that is not yet known to be good.
+/// A batch of reports to verify. Every proof and share is checked, and so is every signature that is not yet known to be
+/// good.
 pub(crate) struct Checks {
     pub reports: Vec<Located>,
-    /// Whether their range proofs are to be checked too.
-    pub proofs: bool,
-    /// How likely the batch is to hold bad reports, going by those so far. It affects only how the checks are batched.
-    pub outlook: Outlook,
 }
 
 /// The result of verifying one report.
@@ -47,32 +45,16 @@ impl Checks {
     ) -> Vec<(Key, Finding)> {
         let (signed, forged) = partition_signed(seat, loaded, rng);
         let mut findings: Vec<_> = forged.iter().map(|(located, _)| (located.key, Finding::Forged)).collect();
-        for ((key, sum), (located, _)) in self.good_sums(seat, &signed, rng).iter().zip(&signed) {
+        // Passes vouch for the signature alone. A value out of range can be made to fit `f` honest operators, so no
+        // count of them short of a quorum says anything about the proof.
+        let sums = sums(seat, &signed, |batch| seat.verifier.check_all(batch, rng));
+        for ((key, sum), (located, _)) in sums.iter().zip(&signed) {
             findings.push((*key, if sum.is_some() { Finding::Good } else { Finding::Bad }));
             if let Some(sum) = sum {
                 accumulator[seat.roster.district_of(located.entry.slot)] += sum;
             }
         }
         findings
-    }
-
-    /// Checks the shares, and the proofs if they are asked for. Returns what each report adds to the sums, or `None`
-    /// for a bad one.
-    fn good_sums(&self, seat: &Seat, reports: &[Loaded], rng: &mut ChaCha20Rng) -> Vec<(Key, Option<Sum>)> {
-        let mut sums = sums_as_dealt(seat, reports);
-        let keyset = seat.committee.keyset();
-        let items = sums.iter().zip(reports).filter_map(|((_, sum), (_, report))| {
-            let Sum { share, commitments } = sum.as_ref()?;
-            let proof = self.proofs.then(|| (report.header().range_statement(&keyset), report.proof()));
-            Some(check::Item { share, commitments, proof })
-        });
-        let good = check::dealings(seat.me.operator, &items.collect::<Vec<_>>(), self.outlook, rng);
-        for ((_, sum), good) in sums.iter_mut().filter(|(_, sum)| sum.is_some()).zip(good) {
-            if !good {
-                *sum = None;
-            }
-        }
-        shift_to_enrolled_classes(seat, reports, sums)
     }
 }
 
@@ -102,36 +84,34 @@ pub(crate) fn authenticate<'a>(
     signed.into_iter().zip(fits).map(|(signed, fits)| signed && fits).collect()
 }
 
-/// Derives this operator's share of each report, and decodes its commitments. The share is not checked against them. A
-/// malformed report gives `None`.
+/// Derives this operator's share of each report, and decodes its commitments, with no check. So each report must be listed,
+/// or have this operator's pass. A malformed report gives `None`.
 pub(crate) fn extract_sums(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
-    shift_to_enrolled_classes(seat, reports, sums_as_dealt(seat, reports))
+    sums(seat, reports, |batch| seat.verifier.extract_all(batch))
 }
 
-/// A total is opened less the shifts of the enrolled classes. So a report under a former class gets the difference added.
-fn shift_to_enrolled_classes(
+/// What each report adds to the sums, or `None` if `take` gives no share of it.
+fn sums(
     seat: &Seat,
     reports: &[Loaded],
-    mut sums: Vec<(Key, Option<Sum>)>,
+    take: impl FnOnce(&[Submission<'_>]) -> Vec<Option<(Share, Commitments)>>,
 ) -> Vec<(Key, Option<Sum>)> {
-    for ((_, sum), (located, report)) in sums.iter_mut().zip(reports).filter(|_| seat.former.is_some()) {
+    let submissions = reports.iter().enumerate().filter_map(|(index, (located, report))| {
+        let (seat, slot) = seat.row_of(located.entry.slot, report);
+        Some((index, seat.submission(slot, report)?))
+    });
+    let (indices, batch): (Vec<_>, Vec<_>) = submissions.unzip();
+    let mut sums: Vec<_> = reports.iter().map(|(located, _)| (located.key, None)).collect();
+    // Shares are cloned, and not moved, so that the vector is wiped.
+    for (index, dealt) in indices.into_iter().zip(&mut take(&batch)) {
+        let ((located, report), Some((share, commitments))) = (&reports[index], dealt) else { continue };
+        // A total is opened less the shifts of the enrolled classes. So a report under a former class gets the difference.
         let difference = seat.roster.meter(located.entry.slot).class.shift() - report.header().class.shift();
-        if let Some(sum) = sum.as_mut().filter(|_| difference != 0) {
-            let share = Share { value: scalar_from_i64(difference), ..Share::default() };
-            let commitments =
-                Commitments::decode(&[share.commitment().into()]).expect("it has just been encoded");
-            *sum += &Sum { share, commitments };
+        if difference != 0 {
+            share.value += scalar_from_i64(difference);
         }
+        let commitments = std::mem::take(commitments).plus(difference.into());
+        sums[index].1 = Some(Sum { share: share.clone(), commitments });
     }
     sums
-}
-
-fn sums_as_dealt(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
-    let points: Vec<_> = reports.iter().map(|(_, report)| &report.header().commitments[..]).collect();
-    let sum = |((located, report), commitments): (&Loaded, _)| {
-        let (seat, slot) = seat.row_of(located.entry.slot, report);
-        let parts = seat.extract(slot, report.header()).zip(commitments);
-        (located.key, parts.map(|(share, commitments)| Sum { share, commitments }))
-    };
-    reports.iter().zip(Commitments::decode_all(&points)).map(sum).collect()
 }

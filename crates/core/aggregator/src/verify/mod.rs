@@ -7,7 +7,6 @@ mod queue;
 use crate::params::CONFLICTS_EXPOSED_MAX;
 use crate::{Context, Key, Located, Table, Task, Verification};
 use checks::{Checks, Finding};
-use gridsum_crypto::check::Outlook;
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Slot};
 use order::Rank;
@@ -30,10 +29,6 @@ pub(crate) struct Verifier {
     /// Attestations for the next batch of this operator's lane.
     passes: Vec<Entry>,
     fails: Vec<Entry>,
-    /// How many proofs have been checked, and how many reports were bad. The two decide how the next checks are
-    /// batched.
-    proofs: u64,
-    bad: u64,
     /// Pairs of different reports that one meter signed, which wait for a job to turn them into evidence.
     conflicts_to_prove: VecDeque<Vec<Located>>,
     /// How many such pairs have been queued in this round, which is limited.
@@ -48,8 +43,6 @@ impl Verifier {
             backlog: 0,
             passes: Vec::new(),
             fails: Vec::new(),
-            proofs: 0,
-            bad: 0,
             conflicts_to_prove: VecDeque::new(),
             exposed: 0,
         }
@@ -65,7 +58,7 @@ impl Verifier {
         self.backlog == 0 && self.passes.is_empty() && self.fails.is_empty()
     }
 
-    /// This operator's place in the order in which operators check a meter's proof.
+    /// This operator's place in the order in which operators check a meter's signature.
     pub fn rank(&self, slot: Slot) -> Rank {
         self.queue.rank(slot)
     }
@@ -115,25 +108,19 @@ impl Verifier {
     /// Has the reports with at most `f` passes verified first. Call it only once a quorum of lanes has ended.
     ///
     /// Peers may then seal without this operator, and can count such a report only if it passes it soon. And `f + 1` lanes
-    /// have ended without it, so waiting would hardly have spared its proof. Any sooner, this would repeat peers' proofs.
+    /// have ended without it, so waiting would hardly have spared its signature. Any sooner, this would repeat peers' work.
     pub fn put_lone_first(&mut self, table: &Table) {
         self.queue.put_lone_first(table);
     }
 
-    /// The checks for the next job, if it is time for one. If `may_wait` is false, no proof is held back in the hope
+    /// The checks for the next job, if it is time for one. If `may_wait` is false, no signature is held back in the hope
     /// that peers will check it.
     pub fn next_checks(&mut self, may_wait: bool, table: &mut Table, cx: &mut Context) -> Option<Checks> {
-        let (keys, proofs) = self.queue.take(cx.now(), may_wait, table, &cx.tuning)?;
-        assert!(
-            proofs || keys.iter().all(|&key| table[key].passes.len() >= cx.threshold.witnesses()),
-            "chosen_is_sound: a proof is skipped only if an honest operator has passed the report"
-        );
-        let outlook = Outlook::after(self.proofs, self.bad);
-        if proofs {
-            self.proofs += keys.len() as u64;
-            cx.counters.proofs_checked += keys.len() as u64;
+        let (keys, is_unattested) = self.queue.take(cx.now(), may_wait, table, &cx.tuning)?;
+        if is_unattested {
+            cx.counters.signatures_checked += keys.len() as u64;
         }
-        Some(Checks { reports: table.locate(keys), proofs, outlook })
+        Some(Checks { reports: table.locate(keys) })
     }
 
     /// Notes that a report has been fetched from a peer, and that its signature is good.
@@ -166,7 +153,6 @@ impl Verifier {
                 self.passes.push(table[key].entry());
             }
             Finding::Bad => {
-                self.bad += 1;
                 cx.counters.invalid += 1;
                 table.set_verification(OWNER, key, Verification::Bad);
                 self.clear_due(key, table);

@@ -1,6 +1,6 @@
-//! For each meter, the order in which the operators take on the checking of its range proof.
+//! For each meter, the order in which the operators take on the checking of its signature.
 //!
-//! The first `f + 1` in that order check the proof at once. The others step in one by one, and only if those passes do
+//! The first `f + 1` in that order check it at once. The others step in one by one, and only if those passes do
 //! not come.
 
 use gridsum_protocol::lane::Slot;
@@ -14,7 +14,7 @@ const STRIDE_SLOTS: Slot = 128;
 /// An order visits every operator once. It starts at an operator that depends on the meter and the interval, and goes
 /// round the committee in steps of a fixed *stride*. If all meters had the same stride, the work of two absent
 /// operators would fall only on those that follow them. Using every stride spreads it evenly over the rest.
-pub(super) struct ProofOrder {
+pub(super) struct CheckingOrder {
     /// The number of operators.
     size: u32,
     /// Rotates every order by the interval's number, so that other operators come first in each interval.
@@ -28,11 +28,11 @@ pub(super) struct ProofOrder {
 pub(crate) struct Rank {
     /// How many operators are ahead.
     pub position: u8,
-    /// An index into [`ProofOrder::distances`].
+    /// An index into [`CheckingOrder::distances`].
     stride: u8,
 }
 
-impl ProofOrder {
+impl CheckingOrder {
     pub fn new(threshold: Threshold, me: Operator, interval: Interval) -> Self {
         let size = threshold.size() as u32;
         let reaches_all = |stride: &u32| (1..size).all(|steps| !(steps * stride).is_multiple_of(size));
@@ -53,7 +53,7 @@ mod tests {
 
     /// A meter's order, first operator first.
     fn order(threshold: Threshold, slot: Slot) -> Vec<(u8, Operator)> {
-        let position = |operator| (ProofOrder::new(threshold, operator, 3).rank(slot).position, operator);
+        let position = |operator| (CheckingOrder::new(threshold, operator, 3).rank(slot).position, operator);
         let mut order: Vec<_> = threshold.operators().map(position).collect();
         order.sort();
         order
@@ -68,16 +68,16 @@ mod tests {
     }
 
     #[test]
-    fn the_proofs_of_any_two_absent_operators_fall_evenly_on_the_other_five() {
+    fn the_signatures_of_any_two_absent_operators_fall_evenly_on_the_other_five() {
         let threshold = Threshold::new(7).unwrap();
         for absent in threshold.coalitions() {
-            let mut proofs = [0; 7];
+            let mut signatures = [0; 7];
             for slot in (0..6).flat_map(|stride| (0..7).map(move |first| stride * STRIDE_SLOTS + first)) {
                 let present = order(threshold, slot).into_iter().filter(|it| !absent.contains(it.1));
-                present.take(3).for_each(|(_, operator)| proofs[operator.index()] += 1);
+                present.take(3).for_each(|(_, operator)| signatures[operator.index()] += 1);
             }
             // Three fifths of 42 are 25.2.
-            assert_eq!(proofs.iter().max(), Some(&26));
+            assert_eq!(signatures.iter().max(), Some(&26));
         }
     }
 }

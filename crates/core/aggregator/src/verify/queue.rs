@@ -1,12 +1,12 @@
 //! The order in which stored reports are verified.
 //!
-//! A range proof is most of the cost, and `f + 1` passes prove that an honest operator has checked both it and the
-//! signature. So for each meter the operators are put in an order (see [`ProofOrder`]). The first `f + 1` check the
-//! proof at once. The rest wait for those passes, and then check only their own share. If the passes do not come, the
-//! rest step in one after another, each after a timeout, and check the proof. Without faults each operator checks 3/7
-//! of the proofs, and none has to decide that another is faulty.
+//! The signature is half of the cost, and `f + 1` passes prove that an honest operator has checked it. So for each meter the
+//! operators are put in an order (see [`CheckingOrder`]). The first `f + 1` check the whole report at once. The rest wait
+//! for those passes, and then check only the range proof and their own share, which nobody can do for them. If the passes
+//! do not come, the rest step in one after another, each after a timeout. Without faults each operator checks 3/7 of the
+//! signatures, and none has to decide that another is faulty.
 //!
-//! Reports wait in *tiers*. Tier 0 has those whose proofs this operator checks at once, tier 1 those for which it is
+//! Reports wait in *tiers*. Tier 0 has those whose signatures this operator checks at once, tier 1 those for which it is
 //! the first to step in, and so on.
 //!
 //! A job that is full starts at once. Smaller jobs are spaced out, since every job has fixed costs, and leads to a
@@ -19,7 +19,7 @@
 //! reports go before all others: those with at most `f` passes. Those may all be liars', so only this operator may have them.
 
 use super::OWNER;
-use super::order::{ProofOrder, Rank};
+use super::order::{CheckingOrder, Rank};
 use crate::params::{JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS, UNFOLLOWED_WAIT_MS};
 use crate::{Key, Table, Tuning, Uptime, Verification};
 use gridsum_protocol::lane::Slot;
@@ -28,11 +28,11 @@ use std::collections::VecDeque;
 
 pub(super) struct VerificationQueue {
     threshold: Threshold,
-    order: ProofOrder,
-    /// Reports with `f + 1` passes, of which only the share needs checking. They have a single tier, and so never wait
+    order: CheckingOrder,
+    /// Reports with `f + 1` passes, whose signatures need no check. They have a single tier, and so never wait
     /// for peers.
     attested: TieredQueue,
-    /// Reports with fewer passes, whose proofs this operator may have to check.
+    /// Reports with fewer passes, whose signatures this operator may have to check.
     unattested: TieredQueue,
     /// Those of the unattested reports that go first, from when [`Self::put_lone_first`] has picked them.
     lone: Option<VecDeque<Key>>,
@@ -56,7 +56,7 @@ impl VerificationQueue {
     pub fn new(threshold: Threshold, me: Operator, interval: Interval) -> Self {
         Self {
             threshold,
-            order: ProofOrder::new(threshold, me, interval),
+            order: CheckingOrder::new(threshold, me, interval),
             attested: TieredQueue::new(1),
             unattested: TieredQueue::new(threshold.size() - threshold.faults()),
             lone: None,
@@ -102,7 +102,7 @@ impl VerificationQueue {
         (!keys.is_empty()).then_some(keys)
     }
 
-    /// Picks the reports for one job, and says whether their proofs are to be checked.
+    /// Picks the reports for one job, and says whether their signatures are to be checked.
     pub fn take(
         &mut self,
         now: Uptime,
@@ -114,17 +114,18 @@ impl VerificationQueue {
             return Some((keys, true));
         }
         let witnesses = self.threshold.witnesses();
-        let wanted = |proofs: bool| {
+        let wanted = |signatures: bool| {
             move |table: &Table, key: Key| {
-                table.needs_verifying(key) && (table[key].passes.len() < witnesses) == proofs
+                table.needs_verifying(key) && (table[key].passes.len() < witnesses) == signatures
             }
         };
         self.attested.advance(now, self.lane_progress, table, wanted(false), tuning);
         self.unattested.advance(now, self.lane_progress, table, wanted(true), tuning);
         // Reports that already have `f + 1` passes go first: they are cheap to check, and closest to being certified.
         let kinds = [(&mut self.attested, false), (&mut self.unattested, true)];
-        let (tiers, proofs) = kinds.into_iter().find(|(tiers, _)| tiers.has_job(now, may_wait, tuning))?;
-        Some((tiers.take(now, may_wait, table, wanted(proofs)), proofs))
+        let (tiers, signatures) =
+            kinds.into_iter().find(|(tiers, _)| tiers.has_job(now, may_wait, tuning))?;
+        Some((tiers.take(now, may_wait, table, wanted(signatures)), signatures))
     }
 }
 
@@ -147,7 +148,7 @@ impl TieredQueue {
     /// Works out, for each tier, which of its reports have waited long enough to be verified.
     ///
     /// If the timeout counted from a report's arrival, it would run out at once in a backlog. Every operator that got
-    /// ahead would then repeat the proofs that its peers were about to finish. So it counts from when this operator had
+    /// ahead would then repeat the checks that its peers were about to finish. So it counts from when this operator had
     /// finished the reports of the same age in the tier before, which is the best guess at when its peers had finished
     /// theirs.
     fn advance(

@@ -28,14 +28,18 @@ impl Rig {
         self.verifier.note_pass(Operator(7), key, count, &mut self.table, &mut self.cx);
     }
 
-    /// Finds every report good. Returns when each job started, its meters, and whether it checked proofs.
+    /// Finds every report good. Returns when each job started, its meters, and whether it checked signatures.
     fn run(&mut self) -> Vec<(u64, Vec<Slot>, bool)> {
         let mut jobs = Vec::new();
         for now in (0..5_000).step_by(10) {
             self.cx.clock.set(now);
             while let Some(checks) = self.verifier.next_checks(true, &mut self.table, &mut self.cx) {
                 checks.reports.iter().for_each(|report| self.conclude(report.entry, Finding::Good));
-                jobs.push((now, checks.reports.iter().map(|it| it.entry.slot).collect(), checks.proofs));
+                jobs.push((
+                    now,
+                    checks.reports.iter().map(|it| it.entry.slot).collect(),
+                    checks.reports.iter().any(|it| !it.signed),
+                ));
             }
         }
         jobs
@@ -43,7 +47,7 @@ impl Rig {
 }
 
 #[test]
-fn an_operator_checks_its_own_proofs_at_once_and_those_of_silent_peers_turn_by_turn() {
+fn an_operator_checks_its_own_signatures_at_once_and_those_of_silent_peers_turn_by_turn() {
     let mut rig = Rig::with((0..7).map(|slot| entry(slot, 1)));
     let (jobs, tuning) = (rig.run(), rig.cx.tuning);
     assert_eq!(jobs[0], (tuning.tick_ms, vec![0, 1, 2], true));
@@ -53,11 +57,11 @@ fn an_operator_checks_its_own_proofs_at_once_and_those_of_silent_peers_turn_by_t
 }
 
 #[test]
-fn three_passes_spare_the_proof_and_two_do_not() {
-    for (passes, proofs) in [(2, true), (3, false)] {
+fn three_passes_spare_the_signature_and_two_do_not() {
+    for (passes, signatures) in [(2, true), (3, false)] {
         let mut rig = Rig::with([entry(6, 1)]);
         rig.hear_passes(entry(6, 1), passes);
-        assert!(matches!(rig.run()[..], [(_, _, checked)] if checked == proofs));
+        assert!(matches!(rig.run()[..], [(_, _, checked)] if checked == signatures));
     }
 }
 
@@ -103,11 +107,11 @@ fn every_conflict_is_counted_once_and_only_the_first_few_become_evidence() {
 }
 
 #[test]
-fn proofs_and_bad_reports_are_counted_for_the_next_jobs_outlook() {
+fn signatures_and_bad_reports_are_counted() {
     let mut rig = Rig::with((0..3).map(|slot| entry(slot, 1)));
     rig.conclude(entry(0, 1), Finding::Bad);
     rig.run();
-    assert_eq!((rig.verifier.proofs, rig.verifier.bad, rig.cx.counters.invalid), (2, 1, 1));
+    assert_eq!((rig.cx.counters.signatures_checked, rig.cx.counters.invalid), (2, 1));
 }
 
 #[test]

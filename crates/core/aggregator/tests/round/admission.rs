@@ -14,7 +14,7 @@ fn unsigned(bench: &Bench, meter: usize) -> Report {
 
 fn spoil(report: &Report, bits: u8) -> Report {
     let mut bytes = report.bytes().to_vec();
-    *bytes.last_mut().expect("it has a proof") ^= bits;
+    *bytes.last_mut().expect("it has a signature") ^= bits;
     Report::decode(bytes.into()).expect("only the signature is wrong")
 }
 

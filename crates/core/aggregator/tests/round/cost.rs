@@ -157,6 +157,6 @@ fn while_every_lane_is_held_up_nobody_repeats_the_proofs_of_others() {
     assert_eq!(bench.counters(1).certified, 0);
     bench.link = |_, _, _| true;
     assert_eq!(bench.finish().statements[0].counted, 70);
-    let proofs = ALL.iter().map(|&operator| bench.counters(operator).proofs_checked).sum::<u64>();
+    let proofs = ALL.iter().map(|&operator| bench.counters(operator).signatures_checked).sum::<u64>();
     assert!((3 * 70..=4 * 70).contains(&proofs), "{proofs}");
 }

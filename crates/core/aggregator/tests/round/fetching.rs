@@ -5,7 +5,7 @@ use gridsum_aggregator::message::{Message, Status};
 use gridsum_aggregator::{Event, Misbehaviour, Peer};
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
-use gridsum_protocol::report::Report;
+use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
 use gridsum_protocol::{Operator, OperatorSet};
 
 #[test]
@@ -144,7 +144,7 @@ fn a_link_that_is_too_full_for_three_lanes_gets_a_trickle_of_reports_while_meter
     };
     // The peer passes three sevenths of them at once.
     let reports = [2, 3].map(first_request);
-    assert!(matches!(reports, [40..=100, 1..30]), "{reports:?}");
+    assert!(matches!((reports[0], reports[1] * REPORT_BYTES_MAX), (40..=100, 1..18_000)), "{reports:?}");
 }
 
 #[test]
@@ -152,7 +152,7 @@ fn an_unsigned_report_is_not_stored_though_a_liar_has_passed_it_and_serves_it() 
     let mut bench = Bench::new(&[1]);
     bench.node(7).round = None;
     let mut bytes = bench.report(0, 1).bytes().to_vec();
-    *bytes.last_mut().expect("it has a proof") ^= 1;
+    *bytes.last_mut().expect("it has a signature") ^= 1;
     let forgery = Report::decode(bytes.into()).expect("any bits will do there");
     let liar = bench.node(7).seat.clone();
     let body = Body::Attested { passes: vec![Entry { slot: 0, id: forgery.id() }], fails: Vec::new() };
@@ -236,8 +236,9 @@ fn so_do_those_that_keep_reaching_a_far_operator_whose_clock_is_slow() {
 /// Pins a limit: journal/bugs/bug-far-lone-holder.md.
 #[test]
 fn of_hundreds_that_reached_only_an_operator_two_seconds_away_just_some_count() {
-    let counted = lone_reports_counted(200, 2_000, 20);
-    assert!((100..200).contains(&counted), "{counted}");
+    assert_eq!(lone_reports_counted(200, 2_000, 20), 200);
+    let counted = lone_reports_counted(320, 2_000, 20);
+    assert!((200..320).contains(&counted), "{counted}");
 }
 
 /// Operator 7 alone gets 30 reports. Its messages are held back during each of these times, which count from the close,
@@ -487,7 +488,7 @@ fn until_five_lanes_have_ended_a_lagging_operator_checks_no_proof_sooner() {
         bench.run_until(CUTOFF_MS + 500);
         (bench.node(7).is_busy, bench.node(7).job_ms) = (false, 1_000);
         bench.run_until(CUTOFF_MS + 600);
-        bench.counters(7).proofs_checked
+        bench.counters(7).signatures_checked
     };
     assert_eq!([proofs_in_first_job(&[5, 6, 7]), proofs_in_first_job(&[6, 7])], [0, 1]);
 }

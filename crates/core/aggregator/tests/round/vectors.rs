@@ -26,7 +26,7 @@ fn each_refused_report_of_the_vectors_gets_the_answer_that_the_wire_format_gives
             "signature" => Answer::Notice(Notice::BadSignature),
             _ => Answer::Verdict(Verdict::Invalid),
         };
-        // Only three operators check a proof at once, and three rejections are final.
+        // Only three operators check a report at once, and three rejections are final.
         let answers = answers(&case["bytes"]);
         assert!(
             answers.len() >= 3 && answers.iter().all(|it| *it == expected),

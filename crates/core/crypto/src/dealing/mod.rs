@@ -17,6 +17,8 @@ mod masks;
 mod proof;
 mod prover;
 mod squares;
+#[cfg(test)]
+mod tests;
 mod verifier;
 mod weights;
 

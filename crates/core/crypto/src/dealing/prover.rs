@@ -65,7 +65,10 @@ impl<'a> Prover<'a> {
     /// # Panics
     /// With a wrong number of pads. A coalition whose pad was left out could read the value.
     pub fn begin(self, header: &Header, width: Width, nonce: &Nonce) -> Draft<'a> {
-        assert!(self.pads.len() == self.threshold.coalitions().count(), "each coalition has one pad");
+        assert!(
+            self.pads.len() == self.threshold.coalitions().count(),
+            "a dealing takes one pad for each coalition"
+        );
         let shape = Shape::new(width, self.threshold.faults());
         let mut bytes = Zeroizing::new(vec![0; shape.bytes()]);
         bytes[shape.range(Part::Header)].copy_from_slice(header);
@@ -106,7 +109,7 @@ impl<'a> Prover<'a> {
 
     /// The coefficients of the tags' sharing.
     #[inline(never)]
-    pub(super) fn tags(&self, bound: &Hash, offsets: &[u8]) -> Zeroizing<[Small; FAULTS_MAX + 1]> {
+    fn tags(&self, bound: &Hash, offsets: &[u8]) -> Zeroizing<[Small; FAULTS_MAX + 1]> {
         let (mut sums, mut hasher) = (Zeroizing::new([0i64; 4 * (FAULTS_MAX + 1)]), SecretHasher::default());
         for (coalition, pad) in self.threshold.coalitions().zip(self.pads) {
             let weights = weights::in_coefficients(self.threshold, coalition);
@@ -124,10 +127,10 @@ impl<'a> Prover<'a> {
 ///
 /// Its steps take their input as it is, so that tests can play a hacked meter. An honest one calls [`Prover::deal`].
 pub struct Draft<'a> {
-    pub(super) prover: Prover<'a>,
+    prover: Prover<'a>,
     pub(super) bytes: Zeroizing<Vec<u8>>,
     pub(super) shape: Shape,
-    pub(super) label: Hash,
+    label: Hash,
     /// The coefficients of the masks' sharings, constant term first.
     pub(super) masks: Zeroizing<Vec<Masks>>,
 }
@@ -197,7 +200,7 @@ impl Draft<'_> {
 
     /// Fills in the claims, and returns `V(0)`.
     #[inline(never)]
-    pub(super) fn claim(&mut self, u: Small, tags: &[Small]) -> Small {
+    fn claim(&mut self, u: Small, tags: &[Small]) -> Small {
         let (challenges, dealing) = ([self.first_challenge(), u], self.dealing());
         let evaluate =
             |degree: usize| dealing.evaluate(&challenges, &self.masks[degree].digits, tags[degree]);

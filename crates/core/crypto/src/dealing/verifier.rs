@@ -73,7 +73,7 @@ impl Verifier {
     /// The share of each report of the committee's size, if `accepts` takes `V(i)` less what the report claims there.
     ///
     /// That difference must go no further: two of them can give the reading away.
-    pub(super) fn shares(&self, batch: &[Submission<'_>], accepts: fn(Small) -> bool) -> Vec<Option<Share>> {
+    fn shares(&self, batch: &[Submission<'_>], accepts: fn(Small) -> bool) -> Vec<Option<Share>> {
         let (mut shares, mut hasher) = (vec![None; batch.len()], Hasher::new(self.weights.len()));
         for width in [Width::Bits16, Width::Bits32] {
             // With one claim too many, a value out of range would fit `f + 1` operators.
@@ -92,7 +92,7 @@ impl Verifier {
     }
 
     /// Hands out this operator's masks and `V(i)` for each of a few reports of one shape.
-    pub(super) fn evaluate(
+    fn evaluate(
         &self,
         group: &[&Submission<'_>],
         hasher: &mut Hasher,

@@ -1,11 +1,10 @@
 //! A batch check must say of each item exactly what a single check says.
 
-use crate::library::plus_order;
-use crate::world::{KEYSET, World, rng};
-use gridsum_crypto::check::{self, Item, Outlook};
-use gridsum_crypto::range::{Statement, Width};
+use crate::world::{HEADER, KEYSET, Report, World, rng};
+use gridsum_crypto::check::{self, Item};
+use gridsum_crypto::dealing::{Dealing, Part, Width, Witness};
 use gridsum_crypto::schnorr::{self, Claim, SigningKey};
-use gridsum_crypto::{Commitments, Hash, Operator, Point, Scalar, Share, commit, hash};
+use gridsum_crypto::{Commitments, Hash, Operator, Point, Scalar, commit, hash};
 
 /// Which of `count` items to spoil: none, the ends, neighbours, a scattering and all.
 fn patterns(count: usize) -> [Vec<usize>; 6] {
@@ -77,134 +76,90 @@ fn a_signature_has_one_encoding_and_one_keyset() {
     assert_eq!(schnorr::verify_all(&KEYSET, &[claim], &mut rng(1)), [false]);
 }
 
-#[derive(Clone)]
-struct Dealt {
-    share: Share,
-    commitments: Commitments,
-    proof: Option<(Statement, Vec<u8>)>,
+fn plus_order(mut bytes: [u8; 32]) -> [u8; 32] {
+    let mut carry = 1;
+    for (byte, addend) in bytes.iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        carry += u16::from(*byte) + u16::from(addend);
+        (*byte, carry) = (carry as u8, carry >> 8);
+    }
+    bytes
 }
 
-impl Dealt {
-    /// Most are 16 bits wide, some 32, and some come without a proof.
-    fn new(world: &World, operator: Operator, i: usize) -> Self {
-        let (nonce, value) = ((i as u128).to_le_bytes(), i as u64 * 97);
-        let dealing = world.deal(&nonce, value.into());
-        let width = if i % 5 == 4 { Width::Bits32 } else { Width::Bits16 };
-        let context = hash("test context", &[&nonce]);
-        let statement = Statement { width, context, commitment: dealing.commitments[0] };
-        let prove = || (statement, statement.prove(value, &dealing.opening.blinding, &context.0).unwrap());
-        Self {
-            share: world.share(operator, &nonce, dealing.offset),
-            commitments: Commitments::decode(&dealing.commitments).unwrap(),
-            proof: (i % 4 != 3).then(prove),
+/// Most are 16 bits wide, and some 32. Each way to spoil one is caught by another check.
+fn report(world: &World, i: usize, is_bad: bool) -> Report {
+    let (width, how) = (if i % 5 == 4 { Width::Bits32 } else { Width::Bits16 }, is_bad.then_some(i % 4));
+    let mut draft = world.prover().begin(&HEADER, width, &(i as u128).to_le_bytes());
+    let (point, mut witness) =
+        (&mut draft.part_mut(Part::Commitments).as_chunks_mut().0[1], Witness::find(i as u16 * 97));
+    match how {
+        Some(0) => witness.0[0] += 1 << 16,
+        Some(1) => *point = [0xff; 32],
+        Some(2) => {
+            *point = Point::from(Point(*point).decode().unwrap() + commit(&Scalar::ONE, &Scalar::ZERO)).0
         }
-    }
-
-    fn spoil(&mut self, how: usize) {
-        match (&mut self.proof, how % 6) {
-            (Some((statement, _)), 0) => statement.context.0[0] ^= 1,
-            (Some((_, proof)), 1) => proof[1] ^= 1,
-            (Some((_, proof)), 2) => proof[33] ^= 1,
-            (Some((_, proof)), 3) => proof.truncate(100),
-            (_, 4) => self.share.blinding += Scalar::ONE,
-            _ => self.share.value += Scalar::ONE,
+        Some(_) => {
+            *point = Point::from(Point(*point).decode().unwrap() + commit(&Scalar::ZERO, &Scalar::ONE)).0
         }
+        None => {}
     }
-
-    fn item(&self) -> Item<'_> {
-        let proof = self.proof.as_ref().map(|(statement, proof)| (*statement, &proof[..]));
-        Item { share: &self.share, commitments: &self.commitments, proof }
-    }
-
-    fn holds(&self, operator: Operator) -> bool {
-        self.commitments.at(operator) == self.share.commitment()
-            && self.proof.as_ref().is_none_or(|(statement, proof)| statement.verify(proof))
-    }
-}
-
-fn check(operator: Operator, batch: &[Dealt]) -> Vec<bool> {
-    let items: Vec<_> = batch.iter().map(Dealt::item).collect();
-    let verdicts = check::dealings(operator, &items, Outlook::Hostile, &mut rng(2));
-    assert_eq!(check::dealings(operator, &items, Outlook::Clean, &mut rng(2)), verdicts);
-    verdicts
-}
-
-#[test]
-fn a_bad_report_spoils_the_outlook_until_many_good_proofs_have_paid_for_it() {
-    assert_eq!(Outlook::after(0, 0), Outlook::Clean);
-    assert_eq!(Outlook::after(2047, 1), Outlook::Hostile);
-    assert_eq!(Outlook::after(2048, 1), Outlook::Clean);
-    assert_eq!(Outlook::after(1_000_000, 1_000), Outlook::Hostile);
+    draft.finish(&vec![witness; width.digits()]);
+    Dealing::parse(draft.sign(|_| [0; 64]).to_vec(), width).unwrap()
 }
 
 #[test]
 fn a_batch_finds_exactly_the_bad_shares_and_proofs() {
     for (world, count) in World::each().zip([2, 150, 21]) {
         let operator = Operator(world.threshold.size() as u8);
-        let good: Vec<_> = (0..count).map(|i| Dealt::new(&world, operator, i)).collect();
+        let check = |reports: &[Report]| {
+            let batch: Vec<_> = reports.iter().map(|it| world.submission(operator, it)).collect();
+            let checked = world.verifier(operator).check_all(&batch, &mut rng(2));
+            Vec::from_iter(checked.into_iter().map(|it| it.map(|(share, _)| share)))
+        };
         for bad in patterns(count) {
-            let mut batch = good.clone();
-            bad.iter().for_each(|&i| batch[i].spoil(i));
-            let expected: Vec<_> = (0..count).map(|i| !bad.contains(&i)).collect();
-            assert_eq!(batch.iter().map(|dealt| dealt.holds(operator)).collect::<Vec<_>>(), expected);
-            assert_eq!(check(operator, &batch), expected);
+            let reports: Vec<_> = (0..count).map(|i| report(&world, i, bad.contains(&i))).collect();
+            let expected: Vec<_> =
+                (0..count).map(|i| (!bad.contains(&i)).then(|| world.share(operator, &reports[i]))).collect();
+            assert_eq!(reports.chunks(1).flat_map(check).collect::<Vec<_>>(), expected);
+            assert_eq!(check(&reports), expected);
         }
-        assert!(check(operator, &[]).is_empty());
+        assert!(check(&[]).is_empty());
     }
 }
 
 #[test]
 fn every_operator_accepts_its_own_share_and_no_other() {
     for world in World::each() {
-        let batch: Vec<_> = world.threshold.operators().map(|owner| Dealt::new(&world, owner, 3)).collect();
+        let report = world.deal(Width::Bits16, 3);
+        let commitments = &Commitments::of(&report.borrowed()).unwrap();
+        let shares: Vec<_> = world.threshold.operators().map(|owner| world.share(owner, &report)).collect();
+        let items: Vec<_> = shares.iter().map(|share| Item { share, commitments }).collect();
         for operator in world.threshold.operators() {
             let expected: Vec<_> = world.threshold.operators().map(|owner| owner == operator).collect();
-            assert_eq!(check(operator, &batch), expected);
+            assert_eq!(check::shares(operator, &items, &mut rng(2)), expected);
         }
-    }
-}
-
-/// A proof's `d1` enters its equation on the same base as a share's blinding, so the two need separate weights.
-#[test]
-fn errors_in_shares_and_proofs_do_not_cancel() {
-    let (world, operator) = (World::new(7), Operator(3));
-    for error in [Scalar::ONE, -Scalar::ONE] {
-        let mut batch = [0, 1].map(|i| Dealt::new(&world, operator, i));
-        for (dealt, sign) in batch.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
-            dealt.share.blinding += sign;
-            let d1 = dealt.proof.as_mut().unwrap().1[1..].first_chunk_mut().unwrap();
-            *d1 = (Scalar::from_bytes_mod_order(*d1) + sign * error).to_bytes();
-        }
-        assert_eq!(check(operator, &batch), [false, false]);
     }
 }
 
 #[test]
 fn a_proof_covers_its_whole_range_and_nothing_else() {
-    let blinding = Scalar::from(99u8);
-    for (width, other) in [(Width::Bits16, Width::Bits32), (Width::Bits32, Width::Bits16)] {
-        let about = |value: u64| Statement {
-            width,
-            context: KEYSET,
-            commitment: commit(&value.into(), &blinding).into(),
-        };
-        let limit = 1 << width.bits();
-        for value in [0, limit - 1] {
-            let proof = about(value).prove(value, &blinding, &[1; 32]).unwrap();
-            assert_eq!(proof.len(), width.proof_bytes());
-            assert_eq!(about(value).prove(value, &blinding, &[1; 32]).unwrap(), proof);
-            assert!(about(value).verify(&proof));
-            assert!(!about(value + 1).verify(&proof));
-            assert!(!Statement { width: other, ..about(value) }.verify(&proof));
+    let wide = [0, 65_535, 65_536, u32::MAX].map(|value| (Width::Bits32, value));
+    for world in World::each() {
+        for (width, value) in [(Width::Bits16, 0), (Width::Bits16, 65_535)].into_iter().chain(wide) {
+            let report = world.deal(width, value);
+            let share =
+                |who| world.verifier(who).check_all(&[world.submission(who, &report)], &mut rng(2)).remove(0);
+            let shares: Vec<_> = world.threshold.operators().map(|who| share(who).unwrap().0).collect();
+            let openers = world.threshold.operators().zip(&shares).take(world.threshold.witnesses());
+            assert_eq!(gridsum_crypto::open(&Vec::from_iter(openers)).value, value.into());
         }
-        assert_eq!(about(limit).prove(limit, &blinding, &[1; 32]), None);
-        assert_eq!(about(1).prove(2, &blinding, &[1; 32]), None);
+        assert!(world.prover().deal(&HEADER, Width::Bits16, 65_536).is_none());
     }
 }
 
 #[test]
 fn one_undecodable_dealing_does_not_shift_its_neighbours() {
-    let points = World::new(7).deal(&[0; 16], Scalar::ONE).commitments;
+    let world = World::new(7);
+    let points = world.points(&world.deal(Width::Bits16, 1));
     let broken = [points[0], Point([0xff; 32]), points[2]];
     let dealings = [&points[..], &broken, &[], &points[1..], &points];
     let again =

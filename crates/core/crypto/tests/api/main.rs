@@ -4,8 +4,6 @@
 
 mod attacks;
 mod batches;
-mod library;
 mod merkle;
-mod oracle;
 mod sharing;
 mod world;

@@ -35,7 +35,7 @@ fn a_damaged_report_is_malformed_or_another_and_unsigned() {
         assert!(!damaged.claim(key).verify(&world.committee.keyset()));
     }
     assert!(Report::decode([&report.bytes()[..], &[0]].concat().into()).is_err());
-    assert_eq!(Report::decode(vec![1].into()), Err(DecodeError::Version(1)));
+    assert_eq!(Report::decode(vec![1].into()), Err(DecodeError::DatagramVersion(1)));
 }
 
 #[test]
@@ -84,7 +84,10 @@ fn junk_never_verifies() {
         let byte = |_| [0, 0, 0, 0, 0, 1, 2, rng.next_u32() as u8][rng.next_u32() as usize % 8];
         let body: Vec<_> = (0..round % 700).map(byte).collect();
         let bytes = [&[wire::VERSION], &body[..]].concat();
-        let _ = (Report::decode(bytes.clone().into()), Upload::decode(&bytes.clone().into()));
+        let _ = (
+            Report::decode([&[wire::DATAGRAM_VERSION], &body[..]].concat().into()),
+            Upload::decode(&bytes.clone().into()),
+        );
         let _ = (Roster::decode(&bytes), Frame::read(&mut &body[..]));
         let _ = (wire::decode::<Batch>(&body), wire::decode::<Proposal>(&body));
         let committee = &world.committee;

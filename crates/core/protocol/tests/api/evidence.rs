@@ -1,8 +1,10 @@
 //! Each kind of evidence names its culprit, and none can be built from what an honest party signs.
 
 use crate::totals::statements;
-use crate::world::{INTERVAL, World, some_hash};
-use gridsum_crypto::Scalar;
+use crate::world::{INTERVAL, World, secret, some_hash};
+use gridsum_crypto::schnorr::SigningKey;
+use gridsum_crypto::{Point, Scalar};
+use gridsum_fixtures::signed_by;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::lane::{Batch, Body, Head, Scope};
 use gridsum_protocol::report::Report;
@@ -49,7 +51,7 @@ fn a_fork_is_two_batches_at_one_place() {
 fn bad_sums_do_not_fit_the_basis_that_they_name() {
     for world in World::each() {
         let report = world.report(1, 10);
-        let commitments = vec![report.header().commitments.clone()];
+        let commitments = vec![world.commitments(&report)];
         let basis = Basis { committee: world.committee.fingerprint(), interval: INTERVAL, commitments };
         let accuse = |shown: &Basis, shares, signer| {
             let sums = PartialSums::sign(ACCUSED, basis.digest(), shares, world.key(signer));
@@ -62,7 +64,7 @@ fn bad_sums_do_not_fit_the_basis_that_they_name() {
             assert_eq!(accuse(&basis, shares.clone(), ACCUSED), GUILTY);
             assert_eq!(accuse(&basis, shares, FRAMER), None);
         }
-        let other = Basis { commitments: vec![world.report(1, 11).header().commitments.clone()], ..basis };
+        let other = Basis { commitments: vec![world.commitments(&world.report(1, 11))], ..basis };
         assert_eq!(accuse(&basis, vec![good.to_bytes()], ACCUSED), None);
         assert_eq!(accuse(&other, vec![good.to_bytes()], ACCUSED), None);
     }
@@ -96,6 +98,26 @@ fn two_roots_and_a_false_root_are_rivals_for_one_interval() {
     }
 }
 
+/// Trap 9 of `docs/range-proof.md`.
+#[test]
+fn a_basis_without_the_offsets_would_make_an_honest_operators_sums_evidence_against_it() {
+    let world = World::new(7);
+    let report = world.report(1, 10);
+    let culprits =
+        [report.dealing().commitments().iter().copied().map(Point).collect(), world.commitments(&report)]
+            .map(|set| {
+                let basis = Basis {
+                    committee: world.committee.fingerprint(),
+                    interval: INTERVAL,
+                    commitments: vec![set],
+                };
+                let shares = vec![world.share(ACCUSED, &report).to_bytes()];
+                let sums = PartialSums::sign(ACCUSED, basis.digest(), shares, world.key(ACCUSED));
+                judge(&world, Evidence::BadSums(Box::new((basis, sums))))
+            });
+    assert_eq!(culprits, [GUILTY, None]);
+}
+
 #[test]
 fn two_readings_are_both_signed_by_the_meter_for_one_interval() {
     for world in World::each() {
@@ -108,7 +130,9 @@ fn two_readings_are_both_signed_by_the_meter_for_one_interval() {
         let retry = world.report(1, 10);
         let next = world.dealer(1, Class::Household).report(INTERVAL + 1, 11).unwrap();
         let reclassed = world.dealer(1, Class::Industrial).report(INTERVAL, 10).unwrap();
-        let forged = world.dealer(3, Class::Household).sign(second.header().clone(), second.proof()).unwrap();
+        let forged =
+            signed_by(&second, &SigningKey::from_seed(secret(3).as_bytes()), &world.committee.keyset())
+                .unwrap();
         for innocent in [retry, next, reclassed, forged, world.report(3, 11)] {
             assert_eq!(judge(&world, pair(&innocent)), None);
         }

@@ -14,6 +14,7 @@ mod privacy;
 mod prover_vectors;
 mod receipts;
 mod refused_vectors;
+mod report_vectors;
 mod slices;
 mod totals;
 mod vectors;

@@ -3,16 +3,12 @@
 //! The meter's own code gives out none of them. So they are worked out again here, and held against the report that it made.
 
 use crate::vectors::{pin, reading};
-use crate::world::{FACTORY, INTERVAL, World, class, secret};
-use gridsum_crypto::pad::ExchangeSecret;
-use gridsum_crypto::{Point, Scalar, commit, hash, hash_to_scalar};
-use gridsum_protocol::report::Report;
-use gridsum_protocol::{MeterId, wire};
+use crate::world::{FACTORY, World, class, secret};
+use gridsum_crypto::dealing::{Part, Small, Witness};
+use gridsum_crypto::{Hash, Point, Scalar, commit, hash, hash_to_scalar};
+use gridsum_protocol::MeterId;
 use hex::encode as hex;
-use rand_chacha::ChaCha20Rng;
-use rand_core::{Rng, SeedableRng};
 use serde_json::{Value, json};
-use tari_merlin::{Transcript, TranscriptRng};
 
 #[test]
 fn every_value_on_the_way_to_a_report() {
@@ -22,20 +18,40 @@ fn every_value_on_the_way_to_a_report() {
 
 fn steps(world: &World, meter: MeterId) -> Value {
     let (wh, keyset, seed) = (reading(meter), world.committee.keyset(), *secret(meter).as_bytes());
-    let input = wire::encode(&(seed, keyset, meter, class(meter), INTERVAL, wh));
     let (report, v) = (world.report(meter, wh), (wh + class(meter).shift()) as u64);
-    let b_0 = world.dealer(meter, class(meter)).deal(INTERVAL, wh).1.opening.blinding;
+    let (dealer, dealing, digits) =
+        (world.dealer(meter, class(meter)), report.dealing(), class(meter).width().digits());
+    let (pads, keys) = (dealer.prover().pads, dealer.prover().keys);
+    let [header, nonce, norms, offsets, tau] =
+        [Part::Header, Part::Nonce, Part::Norms, Part::Offsets, Part::Tag].map(|it| dealing.part(it));
+    let small = |digest: Hash| Small::reduce(u128::from_le_bytes(digest.0.as_chunks().0[0]));
 
-    let keys = world.committee.terms().prepare_coalition_keys().unwrap();
-    let masks = keys.pads(&keyset, meter, &ExchangeSecret::from_seed(&seed)).into_iter().map(|pad| {
-        let message = [&b"gridsum/1 mask\0"[..], &pad.0, &INTERVAL.to_le_bytes(), &report.header().nonce];
-        let mut wide = [[0; 32]; 2];
-        blake3::Hasher::new().update(&message.concat()).finalize_xof().fill(wide.as_flattened_mut());
-        wide.iter_mut().for_each(|number| number[31] &= 0x0f);
-        json!({ "r_T": hex(wide[0]), "s_T": hex(wide[1]) })
-    });
+    let witnesses = Vec::from_iter((0..digits).map(|place| Witness::find((v >> (16 * place)) as u16).0));
+    let label = hash("gridsum/2 label", &[&keyset.0, &keys.signing.0, &keys.exchange.0, header, nonce]);
+    let streams = Vec::from_iter(pads.iter().map(|pad| {
+        let (message, mut stream) =
+            ([&b"gridsum/2 masks\0"[..], &pad.0, &label.0].concat(), vec![0; 64 + 128 * digits]);
+        blake3::Hasher::new().update(&message).finalize_xof().fill(&mut stream);
+        stream
+    }));
+    let short_masks = Vec::from_iter((0..4 * digits).map(|index| {
+        let halves = streams
+            .iter()
+            .flat_map(|stream| &stream.as_chunks().0[8 + index / 4 * 16 + index % 4 * 2..][..2]);
+        halves.map(|half| u64::from_le_bytes(*half) % (1 << 57)).sum::<u64>()
+    }));
+    let masked =
+        witnesses.as_flattened().iter().zip(&short_masks).flat_map(|(&w, r)| (w as u64 + r).to_le_bytes());
+    assert_eq!(Vec::from_iter(masked), offsets);
 
-    let (x, key) = (hash_to_scalar("gridsum/1 meter signing key", &[&seed]), signing_key(world, meter));
+    let stated = Vec::from_iter(norms.chunks(64).flat_map(|digit| &digit[..32]).copied());
+    let front_id = hash("gridsum/2 front", &[&report.bytes()[..dealing.place(Part::Norms).end]]);
+    let bound = hash("gridsum/2 bound", &[&label.0, &front_id.0]);
+    let tags =
+        Vec::from_iter(pads.iter().map(|pad| small(hash("gridsum/2 tag", &[&pad.0, &bound.0, offsets]))));
+    assert_eq!(tags.iter().fold(Small::default(), |sum, &tag| sum + tag).to_bytes(), tau);
+
+    let (x, key) = (hash_to_scalar("gridsum/1 meter signing key", &[&seed]), keys.signing);
     let claim = report.claim(key);
     let k = hash_to_scalar("gridsum/1 signature nonce", &[x.as_bytes(), &keyset.0, &claim.digest.0]);
     let r = Point::from(commit(&k, &Scalar::ZERO));
@@ -44,77 +60,22 @@ fn steps(world: &World, meter: MeterId) -> Value {
 
     json!({
         "meter": meter,
-        "input": hex(&input),
-        "dealing": { "v": v, "nonce": hex(report.header().nonce), "masks": Value::from_iter(masks), "b_0": show(b_0) },
-        "proof": proof_steps(world, &report, v, b_0, hash("gridsum/1 proof seed", &[&input]).0),
+        "v": v,
+        "witnesses": witnesses,
+        "nonce": hex(nonce),
+        "label": label,
+        "mask_streams": Value::from_iter(streams.iter().map(hex)),
+        "r": Value::from_iter(short_masks.iter().map(u64::to_string)),
+        "c": hex(small(hash("gridsum/2 c", &[&label.0, &stated])).to_bytes()),
+        "q_t_z1_z2": Value::from_iter(norms.chunks(16).map(hex)),
+        "front_id": front_id,
+        "bound": bound,
+        "tags": Value::from_iter(tags.iter().map(|tag| hex(tag.to_bytes()))),
+        "tau": hex(tau),
+        "u": hex(small(hash("gridsum/2 u", &[&bound.0, offsets, tau])).to_bytes()),
+        "claims": Value::from_iter(dealing.part(Part::Claims).chunks(16).map(hex)),
         "signature": { "x": show(x), "k": show(k), "R": r, "c": show(c), "s": show(k + c * x) },
     })
-}
-
-/// Takes the points from the report's proof, and draws each mask and challenge where the wire format says.
-fn proof_steps(world: &World, report: &Report, v: u64, b_0: Scalar, seed: [u8; 32]) -> Value {
-    let statement = report.header().range_statement(&world.committee.keyset());
-    let ([d1, a, a1, b, r1, s1], rounds) =
-        report.proof()[1..].as_chunks::<32>().0.split_first_chunk().unwrap();
-    let (mut stream, witness) = (ChaCha20Rng::from_seed(seed), wire::encode(&(v, b_0.to_bytes())));
-    let mut rekey =
-        |it: &Transcript| it.build_rng().rekey_with_witness_bytes(b"witness", &witness).finalize(&mut stream);
-
-    let mut transcript = Transcript::new(b"gridsum/1 range");
-    transcript.append_message(b"context", &statement.context.0);
-    transcript.append_message(b"dom-sep", b"Bulletproofs+ Range Proof");
-    transcript.append_message(b"H", &Point::from(commit(&Scalar::ONE, &Scalar::ZERO)).0);
-    transcript.append_message(b"G", &Point::from(commit(&Scalar::ZERO, &Scalar::ONE)).0);
-    transcript.append_u64(b"N", statement.width.bits() as u64);
-    transcript.append_u64(b"T", 1);
-    transcript.append_u64(b"M", 1);
-    transcript.append_message(b"Ci", &statement.commitment.0);
-    transcript.append_u64(b"vi - minimum_value", 0);
-    let alpha = mask(&mut rekey(&transcript));
-
-    transcript.append_message(b"A", a);
-    let mut generator = rekey(&transcript);
-    let (y, z) = (challenge(&mut transcript, b"y"), challenge(&mut transcript, b"z"));
-    let mut gamma = alpha + z * z * (0..=statement.width.bits()).map(|_| y).product::<Scalar>() * b_0;
-
-    let rounds = Value::from_iter(rounds.as_chunks().0.iter().map(|[l, r]| {
-        let [lambda, rho] = [(); 2].map(|()| mask(&mut generator));
-        transcript.append_message(b"L", l);
-        transcript.append_message(b"R", r);
-        generator = rekey(&transcript);
-        let e = challenge(&mut transcript, b"e");
-        gamma += e * e * lambda + (e * e).invert() * rho;
-        json!({ "lambda": show(lambda), "rho": show(rho), "L": hex(l), "R": hex(r), "e": show(e), "gamma": show(gamma) })
-    }));
-
-    let [r0, s0, delta, eta] = [(); 4].map(|()| mask(&mut generator));
-    transcript.append_message(b"A1", a1);
-    transcript.append_message(b"B", b);
-    let e = challenge(&mut transcript, b"e");
-    // Between them, these two depend on every mask and every challenge.
-    assert_eq!(Point::from(commit(&(r0 * y * s0), &eta)).0, *b);
-    assert_eq!((eta + e * delta + e * e * gamma).to_bytes(), *d1);
-    json!({
-        "seed": hex(seed), "alpha": show(alpha), "A": hex(a), "y": show(y), "z": show(z), "rounds": rounds,
-        "r0": show(r0), "s0": show(s0), "delta": show(delta), "eta": show(eta), "A1": hex(a1), "B": hex(b),
-        "e": show(e), "r1": hex(r1), "s1": hex(s1), "d1": hex(d1),
-    })
-}
-
-fn mask(generator: &mut TranscriptRng) -> Scalar {
-    let mut wide = [0; 64];
-    generator.fill_bytes(&mut wide);
-    Scalar::from_bytes_mod_order_wide(&wide)
-}
-
-fn challenge(transcript: &mut Transcript, label: &'static [u8]) -> Scalar {
-    let mut wide = [0; 64];
-    transcript.challenge_bytes(label, &mut wide);
-    Scalar::from_bytes_mod_order_wide(&wide)
-}
-
-fn signing_key(world: &World, meter: MeterId) -> Point {
-    world.roster.find(meter).unwrap().1.signing_key
 }
 
 fn show(scalar: Scalar) -> String {

@@ -2,16 +2,19 @@
 
 use crate::vectors::pin;
 use crate::world::{World, secret};
-use gridsum_crypto::{Hash, Point, Scalar, schnorr};
-use gridsum_protocol::report::{Header, Report};
+use gridsum_crypto::dealing::{Part, Witness};
+use gridsum_crypto::{Hash, Scalar, schnorr};
+use gridsum_fixtures::{Flaw, Reading, altered, flawed};
+use gridsum_protocol::report::Report;
 use gridsum_protocol::roster::Class;
 use serde_json::json;
 
 /// Where a household's report has these, in a committee of seven.
 const CLASS_AT: usize = 21;
-const COUNT_AT: usize = 70;
-const SIGNATURE_AT: usize = 167;
-const PROOF_AT: usize = 231;
+const SIGNATURE_AT: usize = 278;
+/// `P`, and `L` for that committee.
+const PRIME: u128 = u128::MAX - 158;
+const LIMIT: u64 = (21 << 58) + (1 << 16);
 
 #[test]
 fn reports_that_must_be_refused() {
@@ -25,29 +28,44 @@ fn reports_that_must_be_refused() {
         change(&mut bytes);
         bytes
     };
-    let signed = |change: &dyn Fn(&mut Header, &mut Vec<u8>)| {
-        let (mut header, mut proof) = (good.header().clone(), good.proof().to_vec());
-        change(&mut header, &mut proof);
-        bytes(dealer.sign(header, &proof).unwrap())
-    };
-    let signed_by = |meter, keyset: &Hash| {
+    let sign = |report: &Report, meter, keyset: &Hash| {
         let key = schnorr::SigningKey::from_seed(secret(meter).as_bytes());
-        bytes(Report::sign(good.header().clone(), good.proof(), &key, keyset).unwrap())
+        bytes(gridsum_fixtures::signed_by(report, &key, keyset).unwrap())
     };
-    let beyond = |wh| signed(&|header, _| *header = dealer.deal(0, wh).0);
-    let proved_for_another_interval = signed(&|header, proof| {
-        let statement = Header { interval: 1, ..header.clone() }.range_statement(&keyset);
-        *proof = statement.prove(1234 + 32_768, &dealer.deal(0, 1234).1.opening.blinding, &[7; 32]).unwrap();
-    });
+    let signed = |part, change: &dyn Fn(&mut [u8])| sign(&altered(&good, part, change).unwrap(), 1, &keyset);
+    let signed_by = |meter, keyset: &Hash| sign(&good, meter, keyset);
+    let holding = |part, number: &[u8]| {
+        damaged(&|it| it[good.dealing().place(part)][..number.len()].copy_from_slice(number))
+    };
+    let sized_for =
+        |size| sign(&World::new(size).dealer(1, Class::Household).report(0, 1234).unwrap(), 1, &keyset);
+    let beyond = |wh| {
+        bytes(
+            flawed(
+                &dealer,
+                &Reading { meter: 1, class: Class::Household, interval: 0, wh, flaw: Flaw::None },
+            )
+            .unwrap(),
+        )
+    };
+    // Its proof holds all the same.
+    let committed = |change: &dyn Fn(&mut [u8])| {
+        let mut draft = dealer.prover().begin(&good.header().to_bytes(), Class::Household.width(), &[7; 16]);
+        change(draft.part_mut(Part::Commitments));
+        assert!(draft.finish(&[Witness::find(1234)]).is_zero());
+        dealer.sign(good.header(), draft).to_vec()
+    };
 
     let cases = [
         ("format", "It has version 1.", damaged(&|it| it[0] = 1)),
         ("format", "Its class has the tag 2.", damaged(&|it| it[CLASS_AT] = 2)),
-        ("format", "It has no commitment.", damaged(&|it| drop(it.splice(COUNT_AT..SIGNATURE_AT, [0])))),
-        ("format", "Its proof lacks a byte.", damaged(&|it| it.truncate(it.len() - 1))),
-        ("format", "A byte follows its proof.", damaged(&|it| it.push(0))),
+        ("format", "Its q is P.", holding(Part::Norms, &PRIME.to_le_bytes())),
+        ("format", "Its v_1 is P.", holding(Part::Claims, &PRIME.to_le_bytes())),
+        ("format", "Its e_0 is L.", holding(Part::Offsets, &LIMIT.to_le_bytes())),
+        ("format", "Its signature lacks a byte.", damaged(&|it| it.truncate(it.len() - 1))),
+        ("format", "A byte follows its signature.", damaged(&|it| it.push(0))),
         ("interval", "It is for interval 1.", bytes(dealer.report(1, 1234).unwrap())),
-        ("epoch", "It is for epoch 1.", signed(&|header, _| header.epoch = 1)),
+        ("epoch", "It is for epoch 1.", signed(Part::Header, &|header| header[1] = 1)),
         (
             "meter",
             "Meter 99 is not enrolled.",
@@ -60,35 +78,25 @@ fn reports_that_must_be_refused() {
         ),
         ("signature", "Meter 3 signed it.", signed_by(3, &keyset)),
         ("signature", "It is signed for another keyset.", signed_by(1, &Hash::default())),
-        ("signature", "Its proof was changed after signing.", damaged(&|it| it[PROOF_AT + 1] ^= 1)),
+        ("signature", "Its proof was changed after signing.", damaged(&|it| it[SIGNATURE_AT - 16] ^= 1)),
         ("signature", "Its s has l added.", damaged(&|it| add_order(&mut it[SIGNATURE_AT + 32..]))),
         ("signature", "Its R has the top bit set.", damaged(&|it| it[SIGNATURE_AT + 31] |= 0x80)),
-        ("dealing", "It has only two commitments.", signed(&|header, _| header.commitments.truncate(2))),
-        (
-            "dealing",
-            "It has the identity as a fourth commitment.",
-            signed(&|header, _| header.commitments.push(Point::default())),
-        ),
-        ("dealing", "Its C_1 has the top bit set.", signed(&|header, _| header.commitments[1].0[31] |= 0x80)),
-        ("dealing", "Its offset has l added.", signed(&|header, _| add_order(&mut header.offset))),
-        (
-            "share",
-            "Its offset is not the one that was committed to.",
-            signed(&|header, _| header.offset[0] ^= 1),
-        ),
-        ("share", "Its nonce is not the one that was dealt with.", signed(&|header, _| header.nonce[0] ^= 1)),
-        (
-            "share",
-            "Its C_2 is a copy of C_1.",
-            signed(&|header, _| header.commitments[2] = header.commitments[1]),
-        ),
-        ("proof", "It deals 32,768 Wh, with the proof of another reading.", beyond(32_768)),
-        ("proof", "It deals -32,769 Wh, with the proof of another reading.", beyond(-32_769)),
-        ("proof", "Its proof has the context of interval 1.", proved_for_another_interval),
-        ("proof", "Its proof starts with 0x02.", signed(&|_, proof| proof[0] = 2)),
-        ("proof", "Its d1 has l added.", signed(&|_, proof| add_order(&mut proof[1..]))),
-        ("proof", "Its A is the identity.", signed(&|_, proof| proof[33..65].fill(0))),
-        ("proof", "Its r1 is changed.", signed(&|_, proof| proof[129] ^= 1)),
+        ("size", "It is for a committee of four.", sized_for(4)),
+        ("size", "It is for a committee of ten.", sized_for(10)),
+        ("proof", "It deals 32,768 Wh, with the squares of another reading.", beyond(32_768)),
+        ("proof", "It deals -32,769 Wh, with the squares of another reading.", beyond(-32_769)),
+        ("proof", "It was made for interval 1.", {
+            let later = dealer.report(1, 1234).unwrap();
+            sign(&altered(&later, Part::Header, |header| header[13] = 0).unwrap(), 1, &keyset)
+        }),
+        ("proof", "Its nonce is not the one that was dealt with.", signed(Part::Nonce, &|it| it[0] ^= 1)),
+        ("proof", "Its z1 is changed.", signed(Part::Norms, &|it| it[32] ^= 1)),
+        ("proof", "Its e_0 is changed.", signed(Part::Offsets, &|it| it[0] ^= 1)),
+        ("proof", "Its tau is changed.", signed(Part::Tag, &|it| it[0] ^= 1)),
+        ("proof", "Its v_2 is changed.", signed(Part::Claims, &|it| it[16] ^= 1)),
+        ("commitments", "Its C_1 has the top bit set.", committed(&|it| it[63] |= 0x80)),
+        ("commitments", "Its C_0 is the identity.", committed(&|it| it[..32].fill(0))),
+        ("commitments", "Its C_2 is a copy of C_1.", committed(&|it| it.copy_within(32..64, 64))),
     ];
     let describe =
         |(check, fault, bytes)| json!({ "check": check, "fault": fault, "bytes": hex::encode(bytes) });

@@ -5,7 +5,7 @@
 use crate::history::{change, enrolment};
 use crate::world::{FACTORY, INTERVAL, World, class, secret, some_hash};
 use gridsum_crypto::pad::ExchangeSecret;
-use gridsum_crypto::{Commitments, Point, Scalar, Share, commit, open, scalar_to_i64};
+use gridsum_crypto::{Commitments, Point, Scalar, Share, commit, dealing, open, scalar_to_i64};
 use gridsum_protocol::amendment::{Amendment, Overlap, RosterChange};
 use gridsum_protocol::answer::{Frame, FrameBody, Group, Notice, Verdict};
 use gridsum_protocol::certificate::Ground;
@@ -77,16 +77,15 @@ fn reports_and_shares() {
     let described = reports.iter().map(|report| {
         let header = report.header();
         let claim = report.claim(world.roster.find(header.meter).unwrap().1.signing_key);
-        assert!(claim.verify(&keyset) && header.range_statement(&keyset).verify(report.proof()));
+        assert!(claim.verify(&keyset));
         json!({
             "meter": header.meter,
             "interval": header.interval,
             "class": header.class,
             "wh": reading(header.meter),
-            "nonce": hex(header.nonce),
-            "offset": hex(header.offset),
-            "commitments": header.commitments,
-            "range_context": header.range_statement(&keyset).context,
+            "nonce": hex(report.dealing().part(dealing::Part::Nonce)),
+            "offset": hex(report.stub().offset.unwrap()),
+            "commitments": Value::from_iter(report.dealing().commitments().iter().map(hex)),
             "hidden": report.stub().hidden,
             "digest": claim.digest,
             "signature": hex(claim.signature),
@@ -343,8 +342,7 @@ fn evidence() {
     };
 
     let report = world.report(1, reading(1));
-    let basis =
-        Basis { committee, interval: INTERVAL, commitments: vec![report.header().commitments.clone()] };
+    let basis = Basis { committee, interval: INTERVAL, commitments: vec![world.commitments(&report)] };
     let sums = |owner| {
         let shares = vec![world.share(owner, &report).to_bytes()];
         Evidence::BadSums(Box::new((basis.clone(), PartialSums::sign(accused, basis.digest(), shares, key))))
@@ -369,7 +367,7 @@ fn add_up(world: &World, reports: &[Report]) -> Outcome {
     let (operators, mut sums) = ([2, 5, 7].map(Operator), <[Share; 3]>::default());
     let mut commitments = Commitments::default();
     for report in reports {
-        commitments += &Commitments::decode(&report.header().commitments).unwrap();
+        commitments += &Commitments::of(&report.dealing()).unwrap();
         sums.iter_mut().zip(operators).for_each(|(sum, operator)| *sum += &world.share(operator, report));
     }
     let opening = open(&operators.into_iter().zip(&sums).collect::<Vec<_>>());

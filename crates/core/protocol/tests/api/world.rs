@@ -1,7 +1,7 @@
 //! A committee and a roster made from fixed seeds, with every secret on the table.
 
 use gridsum_crypto::pad::{Pad, operator_pads};
-use gridsum_crypto::{Scalar, Share, ShareKey, hash};
+use gridsum_crypto::{Commitments, Point, Share, hash};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::{Group, Verdict};
 use gridsum_protocol::committee::Committee;
@@ -68,8 +68,12 @@ impl World {
 
     pub fn share(&self, operator: Operator, report: &Report) -> Share {
         let header = report.header();
-        let (pads, offset) = (self.pads(operator, header.meter), Scalar::from_bytes_mod_order(header.offset));
-        ShareKey::new(self.threshold(), operator).share(&pads, header.interval, &header.nonce, offset)
+        gridsum_fixtures::share(&self.dealer(header.meter, header.class), operator, report).unwrap()
+    }
+
+    /// The commitments of a set that has this report alone.
+    pub fn commitments(&self, report: &Report) -> Vec<Point> {
+        Commitments::of(&report.dealing()).unwrap().encode(self.threshold().witnesses())
     }
 
     /// A receipt for `group[position]`, in which operators from 1 up give `verdicts` to `members`.

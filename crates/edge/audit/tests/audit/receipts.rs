@@ -48,7 +48,12 @@ fn receipts_that_agree_with_the_list_pass() {
     let mut claims = Claims::default();
     claims.receipts.push(receipt(&world, &world.stubs[&saved], Verdict::Saved, 5));
     claims.receipts.push(receipt(&world, &world.report(late, |_| {}), Verdict::Late, 3));
-    claims.receipts.push(receipt(&world, &world.report(saved, |h| h.nonce[0] ^= 1), Verdict::Conflict, 3));
+    claims.receipts.push(receipt(
+        &world,
+        &world.report(saved, |stub| stub.hidden.0[0] ^= 1),
+        Verdict::Conflict,
+        3,
+    ));
     let conclusion = world.audit_with(claims).conclude();
     assert_eq!(conclusion.findings, []);
     assert_eq!(
@@ -63,10 +68,15 @@ fn each_wrong_receipt_is_named() {
     let (listed, silent) = (meter(0, 1), meter(0, 60));
     let mut claims = Claims::default();
     claims.receipts.push(receipt(&world, &world.report(silent, |_| {}), Verdict::Saved, 5));
-    claims.receipts.push(receipt(&world, &world.report(listed, |h| h.nonce[0] ^= 1), Verdict::Saved, 5));
+    claims.receipts.push(receipt(
+        &world,
+        &world.report(listed, |stub| stub.hidden.0[0] ^= 1),
+        Verdict::Saved,
+        5,
+    ));
     claims.receipts.push(receipt(&world, &world.stubs[&listed], Verdict::Late, 3));
     claims.receipts.push(receipt(&world, &world.stubs[&listed], Verdict::Saved, 4));
-    claims.receipts.push(receipt(&world, &world.report(listed, |h| h.interval = 9), Verdict::Saved, 5));
+    claims.receipts.push(receipt(&world, &world.report(listed, |stub| stub.interval = 9), Verdict::Saved, 5));
     let expected = [
         Finding::SavedNotListed { meter: silent },
         Finding::SavedNotListed { meter: listed },
@@ -80,7 +90,7 @@ fn each_wrong_receipt_is_named() {
 #[test]
 fn evidence_names_its_culprit_and_the_totals_still_pass() {
     let (world, cheat) = (World::new(SMALL_POOL), meter(1, 2));
-    let readings = [world.stubs[&cheat], world.report(cheat, |header| header.nonce[0] ^= 1)];
+    let readings = [world.stubs[&cheat], world.report(cheat, |stub| stub.hidden.0[0] ^= 1)];
     let mut claims = Claims::default();
     claims.evidence.push(false_root(&world, 6));
     claims.evidence.push(Evidence::TwoReadings(Box::new(readings)));

@@ -251,7 +251,7 @@ fn listed_report_that_nobody_can_show() {
 #[test]
 fn listed_report_that_the_meter_never_signed() {
     let (mut world, meter) = (World::new(SMALL_POOL), meter(0, 5));
-    world.substitute(world.report(self::meter(0, 6), |header| header.meter = meter));
+    world.substitute(world.report(self::meter(0, 6), |stub| stub.meter = meter));
     assert_eq!(world.signed_findings(), [Finding::Forged { meter }]);
 }
 
@@ -259,9 +259,9 @@ fn listed_report_that_the_meter_never_signed() {
 fn signed_reports_that_must_not_count() {
     let mut world = World::new(SMALL_POOL);
     let [replayed, promoted, garbled] = [4, 3, 1].map(|index| meter(0, index));
-    world.substitute(world.report(replayed, |header| header.interval -= 1));
-    world.substitute(world.report(promoted, |header| header.class = Class::Industrial));
-    world.substitute(world.report(garbled, |header| header.commitments[0] = Point([0xff; 32])));
+    world.substitute(world.report(replayed, |stub| stub.interval -= 1));
+    world.substitute(world.report(promoted, |stub| stub.class = Class::Industrial));
+    world.substitute(world.report(garbled, |stub| stub.commitment = Point([0xff; 32])));
     let expected = [
         Finding::OtherInterval { meter: replayed, epoch: 0, interval: INTERVAL - 1 },
         Finding::OtherClass { meter: promoted },
@@ -274,7 +274,8 @@ fn signed_reports_that_must_not_count() {
 #[test]
 fn repeated_and_unlisted_reports_are_passed_over() {
     let world = World::new(SMALL_POOL);
-    let mut stubs = vec![world.report(meter(0, 60), |_| {}), world.report(meter(0, 1), |h| h.nonce[0] ^= 1)];
+    let mut stubs =
+        vec![world.report(meter(0, 60), |_| {}), world.report(meter(0, 1), |stub| stub.hidden.0[0] ^= 1)];
     stubs.extend(world.stubs.values().chain(world.stubs.values()).cloned());
     let mut audit = Audit::new(&world.committee, world.published.publication.clone(), Claims::default());
     for (list, slice) in world.published.lists.iter().zip(0..) {

@@ -1,6 +1,7 @@
 //! One published interval, with every key at hand, so that a test can tamper and have the committee sign it.
 
 use gridsum_audit::{Audit, Claims, Finding, Flaw, Subject};
+use gridsum_crypto::schnorr::SigningKey;
 use gridsum_crypto::{Share, Threshold};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::committee::Committee;
@@ -8,7 +9,7 @@ use gridsum_protocol::history::History;
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::report::{Header, Stub};
+use gridsum_protocol::report::Stub;
 use gridsum_protocol::roster::{Class, District, Roster};
 use gridsum_protocol::slice_roster::SliceRoster;
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
@@ -94,8 +95,8 @@ impl World {
     fn add_district(&mut self, district: usize, name: String, size: u64) {
         let deal = |i| {
             let (meter, dealer) = (meter(district, i), self.dealer(meter(district, i)));
-            let (header, dealing) = dealer.deal(INTERVAL, reading(meter));
-            (sign(&dealer, header), dealing.opening.clone())
+            let report = dealer.report(INTERVAL, reading(meter)).unwrap();
+            (report.stub(), gridsum_fixtures::opening(&dealer, &report).unwrap())
         };
         let mut sum = (0, Share::default());
         for (stub, opening) in (0..size).into_par_iter().map(deal).collect::<Vec<_>>() {
@@ -159,11 +160,11 @@ impl World {
     }
 
     /// A report that a meter signs after `edit` has been made to it.
-    pub fn report(&self, meter: MeterId, edit: impl FnOnce(&mut Header)) -> Stub {
-        let dealer = self.dealer(meter);
-        let (mut header, _) = dealer.deal(INTERVAL, reading(meter));
-        edit(&mut header);
-        sign(&dealer, header)
+    pub fn report(&self, meter: MeterId, edit: impl FnOnce(&mut Stub)) -> Stub {
+        let mut stub = self.dealer(meter).report(INTERVAL, reading(meter)).unwrap().stub();
+        edit(&mut stub);
+        let key = SigningKey::from_seed(secret(meter).as_bytes());
+        Stub { signature: key.sign(&self.committee.keyset(), &stub.claim(key.public()).digest), ..stub }
     }
 
     /// Lists this report in place of its meter's true one, in district 0.
@@ -257,10 +258,4 @@ fn reading(meter: MeterId) -> i64 {
 
 pub fn secret(meter: MeterId) -> MeterSecret {
     MeterSecret::random(&mut ChaCha20Rng::seed_from_u64(meter))
-}
-
-/// An audit sees only the hash of the range proof, so none is made.
-fn sign(dealer: &Dealer, header: Header) -> Stub {
-    let proof = vec![0; header.class.width().proof_bytes()];
-    dealer.sign(header, &proof).unwrap().stub()
 }

@@ -8,13 +8,13 @@ use gridsum_protocol::committee::{Member, Worker};
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::list::{Listed, Page, Part};
-use gridsum_protocol::report::Stub;
 use gridsum_protocol::roster::{DISTRICTS_MAX, Enrolment, Roster};
 use gridsum_protocol::slice_roster::{ScanError, check_file};
 use gridsum_protocol::status::Status;
+use gridsum_protocol::stub::{RUN_MARK, RunReader, Stub};
 use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use gridsum_protocol::utility_token;
-use gridsum_protocol::{Hash, Interval, Operator, Slice, wire};
+use gridsum_protocol::{Hash, Interval, Operator, Slice};
 use reqwest::header::AUTHORIZATION;
 use std::fs::File;
 use std::io::{self, Seek, Write};
@@ -161,8 +161,9 @@ impl WorkerSource {
     pub async fn stubs(&self, publication: &Publication) -> Result<Stubs, ReadError> {
         self.blame(async {
             let request = self.get(&format!("intervals/{}/stubs", publication.interval()))?;
-            let body = Body::open(request, Duration::ZERO, self.listed(publication) * Stub::BYTES).await?;
-            Ok(Stubs { source: self.clone(), body, partial: Vec::new() })
+            let bytes_max = RUN_MARK.len() + self.listed(publication) * Stub::BYTES;
+            let body = Body::open(request, Duration::ZERO, bytes_max).await?;
+            Ok(Stubs { source: self.clone(), body, run: RunReader::default() })
         })
         .await
     }
@@ -256,24 +257,17 @@ fn not_signed(statement: &Statement) -> Failure {
 pub struct Stubs {
     source: WorkerSource,
     body: Body,
-    partial: Vec<u8>,
+    run: RunReader,
 }
 
 impl Stubs {
     /// The next few, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Vec<Stub>>, ReadError> {
         let error = |failure| self.source.error(failure);
-        let Some(chunk) = self.body.chunk().await.map_err(error)? else {
-            return if self.partial.is_empty() {
-                Ok(None)
-            } else {
-                Err(error(Failure::wrong("it ends inside a stub")))
-            };
+        let stubs = match self.body.chunk().await.map_err(error)? {
+            Some(chunk) => self.run.push(&chunk).map(Some),
+            None => self.run.finish().map(|()| None),
         };
-        self.partial.extend_from_slice(&chunk);
-        let (whole, rest) = self.partial.as_chunks::<{ Stub::BYTES }>();
-        let stubs: Result<_, _> = whole.iter().map(|bytes| wire::decode(bytes)).collect();
-        self.partial = rest.to_vec();
-        stubs.map(Some).map_err(|malformed| error(Failure::wrong(malformed)))
+        stubs.map_err(|malformed| error(Failure::wrong(malformed)))
     }
 }

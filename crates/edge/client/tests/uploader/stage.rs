@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use gridsum_client::now_ms;
 use gridsum_client::{Uploader, UploaderConfig};
-use gridsum_crypto::Point;
 use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{Signature, SigningKey};
@@ -279,13 +278,8 @@ impl Actor {
 /// A report for interval 0 that has the right shape and nothing more.
 pub fn report(meter: MeterId) -> Parcel {
     let class = Class::Household;
-    let commitments = vec![Point::default(); 3];
-    let header = Header { epoch: 0, meter, interval: 0, class, nonce: [0; 16], offset: [0; 32], commitments };
-    let mut bytes = wire::encode_versioned(&header);
-    bytes.resize(
-        bytes.len() + size_of::<gridsum_crypto::schnorr::Signature>() + class.width().proof_bytes(),
-        0,
-    );
+    let mut bytes = Header { epoch: 0, meter, interval: 0, class }.to_bytes().to_vec();
+    bytes.resize(class.width().report_bytes(2), 0);
     let tickets = (1..=7).map(|operator| ticket(meter, Operator(operator))).collect();
     Parcel::with_tickets(&Report::decode(bytes.into()).unwrap(), tickets)
 }

@@ -131,7 +131,7 @@ async fn drain<E: Runtime>(
         let routed = match envelope {
             Ok(envelope) => router.receive(from, envelope).await,
             Err(DecodeError::Version(protocol)) => Err(router.note_other_protocol(from, protocol)),
-            Err(DecodeError::Malformed(_)) => Err(DropReason::Undecodable),
+            Err(_) => Err(DropReason::Undecodable),
         };
         match routed {
             Ok(0) => {}

@@ -11,6 +11,7 @@ use crate::plot::Plot;
 use bytes::Bytes;
 use gridsum_aggregator::Arrival;
 use gridsum_aggregator::message::Message;
+use gridsum_crypto::dealing::Part;
 use gridsum_node::net::{ArchiveMessage, Envelope};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Head, Slot};
@@ -155,8 +156,6 @@ fn pile(plot: &Plot, on_one_meter: bool) -> Vec<Body> {
 
 fn damage(report: &Report) -> Option<Report> {
     let mut bytes = report.bytes().to_vec();
-    let nonce =
-        bytes.windows(report.header().nonce.len()).position(|bytes| bytes == report.header().nonce)?;
-    bytes[nonce] ^= 1;
+    bytes[report.dealing().place(Part::Nonce).start] ^= 1;
     Report::decode(Bytes::from(bytes)).ok()
 }

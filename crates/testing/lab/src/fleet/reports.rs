@@ -1,4 +1,4 @@
-//! Making every report before time zero. A proof takes milliseconds, and a burst has microseconds for each.
+//! Making every report before time zero. A meter's pads and report take most of a millisecond, and a burst has microseconds for each.
 
 use crate::cache::Cache;
 use anyhow::{Context, Result, ensure};
@@ -68,6 +68,7 @@ fn digest(readings: &[Reading], maker: &Maker) -> Result<Hash> {
             Flaw::Forged => (2, OperatorSet::default()),
             Flaw::BadProof => (3, OperatorSet::default()),
             Flaw::BadSignature => (4, OperatorSet::default()),
+            Flaw::Aimed(dupes) => (5, dupes),
         };
         hasher.update(&wire::encode(&(meter, class, interval, wh, flaw)));
     }

@@ -2,16 +2,15 @@
 
 use super::SOURCE;
 use crate::clock::Clock;
-use crate::fleet::{Flaw, Fleet, Maker, Network, Reading, Tally, Volley, Wire};
-use crate::keys::Keys;
-use anyhow::{Context, Result, anyhow, ensure};
+use crate::fleet::{Fleet, Network, Tally, Volley, Wire};
+use anyhow::{Result, anyhow, ensure};
 use gridsum_client::now_ms;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Credential, Request, Subject};
-use gridsum_protocol::report::{Header, Report};
+use gridsum_protocol::report::Header;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::ticket::Ticket;
-use gridsum_protocol::{MeterId, OperatorSet, ReportId, UnixMs, coap, wire};
+use gridsum_protocol::{MeterId, OperatorSet, ReportId, UnixMs, coap};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -41,8 +40,6 @@ pub struct DatagramFlood {
     committee: Arc<Committee>,
     network: Network,
     meters: Vec<(MeterId, Class)>,
-    /// A real report, on which forgeries are modelled.
-    model: Report,
     /// The meters that it overhears.
     overheard: Option<Fleet>,
 }
@@ -64,17 +61,14 @@ impl DatagramFlood {
     /// Prepares to misuse these meters' names. It can replay only the fleet that it overhears.
     pub fn new(
         committee: Arc<Committee>,
-        keys: Keys,
         meters: Vec<(MeterId, Class)>,
         overheard: Option<Fleet>,
     ) -> Result<Self> {
         let network = Network::of(&committee)?;
         let is_local = network.workers.iter().flatten().all(|address| address.ip().is_loopback());
         ensure!(is_local, "the committee is not on loopback, and a flood goes nowhere else");
-        let &(meter, class) = meters.first().context("there are no meters")?;
-        let model =
-            Maker::new(keys)?.report(&Reading { meter, class, interval: 0, wh: 0, flaw: Flaw::Forged })?;
-        Ok(Self { committee, network, meters, model, overheard })
+        ensure!(!meters.is_empty(), "there are no meters");
+        Ok(Self { committee, network, meters, overheard })
     }
 
     /// Sends each victim `rate` datagrams a second, of these kinds in turn, from time zero on. It blocks.
@@ -162,10 +156,8 @@ impl DatagramFlood {
         let payload = if rng.random_ratio(1, 8) {
             Request::poll(credential, Subject { interval, meter, id: ReportId(rng.random()) })
         } else {
-            let header =
-                Header { meter, class, interval, nonce: rng.random(), ..self.model.header().clone() };
-            let mut report = wire::encode_versioned(&(header, self.model.stub().signature));
-            report.resize(report.len() + class.width().proof_bytes(), 0);
+            let header = Header { epoch: self.committee.terms().epoch, meter, class, interval };
+            let report = gridsum_fixtures::blank(&header, &rng.random(), self.committee.threshold());
             Request::report(credential, &report)
         };
         let datagram = coap::request(rng.random(), &rng.random::<[u8; 5]>(), payload);

@@ -11,7 +11,6 @@ use crate::plan::{Effect, Fault, Hosts, Plan, Role, Start};
 use crate::stock::{Kind, Pick, Stock};
 use crate::{Rng, Violation};
 use event::{Event, ReportName};
-use gridsum_crypto::Commitments;
 use gridsum_protocol::{Interval, OperatorSet, Slice};
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
@@ -71,7 +70,7 @@ pub fn record(plan: &Plan) -> (Option<Violation>, Vec<History>) {
             .collect(),
         reports: (picks.iter())
             .filter(|pick| pick.interval == interval && stock.slice_of(pick.meter) == slice)
-            .map(|pick| truth(**pick, plan, &stock))
+            .map(|pick| truth(**pick, &stock))
             .collect(),
         events,
     };
@@ -90,18 +89,14 @@ pub fn lose_reports(plan: &mut Plan) {
     }
 }
 
-fn truth(pick: Pick, plan: &Plan, stock: &Stock) -> Truth {
+fn truth(pick: Pick, stock: &Stock) -> Truth {
     let made = stock.report(pick);
-    let commitments = Commitments::decode(&made.report.header().commitments);
-    let fitting = plan.threshold.operators().zip(&made.shares).filter(|(operator, share)| {
-        pick.kind.is_good() || commitments.as_ref().is_some_and(|it| it.at(*operator) == share.commitment())
-    });
     Truth {
         report: ReportName(pick.meter, made.report.id()),
         signed: pick.kind.is_signed(),
         ticketed: pick.kind != Kind::Forged,
-        in_range: pick.kind != Kind::OutOfRange,
-        fits: fitting.map(|(operator, _)| operator.0).collect(),
+        in_range: !matches!(pick.kind, Kind::OutOfRange | Kind::Aimed(_)),
+        fits: numbers(made.fits),
     }
 }
 

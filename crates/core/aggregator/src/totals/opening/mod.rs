@@ -186,8 +186,8 @@ impl Opening {
         let fit = |shares: &Vec<Share>| {
             let pairs = shares.iter().zip(sets.iter().map(|set| &set.sum.commitments));
             let items: Vec<_> =
-                pairs.map(|(share, commitments)| check::Item { share, commitments, proof: None }).collect();
-            let mut verdicts = || check::dealings(sums.operator, &items, check::Outlook::Clean, rng);
+                pairs.map(|(share, commitments)| check::Item { share, commitments }).collect();
+            let mut verdicts = || check::shares(sums.operator, &items, rng);
             shares.len() == sets.len() && !verdicts().contains(&false)
         };
         match sums.shares.iter().map(Share::from_bytes).collect::<Option<Vec<_>>>().filter(fit) {

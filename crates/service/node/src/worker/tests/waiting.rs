@@ -23,7 +23,7 @@ use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::signed_time::SignedTime;
 use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::Upload;
-use gridsum_protocol::{Interval, MeterId, Operator, Threshold, UnixMs, coap, wire};
+use gridsum_protocol::{Interval, MeterId, Operator, Threshold, UnixMs, coap};
 use rand::SeedableRng;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -573,8 +573,8 @@ fn spilled_reports_stay_on_the_disk_while_those_that_were_read_back_cannot_go_on
         site.membership_writer.leave_seat(0);
         site.wait_until(site.schedule().close(BEYOND)).await;
         for meter in 0..MANY {
-            let header = Header { meter: meter.into(), ..first.header().clone() };
-            let bytes = [&wire::encode_versioned(&(header, [0u8; 64]))[..], first.proof()].concat();
+            let header = Header { meter: meter.into(), ..*first.header() };
+            let bytes = [&header.to_bytes()[..], &first.bytes()[header.to_bytes().len()..]].concat();
             let report = Report::decode(bytes.into()).unwrap();
             let ticket = site.meters[0].ticket_keys()[0].ticket(&report.id(), 0);
             site.send(&(report, ticket));
