@@ -16,6 +16,7 @@ mod receipts;
 mod refused_vectors;
 mod report_vectors;
 mod slices;
+mod stubs;
 mod totals;
 mod vectors;
 mod world;

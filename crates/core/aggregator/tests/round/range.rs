@@ -1,0 +1,56 @@
+//! The order of an operator's checks: traps 3 and 7 of `docs/range-proof.md`.
+
+use crate::bench::{ALL, Bench};
+use crate::system;
+use gridsum_aggregator::Event;
+use gridsum_aggregator::message::Message;
+use gridsum_crypto::dealing::Part;
+use gridsum_fixtures::{Flaw, Reading, altered, flawed};
+use gridsum_protocol::Operator;
+use gridsum_protocol::answer::{Answer, Notice, Verdict};
+use gridsum_protocol::lane::{Batch, Body, Entry, Head};
+use gridsum_protocol::roster::Class;
+
+/// Operators 1 and 2 pass it in good faith, and must take it out of their sums again. Operators 6 and 7 lie.
+#[test]
+fn a_huge_reading_with_four_passes_is_refused_by_every_other_operator() {
+    let mut bench = Bench::new(&[51]);
+    let flaw = Flaw::Aimed([1, 2].map(Operator).into_iter().collect());
+    let reading = Reading { meter: 50, class: Class::Household, interval: 0, wh: 1_000_000_000_000, flaw };
+    let cheat = [flawed(&bench.meters[50], &reading).expect("it is well formed")];
+    bench.send(&cheat, &[1, 2]);
+    for liar in [6, 7] {
+        let (seat, _) = (bench.node(liar).seat.clone(), bench.node(liar).round.take());
+        let body = Body::Attested { passes: vec![Entry { slot: 50, id: cheat[0].id() }], fails: Vec::new() };
+        let (batch, _) =
+            Batch::sign(&seat.scope(0), Operator(liar), Head::default(), body, &seat.secrets.signing);
+        (1..=5).for_each(|to| bench.tell(to, Event::Message(seat.me, Message::Batches(vec![batch.clone()]))));
+    }
+    bench.link = |_, _, message| !matches!(message, Message::Reports { .. });
+    bench.send_own_numbers(0..50);
+    bench.run_until(3_000);
+    let signatures =
+        |bench: &mut Bench| [3, 4, 5].map(|operator| bench.counters(operator).signatures_checked);
+    let before = signatures(&mut bench);
+
+    bench.link = |_, _, _| true;
+    bench.send(&cheat, &[3, 4, 5]);
+    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
+    assert_eq!([Verdict::Invalid, Verdict::Saved].map(|it| bench.verdicts(&cheat[0], it).min(3)), [3, 0]);
+    assert_eq!(signatures(&mut bench), before, "they had seen the passes");
+    assert_eq!([1, 2].map(|operator| bench.counters(operator).corrections), [1, 1]);
+}
+
+/// Pads are derived on first use, so an operator that has none has worked out nothing from the masks.
+#[test]
+fn a_report_with_a_bad_signature_never_meets_the_pads() {
+    let mut bench = Bench::new(&[1]);
+    let forged =
+        altered(&bench.report(0, 1), Part::Offsets, |offsets| offsets[0] ^= 1).expect("it is well formed");
+    bench.send(std::slice::from_ref(&forged), ALL);
+    bench.finish();
+    for node in &bench.nodes {
+        assert_eq!(node.answers[&forged.id()], Answer::Notice(Notice::BadSignature));
+        assert!(node.seat.keyring.get(0).is_none());
+    }
+}
