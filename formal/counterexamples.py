@@ -52,7 +52,7 @@ def search(weakening):
     solver = z3.SolverFor("QF_FD")
     for report in world.reports:
         fits = [world.facts.fits(operator, report) for operator in world.operators]
-        solver.add(Or(z3.And(fits), z3.AtMost(*fits, world.faults)))
+        solver.add(Or(z3.And(world.facts.in_range(report), *fits), z3.AtMost(*fits, world.faults)))
 
     # Each value of each relation, as a formula on which steps have happened so far.
     values = {(name, *at): False for name, sorts in RELATIONS.items() for at in world.tuples(sorts)}

@@ -38,7 +38,7 @@ class Conditions(State):
         return self.enough(QUORUM, lambda author: self.saw_pass(me, author, report))
 
     def is_witnessed(self, me, report):
-        """Some honest operator is among its passers, so its signature and its proof need no checking."""
+        """Some honest operator is among its passers, so its signature needs no checking."""
         return self.enough(WITNESSES, lambda author: self.saw_pass(me, author, report))
 
     def is_invalid(self, me, report):

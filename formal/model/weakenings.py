@@ -120,7 +120,17 @@ class RestartForgetsPasses(Weakening):
         return instead(super().restart(me), Change("chosen", (me,), lambda report: False))
 
 
-class SkipProofOnTooFewPasses(Weakening):
+class SkipProofOnWitnesses(Weakening):
+    """The commitments alone are checked, and those can fit whatever the value is."""
+
+    breaks, rounds = "listed_is_good", 2
+
+    def verify(self, me, report):
+        fits = Or(self.fits(me, report), And(self.is_witnessed(me, report), Not(self.in_range(report))))
+        return Step(self.stored(me, report), self._conclude(me, report, fits))
+
+
+class SkipSignatureOnTooFewPasses(Weakening):
     breaks, rounds = "listed_is_good", 2
 
     def is_witnessed(self, me, report):

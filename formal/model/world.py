@@ -28,9 +28,9 @@ class Facts:
     signed: Callable
     # (report) It has its meter's tickets. A hacked meter can ticket what it has not signed.
     ticketed: Callable
-    # (report) Its range proof holds.
+    # (report) Its value is in its class. No operator sees this by itself.
     in_range: Callable
-    # (operator, report) That operator's share fits the report's commitments.
+    # (operator, report) The report's proof and commitments hold on that operator's shares.
     fits: Callable
     # (operator, report) A free choice, for the two actions whose outcome the rules leave open.
     arbitrary: Callable

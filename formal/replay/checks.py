@@ -23,8 +23,8 @@ MUTANT_SEEDS = range(40)
 # A process of the simulator takes a while to make its keys and reports, which all of its seeds then share.
 TASK_SEEDS = 10
 
-# The replay must come to take each of these. It never needs to skip a proof, since a good one may always be checked.
-STEPS = {*Model.actions, "draw_up_list"} - {"verify_share"}
+# The replay must come to take each of these.
+STEPS = {*Model.actions, "draw_up_list"}
 
 
 @dataclass

@@ -143,7 +143,7 @@ class Replay:
             if not self.model.stored(me, report) or self.model.chosen(me, report):
                 continue
             self.attempt("trust_signature", me, report)
-            would_pass = self.model.signed(report) and self.model.in_range(report) and self.model.fits(me, report)
+            would_pass = self.model.signed(report) and self.model.fits(me, report)
             if not (would_pass and self.model.has_pass_left(me, report)):
                 self.attempt("verify", me, report)
 
