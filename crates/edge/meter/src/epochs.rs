@@ -15,7 +15,6 @@ pub(crate) struct Epochs {
     previous: Shared<Committee>,
     pub newest: Shared<Committee>,
     /// The committee that is to follow the newest, and the earliest that its first interval can be.
-    #[cfg(feature = "announcements")]
     pub announced: Option<(Interval, Shared<Committee>)>,
 }
 
@@ -24,7 +23,6 @@ impl Epochs {
     /// `trusted` and learns the handovers again.
     pub fn load(store: &mut RecordStore<impl Storage>, trusted: Shared<Committee>) -> Result<Self, Error> {
         let root = trusted.fingerprint();
-        #[cfg(feature = "announcements")]
         if let Some(epochs) = Self::load_announced(store, root)? {
             return Ok(epochs);
         }
@@ -39,14 +37,7 @@ impl Epochs {
     }
 
     fn new(root: Hash, from: Interval, previous: Shared<Committee>, newest: Shared<Committee>) -> Self {
-        Self {
-            root,
-            from,
-            previous,
-            newest,
-            #[cfg(feature = "announcements")]
-            announced: None,
-        }
+        Self { root, from, previous, newest, announced: None }
     }
 
     pub fn verifies(&self, handover: &Handover) -> bool {
@@ -56,7 +47,6 @@ impl Epochs {
     pub fn adopt(&mut self, store: &mut RecordStore<impl Storage>, handover: Handover) -> Result<(), Error> {
         let from = handover.verify(&self.newest, self.from).or(Err(Error::Committee))?;
         let next = Committee::new(handover.committee).or(Err(Error::Committee))?;
-        #[cfg(feature = "announcements")]
         drop(self.announced.take());
         // The new committee is used even if the write fails, because readings must not be dealt to the old keys.
         (self.from, self.previous) = (from, core::mem::replace(&mut self.newest, Shared::new(next)));
@@ -69,7 +59,6 @@ impl Epochs {
 }
 
 /// While a committee is announced, the record has the newest and that one, and then its earliest first interval.
-#[cfg(feature = "announcements")]
 impl Epochs {
     fn load_announced(store: &mut RecordStore<impl Storage>, root: Hash) -> Result<Option<Self>, Error> {
         if let Found::Intact((began, from, newest, next, earliest)) =

@@ -127,7 +127,6 @@ impl HandoverOffers {
     }
 
     /// Whether there is any offer of a successor to this epoch.
-    #[cfg(feature = "announcements")]
     pub fn are_for(&self, epoch: u32) -> bool {
         self.epoch == epoch && !self.is_empty()
     }

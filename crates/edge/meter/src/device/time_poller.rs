@@ -158,7 +158,6 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
         let is_vouched = |&time_ms: &UnixMs| times().filter(|&other| other >= time_ms).count() >= witnesses;
         if let Some(time_ms) = times().filter(is_vouched).max() {
             let floor = TimeFloor { time_ms, uptime_ms };
-            #[cfg(feature = "announcements")]
             if OF_SUCCESSOR {
                 meter.successor.floor =
                     Some(floor).filter(|it| it.is_above(meter.successor.floor)).or(meter.successor.floor);
@@ -170,7 +169,6 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
     }
 
     fn committee(now: UnixMs, meter: &Meter<impl Storage>) -> &Shared<Committee> {
-        #[cfg(feature = "announcements")]
         if let Some(announced) = meter.announced().filter(|_| OF_SUCCESSOR) {
             return announced;
         }

@@ -147,7 +147,6 @@ impl Transmission {
     }
 
     /// Whether `f + 1` operators have shown that they have the report in a round. Their committee is then in charge.
-    #[cfg(feature = "announcements")]
     pub fn is_admitted(&self) -> bool {
         let witnesses = self.committee.threshold().witnesses();
         self.relayed.as_ref().is_some_and(|(_, it)| it.direct().holders().len() >= witnesses)
