@@ -52,7 +52,7 @@ Announcing does nothing for rows: new keys are another device, which a person st
 - Each routine poll first asked twice, for a handover and for an announcement. That took an idle meter to 1,638 bytes a day, and a test allows 1,000. Now a denial has one more byte if there is an announcement.
 - Serving the announcement in the handover's place would have needed no new request. But on paper, an old meter with two operators down then fetches it in round after round, since nobody denies a handover.
 - Reports under both rows first raced for the meter's place. With both devices running, seven operators split between them and one reading was lost, which had not happened without an overlap.
-  Now a report under a former row waits on the disk until the cutoff.
+  A report under a former row then waited on the disk until the cutoff, and now has [a slot of its own](bugs/bug-two-devices-split-passes.md).
 - The simulator drew a newcomer's start up to the boundary, which had moved from interval 6 to 10. Only 2 of 12 seeds then handed over on time, and none opened a total afterwards. It is drawn over the same time as before.
 
 ## What it costs

@@ -9,7 +9,7 @@ The goal was to count a meter twice, lose a reading, accuse an honest meter, rea
 | bug | how it was found | state |
 |---|---|---|
 | [former-row-takes-place](bugs/bug-former-row-takes-place.md) | simulator, two liars | fixed |
-| [two-devices-split-passes](bugs/bug-two-devices-split-passes.md) | simulator, two liars, after that fix | **open** |
+| [two-devices-split-passes](bugs/bug-two-devices-split-passes.md) | simulator, two liars, after that fix | fixed later |
 | [withdrawn-rows-return](bugs/bug-withdrawn-rows-return.md) | four real nodes, one behind a lying stand-in | fixed |
 | [moved-former-keys-give-cover](bugs/bug-moved-former-keys-give-cover.md) | reading, then a test of the discounts | fixed |
 

@@ -378,7 +378,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
 - [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
-- [two-devices-split-passes](bug-two-devices-split-passes.md) (open): a device and its replacement split the honest operators.
+- [two-devices-split-passes](bug-two-devices-split-passes.md): a device and its replacement split the honest operators.
 - [two-signers-restored](bug-two-signers-restored.md): two restored key folders vouched for each other's calendars.
 - [unbounded-rounds](bug-unbounded-rounds.md): a long notice opens rounds until no thread is left.
 - [unchecked-reports-crowded-out](bug-unchecked-reports-crowded-out.md): a flood kept out reports whose tickets could not be checked yet.

@@ -10,4 +10,4 @@
 
 **Test.** `liars_that_pass_a_replaced_devices_reports_early_take_no_place_from_its_replacement`.
 
-**Cost.** One more signature check for a fetched report of a replaced meter, and repeated requests to a peer that passes one early. [A narrower case is open](bug-two-devices-split-passes.md).
+**Cost.** One more signature check for a fetched report of a replaced meter, and repeated requests to a peer that passes one early. [A narrower case](bug-two-devices-split-passes.md) led to a design that replaces this fix.

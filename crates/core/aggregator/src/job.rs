@@ -5,7 +5,7 @@ use crate::verify::checks::{Checks, Finding, Loaded, authenticate, extract_sums}
 use crate::{Chunk, ChunkId, Key, Located, Seat};
 use bytes::Bytes;
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Interval, Operator};
 use rand_chacha::ChaCha20Rng;
@@ -50,28 +50,12 @@ pub struct Done {
 
 #[derive(Debug)]
 pub(crate) enum JobOutcome {
-    Received {
-        from: Operator,
-        request: u32,
-        reports: Vec<(Slot, Report)>,
-        signed: Vec<bool>,
-        former: Vec<Entry>,
-    },
-    Verified {
-        findings: Vec<(Key, Finding)>,
-        accumulator: Accumulator,
-    },
+    Received { from: Operator, request: u32, reports: Vec<(Slot, Report)>, signed: Vec<bool> },
+    Verified { findings: Vec<(Key, Finding)>, accumulator: Accumulator },
     Extracted(Vec<(Key, Option<Sum>)>),
-    Recounted {
-        summed: Vec<Key>,
-        accumulator: Accumulator,
-    },
+    Recounted { summed: Vec<Key>, accumulator: Accumulator },
     ConflictProved(Option<Evidence>),
-    Served {
-        to: Operator,
-        request: u32,
-        reports: Vec<Bytes>,
-    },
+    Served { to: Operator, request: u32, reports: Vec<Bytes> },
 }
 
 impl Job {
@@ -89,14 +73,8 @@ impl Job {
                 let screened = |report: Report| Some((seat.screen(interval, report.header()).ok()?, report));
                 let reports: Vec<_> =
                     reports.into_iter().filter_map(|bytes| screened(Report::decode(bytes).ok()?)).collect();
-                let signed =
-                    authenticate(&seat, reports.iter().map(|(slot, report)| (*slot, report)), &mut rng);
-                let former = reports
-                    .iter()
-                    .filter(|(slot, report)| seat.former_row_of(*slot, report).is_some())
-                    .map(|(slot, report)| Entry { slot: *slot, id: report.id() })
-                    .collect();
-                JobOutcome::Received { from, request, reports, signed, former }
+                let (reports, signed) = place_fetched(&seat, reports, &mut rng);
+                JobOutcome::Received { from, request, reports, signed }
             }
             Task::Verify(checks, mut accumulator) => {
                 let mut findings: Vec<_> =
@@ -109,16 +87,16 @@ impl Job {
                 let mut summed = Vec::with_capacity(loaded.len());
                 for ((key, sum), (located, _)) in extract_sums(&seat, &loaded).into_iter().zip(&loaded) {
                     if let Some(sum) = sum {
-                        accumulator[seat.roster.district_of(located.entry.slot)] += &sum;
+                        accumulator[seat.district_of(located.entry.slot)] += &sum;
                         summed.push(key);
                     }
                 }
                 JobOutcome::Recounted { summed, accumulator }
             }
             Task::ProveConflict(_) => {
-                // A device and its replacement may both report in an overlap. Evidence is held against the present row.
+                // Evidence is held against the present row.
                 let is_present =
-                    |(located, report): &Loaded| seat.former_row_of(located.entry.slot, report).is_none();
+                    |(located, _): &Loaded| seat.enrolled(located.entry.slot) == located.entry.slot;
                 let stubs = loaded
                     .first_chunk()
                     .filter(|pair| pair.iter().all(is_present))
@@ -146,6 +124,23 @@ impl Task {
             Self::Receive { .. } => &[],
         }
     }
+}
+
+/// Gives each fetched report the slot of the row that signed it, and says whether any did.
+fn place_fetched(
+    seat: &Seat,
+    mut reports: Vec<(Slot, Report)>,
+    rng: &mut ChaCha20Rng,
+) -> (Vec<(Slot, Report)>, Vec<bool>) {
+    let mut signed = authenticate(seat, reports.iter().map(|(slot, report)| (*slot, report)), rng);
+    for ((slot, report), signed) in reports.iter_mut().zip(&mut signed).filter(|(_, signed)| !**signed) {
+        if let Some(former) = seat.former_slot(*slot)
+            && authenticate(seat, [(former, &*report)].into_iter(), rng)[0]
+        {
+            (*slot, *signed) = (former, true);
+        }
+    }
+    (reports, signed)
 }
 
 /// Takes the wanted reports out of their chunks. Returns those that were read, and those that were not.

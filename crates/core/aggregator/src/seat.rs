@@ -1,5 +1,6 @@
 //! Who this worker is, and whom it serves.
 
+use crate::verify::checks::authenticate;
 use crate::{Keyring, Peer};
 use gridsum_crypto::{Scalar, Share, ShareKey};
 use gridsum_protocol::answer::Notice;
@@ -9,7 +10,10 @@ use gridsum_protocol::lane::{Scope, Slot};
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::slice_roster::{ServedMeter, SliceRoster};
+use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Interval, MeterId, Slice, Threshold};
+use rand_chacha::ChaCha20Rng;
+use rand_core::SeedableRng;
 use std::sync::Arc;
 
 /// One worker's place under one committee and one roster. Rounds and their jobs share it.
@@ -24,7 +28,8 @@ pub struct Seat {
     pub roster: Arc<ServedRoster>,
     /// The pads that it shares with them.
     pub keyring: Keyring,
-    /// In an overlap, a seat for the rows that have been replaced and still count. A meter has one place for both.
+    /// In an overlap, a seat for the rows that have been replaced and still count. In a round they have the slots after
+    /// the roster's, so that a device and its replacement never compete for a place or a pass.
     pub former: Option<Arc<Seat>>,
     share_key: ShareKey,
 }
@@ -81,19 +86,60 @@ impl Seat {
         Some((former, former.roster.slot(self.roster.meter(slot).meter)?))
     }
 
-    /// The same, if a report is under that row. Unless the two rows have one key, that takes a signature's check.
-    pub fn former_row_of(&self, slot: Slot, report: &Report) -> Option<(&Seat, Slot)> {
-        self.former_row(slot).filter(|(former, former_slot)| {
-            let row = former.roster.meter(*former_slot);
-            row.class == report.header().class
-                && (row.signing_key == self.roster.meter(slot).signing_key
-                    || report.claim(row.signing_key).verify(&self.committee.keyset()))
+    /// How many slots a round has: one for each meter, and one for each former row.
+    pub fn slots(&self) -> usize {
+        self.roster.meters().len() + self.former.as_ref().map_or(0, |former| former.slots())
+    }
+
+    /// The slot that a meter's former row has in a round.
+    pub fn former_slot(&self, slot: Slot) -> Option<Slot> {
+        self.former_row(slot).map(|(_, former)| self.roster.meters().len() as Slot + former)
+    }
+
+    /// The seat that has the row of one of a round's slots, and its slot there.
+    pub(crate) fn row(&self, slot: Slot) -> (&Seat, Slot) {
+        self.former
+            .as_deref()
+            .zip(slot.checked_sub(self.roster.meters().len() as Slot))
+            .unwrap_or((self, slot))
+    }
+
+    /// The roster's slot for the meter in one of a round's slots.
+    pub fn enrolled(&self, slot: Slot) -> Slot {
+        if (slot as usize) < self.roster.meters().len() {
+            return slot;
+        }
+        let (former, slot) = self.row(slot);
+        self.roster.slot(former.roster.meter(slot).meter).expect("a former row is an enrolled meter's")
+    }
+
+    /// The district that a report in one of a round's slots counts in.
+    pub(crate) fn district_of(&self, slot: Slot) -> usize {
+        self.roster.district_of(self.enrolled(slot))
+    }
+
+    /// Those of a meter's slots whose rows have a report's class.
+    pub(crate) fn slots_for(&self, slot: Slot, header: &Header) -> impl Iterator<Item = Slot> {
+        let class = header.class;
+        [slot].into_iter().chain(self.former_slot(slot)).filter(move |&slot| {
+            let (seat, slot) = self.row(slot);
+            seat.roster.meter(slot).class == class
         })
     }
 
-    /// The seat and the slot of the row that a report is judged by.
-    pub(crate) fn row_of(&self, slot: Slot, report: &Report) -> (&Seat, Slot) {
-        self.former_row_of(slot, report).unwrap_or((self, slot))
+    /// Which of a meter's slots a screened report, or a question, is for. `key` is that of its good ticket.
+    pub fn place(&self, slot: Slot, report: Option<&Report>, key: TicketKey) -> Slot {
+        let Some(former) = self.former_slot(slot) else { return slot };
+        let fits = |slot| {
+            let (seat, slot) = self.row(slot);
+            seat.keyring.ticket_key(slot) == Some(key)
+                && report.is_none_or(|report| report.header().class == seat.roster.meter(slot).class)
+        };
+        // Only rows that differ in nothing but the signing key need this. The report is verified in its slot all the same.
+        let is_signed = |report| {
+            authenticate(self, [(former, report)].into_iter(), &mut ChaCha20Rng::seed_from_u64(0))[0]
+        };
+        if fits(former) && (!fits(slot) || report.is_some_and(is_signed)) { former } else { slot }
     }
 
     /// `n` and `f`.
@@ -123,12 +169,7 @@ impl Seat {
             return Err(Notice::WrongEpoch);
         }
         let slot = self.find(header.meter)?;
-        let fits = |(seat, slot): (&Seat, Slot)| seat.roster.meter(slot).class == header.class;
-        if fits((self, slot)) || self.former_row(slot).is_some_and(fits) {
-            Ok(slot)
-        } else {
-            Err(Notice::WrongClass)
-        }
+        self.slots_for(slot, header).next().map(|_| slot).ok_or(Notice::WrongClass)
     }
 
     /// Finds a meter that this worker serves.

@@ -15,7 +15,7 @@ pub const NAMED_SLOTS_MAX: usize = 1 << 21;
 /// So many bytes of [`Names`] count as one entry. So a liar's branch is no larger with them than with reports.
 const NAMES_BYTES_PER_ENTRY: usize = 8;
 
-/// A meter's position among the meters of its slice, in roster order.
+/// A meter's position among the meters of its slice, in roster order. In an overlap, the former rows have the slots after those.
 pub type Slot = u32;
 
 /// Which lanes are meant: those of one slice, in one interval, under one committee and roster.
@@ -83,12 +83,17 @@ impl Batch {
 
     /// The rules that a batch must keep on any branch. They bound how much a liar can make others store.
     pub fn is_well_formed(&self, threshold: Threshold, meters: usize) -> bool {
+        self.is_well_formed_for(threshold, meters, meters)
+    }
+
+    /// The same where there may be more slots than meters, as in an overlap.
+    pub fn is_well_formed_for(&self, threshold: Threshold, meters: usize, slots: usize) -> bool {
         let entries = self.body.entries();
         let body = match &self.body {
-            Body::Attested { passes, fails } => are_distinct(passes, meters) && are_distinct(fails, meters),
+            Body::Attested { passes, fails } => are_distinct(passes, slots) && are_distinct(fails, slots),
             Body::End | Body::Booted => true,
             Body::Seal(heads) => heads.len() == threshold.size(),
-            Body::Lost(slots) => slots.iter().all(|&slot| (slot as usize) < meters),
+            Body::Lost(lost) => lost.iter().all(|&slot| (slot as usize) < slots),
             Body::Disowned(Declaration { counts, bitmap }) => {
                 self.previous.batches == 0
                     && (bitmap.is_empty() || bitmap.len() == Declaration::bitmap_bytes(meters))
@@ -97,10 +102,10 @@ impl Batch {
             }
             Body::Named(names) => !names.bitmap.is_empty() && names.end() <= meters.div_ceil(8),
         };
-        // For each meter one pass, and one fail or one loss. Then the disowned meters, a boot, the end and the seal.
+        // For each slot one pass, and one fail or one loss. Then the disowned meters, a boot, the end and the seal.
         // Only in a large slice does a lane have both a declaration and names.
         let names = meters / (8 * NAMES_BYTES_PER_ENTRY) + usize::from(meters > NAMED_SLOTS_MAX);
-        let fits = self.previous.entries as usize + entries <= 2 * meters + 4 + names;
+        let fits = self.previous.entries as usize + entries <= 2 * slots + 4 + names;
         // Every batch has an entry. So the count of batches cannot saturate either.
         let is_counted = self.previous.batches <= self.previous.entries;
         body && fits && is_counted && threshold.has(self.author) && (1..=BATCH_ENTRIES_MAX).contains(&entries)

@@ -85,10 +85,9 @@ fn liars_that_pass_a_replaced_devices_reports_early_take_no_place_from_its_repla
 }
 
 #[test]
-#[should_panic(expected = "known issue: two-devices-split-passes")]
 fn a_replacement_that_reaches_three_honest_operators_counts_though_the_others_hear_the_old_device() {
     let lost = lost(Kind::Rows(Overlap::UntilNextChange, Switch::RunBothBesideLiars(3)), 7, 50, 4);
-    assert_eq!(lost, [], "known issue: two-devices-split-passes");
+    assert_eq!(lost, []);
 }
 
 #[test]

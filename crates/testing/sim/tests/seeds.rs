@@ -212,8 +212,9 @@ fn a_seed_replays_exactly_on_any_thread() {
 
 #[test]
 fn seeds_that_catch_a_mutant_or_a_former_bug_pass_on_the_real_code() {
-    let seed = |(name, mutant): (_, toml::Value)| (mutant["seed"].as_integer().unwrap() as u64, name);
-    let mut seeds: BTreeMap<_, _> = mutants().into_iter().map(seed).collect();
+    let seed =
+        |(name, mutant): (_, toml::Value)| Some((mutant.get("seed")?.as_integer().unwrap() as u64, name));
+    let mut seeds: BTreeMap<_, _> = mutants().into_iter().filter_map(seed).collect();
     // The tests above play these.
     seeds.retain(|seed, _| ![SEEDS, HANDOVERS, ACCIDENTS].iter().any(|played| played.contains(seed)));
     for (seed, name) in seeds {

@@ -6,11 +6,32 @@ use gridsum_protocol::lane::Entry;
 
 /// The final answer on a report, if one can be given yet.
 ///
+/// A meter with two rows is answered from the list, but for an ack under its present row. Only the list shows whether a
+/// report under the former row has had to yield. And a question need not show which row it is about.
+pub(super) fn final_answer(entry: &Entry, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
+    let answer = answer_in_slot(entry, stage, table, cx)?;
+    let (Some(twin), Answer::Verdict(verdict)) = (table.twin(entry.slot), answer) else {
+        return Some(answer);
+    };
+    if stage < Stage::Listed {
+        let is_present = entry.slot < twin;
+        return (verdict == Verdict::Saved && is_present).then_some(answer);
+    }
+    match (verdict, answer_in_slot(&Entry { slot: twin, ..*entry }, stage, table, cx)?) {
+        (_, other @ Answer::Verdict(Verdict::Saved)) | (Verdict::Late, other @ Answer::Verdict(_)) => {
+            Some(other)
+        }
+        _ => Some(answer),
+    }
+}
+
+/// The answer as far as one slot shows it.
+///
 /// An ack before the list promises that this operator's seal will reach the certificate, so none is given between the
 /// seal and the list, and none that rests on a provisional pass. A rejection before the list is only for a report that can
 /// never count: it is bad, or every operator has passed a *rival*, which is another report of the same meter. A quorum
 /// would not do, since the others, the liars and one operator that has been restored could make a second.
-pub(super) fn final_answer(entry: &Entry, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
+fn answer_in_slot(entry: &Entry, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
     let (key, threshold) = (table.find(entry), cx.threshold);
     let candidate = key.map(|key| &table[key]);
     if candidate.is_some_and(|candidate| candidate.verification == Verification::Forged) {

@@ -44,9 +44,9 @@ impl ReportIndex {
     /// Says where the reports are of a chunk that an earlier run wrote.
     pub fn replay(&mut self, chunk: ChunkId, reports: &[Entry], table: &mut Table) -> Vec<(Key, Location)> {
         self.chunks = self.chunks.max(chunk.saturating_add(1));
-        let meters = table.meters();
+        let slots = table.slots();
         let enrolled =
-            reports.iter().zip(0..CHUNK_REPORTS).filter(|(entry, _)| (entry.slot as usize) < meters);
+            reports.iter().zip(0..CHUNK_REPORTS).filter(|(entry, _)| (entry.slot as usize) < slots);
         enrolled.map(|(entry, position)| (table.intern(entry), Location::new(chunk, position))).collect()
     }
 

@@ -55,7 +55,9 @@ impl Draft {
     /// The list of exactly the `certified` reports, and each district's sum of class shifts.
     pub fn finish(&mut self, table: &mut Table, certified: impl Fn(Key) -> bool) -> (List, Vec<i64>) {
         let wrong = table.keys().filter(|&key| table.inclusion(key).listed != certified(key));
-        for index in wrong.map(|key| self.roster.district_of(table[key].slot)).collect::<BTreeSet<_>>() {
+        for index in
+            wrong.map(|key| self.roster.district_of(table.enrolled(table[key].slot))).collect::<BTreeSet<_>>()
+        {
             self.draw(index, table, |_, key| certified(key));
         }
         let (districts, shifts) = self.districts.drain(..).map(|d| ((d.part, d.entries), d.shift)).unzip();
@@ -71,9 +73,15 @@ impl Draft {
         district.shift = 0;
         for slot in slots {
             // Only a restored operator, or more than `f` faults, can give a meter two. Everyone then picks the same.
-            let winner =
-                table.keys_of(slot).filter(|&key| certified(table, key)).min_by_key(|&key| &table[key].id);
-            table.update(slot, |table, key| table.inclusion_mut(OWNER, key).listed = Some(key) == winner);
+            let winner_in = |slot| {
+                table.keys_of(slot).filter(|&key| certified(table, key)).min_by_key(|&key| &table[key].id)
+            };
+            // A former row counts only in place of the present one.
+            let former = table.twin(slot);
+            let winner = winner_in(slot).or_else(|| former.and_then(winner_in));
+            for slot in [slot].into_iter().chain(former) {
+                table.update(slot, |table, key| table.inclusion_mut(OWNER, key).listed = Some(key) == winner);
+            }
             if let Some(key) = winner {
                 district.entries.push(Listed { meter: roster.meter(slot).meter, report: table[key].id });
                 district.shift += roster.meter(slot).class.shift();

@@ -50,7 +50,7 @@ impl Checks {
         for ((key, sum), (located, _)) in self.good_sums(seat, &signed, rng).iter().zip(&signed) {
             findings.push((*key, if sum.is_some() { Finding::Good } else { Finding::Bad }));
             if let Some(sum) = sum {
-                accumulator[seat.roster.district_of(located.entry.slot)] += sum;
+                accumulator[seat.district_of(located.entry.slot)] += sum;
             }
         }
         findings
@@ -92,7 +92,7 @@ pub(crate) fn authenticate<'a>(
     rng: &mut ChaCha20Rng,
 ) -> Vec<bool> {
     let claim = |(slot, report): (Slot, &Report)| {
-        let (seat, slot) = seat.row_of(slot, report);
+        let (seat, slot) = seat.row(slot);
         let row = seat.roster.meter(slot);
         // In an overlap a report may have one row's class and the other's key.
         (report.claim(row.signing_key), row.class == report.header().class)
@@ -115,7 +115,8 @@ fn shift_to_enrolled_classes(
     mut sums: Vec<(Key, Option<Sum>)>,
 ) -> Vec<(Key, Option<Sum>)> {
     for ((_, sum), (located, report)) in sums.iter_mut().zip(reports).filter(|_| seat.former.is_some()) {
-        let difference = seat.roster.meter(located.entry.slot).class.shift() - report.header().class.shift();
+        let difference = seat.roster.meter(seat.enrolled(located.entry.slot)).class.shift()
+            - report.header().class.shift();
         if let Some(sum) = sum.as_mut().filter(|_| difference != 0) {
             let share = Share { value: scalar_from_i64(difference), ..Share::default() };
             let commitments =
@@ -129,7 +130,7 @@ fn shift_to_enrolled_classes(
 fn sums_as_dealt(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
     let points: Vec<_> = reports.iter().map(|(_, report)| &report.header().commitments[..]).collect();
     let sum = |((located, report), commitments): (&Loaded, _)| {
-        let (seat, slot) = seat.row_of(located.entry.slot, report);
+        let (seat, slot) = seat.row(located.entry.slot);
         let parts = seat.extract(slot, report.header()).zip(commitments);
         (located.key, parts.map(|(share, commitments)| Sum { share, commitments }))
     };

@@ -3,8 +3,8 @@
 mod writing;
 
 use super::Location;
-use crate::Asker;
-use gridsum_protocol::lane::{Entry, Slot};
+use crate::{Asker, Seat};
+use gridsum_protocol::lane::{Batch, Entry, Slot};
 use gridsum_protocol::{Operator, OperatorSet, ReportId, Threshold};
 use std::num::NonZeroU32;
 use std::ops::Index;
@@ -129,8 +129,14 @@ pub(crate) struct Located {
 
 /// All candidates. Nearly every meter has just one, whose key is the meter's slot. Any further ones get the keys after
 /// the last slot, and are linked from their meter's first.
+///
+/// In an overlap a replaced meter has a second slot, for its former row. Until the list is drawn up the two are as two
+/// meters, and "meter" in a round means one of them.
 pub(crate) struct Table {
     meters: usize,
+    slots: usize,
+    /// By slot, the same meter's other slot, or else the slot itself. Empty outside an overlap.
+    twins: Vec<Slot>,
     /// By slot, each meter's first candidate. It is empty until the first report, so that idle intervals take no
     /// memory.
     firsts: Vec<Candidate>,
@@ -145,8 +151,34 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(meters: usize) -> Self {
-        let (firsts, others, inclusions, losses, provisional) = Default::default();
-        Self { meters, firsts, others, inclusions, losses, provisional, stored: 0 }
+        let (twins, firsts, others, inclusions, losses, provisional) = Default::default();
+        Self { meters, slots: meters, twins, firsts, others, inclusions, losses, provisional, stored: 0 }
+    }
+
+    pub fn for_seat(seat: &Seat) -> Self {
+        let (meters, slots) = (seat.roster.meters().len(), seat.slots());
+        let mut twins = Vec::from_iter(0..if slots > meters { slots as Slot } else { 0 });
+        (meters..slots).for_each(|former| twins.swap(former, seat.enrolled(former as Slot) as usize));
+        Self { slots, twins, ..Self::new(meters) }
+    }
+
+    pub fn slots(&self) -> usize {
+        self.slots
+    }
+
+    /// The other slot of a meter that has two.
+    pub fn twin(&self, slot: Slot) -> Option<Slot> {
+        self.twins.get(slot as usize).copied().filter(|&twin| twin != slot)
+    }
+
+    /// The roster's slot for the meter in this one.
+    pub fn enrolled(&self, slot: Slot) -> Slot {
+        self.twin(slot).map_or(slot, |twin| twin.min(slot))
+    }
+
+    /// Whether a batch is well formed for a round with these slots.
+    pub fn fits(&self, batch: &Batch, threshold: Threshold) -> bool {
+        batch.is_well_formed_for(threshold, self.meters, self.slots)
     }
 
     pub fn meters(&self) -> usize {
@@ -208,8 +240,8 @@ impl Table {
             return key;
         }
         if self.firsts.is_empty() {
-            self.firsts.resize(self.meters, Candidate::default());
-            self.inclusions.resize(self.meters, Inclusion::default());
+            self.firsts.resize(self.slots, Candidate::default());
+            self.inclusions.resize(self.slots, Inclusion::default());
         }
         let candidate = Candidate { id: entry.id, slot: entry.slot, known: true, ..Candidate::default() };
         let Some(last) = self.keys_of(entry.slot).last() else {
@@ -323,7 +355,7 @@ impl Table {
     }
 
     fn row_mut(&mut self, key: Key) -> &mut Candidate {
-        match (key.0 as usize).checked_sub(self.meters) {
+        match (key.0 as usize).checked_sub(self.slots) {
             None => &mut self.firsts[key.0 as usize],
             Some(index) => &mut self.others[index],
         }
@@ -334,7 +366,7 @@ impl Index<Key> for Table {
     type Output = Candidate;
 
     fn index(&self, key: Key) -> &Candidate {
-        match (key.0 as usize).checked_sub(self.meters) {
+        match (key.0 as usize).checked_sub(self.slots) {
             None => &self.firsts[key.0 as usize],
             Some(index) => &self.others[index],
         }

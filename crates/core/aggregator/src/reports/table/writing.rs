@@ -30,7 +30,7 @@ impl Table {
 
     /// Notes that an author's pass of a meter is provisional. The caller has checked that the slot exists.
     pub fn add_provisional(&mut self, _: lanes::Owner, slot: Slot, author: Operator) {
-        self.provisional.resize(self.meters, OperatorSet::default());
+        self.provisional.resize(self.slots, OperatorSet::default());
         self.provisional[slot as usize].insert(author);
     }
 
@@ -40,7 +40,7 @@ impl Table {
 
     /// Notes that an author has declared its pass of a meter lost. The caller has checked that the slot exists.
     pub fn add_loss(&mut self, _: lanes::Owner, slot: Slot, author: Operator) {
-        self.losses.resize(self.meters, OperatorSet::default());
+        self.losses.resize(self.slots, OperatorSet::default());
         self.losses[slot as usize].insert(author);
     }
 

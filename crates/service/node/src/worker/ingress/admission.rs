@@ -39,8 +39,8 @@ pub(crate) struct AdmissionQueue {
     pub seat: Arc<Seat>,
     pub cutoff: UnixMs,
     pub relayed: RelayMarks,
-    /// How many of the files of reports that waited for it the round has been given, and in an overlap given again.
-    pub files_given: [AtomicU16; 2],
+    /// How many of the files of reports that waited for it the round has been given.
+    pub files_given: AtomicU16,
     /// For each slot: 0 until a report has come, 1 if only late ones have, and 2 once one has come on time.
     reported: Vec<AtomicU8>,
     /// For each slot, the meter's last fresh datagram. The low 32 bits are its counter, and the high 32 bits are the
@@ -87,7 +87,7 @@ pub(crate) enum Novelty {
 
 impl AdmissionQueue {
     pub fn new(seat: Arc<Seat>, interval: Interval) -> Self {
-        let meters = seat.roster.meters().len();
+        let meters = seat.slots();
         Self {
             cutoff: seat.committee.schedule().cutoff(interval),
             seat,
@@ -119,17 +119,21 @@ impl AdmissionQueue {
         self.reported[slot as usize].load(Relaxed) == 2
     }
 
-    /// Refuses a report for now if it must [wait](super::waiting) until the cutoff. `key` is its good ticket's.
-    pub fn check_turn(
-        &self,
-        slot: Slot,
-        report: Option<&Report>,
-        key: TicketKey,
-        on_time: bool,
-    ) -> Result<(), Notice> {
-        let waits =
-            on_time && report.is_some_and(|report| is_under_former_row(&self.seat, slot, report, key));
-        if waits { Err(Notice::Busy) } else { Ok(()) }
+    /// Which of its meter's slots a report or a question is for. `key` is its good ticket's.
+    ///
+    /// Rows that differ only in their class have one key. A question is then about the one that has reported.
+    pub fn place(&self, slot: Slot, report: Option<&Report>, key: TicketKey) -> Slot {
+        let has_key = |(former, slot): (&Seat, Slot)| former.keyring.ticket_key(slot) == Some(key);
+        let is_asked_about = |&former: &Slot| {
+            report.is_none()
+                && self.has_report(former)
+                && !self.has_report(slot)
+                && self.seat.former_row(slot).is_some_and(has_key)
+        };
+        self.seat
+            .former_slot(slot)
+            .filter(is_asked_about)
+            .unwrap_or_else(|| self.seat.place(slot, report, key))
     }
 
     /// Classifies a meter's datagram, and records its counter if that is new. The ticket must have been checked.
@@ -223,11 +227,4 @@ pub(crate) fn check_ticket(
     }
     let (former, slot) = seat.former_row(slot).ok_or(Notice::BadTicket)?;
     check_ticket(former, slot, ticketed, credential)
-}
-
-/// Whether a report that has been screened, and has a good ticket under this key, needs its meter's former row.
-pub(super) fn is_under_former_row(seat: &Seat, slot: Slot, report: &Report, key: TicketKey) -> bool {
-    seat.former_row(slot).is_some()
-        && (seat.keyring.ticket_key(slot) != Some(key)
-            || seat.roster.meter(slot).class != report.header().class)
 }

@@ -82,9 +82,10 @@ impl<E: Runtime> Ingress<E> {
         let arrival = |report: Option<Report>, ticket, position| {
             let report = report.ok_or(Notice::Malformed)?;
             let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
-            check_ticket(&admission.seat, entry.slot, entry.id.into(), Credential { counter: 0, ticket })
-                .and_then(|key| admission.check_turn(entry.slot, Some(&report), key, on_time && !late))
-                .inspect_err(|notice| self.keep_uploaded(*notice, &report, ticket, (arrived, late)))?;
+            let key =
+                check_ticket(&admission.seat, entry.slot, entry.id.into(), Credential { counter: 0, ticket })
+                    .inspect_err(|notice| self.keep_uploaded(*notice, &report, ticket, (arrived, late)))?;
+            let entry = Entry { slot: admission.place(entry.slot, Some(&report), key), ..entry };
             // An upload that is `late` only asks for verdicts, and stores no report. Anyone who has seen a
             // ticket can send one, so it must not count as the meter's first report on time.
             let is_first = admission.is_first(entry.slot, on_time && !late);

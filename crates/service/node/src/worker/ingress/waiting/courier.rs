@@ -126,7 +126,7 @@ impl<E: Runtime> Courier<E> {
                 outcome = outcome.and(self.reread(interval, round.is_some()).await);
             }
             self.check(interval, round.is_some());
-            if round.as_ref().is_none_or(|it| it.seat.former.is_some() && !self.is_past_cutoff(interval)) {
+            if round.is_none() {
                 outcome = outcome.and(self.write(interval, may_write).await);
             }
             if let Some(admission) = round {
@@ -235,9 +235,9 @@ impl<E: Runtime> Courier<E> {
         given: &mut usize,
     ) -> Result<(), StoreError> {
         while *given < FILE_REPORTS {
-            let files_given = admission.files_given.each_ref().map(|it| it.load(Relaxed));
+            let files_given = admission.files_given.load(Relaxed);
             *given += self.give(interval, admission).await?;
-            if admission.files_given.each_ref().map(|it| it.load(Relaxed)) == files_given {
+            if admission.files_given.load(Relaxed) == files_given {
                 break;
             }
         }
@@ -246,21 +246,10 @@ impl<E: Runtime> Courier<E> {
 
     /// Gives a round its next file, or else what is in memory. Returns how many reports that was.
     ///
-    /// The files stay until the interval is published, so that a round which is opened again is given them again. In an
-    /// overlap each is read a second time after the cutoff, for the reports under former rows.
+    /// The files stay until the interval is published, so that a round which is opened again is given them again.
     async fn give(&self, interval: Interval, admission: &AdmissionQueue) -> Result<usize, StoreError> {
-        let (seat, [first, second]) = (&admission.seat, &admission.files_given);
-        let (files, in_memory) =
-            self.services.waiting.with(interval, |it| (it.files, it.queue(Queue::Ticketed).len()));
-        let (files_given, takes_former) = if first.load(Relaxed) < files {
-            (Some(first), false)
-        } else if seat.former.is_none() {
-            (None, false)
-        } else if !self.is_past_cutoff(interval) {
-            return Ok(0);
-        } else {
-            (Some(second).filter(|it| in_memory == 0 && it.load(Relaxed) < files), true)
-        };
+        let files = self.services.waiting.with(interval, |it| it.files);
+        let files_given = Some(&admission.files_given).filter(|given| given.load(Relaxed) < files);
         let reports = match files_given {
             Some(number) => {
                 self.files.get(file_name(interval, number.load(Relaxed))).await?.unwrap_or_default()
@@ -268,14 +257,7 @@ impl<E: Runtime> Courier<E> {
             None => self.oldest(interval, Queue::Ticketed, FILE_REPORTS),
         };
         let count = reports.len();
-        let mut reports = Vec::from_iter(reports.into_iter().filter_map(WaitingReport::decode));
-        let is_former = |(report, ticketed): &(Report, TicketedArrival)| {
-            seat.former.is_some() && has_pads(seat, report) && ticketed.is_former(seat, report)
-        };
-        match files_given {
-            Some(_) => reports.retain(|it| is_former(it) == takes_former),
-            None => reports.sort_by_cached_key(is_former),
-        }
+        let reports = Vec::from_iter(reports.into_iter().filter_map(WaitingReport::decode));
         let arrivals =
             reports.iter().filter_map(|(report, ticketed)| arrival(admission, interval, report, ticketed));
         admission.submit(Submission::unanswered(arrivals.collect()));

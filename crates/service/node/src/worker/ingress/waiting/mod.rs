@@ -5,9 +5,6 @@
 //! its report again after the cutoff, so such a report waits here. That signs nothing and promises nothing: the meter
 //! is told `Busy` all the same.
 //!
-//! In an overlap, a report under its meter's former row waits here until the cutoff. A device that has been replaced
-//! and still reports then takes no place from its replacement, at any operator.
-//!
 //! The `courier` writes the reports to the disk, and gives them to their round once that is open. The round does not
 //! end admission before then. Those that cannot be checked yet `spill` to the disk too, if there are many.
 
@@ -17,7 +14,7 @@ mod spill;
 pub(in crate::worker) use courier::Courier;
 
 use super::rate_limit::RateLimit;
-use super::{AdmissionQueue, check_ticket, is_under_former_row};
+use super::{AdmissionQueue, check_ticket};
 use crate::Runtime;
 use crate::worker::{Membership, Services};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -144,8 +141,7 @@ impl Waiting {
         self.intervals.lock().get(&interval).is_some_and(|waiting| {
             waiting.queues.iter().any(|queue| !queue.is_empty())
                 || waiting.has_spilled
-                || admission.files_given[usize::from(admission.seat.former.is_some())].load(Relaxed)
-                    < waiting.files
+                || admission.files_given.load(Relaxed) < waiting.files
         })
     }
 
@@ -191,20 +187,7 @@ impl WaitingReport {
 impl TicketedArrival {
     fn check(&self, seat: &Seat, report: &Report) -> Result<Slot, Notice> {
         let slot = seat.screen(report.header().interval, report.header())?;
-        check_ticket(seat, slot, self.digest, self.credential).map(|_| slot)
-    }
-
-    fn is_former(&self, seat: &Seat, report: &Report) -> bool {
-        let slot = seat.find(report.header().meter);
-        slot.and_then(|slot| {
-            Ok(is_under_former_row(
-                seat,
-                slot,
-                report,
-                check_ticket(seat, slot, self.digest, self.credential)?,
-            ))
-        })
-        .unwrap_or(false)
+        check_ticket(seat, slot, self.digest, self.credential).map(|key| seat.place(slot, Some(report), key))
     }
 }
 
@@ -236,8 +219,7 @@ fn sort(membership: &Membership, report: &Report, ticketed: TicketedArrival) -> 
     let interval = report.header().interval;
     // This is read first, since the terms cannot change once they are certain.
     let is_certain = interval < membership.configuration().horizon();
-    let is_former =
-        |seat: Arc<Seat>| ticketed.check(&seat, report).map(|_| ticketed.is_former(&seat, report));
+    let is_former = |seat: Arc<Seat>| ticketed.check(&seat, report).map(|slot| seat.enrolled(slot) != slot);
     match membership.likely_seat(interval).ok_or(Notice::Busy).and_then(is_former) {
         Ok(is_former) => Some((Queue::Ticketed, is_former)),
         // A newcomer has no other seat until it knows of the handover.

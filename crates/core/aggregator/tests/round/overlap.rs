@@ -1,0 +1,90 @@
+//! A meter whose former row counts beside its present one.
+
+use crate::bench::{ALL, Bench, CUTOFF_MS};
+use crate::system;
+use gridsum_aggregator::{Event, Seat, Tuning};
+use gridsum_meter::{Dealer, MeterSecret, Recipient};
+use gridsum_protocol::answer::{Answer, Verdict};
+use gridsum_protocol::report::Report;
+use gridsum_protocol::roster::{Class, Roster};
+use gridsum_protocol::slice_roster::SliceRoster;
+use std::sync::Arc;
+
+const REPLACED: usize = 49;
+/// What the other meters' readings add up to.
+const OTHERS_WH: i64 = 48 * 49 / 2;
+
+/// Fifty meters, of which all but the last have reported, and that one's report of 1,000 Wh under its former row.
+fn overlap(former_class: Class) -> (Bench, Report) {
+    let (mut bench, secret) = (Bench::new(&[50]), MeterSecret::from_bytes([9; 32]));
+    let former = Roster::new([("D0", secret.enrolment(REPLACED as u64, former_class))]).expect("it is sound");
+    for node in &mut bench.nodes {
+        let seat = Seat::new(bench.committee.clone(), &bench.roster, node.seat.secrets.clone(), 0);
+        let seat = seat.and_then(|seat| seat.with_former(SliceRoster::new(&former, |_| true)));
+        node.seat = Arc::new(seat.expect("a member"));
+    }
+    let recipient = Recipient::new(bench.committee.terms()).expect("the keys are sound");
+    let report = Dealer::new(REPLACED as u64, former_class, secret, &recipient).report(0, 1_000);
+    let mut bench = bench.tuned(Tuning::default());
+    bench.send_own_numbers(0..REPLACED);
+    (bench, report.expect("the reading is in range"))
+}
+
+fn send_former(bench: &mut Bench, report: &Report, to: &[u8]) {
+    let mut arrivals = bench.arrivals(std::slice::from_ref(report), bench.now);
+    arrivals[0].entry.slot = bench.node(1).seat.former_slot(arrivals[0].entry.slot).expect("it has one");
+    to.iter().for_each(|&operator| bench.tell(operator, Event::Arrived(arrivals.clone(), 0)));
+}
+
+#[test]
+fn two_devices_that_split_the_only_five_operators_at_the_cutoff_count_as_the_replacement() {
+    for class in [Class::Household, Class::Industrial] {
+        let (mut bench, old) = overlap(class);
+        [6, 7].into_iter().for_each(|operator| bench.node(operator).round = None);
+        bench.run_until(CUTOFF_MS - 20);
+        let new = bench.report(REPLACED, 7);
+        bench.send(std::slice::from_ref(&new), &[1, 2, 3]);
+        send_former(&mut bench, &old, &[4, 5]);
+        assert_eq!(system(&bench.finish()), (Some(OTHERS_WH + 7), 50));
+        assert_eq!((bench.verdicts(&new, Verdict::Saved), bench.verdicts(&old, Verdict::Conflict)), (3, 2));
+        assert!(bench.nodes.iter().all(|node| node.evidence.is_empty()));
+    }
+}
+
+#[test]
+fn a_former_rows_report_is_not_acked_while_it_may_still_yield() {
+    let (mut bench, old) = overlap(Class::Industrial);
+    send_former(&mut bench, &old, ALL);
+    bench.run_until(2_000);
+    assert_eq!((bench.counters(1).certified, bench.verdicts(&old, Verdict::Saved)), (50, 0));
+    let new = bench.report(REPLACED, 7);
+    bench.send(std::slice::from_ref(&new), ALL);
+    bench.run_until(3_000);
+    assert_eq!(bench.verdicts(&new, Verdict::Saved), 7);
+    bench.restart(3);
+    assert_eq!(system(&bench.finish()), (Some(OTHERS_WH + 7), 50));
+    assert_eq!(bench.verdicts(&old, Verdict::Conflict), 6);
+}
+
+#[test]
+fn a_former_rows_report_counts_by_itself_and_is_saved_whichever_row_is_asked() {
+    for class in [Class::Household, Class::Industrial] {
+        let (mut bench, old) = overlap(class);
+        send_former(&mut bench, &old, &[2]);
+        assert_eq!(system(&bench.finish()), (Some(OTHERS_WH + 1_000), 50));
+        assert_eq!(bench.verdicts(&old, Verdict::Saved), 1);
+        assert_eq!(bench.poll(&old, 5), Answer::Verdict(Verdict::Saved));
+    }
+}
+
+#[test]
+fn a_report_is_placed_in_the_row_whose_key_ticketed_it() {
+    let (mut bench, old) = overlap(Class::Household);
+    let (seat, slot) = (bench.node(1).seat.clone(), REPLACED as u32);
+    seat.warm(slot);
+    let keys = [&*seat, seat.former.as_deref().expect("it overlaps")]
+        .map(|it| it.keyring.ticket_key(it.find(REPLACED as u64).expect("enrolled")).expect("it is warm"));
+    for report in [None, Some(&old)] {
+        assert_eq!(keys.map(|key| seat.place(slot, report, key)), [49, 50]);
+    }
+}
