@@ -51,7 +51,7 @@ impl Checks {
         for ((key, sum), (located, _)) in sums.iter().zip(&signed) {
             findings.push((*key, if sum.is_some() { Finding::Good } else { Finding::Bad }));
             if let Some(sum) = sum {
-                accumulator[seat.roster.district_of(located.entry.slot)] += sum;
+                accumulator[seat.district_of(located.entry.slot)] += sum;
             }
         }
         findings
@@ -74,7 +74,7 @@ pub(crate) fn authenticate<'a>(
     rng: &mut ChaCha20Rng,
 ) -> Vec<bool> {
     let claim = |(slot, report): (Slot, &Report)| {
-        let (seat, slot) = seat.row_of(slot, report);
+        let (seat, slot) = seat.row(slot);
         let row = seat.roster.meter(slot);
         // In an overlap a report may have one row's class and the other's key.
         (report.claim(row.signing_key), row.class == report.header().class)
@@ -97,7 +97,7 @@ fn sums(
     take: impl FnOnce(&[Submission<'_>]) -> Vec<Option<(Share, Commitments)>>,
 ) -> Vec<(Key, Option<Sum>)> {
     let submissions = reports.iter().enumerate().filter_map(|(index, (located, report))| {
-        let (seat, slot) = seat.row_of(located.entry.slot, report);
+        let (seat, slot) = seat.row(located.entry.slot);
         Some((index, seat.submission(slot, report)?))
     });
     let (indices, batch): (Vec<_>, Vec<_>) = submissions.unzip();
@@ -106,7 +106,7 @@ fn sums(
     for (index, dealt) in indices.into_iter().zip(&mut take(&batch)) {
         let ((located, report), Some((share, commitments))) = (&reports[index], dealt) else { continue };
         // A total is opened less the shifts of the enrolled classes. So a report under a former class gets the difference.
-        let difference = seat.roster.meter(located.entry.slot).class.shift() - report.header().class.shift();
+        let difference = seat.roster.meter(seat.enrolled(located.entry.slot)).class.shift() - report.header().class.shift();
         if difference != 0 {
             share.value += scalar_from_i64(difference);
         }
