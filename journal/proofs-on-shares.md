@@ -1,6 +1,6 @@
 # A range proof that is checked on shares
 
-**Current.**
+**Replaced** by [the short report](short-report.md), which grew from the second design here.
 
 ## The question
 

@@ -1,6 +1,6 @@
 # Checking reports: our own arithmetic and verifier
 
-**Current.**
+**Current,** but for Bulletproofs+, which [the short report](short-report.md) replaced.
 
 ## The problem
 

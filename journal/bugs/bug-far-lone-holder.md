@@ -16,6 +16,8 @@
 | 2 s | 18 every 0.4 s | 157 of 180 |
 | 2 s, with a clock 1.2 s slow | 30 | all from 1.9 s before the cutoff, and at worst none |
 
+That was with reports of 680 bytes. With [342](../short-report.md), a first request brings 270, and at 2 s all of 240 count, 243 to 260 of 280, and at worst none of 300.
+
 In the simulator of load, of 200,000 that reach one operator in the last 2 s, all count at 25 ms, two thirds at half a second, and a twenty-fifth at a second.
 If that operator's syncs also take 0.7 s, three fifths count at 25 ms, a fifth at half a second, and a hundredth at a second. [None did before](bug-bursty-holder-taken-for-dead.md).
 
