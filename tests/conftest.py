@@ -60,12 +60,20 @@ def committee(tmp_path_factory):
 @pytest.fixture(scope="session")
 def past(tmp_path_factory):
     """Over a year of made-up totals. District 001 is too small, 002 has outages, and one early interval is missing."""
-    file = tmp_path_factory.mktemp("past") / "committee.toml"
-    command = [GRIDSUM_LAB, "past", "--out", file, "--districts", "4", "--gap", str(PAST_GAP)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
-        url = server.stdout.readline().split()[-1]
-        yield Committee(file, [url], url)
-        server.terminate()
+    with run_past(tmp_path_factory.mktemp("past"), "--districts=4", f"--gap={PAST_GAP}") as (served, _):
+        yield served
+
+
+@contextmanager
+def run_past(folder, *options):
+    """Made-up totals from the real read API, and the process that serves them as all seven operators."""
+    file = folder / "committee.toml"
+    with subprocess.Popen([GRIDSUM_LAB, "past", "--out", file, *options], stdout=subprocess.PIPE, text=True) as server:
+        try:
+            url = server.stdout.readline().split()[-1]
+            yield Committee(file, [url], url), server
+        finally:
+            server.kill()
 
 
 @contextmanager

@@ -95,6 +95,63 @@ def test_an_area_is_the_sum_of_its_districts_and_is_refused_with_any_of_them(pas
         assert complaint in run(past, "--areas", file).stderr
 
 
+@pytest.mark.parametrize("per", [None, "day"])
+def test_a_tree_of_areas_gives_the_same_partial_sums_in_the_command_and_in_python(past, tmp_path, per):
+    file, span = tmp_path / "areas.csv", {"start": day(-9), "end": day(-5), "tz": TZ}
+    rows = [
+        f"{SMALL};'=F1;North;North",
+        f"{DARK};F2;North;North",
+        f"{WELL};F2;North;North",
+        "District 004;;South;North",
+    ]
+    file.write_text("\r\n".join(["District;Feeder;Substation;Region", *rows]), encoding="utf-8-sig")
+    client = Client(past.file)
+    read = (lambda **options: client.energy(per=per, **options)) if per else client.totals
+    table = read(areas=file, **span)
+    options = [
+        f"--from={day(-9)}",
+        f"--to={day(-5)}",
+        f"--tz={TZ}",
+        "--areas",
+        file,
+        *([f"--per={per}"] if per else []),
+    ]
+    printed = pd.read_csv(io.StringIO(run(past, "--csv", *options).stdout.replace("'=F1", "=F1")), dtype=str)
+    pd.testing.assert_frame_equal(table, printed[table.columns].astype(table.dtypes), check_exact=True)
+    objects = [row for line in run(past, "--json", *options).stdout.splitlines() for row in json.loads(line)["totals"]]
+    pd.testing.assert_frame_equal(table, pd.DataFrame(objects)[table.columns].astype(table.dtypes), check_exact=True)
+
+    parts = read(scope="districts", **span).groupby("start_utc")["partial_wh" if per else "net_wh"].sum()
+    region, feeder = table[table.level == "region"], table[table.district == "F2"]
+    assert list(region.partial_wh) == list(parts) and region.net_wh.isna().all()
+    assert set(region.missing) == {SMALL, f"{SMALL}; {DARK}"}
+    assert feeder.net_wh.isna().equals(feeder.missing.notna()) and set(feeder.parent) == {"North"}
+    assert table[table.district == "=F1"].partial_wh.isna().all()
+    assert (f"lack some of {SMALL}" if per else f"PARTIAL: {SMALL} is refused") in run(past, *options).stdout
+
+    file.write_text(f"district,area\n{WELL},North\n")
+    assert read(areas=file, **span).missing.isna().all()
+
+
+@pytest.mark.parametrize(
+    ("rows", "complaint"),
+    [
+        (f"{WELL},F1,North\n{DARK},F1,South", "line 3: feeder"),
+        (f"{WELL},F1,North\n{WELL},F2,North", "has an area already"),
+        (f"{WELL},F1,North\n{DARK},F2,north", "differ only by case"),
+        (f"{WELL},F1,North,West", "line 2: the row has 4 values"),
+        (f"{WELL},,", "give a district and an area"),
+        ("Distrct 003,F1,North", "there is no district"),
+    ],
+)
+def test_the_command_and_python_refuse_the_same_trees(past, tmp_path, rows, complaint):
+    file = tmp_path / "areas.csv"
+    file.write_text(f"district,feeder,substation\n{rows}\n")
+    assert complaint in run(past, "--areas", file).stderr
+    with pytest.raises(ValueError, match=complaint):
+        Client(past.file).totals(areas=file)
+
+
 def test_read_csv_gets_more_than_any_page(past):
     table = from_api(past, "/v1/totals.csv", **{"from": day(-45), "to": day(-5), "tz": "UTC"})
     assert (len(table), table.interval.nunique()) == (40 * 96 * 5, 40 * 96)

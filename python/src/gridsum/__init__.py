@@ -8,6 +8,7 @@ days = client.energy(start="2027-01-01", end="2027-02-01", tz="Europe/Amsterdam"
 audit = client.audit()
 """
 
+from .areas import Areas
 from .audit import Audit
 from .client import Client
 from .committee import Committee
@@ -16,6 +17,7 @@ from .meters import meter_id, meter_number
 from .receipt import Receipt
 
 __all__ = [
+    "Areas",
     "Audit",
     "Client",
     "Committee",

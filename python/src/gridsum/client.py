@@ -15,12 +15,14 @@ import pandas as pd
 import requests
 
 from . import cover
+from .areas import Areas
 from .audit import Audit, Auditor
 from .authorities import Authorities
 from .committee import Committee
 from .epochs import Epochs
 from .errors import Invalid, Unavailable, UnknownDistrict, require
 from .estimates import with_estimates, with_industry
+from .following import follow
 from .periods import Per, Time, add_up, around, to_ms, zone_named
 from .receipt import Receipt
 from .registry import derive
@@ -115,6 +117,7 @@ class Client:
         allow_gaps: bool = False,
         estimates: bool = False,
         homes_only: bool = False,
+        areas: Areas | File | None = None,
     ) -> pd.DataFrame:
         """Signed totals, oldest first. With no arguments: every district's and the system's, for the latest interval.
 
@@ -132,6 +135,8 @@ class Client:
             allow_gaps: leave out intervals for which no operator gives a verified total, unless that is all of them.
             estimates: add `estimate_wh`, for all enrolled meters, and `estimate_margin_wh`. Nobody has signed these.
             homes_only: fetch the roster, and give a margin in each row that has no industrial meter.
+            areas: a tree of areas, to give in place of districts. One that has a refused district has no `net_wh`:
+                `partial_wh` is the sum of the rest, and `missing` names it.
 
         Raises:
             Invalid: the committee signed totals that break the rule of which sums are opened.
@@ -141,12 +146,40 @@ class Client:
         """
         start_ms, end_ms = _times(start, end, None if tz is None else zone_named(tz))
         intervals = self._intervals(start_ms, end_ms, last)
+        if tree := _tree(areas, district is not None or bool(scope) or estimates):
+            return tree.totals(self._table(None, "districts", intervals, allow_gaps))
         if estimates and scope == "system" and district is None:
             # The system's margin depends on its districts.
             table = self._with_estimates(self._table(None, None, intervals, allow_gaps), homes_only)
             return table[table.district.isna()].reset_index(drop=True)
         table = self._table(district, scope, intervals, allow_gaps)
         return self._with_estimates(table, homes_only) if estimates else table
+
+    def follow(
+        self,
+        district: Districts = None,
+        *,
+        scope: Scope = None,
+        areas: Areas | File | None = None,
+        after: int | None = None,
+        patience_s: float | None = None,
+    ) -> Iterator[pd.DataFrame]:
+        """A table like that of `totals` for the latest interval, and then for each new one, without end.
+
+        An interval that cannot be had when a later one is out is logged, and comes out of order if it ever can.
+
+        Args:
+            after: begin after this interval, such as the last that you stored before a restart.
+            patience_s: raise `Stale` once totals have been stale for so long. By default that is only logged.
+        """
+        tree = _tree(areas, district is not None or bool(scope))
+        names = district if district is None or isinstance(district, str) else list(district)
+
+        def read(interval: int) -> pd.DataFrame:
+            table = self._table(names, scope, range(interval, interval + 1), allow_gaps=False)
+            return tree.totals(table) if tree else table
+
+        return follow(self._source, read, None if after is None else int(after), patience_s)
 
     def _with_estimates(self, table: pd.DataFrame, homes_only: bool) -> pd.DataFrame:
         if not homes_only or table.empty:
@@ -168,6 +201,7 @@ class Client:
         start: Time | None = None,
         end: Time | None = None,
         allow_gaps: bool = False,
+        areas: Areas | File | None = None,
     ) -> pd.DataFrame:
         """Signed totals added up by the hour, the day or the month of local time. The arguments are those of `totals`.
 
@@ -184,6 +218,8 @@ class Client:
             first_ms, _, _ = around(per, zone, schedule.start_ms(intervals[0]))
             _, after_ms, _ = around(per, zone, schedule.start_ms(intervals[-1]))
             intervals = self._intervals(first_ms, after_ms, None)
+        if tree := _tree(areas, district is not None or bool(scope)):
+            return tree.energy(self._table(None, "districts", intervals, allow_gaps), schedule, per, zone)
         return add_up(self._table(district, scope, intervals, allow_gaps), schedule, per, zone)
 
     def audit(self, interval: int | None = None, *, receipts: Iterable[Receipt | File] = ()) -> Audit:
@@ -292,6 +328,12 @@ class Client:
         except Invalid as error:
             place = place_of(error.district if isinstance(error, cover.Breach) else None)
             raise Invalid(f"the committee signed what it must not in interval {interval}, {place}: {error}") from None
+
+
+def _tree(areas: Areas | File | None, has_other_choices: bool) -> Areas | None:
+    if areas is not None and has_other_choices:
+        raise ValueError("`areas` cannot be given with a district, a scope or estimates")
+    return areas if areas is None or isinstance(areas, Areas) else Areas(areas)
 
 
 def _times(start: Time | None, end: Time | None, zone: ZoneInfo | None) -> tuple[int | None, int | None]:

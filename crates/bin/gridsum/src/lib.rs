@@ -4,7 +4,6 @@
 
 mod allocator;
 mod amending;
-mod areas;
 mod commands;
 mod exposure;
 mod files;

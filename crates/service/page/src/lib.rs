@@ -26,6 +26,8 @@ pub struct Config {
     pub committee: Option<CommitteeFile>,
     /// Whether the host is the demo, which has controls and knows the true sums.
     pub demo: bool,
+    /// The areas of a tree, each with its level, name, parent and districts.
+    pub areas: Option<serde_json::Value>,
 }
 
 /// Serves the page at `/`.
@@ -49,11 +51,11 @@ pub fn write(config: &Config, folder: &Path) -> io::Result<()> {
 impl Config {
     /// Believes this committee, and asks its operators.
     pub fn pinned(committee: &Committee) -> Self {
-        Self { committee: Some(committee.file().clone()), demo: false }
+        Self { committee: Some(committee.file().clone()), ..Self::default() }
     }
 
     fn json(&self) -> String {
-        serde_json::to_string_pretty(self).expect("a committee file is served as JSON too") + "\n"
+        serde_json::to_string(self).expect("a committee file is served as JSON too") + "\n"
     }
 }
 

@@ -16,6 +16,7 @@ use gridsum_protocol::keys::{Endorsement, OperatorSecrets};
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::{Rehearsal, lab_utility};
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
+use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Hash, Interval, MeterId, Operator, Slice, Threshold};
 use rand::{RngExt, SeedableRng};
@@ -23,7 +24,8 @@ use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use std::f64::consts::TAU;
 use std::ops::{Range, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 use tokio::net::TcpListener;
 
 const DAY_MS: u64 = 86_400_000;
@@ -37,11 +39,18 @@ pub struct Past {
     /// One home stands for each district, which tells readers that none has an industrial meter.
     roster: Roster,
     gap: Option<Interval>,
+    /// The newest that has been made, which every reader asks all seven for.
+    newest: Mutex<Option<Arc<Publication>>>,
 }
 
 impl Past {
     /// Starts serving on seven ports of this machine. The interval `gap` was never published.
-    pub async fn serve(days: u16, districts: u32, gap: Option<Interval>) -> anyhow::Result<Arc<Committee>> {
+    pub async fn serve(
+        days: u16,
+        districts: u32,
+        gap: Option<Interval>,
+        interval_ms: u64,
+    ) -> anyhow::Result<Arc<Committee>> {
         let (threshold, mut listeners) = (Threshold::new(7).context("seven make a committee")?, Vec::new());
         for _ in threshold.operators() {
             listeners.push(TcpListener::bind("127.0.0.1:0").await?);
@@ -51,13 +60,14 @@ impl Past {
             let place = places[usize::from(operator.0) - 1];
             (place.to_string(), format!("http://{place}"))
         };
-        let names = Vec::from_iter((1..=districts).map(name));
+        let names = Vec::from_iter((1..=districts).map(|district| name(district, districts)));
         let key = gridsum_crypto::pad::ExchangeSecret::from_seed(&[0; 32]).public();
         let home = |meter| Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
         let roster = Roster::new(names.iter().map(String::as_str).zip((1..).map(home)))?;
         let mut rehearsal = Rehearsal::new(threshold, 1, roster.digest(), addresses, &mut rand::rng());
         let first_day = (now_ms() / DAY_MS).saturating_sub(days.into());
-        rehearsal.terms.schedule.first_close_ms = first_day * DAY_MS + rehearsal.terms.schedule.interval_ms;
+        let cutoff_ms = rehearsal.terms.schedule.cutoff_ms.min(interval_ms / 2);
+        rehearsal.terms.schedule = Schedule::new(first_day * DAY_MS + interval_ms, interval_ms, cutoff_ms);
         rehearsal.terms.utility = lab_utility().public();
         let committee = Arc::new(rehearsal.sign()?);
 
@@ -67,6 +77,7 @@ impl Past {
             districts,
             roster,
             gap,
+            newest: Mutex::default(),
         });
         let next = past.clone();
         let status = move || {
@@ -108,7 +119,12 @@ impl Past {
             let wh = (count.counted as f64 * home_wh * rng.random_range(0.9..1.1)) as i64;
             system_wh += if matches!(fate, Fate::Withheld(_)) { 0 } else { wh };
             let list = vec![Part { count: count.counted as u32, root: Hash::default() }];
-            statements.push(Statement::new(Some(&name(number)), outcome(wh, fate.refusal()), count, list));
+            statements.push(Statement::new(
+                Some(&name(number, self.districts)),
+                outcome(wh, fate.refusal()),
+                count,
+                list,
+            ));
         }
         statements.push(Statement::new(
             None,
@@ -118,10 +134,32 @@ impl Past {
         ));
         statements
     }
+
+    fn sign(&self, interval: Interval) -> Arc<Publication> {
+        let statements = self.statements(interval);
+        let summary = Summary {
+            committee: self.committee.fingerprint(),
+            epoch: 0,
+            interval,
+            roster: self.roster.digest(),
+            amendment: None,
+            statements: statements.len() as u32,
+            root: Statement::root(&statements),
+        };
+        let threshold = self.committee.threshold();
+        let signers = threshold.operators().zip(&self.signers).take(threshold.quorum());
+        let sign = |(operator, secrets): (_, &OperatorSecrets)| Endorsement {
+            operator,
+            signature: secrets.signing.sign(&summary.digest()),
+        };
+        let signed = SignedSummary { summary, signatures: signers.map(sign).collect() };
+        Arc::new(Publication { signed, statements })
+    }
 }
 
-fn name(district: u32) -> String {
-    format!("District {district:03}")
+/// All have as many digits, so that they are in the roster's order.
+fn name(district: u32, districts: u32) -> String {
+    format!("District {district:0digits$}", digits = districts.to_string().len().max(3))
 }
 
 impl Archive for Past {
@@ -139,7 +177,12 @@ impl Archive for Past {
     }
 
     fn changes(&self) -> BoxStream<'static, ()> {
-        Box::pin(stream::empty())
+        let schedule = *self.committee.schedule();
+        Box::pin(stream::unfold(self.latest().map_or(0, |latest| latest + 1), move |next| async move {
+            tokio::time::sleep(Duration::from_millis(schedule.cutoff(next).saturating_sub(now_ms()) + 1))
+                .await;
+            Some(((), next + 1))
+        }))
     }
 
     fn has(&self, interval: Interval) -> bool {
@@ -147,24 +190,15 @@ impl Archive for Past {
     }
 
     fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing> {
-        let statements = self.has(interval).then(|| self.statements(interval)).ok_or(Missing::Absent)?;
-        let summary = Summary {
-            committee: self.committee.fingerprint(),
-            epoch: 0,
-            interval,
-            roster: self.roster.digest(),
-            amendment: None,
-            statements: statements.len() as u32,
-            root: Statement::root(&statements),
-        };
-        let threshold = self.committee.threshold();
-        let signers = threshold.operators().zip(&self.signers).take(threshold.quorum());
-        let sign = |(operator, secrets): (_, &OperatorSecrets)| Endorsement {
-            operator,
-            signature: secrets.signing.sign(&summary.digest()),
-        };
-        let signed = SignedSummary { summary, signatures: signers.map(sign).collect() };
-        Ok(Arc::new(Publication { signed, statements }))
+        if !self.has(interval) {
+            return Err(Missing::Absent);
+        }
+        if Some(interval) != self.latest() {
+            return Ok(self.sign(interval));
+        }
+        let mut newest = self.newest.lock().unwrap_or_else(PoisonError::into_inner);
+        newest.take_if(|newest| newest.interval() != interval);
+        Ok(newest.get_or_insert_with(|| self.sign(interval)).clone())
     }
 
     fn adoption(&self, _: u32) -> Result<Pieces, Missing> {

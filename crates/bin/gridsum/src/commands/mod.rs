@@ -5,8 +5,10 @@ mod audit;
 mod calendar;
 mod ceremony;
 mod certificate;
+mod districts;
 mod epoch;
 mod export;
+mod feed;
 mod force_seal;
 mod gateway;
 mod history;
@@ -29,6 +31,8 @@ use std::process::ExitCode;
 pub enum Command {
     /// Fetch totals, verify them, and print them: an interval's, a range's, or sums by hour, day or month.
     Totals(totals::Args),
+    /// Give each verified total to a control room as it comes: by Prometheus, MQTT, Modbus TCP or JSON.
+    Feed(Box<feed::Args>),
     /// Check one interval from public data: every report and every sum.
     Audit(audit::Args),
     /// Audit one interval, and save its data to be audited again later.
@@ -61,6 +65,8 @@ pub enum Command {
 
     /// Make the utility's key or its office's, and print the public half. Or make an anchor's.
     Key(key::Args),
+    /// Join a network's transformers into districts, and write the roster's column and the tree of areas.
+    Districts(districts::Args),
     /// Change the roster of a running committee, or print it.
     Roster(roster::Args),
     /// Hand over to the next committee: new keys, operators or workers.
@@ -81,6 +87,7 @@ impl Command {
     pub fn run_with(self, equip: node::Equip) -> anyhow::Result<ExitCode> {
         match self {
             Self::Totals(args) => totals::run(args),
+            Self::Feed(args) => feed::run(*args),
             Self::Audit(args) => audit::run(args),
             Self::Export(args) => export::run(args),
             Self::History(args) => history::run(args),
@@ -96,6 +103,7 @@ impl Command {
             Self::Token(args) => token::run(args),
             Self::Gateway(args) => gateway::run(args),
             Self::Key(args) => key::run(args),
+            Self::Districts(args) => districts::run(args),
             Self::Roster(args) => roster::run(args),
             Self::Epoch(args) => epoch::run(args),
             Self::Calendar(args) => calendar::run(args),

@@ -1,6 +1,7 @@
 //! `gridsum page`.
 
 use anyhow::Context;
+use gridsum_areas::Tree;
 use gridsum_cli::Trust;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -12,12 +13,19 @@ pub struct Args {
     /// The folder to write
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// Show these areas too. FILE is CSV with the column district, and any of feeder, substation, area and region
+    #[arg(long, value_name = "FILE", value_parser = Tree::open)]
+    areas: Option<Tree>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let committee = args.trust.committee()?;
-    gridsum_page::write(&gridsum_page::Config::pinned(&committee), &args.out)
-        .with_context(|| format!("cannot write the page to {}", args.out.display()))?;
+    let areas = args.areas.map(|tree| serde_json::to_value(tree.areas())).transpose()?;
+    gridsum_page::write(
+        &gridsum_page::Config { areas, ..gridsum_page::Config::pinned(&committee) },
+        &args.out,
+    )
+    .with_context(|| format!("cannot write the page to {}", args.out.display()))?;
     println!(
         "Serve {} from any web server. It believes committee {}.",
         args.out.display(),

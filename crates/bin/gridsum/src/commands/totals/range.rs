@@ -1,5 +1,6 @@
 //! `gridsum totals` over a range of time: interval by interval, or added up by local time.
 
+use super::areas::{AreaAdder, Joined, Place};
 use crate::remote;
 use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
@@ -77,7 +78,11 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
     };
 
     let mut out = BufWriter::new(tempfile::tempfile().context("cannot make a temporary file")?);
-    let mut adder = range.per.map(|per| Adder::new(per, zone.clone(), *reader.committee().schedule()));
+    let new_adder = |per| Adder::new(per, zone.clone(), *reader.committee().schedule());
+    let mut adder = range.per.map(new_adder);
+    let mut area_adder =
+        args.areas.as_ref().zip(range.per).map(|(tree, per)| AreaAdder::new(tree, || new_adder(per)));
+    let unplaced = |sums: Vec<Energy>| sums.into_iter().map(|sum| (sum, None));
     let (mut sums, mut unseen, mut newest) = (Vec::new(), Vec::from_iter(args.named()), None);
     let fetch =
         async |interval| (interval, reader.publication(Which::Interval(interval), Duration::ZERO).await);
@@ -91,12 +96,12 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
             }
             Err(error) => return remote::no_totals(error),
         };
-        unseen.retain(|name| super::lacks(&publication, name));
-        match (&mut adder, &args.areas) {
-            (Some(adder), Some(areas)) => {
-                sums.extend(adder.add(interval, areas.totals(&publication).iter().map(|(total, _)| total)));
-            }
-            (Some(adder), None) => sums.extend(adder.add(interval, args.among(&publication))),
+        if !unseen.is_empty() {
+            unseen.retain(super::lacks(&publication));
+        }
+        match (&mut adder, &mut area_adder) {
+            (_, Some(adder)) => sums.extend(adder.add(interval, publication.districts())),
+            (Some(adder), None) => sums.extend(unplaced(adder.add(interval, args.among(&publication)))),
             (None, _) => {
                 let committee = reader.committee_chain().committee_at(interval);
                 out.write_all(&args.render(
@@ -112,7 +117,7 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
     let newest = newest.context("no interval of that range is published")?;
     unseen.first().map_or(Ok(()), |name| Err(UnknownDistrict::new(name, &newest)))?;
     if let Some(mut adder) = adder {
-        sums.extend(adder.finish());
+        sums.extend(unplaced(adder.finish()).chain(area_adder.into_iter().flat_map(AreaAdder::finish)));
         write_sums(&mut out, args, &zone, &sums)?;
     }
 
@@ -128,37 +133,48 @@ fn write_sums(
     out: &mut impl Write,
     args: &super::Args,
     zone: &TimeZone,
-    sums: &[Energy],
+    sums: &[(Energy, Option<Place<'_>>)],
 ) -> anyhow::Result<()> {
     if args.json {
+        let sums = Vec::from_iter(sums.iter().map(|(first, second)| Joined { first, second }));
         return Ok(writeln!(out, "{}", serde_json::json!({ "totals": sums }))?);
     }
     if args.csv {
-        let mut csv = gridsum_sheet::writer(out, true);
-        return Ok(sums.iter().try_for_each(|row| csv.serialize(row))?);
+        let mut csv = gridsum_sheet::writer(out, false);
+        csv.write_record(
+            Energy::COLUMNS.iter().chain(Place::COLUMNS.iter().filter(|_| args.areas.is_some())),
+        )?;
+        return Ok(sums.iter().try_for_each(|(row, place)| csv.serialize((row, place.as_slice())))?);
     }
     let zone = zone.iana_name().unwrap_or("this machine's zone");
     writeln!(out, "By the time in {zone}. Verified: a quorum signed every interval.\n")?;
-    let name = |row: &Energy| super::printable(row.district.as_deref());
+    let name = |(row, place): &(Energy, Option<Place<'_>>)| {
+        let level = place.as_ref().map_or(String::new(), |place| format!("{} ", place.level));
+        level + &super::printable(row.district.as_deref())
+    };
     let width = sums.iter().map(|row| name(row).chars().count()).fold("district".len(), usize::max);
-    let period = sums.first().map_or(0, |row| row.period.len());
+    let period = sums.first().map_or(0, |(row, _)| row.period.len());
     writeln!(out, "{:period$}  {:width$}  {:>16}  {:>8}", "period", "district", "net Wh", "coverage")?;
-    for row in sums {
+    for named @ (row, place) in sums {
         let (wh, why) = match (row.net_wh, row.partial_wh) {
             (Some(wh), _) => (wh.to_string(), String::new()),
             (None, None) => ("refused".into(), String::new()),
             (None, Some(wh)) => {
                 let Energy { published_intervals: published, refused_intervals: refused, intervals, .. } =
                     row;
-                (
-                    "incomplete".into(),
-                    format!("  {wh} Wh in {published} of {intervals} intervals; {refused} refused"),
-                )
+                let why = match place.as_ref().and_then(|place| place.missing.as_deref()) {
+                    Some(missing) => format!(
+                        "  {wh} Wh, with {published} of {intervals} intervals whole; {refused} lack some of {}",
+                        super::printable(Some(missing))
+                    ),
+                    None => format!("  {wh} Wh in {published} of {intervals} intervals; {refused} refused"),
+                };
+                ("incomplete".into(), why)
             }
         };
         // Rounded down, so that 100% means every reading.
         let percent = (row.coverage * 1000.0 + 1e-6).floor() / 10.0;
-        writeln!(out, "{}  {:width$}  {wh:>16}  {percent:>7.1}%{why}", row.period, name(row))?;
+        writeln!(out, "{}  {:width$}  {wh:>16}  {percent:>7.1}%{why}", row.period, name(named))?;
     }
     Ok(())
 }

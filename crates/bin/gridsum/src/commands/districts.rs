@@ -1,0 +1,141 @@
+//! `gridsum districts`.
+
+use anyhow::Context;
+use gridsum_areas::districting::{Network, Plan, Report, Sizes};
+use gridsum_files::Draft;
+use gridsum_protocol::cover::METERS_MIN;
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+const PROGRESS_ROWS: usize = 1_000_000;
+/// A warning names so many.
+const NAMES_MAX: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The network's export: CSV with the columns meter, transformer, feeder, substation, and perhaps region
+    #[arg(value_name = "FILE")]
+    export: PathBuf,
+    /// The folder for districts.csv, areas.csv and joined.csv
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    #[command(flatten)]
+    start: Start,
+    /// Move meters that are now on another feeder, and merge districts that have become too small. Operators must approve each move
+    #[arg(long, conflicts_with = "first")]
+    allow_moves: bool,
+    /// The committee's minimum of meters in a total
+    #[arg(long, value_name = "N", default_value_t = METERS_MIN, value_parser = clap::value_parser!(u32).range(i64::from(METERS_MIN)..))]
+    meters_min: u32,
+    /// The share of its meters that a district may lack on a bad day, and still have a total
+    #[arg(long, value_name = "PERCENT", default_value_t = 20, value_parser = clap::value_parser!(u8).range(..=75))]
+    missing_percent: u8,
+    /// Print the report as JSON, with every name
+    #[arg(long)]
+    json: bool,
+}
+
+/// Leaving the roster out by mistake would draw every district afresh, so that has to be said.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Start {
+    /// What `gridsum roster show` prints. Its meters keep their districts
+    #[arg(long, value_name = "FILE")]
+    roster: Option<PathBuf>,
+    /// No meter is enrolled yet
+    #[arg(long)]
+    first: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let mut network = read(&args.export, |file, progress| Network::read(file, progress))?;
+    if let Some(roster) = &args.start.roster {
+        read(roster, |file, progress| network.read_roster(file, progress))?;
+    }
+    let sizes = Sizes { meters_min: args.meters_min, missing_percent: args.missing_percent };
+    let plan = Plan::new(&network, sizes, args.allow_moves)?;
+    write(&plan, &args.out).with_context(|| format!("cannot write to {}", args.out.display()))?;
+    let report = plan.report();
+    if args.json {
+        anstream::println!("{}", serde_json::to_string(&report)?);
+    } else {
+        tell(&report, &args.out);
+    }
+    warn(&report);
+    Ok(ExitCode::SUCCESS)
+}
+
+fn read<T>(path: &Path, parse: impl FnOnce(File, &dyn Fn(usize)) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let progress = |rows: usize| {
+        if rows.is_multiple_of(PROGRESS_ROWS) {
+            eprintln!("Read {rows} rows of {}", path.display());
+        }
+    };
+    let parsed = File::open(path).map_err(Into::into).and_then(|file| parse(file, &progress));
+    parsed.with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// None takes its name until all are written, so a full disk leaves the earlier three.
+fn write(plan: &Plan<'_>, folder: &Path) -> anyhow::Result<()> {
+    gridsum_files::create_folder(folder, 0o777)?;
+    let draft = |name| Draft::new(&folder.join(name), 0o666);
+    let (mut roster, mut tree, mut joins) =
+        (draft("districts.csv")?, draft("areas.csv")?, draft("joined.csv")?);
+    plan.write_roster(&mut roster)?;
+    plan.write_tree(&mut tree)?;
+    plan.write_joins(&mut joins)?;
+    Ok([roster, tree, joins].into_iter().try_for_each(Draft::replace)?)
+}
+
+fn tell(report: &Report, folder: &Path) {
+    let Report { meters, transformers, feeders, substations, districts, lone_transformers: lone, .. } =
+        report;
+    let Report { size_wanted, size_median, size_max, joined_feeders, .. } = report;
+    let Report { new_meters, new_districts, moved_meters, .. } = report;
+    anstream::println!(
+        "{meters} meters are on {transformers} transformers, {feeders} feeders and {substations} substations.\n\
+         They make {districts} districts. The aim is {size_wanted} meters or more: the median has {size_median}, and the largest {size_max}.\n\
+         {lone} districts are one transformer, and {} are joined from several. {joined_feeders} feeders have a sum only with another.\n\
+         {new_meters} meters and {new_districts} districts are new, and {moved_meters} meters move.\n\n\
+         In {}, districts.csv is the roster's column, areas.csv is the tree, and joined.csv has each district's transformers.",
+        districts - lone,
+        folder.display(),
+    );
+}
+
+fn warn(report: &Report) {
+    let some = |names: &BTreeSet<String>| {
+        let more = (names.len() > NAMES_MAX).then(|| "and more, which --json names".into());
+        Vec::from_iter(names.iter().take(NAMES_MAX).map(|name| format!("{name:?}")).chain(more)).join(", ")
+    };
+    let (small, inexact) = (some(&report.small_districts), some(&report.inexact_substations));
+    let warnings = [
+        (
+            report.small_districts.len(),
+            &*format!(
+                "district(s) are too small for a bad day: {small}. Unless one is its whole substation, --allow-moves merges it"
+            ),
+        ),
+        (
+            report.misplaced_meters,
+            "meter(s) are on another feeder than their district, as joined.csv shows; --allow-moves moves them",
+        ),
+        (
+            report.inexact_substations.len(),
+            &*format!("substation(s) are no exact sum until those move: {inexact}"),
+        ),
+        (
+            report.moved_meters,
+            "move(s) need the operators' approval. Each shows as a step in two totals, so make them seldom",
+        ),
+        (
+            report.absent_meters,
+            "enrolled meter(s) are not in the export, and so not in districts.csv. Is the export whole?",
+        ),
+    ];
+    for (count, text) in warnings.into_iter().filter(|(count, _)| *count > 0) {
+        eprintln!("warning: {count} {text}");
+    }
+}

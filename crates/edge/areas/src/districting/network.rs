@@ -1,0 +1,155 @@
+//! The utility's export, and the roster as it stands.
+
+use crate::Level;
+use crate::tree::Spellings;
+use anyhow::{bail, ensure};
+use csv::StringRecord;
+use foldhash::{HashMap, HashSet};
+use gridsum_protocol::MeterId;
+use gridsum_protocol::label::Label;
+use gridsum_protocol::roster::METERS_MAX;
+use gridsum_sheet::{Row, Sheet, SheetError, composed};
+use std::io::Read;
+
+/// The roster's other columns. An export that has them gives a whole roster.
+const CARRIED: [&str; 3] = ["class", "signing_key", "exchange_key"];
+
+/// Meters on transformers, on feeders, in substations, in regions.
+#[derive(Default)]
+pub struct Network {
+    /// In the export's order.
+    pub(super) meters: Vec<Meter>,
+    pub(super) transformers: Layer,
+    pub(super) feeders: Layer,
+    pub(super) substations: Layer,
+    /// An export that names none has one, with no name.
+    pub(super) regions: Layer,
+    pub(super) carried_columns: Vec<&'static str>,
+    /// Those columns' cells, meter after meter.
+    pub(super) carried: StringRecord,
+    /// The roster's.
+    pub(super) districts: Vec<String>,
+    /// How many of the roster's meters the export lacks.
+    pub(super) absent: usize,
+    positions: HashMap<MeterId, u32>,
+}
+
+pub(super) struct Meter {
+    pub id: MeterId,
+    pub transformer: usize,
+    /// Its district on the roster.
+    pub enrolled: Option<usize>,
+}
+
+/// The parts of one level. A feeder's or a transformer's name need only be unique below its parent.
+#[derive(Default)]
+pub(super) struct Layer {
+    pub names: Vec<String>,
+    pub parents: Vec<usize>,
+    /// For each parent.
+    children: Vec<HashMap<String, usize>>,
+}
+
+impl Network {
+    /// Reads CSV with the columns `meter`, `transformer`, `feeder`, `substation`, and perhaps `region`.
+    /// `progress` is told after each row how many there have been.
+    pub fn read(csv: impl Read, mut progress: impl FnMut(usize)) -> anyhow::Result<Self> {
+        let (mut sheet, mut network, mut spellings) =
+            (Sheet::new(csv)?, Self::default(), Spellings::default());
+        let (header, [meter, transformer, feeder, substation]) =
+            sheet.header(["meter", "transformer", "feeder", "substation"])?;
+        let (region, mut carried) = (header.column("region")?, Vec::new());
+        let mut substations = HashSet::default();
+        for name in CARRIED {
+            carried.extend(header.column(name)?.inspect(|_| network.carried_columns.push(name)));
+        }
+        for row in sheet {
+            let row = row?.under(&header)?;
+            let mut parent = 0;
+            for (layer, level, column) in [
+                (&mut network.regions, Level::Region, region),
+                (&mut network.substations, Level::Substation, Some(substation)),
+                (&mut network.feeders, Level::Feeder, Some(feeder)),
+                (&mut network.transformers, Level::District, Some(transformer)),
+            ] {
+                let name = column.map_or("", |column| &row.cells[column]);
+                ensure!(
+                    level == Level::Region || !name.is_empty(),
+                    row.error("give the meter a transformer, a feeder and a substation")
+                );
+                let known = layer.names.len();
+                parent = layer.find_or_add(parent, name);
+                if parent == known {
+                    spellings.check(level, &layer.names[parent]).map_err(|why| row.error(why))?;
+                    ensure!(level != Level::Substation || substations.insert(layer.names[parent].clone()), row.error(format!("substation {name:?} is in another region above; if these are two, give each its own name")));
+                }
+            }
+            let id = meter_in(&row, meter)?;
+            if network.positions.insert(id, network.meters.len() as u32).is_some() {
+                bail!(row.error(format!("meter {} is there twice; keep one of its rows", Label(id))));
+            }
+            network.meters.push(Meter { id, transformer: parent, enrolled: None });
+            ensure!(network.meters.len() <= METERS_MAX, "a roster holds at most {METERS_MAX} meters");
+            network.carried.extend(carried.iter().map(|&column| &row.cells[column]));
+            progress(network.meters.len());
+        }
+        ensure!(!network.meters.is_empty(), "it names no meter");
+        Ok(network)
+    }
+
+    /// Notes the districts that meters have already, from CSV with the columns `meter` and `district`.
+    pub fn read_roster(&mut self, csv: impl Read, mut progress: impl FnMut(usize)) -> anyhow::Result<()> {
+        let (mut sheet, mut numbers) = (Sheet::new(csv)?, HashMap::<String, usize>::default());
+        let (header, [meter, district]) = sheet.header(["meter", "district"])?;
+        for (count, row) in (1..).zip(sheet) {
+            let row = row?.under(&header)?;
+            let (id, name) = (meter_in(&row, meter)?, &row.cells[district]);
+            ensure!(
+                !name.is_empty(),
+                row.error("the meter has no district; use what `gridsum roster show` prints")
+            );
+            let number = numbers.get(name).copied().unwrap_or_else(|| {
+                numbers.insert(name.into(), self.districts.len());
+                self.districts.push(name.into());
+                self.districts.len() - 1
+            });
+            match self.positions.get(&id) {
+                Some(&at) => ensure!(
+                    self.meters[at as usize].enrolled.replace(number).is_none(),
+                    row.error(format!("meter {} is there twice", Label(id)))
+                ),
+                None => self.absent += 1,
+            }
+            progress(count);
+        }
+        Ok(())
+    }
+
+    /// The names of a transformer, its feeder, its substation and its region, as the export has them.
+    pub(super) fn path(&self, transformer: usize) -> [&str; 4] {
+        let mut at = transformer;
+        [&self.transformers, &self.feeders, &self.substations, &self.regions].map(|layer| {
+            let name = layer.names[at].as_str();
+            at = layer.parents[at];
+            name
+        })
+    }
+}
+
+impl Layer {
+    fn find_or_add(&mut self, parent: usize, name: &str) -> usize {
+        self.children.resize_with(self.children.len().max(parent + 1), HashMap::default);
+        if let Some(&known) = self.children[parent].get(name) {
+            return known;
+        }
+        *self.children[parent].entry(composed(name).into_owned()).or_insert_with_key(|name| {
+            self.names.push(name.clone());
+            self.parents.push(parent);
+            self.names.len() - 1
+        })
+    }
+}
+
+fn meter_in(row: &Row, column: usize) -> Result<MeterId, SheetError> {
+    row.cells[column].parse::<Label>().map(|label| label.0).map_err(|error| row.error(error.to_string()))
+}

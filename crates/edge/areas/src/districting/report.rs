@@ -1,0 +1,82 @@
+//! What a plan has joined, and where it falls short.
+
+use super::Plan;
+use serde::Serialize;
+use std::collections::BTreeSet;
+
+/// The figures of a [`Plan`].
+#[derive(Debug, Default, Serialize)]
+#[allow(missing_docs, reason = "the plain counts need no more than their names")]
+pub struct Report {
+    pub meters: usize,
+    pub transformers: usize,
+    pub feeders: usize,
+    pub substations: usize,
+    pub districts: usize,
+    /// Those that the roster lacks.
+    pub new_districts: usize,
+    /// The fewest meters that a new district is given, unless its whole substation has fewer.
+    pub size_wanted: usize,
+    pub size_median: usize,
+    pub size_max: usize,
+    /// Those that are a district by themselves.
+    pub lone_transformers: usize,
+    /// Those that have a sum only together with another.
+    pub joined_feeders: usize,
+    /// Those that the roster lacks.
+    pub new_meters: usize,
+    /// Those whose district is not the roster's.
+    pub moved_meters: usize,
+    /// Those of the roster that the export lacks. The plan leaves them out.
+    pub absent_meters: usize,
+    /// Those whose district hangs on another feeder than they do.
+    pub misplaced_meters: usize,
+    /// Those that lack some of their meters, or have another's.
+    pub inexact_substations: BTreeSet<String>,
+    /// Those that a bad day would leave without a total.
+    pub small_districts: BTreeSet<String>,
+}
+
+impl Plan<'_> {
+    /// Sums it up.
+    pub fn report(&self) -> Report {
+        let Self { network, places, .. } = self;
+        let mut sizes = Vec::from_iter(places.districts.values().map(|district| district.size()));
+        sizes.sort_unstable();
+        let led = places.leaders.iter().enumerate().filter(|(feeder, leader)| feeder != *leader);
+        let meters = || network.meters.iter().map(|meter| meter.enrolled).zip(&self.district_of);
+        let mut report = Report {
+            meters: network.meters.len(),
+            transformers: network.transformers.names.len(),
+            feeders: network.feeders.names.len(),
+            substations: network.substations.names.len(),
+            districts: sizes.len(),
+            new_districts: places.districts.range(network.districts.len()..).count(),
+            size_wanted: self.sizes.wanted(),
+            size_median: sizes[sizes.len() / 2],
+            size_max: sizes[sizes.len() - 1],
+            lone_transformers: places.districts.values().filter(|it| it.transformers.len() == 1).count(),
+            joined_feeders: BTreeSet::from_iter(led.flat_map(|(feeder, &leader)| [feeder, leader])).len(),
+            new_meters: meters().filter(|(old, _)| old.is_none()).count(),
+            moved_meters: meters().filter(|(old, new)| old.is_some_and(|old| old != **new)).count(),
+            absent_meters: network.absent,
+            ..Report::default()
+        };
+        for (&at, district) in &places.districts {
+            if district.size() < self.sizes.least() {
+                report.small_districts.insert(self.names[at].clone());
+            }
+            for (&transformer, count) in
+                district.transformers.iter().filter(|(it, _)| places.is_misplaced(at, **it))
+            {
+                report.misplaced_meters += count;
+                let both =
+                    [district.feeder, places.feeder_of[transformer]].map(|it| network.feeders.parents[it]);
+                if both[0] != both[1] {
+                    report.inexact_substations.extend(both.map(|it| network.substations.names[it].clone()));
+                }
+            }
+        }
+        report
+    }
+}

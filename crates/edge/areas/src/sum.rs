@@ -1,0 +1,66 @@
+//! An area's figures in one interval.
+
+use crate::{Area, Tree};
+use foldhash::HashMap;
+use gridsum_protocol::cover::Count;
+use gridsum_protocol::totals::{Outcome, Statement};
+use gridsum_sheet::composed;
+
+/// What an interval's totals say of one area.
+///
+/// A refused district is left out and named. An exact sum with it would give it away, by subtracting the others.
+#[derive(Debug)]
+pub struct Sum<'a> {
+    /// Which area.
+    pub area: &'a Area,
+    /// The statements of its districts.
+    pub parts: Vec<&'a Statement>,
+    /// Its districts that the interval's roster lacks.
+    pub absent: Vec<&'a str>,
+}
+
+impl Tree {
+    /// One for each of [`Self::areas`].
+    pub fn sums<'a>(&'a self, districts: &'a [Statement]) -> Vec<Sum<'a>> {
+        let mut by_name = HashMap::<_, Vec<_>>::default();
+        for statement in districts.iter().filter(|_| !self.areas().is_empty()) {
+            let name = composed(statement.district.as_deref().unwrap_or_default());
+            by_name.entry(name).or_default().push(statement);
+        }
+        let sum = |area: &'a Area| {
+            let mut sum = Sum { area, parts: Vec::new(), absent: Vec::new() };
+            for name in &area.districts {
+                match by_name.get(name.as_str()) {
+                    Some(parts) => sum.parts.extend(parts),
+                    None => sum.absent.push(name),
+                }
+            }
+            sum
+        };
+        self.areas().iter().map(sum).collect()
+    }
+}
+
+impl<'a> Sum<'a> {
+    /// Its districts that have no total.
+    pub fn refused(&self) -> impl Iterator<Item = &'a Statement> {
+        self.parts.iter().copied().filter(|part| part.wh().is_none())
+    }
+
+    /// The sum of the totals that there are, which counts only their meters. It is refused if there are none.
+    pub fn partial(&self) -> Option<Statement> {
+        let wh = self.parts.iter().filter_map(|part| part.wh()).reduce(i64::saturating_add);
+        let outcome =
+            wh.map_or(self.parts.first()?.outcome, |wh| Outcome::Published { wh, blinding: [0; 32] });
+        let count =
+            |part: &&Statement| Count { counted: part.wh().map_or(0, |_| part.counted), ..part.count() };
+        Some(Statement::new(Some(&self.area.name), outcome, self.parts.iter().map(count).sum(), Vec::new()))
+    }
+
+    /// The sum of all its districts. It is refused if any of them is.
+    pub fn whole(&self) -> Option<Statement> {
+        let outcome = self.refused().next().map_or(self.partial()?.outcome, |part| part.outcome);
+        let count = self.parts.iter().map(|part| part.count()).sum();
+        Some(Statement::new(Some(&self.area.name), outcome, count, Vec::new()))
+    }
+}

@@ -1,0 +1,152 @@
+//! An interval's totals as a control room wants them: power, with its time, its coverage and its quality.
+
+use gridsum_areas::{Level, Tree};
+use gridsum_protocol::committee_chain::CommitteeChain;
+use gridsum_protocol::outage::OVERALL_LOW_PERCENT;
+use gridsum_protocol::row::utc;
+use gridsum_protocol::totals::{Publication, Statement};
+use gridsum_protocol::{Interval, UnixMs};
+use gridsum_sheet::composed;
+use jiff::Timestamp;
+use serde::Serialize;
+use std::ops::RangeInclusive;
+
+/// The system's name in topics, labels and points.
+const SYSTEM: &str = "all";
+/// A figure names so many of the districts that it lacks, which bounds a message.
+const MISSING_NAMED_MAX: usize = 20;
+
+/// How far a figure can be relied on. The numbers are those of Prometheus and Modbus: a register that was never read is no good one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Quality {
+    /// A later total is overdue. There is no value.
+    Stale = 0,
+    Good = 1,
+    /// Under 90% of the meters are in it.
+    LowCoverage = 2,
+    /// The area lacks a district.
+    Partial = 3,
+    /// Too few meters were counted. There is no value.
+    Refused = 4,
+}
+
+/// The load of the system, an area or a district.
+#[derive(Clone, Debug, Serialize)]
+pub(crate) struct Figure {
+    pub level: Level,
+    pub name: String,
+    pub parent: Option<String>,
+    /// The interval's mean, negative for export.
+    pub kw: Option<f64>,
+    pub wh: Option<i64>,
+    pub quality: Quality,
+    /// The share of the enrolled meters that were counted, rounded down. An area counts only those in its sum.
+    pub coverage: f64,
+    pub missing_districts: usize,
+    pub missing: Vec<String>,
+}
+
+impl Figure {
+    fn new(
+        level: Level,
+        name: &str,
+        parent: Option<&String>,
+        total: Option<&Statement>,
+        interval_ms: u64,
+    ) -> Self {
+        let (wh, count) = (total.and_then(Statement::wh), total.map(Statement::count).unwrap_or_default());
+        let basis_points = count.counted.saturating_mul(10_000) / count.enrolled.max(1);
+        let quality = match wh {
+            None => Quality::Refused,
+            Some(_) if basis_points < 100 * u64::from(OVERALL_LOW_PERCENT) => Quality::LowCoverage,
+            Some(_) => Quality::Good,
+        };
+        Self {
+            level,
+            name: name.into(),
+            parent: parent.cloned(),
+            kw: wh.map(|wh| wh as f64 * 3600.0 / interval_ms as f64),
+            wh,
+            quality,
+            coverage: basis_points as f64 / 10_000.0,
+            missing_districts: 0,
+            missing: Vec::new(),
+        }
+    }
+
+    /// What is left of it once a later one is overdue.
+    pub fn stale(&self) -> Self {
+        Self { kw: None, wh: None, quality: Quality::Stale, ..self.clone() }
+    }
+}
+
+/// What all figures of an interval share.
+#[derive(Debug, Serialize)]
+pub(crate) struct Times {
+    pub interval: Interval,
+    pub start_utc: Timestamp,
+    pub end_utc: Timestamp,
+    /// When the next is overdue.
+    pub valid_until_utc: Timestamp,
+}
+
+/// All figures of one verified interval.
+#[derive(Debug, Serialize)]
+pub struct Snapshot {
+    #[serde(flatten)]
+    pub(crate) times: Times,
+    /// By level, from the system down, and then by name.
+    pub(crate) figures: Vec<Figure>,
+    #[serde(skip)]
+    pub(crate) fresh: RangeInclusive<UnixMs>,
+}
+
+impl Snapshot {
+    /// Works them out from totals that have been verified.
+    pub fn new(committee_chain: &CommitteeChain, tree: &Tree, publication: &Publication) -> Self {
+        let interval = publication.interval();
+        let (schedule, fresh) =
+            (committee_chain.committee_at(interval).schedule(), committee_chain.freshness(interval));
+        let signed = publication.statements.iter().map(|total| match &total.district {
+            Some(name) => {
+                Figure::new(Level::District, name, tree.parent_of(name), Some(total), schedule.interval_ms)
+            }
+            None => Figure::new(Level::System, SYSTEM, None, Some(total), schedule.interval_ms),
+        });
+        let areas = tree.sums(publication.districts()).into_iter().map(|sum| {
+            let (area, total) = (sum.area, sum.partial());
+            let parent = area.parent.as_ref().map(|(_, name)| name);
+            let figure = Figure::new(area.level, &area.name, parent, total.as_ref(), schedule.interval_ms);
+            // A district that the roster lacks may be a slip in the file, so the sum does not pass for whole.
+            let missing = sum.refused().flat_map(|part| part.district.as_deref()).chain(sum.absent.clone());
+            let missing = Vec::from_iter(missing);
+            Figure {
+                quality: if missing.is_empty() || figure.kw.is_none() {
+                    figure.quality
+                } else {
+                    Quality::Partial
+                },
+                missing_districts: missing.len(),
+                missing: missing.into_iter().take(MISSING_NAMED_MAX).map(String::from).collect(),
+                ..figure
+            }
+        });
+        let mut figures = Vec::from_iter(areas.chain(signed));
+        figures.sort_by(|one, other| (one.level, &one.name).cmp(&(other.level, &other.name)));
+        let [start_utc, end_utc, valid_until_utc] =
+            [schedule.start(interval), schedule.close(interval), *fresh.end()].map(utc);
+        Self { times: Times { interval, start_utc, end_utc, valid_until_utc }, figures, fresh }
+    }
+
+    /// Whether it can be the latest, by the rule that every reader goes by.
+    pub(crate) fn is_fresh(&self, now: UnixMs) -> bool {
+        self.fresh.contains(&now)
+    }
+
+    pub(crate) fn find(&self, level: Level, name: &str) -> Option<&Figure> {
+        let find =
+            |name: &str| self.figures.binary_search_by(|it| (it.level, &*it.name).cmp(&(level, name))).ok();
+        self.figures.get(find(name).or_else(|| find(&composed(name)))?)
+    }
+}

@@ -1,0 +1,150 @@
+//! Fetches and verifies each interval as it is published.
+
+use crate::Snapshot;
+use gridsum_areas::{Level, Tree};
+use gridsum_client::now_ms;
+use gridsum_client::reader::{NoTotals, Reader, Stale, WAIT_MAX, Which};
+use gridsum_protocol::{Hash, Interval};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// Keeps a wait from hammering operators that fail at once.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// While an interval is overdue, so often are the operators asked whether they have gone on without it.
+const SEARCH_PAUSE: Duration = Duration::from_secs(2);
+
+pub(crate) type Newest = watch::Receiver<Option<Arc<Snapshot>>>;
+
+/// The newest figures, and a way to earlier ones. Clones share one follower.
+#[derive(Clone)]
+pub struct Feed {
+    pub(crate) newest: Newest,
+    reader: watch::Receiver<Reader>,
+    tree: Arc<Tree>,
+}
+
+impl Feed {
+    /// It has figures only while the future runs, which never ends.
+    pub fn new(reader: Reader, tree: Tree) -> (Self, impl Future<Output = anyhow::Result<()>> + use<>) {
+        let (newest, reader) = (watch::Sender::new(None), watch::Sender::new(reader));
+        let feed = Self { newest: newest.subscribe(), reader: reader.subscribe(), tree: Arc::new(tree) };
+        (feed.clone(), feed.follow(reader, newest))
+    }
+
+    pub(crate) fn current(&self) -> Option<Arc<Snapshot>> {
+        self.newest.borrow().clone()
+    }
+
+    /// It is the same in every epoch.
+    pub(crate) fn deployment(&self) -> (Hash, u64) {
+        let reader = self.reader();
+        (reader.committee().terms().first_roster, reader.committee().schedule().first_close_ms)
+    }
+
+    pub(crate) async fn fetch(&self, interval: Interval, wait: Duration) -> Result<Arc<Snapshot>, NoTotals> {
+        if let Some(current) = self.current().filter(|it| it.times.interval == interval) {
+            return Ok(current);
+        }
+        let reader = self.reader();
+        let publication = reader.publication(Which::Interval(interval), wait).await?;
+        Ok(Arc::new(Snapshot::new(reader.committee_chain(), &self.tree, &publication)))
+    }
+
+    fn reader(&self) -> Reader {
+        self.reader.borrow().clone()
+    }
+
+    async fn follow(
+        self,
+        reader: watch::Sender<Reader>,
+        newest: watch::Sender<Option<Arc<Snapshot>>>,
+    ) -> anyhow::Result<()> {
+        let mut snapshot = self.search(&reader, None).await;
+        let mut misfits = (0, 0);
+        loop {
+            let (interval, overdue) = (snapshot.times.interval, *snapshot.fresh.end());
+            tracing::info!(interval, figures = snapshot.figures.len(), "verified");
+            newest.send_replace(Some(snapshot.clone()));
+            self.check_tree(&snapshot, &mut misfits);
+            let later = async {
+                until(overdue).await;
+                tracing::warn!(
+                    interval = interval + 1,
+                    "overdue, so every figure is stale; `gridsum status` says why"
+                );
+                self.search(&reader, Some(interval)).await
+            };
+            snapshot = tokio::select! {
+                next = self.wait_for(&reader, interval + 1) => next,
+                later = later => later,
+            };
+        }
+    }
+
+    /// Warns when the roster and the tree part, since an area may then be short.
+    fn check_tree(&self, snapshot: &Snapshot, misfits: &mut (usize, usize)) {
+        let unknown =
+            Vec::from_iter(self.tree.districts().filter(|it| snapshot.find(Level::District, it).is_none()));
+        let unplaced =
+            snapshot.figures.iter().filter(|it| it.level == Level::District && it.parent.is_none());
+        let unplaced = Vec::from_iter(unplaced.map(|it| &it.name).filter(|_| !self.tree.areas().is_empty()));
+        let counts @ (not_on_the_roster, in_no_area) = (unknown.len(), unplaced.len());
+        if std::mem::replace(misfits, counts) != counts
+            && let Some(such_as) = unknown.first().or(unplaced.first())
+        {
+            tracing::warn!(
+                not_on_the_roster,
+                in_no_area,
+                ?such_as,
+                "--areas has other districts than the roster"
+            );
+        }
+    }
+
+    async fn wait_for(&self, reader: &watch::Sender<Reader>, interval: Interval) -> Arc<Snapshot> {
+        until(self.reader().committee().schedule().opening(interval)).await;
+        loop {
+            let start = Instant::now();
+            reader.send_replace(self.reader().follow().await);
+            match self.fetch(interval, WAIT_MAX).await {
+                Ok(snapshot) => return snapshot,
+                Err(_) => sleep_until(start + RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// The newest that can be had, once that is later than `after`. It may be stale, and is then shown as that.
+    async fn search(&self, reader: &watch::Sender<Reader>, after: Option<Interval>) -> Arc<Snapshot> {
+        let mut has_complained = false;
+        loop {
+            reader.send_replace(self.reader().follow().await);
+            let latest = match self.reader().total(Which::Latest, None).await {
+                Ok(total) => Ok(total.signed.summary.interval),
+                Err(NoTotals::Stale(Stale::Overdue { interval, .. })) => Ok(interval),
+                Err(error) => Err(error),
+            };
+            let fetched = match latest {
+                Ok(latest) if Some(latest) <= after => None,
+                Ok(latest) => Some(self.fetch(latest, Duration::ZERO).await),
+                Err(error) => Some(Err(error)),
+            };
+            match fetched {
+                Some(Ok(snapshot)) => return snapshot,
+                Some(Err(error)) if !std::mem::replace(&mut has_complained, true) => {
+                    tracing::warn!("cannot get the latest totals, and will keep trying: {error}");
+                }
+                _ => {}
+            }
+            sleep(SEARCH_PAUSE).await;
+        }
+    }
+}
+
+/// Waits until the wall clock has passed a moment, also if it is set meanwhile.
+pub(crate) async fn until(moment: u64) {
+    while let Some(left_ms) = moment.checked_sub(now_ms()) {
+        sleep(Duration::from_millis(left_ms.clamp(1, 1000))).await;
+    }
+}

@@ -1,0 +1,93 @@
+//! One connection to a broker, which only publishes.
+//!
+//! It takes the library's packets and not its client. That one writes each message by itself, and takes a refusal for an
+//! acknowledgement.
+
+use super::Broker;
+use anyhow::{Context, bail};
+use futures::{SinkExt, StreamExt};
+use rumqttc::v5::mqttbytes::QoS;
+use rumqttc::v5::mqttbytes::v5::{
+    Codec, Connect, ConnectReturnCode, LastWill, Login, Packet, PingReq, PubAckReason, Publish,
+};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::codec::Framed;
+use tokio_util::either::Either;
+
+/// The broker sends the last will after one and a half times this much silence.
+const KEEP_ALIVE_S: u16 = 10;
+pub const PING_PAUSE: Duration = Duration::from_secs(2);
+/// For each answer, and for room to write.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// No answer to a publisher is longer.
+const ANSWER_BYTES_MAX: u32 = 64 << 10;
+
+pub struct Connection(Framed<Either<TcpStream, TlsStream<TcpStream>>, Codec>);
+
+impl Connection {
+    pub async fn open(broker: &Broker, client_id: &str, will: LastWill) -> anyhow::Result<Self> {
+        let stream = timeout(PATIENCE, reach(broker)).await.context("it takes no connection")??;
+        let codec = Codec { max_incoming_size: Some(ANSWER_BYTES_MAX), max_outgoing_size: None };
+        let mut connection = Self(Framed::new(stream, codec));
+        let connect = Connect {
+            keep_alive: KEEP_ALIVE_S,
+            client_id: client_id.into(),
+            clean_start: true,
+            properties: None,
+        };
+        let login = broker.login.as_ref().map(|(user, password)| Login::new(user, password));
+        match connection
+            .ask(Packet::Connect(connect, Some(will), login))
+            .await
+            .context("it does not answer in MQTT 5")?
+        {
+            Packet::ConnAck(ack) if ack.code == ConnectReturnCode::Success => Ok(connection),
+            Packet::ConnAck(ack) => bail!("it refuses the connection: {:?}", ack.code),
+            _ => bail!("it does not acknowledge the connection"),
+        }
+    }
+
+    /// The message goes out with its neighbours, and at the latest with the next that is delivered.
+    pub async fn queue(&mut self, message: Publish) -> anyhow::Result<()> {
+        Ok(timeout(PATIENCE, self.0.feed(Packet::Publish(message))).await.context("it reads nothing")??)
+    }
+
+    /// Returns once the broker has taken the message. Only one is under way, so all have the same id.
+    pub async fn deliver(&mut self, message: Publish) -> anyhow::Result<()> {
+        match self.ask(Packet::Publish(Publish { qos: QoS::AtLeastOnce, pkid: 1, ..message })).await? {
+            Packet::PubAck(ack) => match ack.reason {
+                PubAckReason::Success | PubAckReason::NoMatchingSubscribers => Ok(()),
+                reason => bail!("it refuses a message: {reason:?}"),
+            },
+            _ => bail!("it does not acknowledge a message"),
+        }
+    }
+
+    pub async fn ping(&mut self) -> anyhow::Result<()> {
+        self.ask(Packet::PingReq(PingReq)).await.map(drop)
+    }
+
+    async fn ask(&mut self, packet: Packet) -> anyhow::Result<Packet> {
+        timeout(PATIENCE, self.0.send(packet)).await.context("it reads nothing")??;
+        match timeout(PATIENCE, self.0.next()).await.context("it is silent")?.context("it has hung up")?? {
+            Packet::Disconnect(notice) => bail!("it has hung up: {:?}", notice.reason_code),
+            answer => Ok(answer),
+        }
+    }
+}
+
+async fn reach(broker: &Broker) -> anyhow::Result<Either<TcpStream, TlsStream<TcpStream>>> {
+    let stream = TcpStream::connect((&*broker.host, broker.port)).await?;
+    stream.set_nodelay(true)?;
+    let Some(mut tls) = broker.tls.clone() else { return Ok(Either::Left(stream)) };
+    tls.alpn_protocols.clear();
+    let name = broker.host.clone().try_into()?;
+    Ok(Either::Right(
+        TlsConnector::from(Arc::new(tls)).connect(name, stream).await.context("TLS fails; see --mqtt-ca")?,
+    ))
+}

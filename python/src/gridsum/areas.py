@@ -1,0 +1,123 @@
+"""Districts added up into feeders, substations and regions. The file and the columns are those of docs/areas.md."""
+
+import csv
+import io
+import re
+from collections.abc import Iterator
+from os import PathLike
+from pathlib import Path
+from unicodedata import normalize
+from zoneinfo import ZoneInfo
+
+import pandas as pd
+
+from .committee import Schedule
+from .errors import UnknownDistrict
+from .periods import Per, add_up
+
+_LEVELS = ("region", "area", "substation", "feeder")
+
+_Area = tuple[str, str]
+"""A level and a name."""
+
+
+class Areas:
+    """A tree of areas, from CSV with the column `district`, and any of `feeder`, `substation`, `area` and `region`."""
+
+    def __init__(self, file: str | PathLike[str]) -> None:
+        try:
+            members, parents = _read(Path(file).read_text(encoding="utf-8-sig"))
+        except UnicodeError:
+            raise ValueError(f'cannot use {file}: save it as "CSV UTF-8"') from None
+        except (ValueError, csv.Error) as error:
+            raise ValueError(f"cannot use {file}: {error}") from None
+        ordered = sorted(parents, key=lambda area: (_LEVELS.index(area[0]), area[1]))
+        numbers = {area: number for number, area in enumerate(ordered)}
+        # Until the last step an area is known by its number, since two levels may share a name.
+        self._members = pd.DataFrame([(name, numbers[area]) for name, area in members], columns=["name", "number"])
+        rows = [(area[1], area[0], parent[1] if (parent := parents[area]) else None) for area in ordered]
+        self._areas = pd.DataFrame(rows, columns=["district", "level", "parent"], dtype="string")
+
+    def totals(self, districts: pd.DataFrame) -> pd.DataFrame:
+        """Each area's row for each interval of a table from `Client.totals`."""
+        sums, refused = self._sums(districts)
+        return self._named(sums, refused, "interval")
+
+    def energy(self, districts: pd.DataFrame, schedule: Schedule, per: Per, zone: ZoneInfo) -> pd.DataFrame:
+        """A whole sum takes only whole intervals, and a partial one every total that there is."""
+        sums, refused = self._sums(districts)
+        partial = add_up(sums.assign(net_wh=sums.partial_wh, counted_meters=sums.summed), schedule, per, zone)
+        table = add_up(sums, schedule, per, zone).assign(partial_wh=partial.partial_wh, coverage=partial.coverage)
+        starts = pd.DatetimeIndex(table.start_utc.unique())
+        refused["start_utc"] = starts.take(starts.get_indexer(pd.Index(refused.start_utc), method="pad"))
+        return self._named(table, refused, "start_utc")
+
+    def _sums(self, districts: pd.DataFrame) -> tuple[pd.DataFrame, pd.DataFrame]:
+        """The areas' rows, and a row for each refused district in each of its areas."""
+        names = {name: normalize("NFC", name) for name in districts.district.dropna().unique()}
+        if names and (unknown := set(self._members["name"]) - set(names.values())):
+            raise UnknownDistrict(min(unknown), names)
+        parts = districts.assign(name=districts.district.map(names).astype(str)).merge(self._members, on="name")
+        groups = parts.assign(summed=parts.counted_meters.where(parts.net_wh.notna(), 0)).groupby(
+            ["interval", "start_utc", "end_utc", "number"]
+        )
+        partial_wh, refusal = groups["net_wh"].sum(min_count=1), groups["refusal"].first()
+        figures = pd.DataFrame({"net_wh": partial_wh.where(refusal.isna()), "refusal": refusal})
+        sums = figures.join(groups[["counted_meters", "enrolled_meters", "summed"]].sum()).assign(partial_wh=partial_wh)
+        return sums.reset_index().rename(columns={"number": "district"}), parts[parts.net_wh.isna()].copy()
+
+    def _named(self, table: pd.DataFrame, refused: pd.DataFrame, time: str) -> pd.DataFrame:
+        refused = refused.drop_duplicates([time, "number", "district"]).sort_values("district")
+        missing = refused.groupby([time, "number"])["district"].agg("; ".join)
+        missing = missing.reindex(pd.MultiIndex.from_frame(table[[time, "district"]])).reset_index(drop=True)
+        areas = self._areas.iloc[table.district].reset_index(drop=True)
+        return table.drop(columns="summed", errors="ignore").assign(
+            district=areas.district, level=areas.level, parent=areas.parent, missing=missing.astype("string")
+        )
+
+
+def _read(text: str) -> tuple[list[tuple[str, _Area]], dict[_Area, _Area | None]]:
+    """Each district with each of its areas, and each area's parent."""
+    rows = _rows(text)
+    _, header = next(rows, (1, []))
+    header = [re.sub(r"[\W_]", "", cell).lower() for cell in header]
+    levels = [level for level in _LEVELS if level in header]
+    if not levels or any(header.count(name) != 1 for name in ("district", *levels)):
+        raise ValueError("the first row must name `district`, and any of feeder, substation, area and region, once")
+    width = max(at for at, cell in enumerate(header, start=1) if cell)
+    members: list[tuple[str, _Area]] = []
+    parents: dict[_Area, _Area | None] = {}
+    spellings: dict[_Area, str] = {}
+    seen = set()
+    for line, row in rows:
+        if len(row) < width or any(row[width:]):
+            raise ValueError(f"line {line}: the row has {len(row)} values, and the header {width}")
+        cells, parent = dict(zip(header, row, strict=False)), None
+        if (district := cells["district"]) in seen:
+            raise ValueError(f"line {line}: {district!r} has an area already")
+        seen.add(district)
+        for area in ((level, cells[level]) for level in levels if cells[level]):
+            level, name = area
+            if (first := spellings.setdefault((level, "".join(name.lower().split())), name)) != name:
+                raise ValueError(f"line {line}: {name!r} and {first!r} differ only by case or spaces")
+            if parents.setdefault(area, parent) != parent:
+                raise ValueError(f"line {line}: {level} {name!r} is in another area above; give each its own name")
+            members.append((district, area))
+            parent = area
+        if not district or parent is None:
+            raise ValueError(f"line {line}: give a district and an area")
+    if not members:
+        raise ValueError("it names no district")
+    return members, parents
+
+
+def _rows(text: str) -> Iterator[tuple[int, list[str]]]:
+    """The rows that are not empty, as a spreadsheet may have saved them, each with its line."""
+    separator = re.search(r"[,;\t]", re.sub(r'"[^"]*"', "", text[:4096]))
+    lines = io.StringIO(re.sub(r"\Asep=.\n", "\n", text))
+    reader = csv.reader(lines, delimiter=separator[0] if separator else ",", skipinitialspace=True, strict=True)
+    for row in reader:
+        # The apostrophe keeps a spreadsheet from taking a name for a formula.
+        cells = [re.sub(r"^'(?=['\s]*[-=+@])", "", cell.strip().strip("\u200b\ufeff")) for cell in row]
+        if any(cells):
+            yield reader.line_num, [normalize("NFC", cell) for cell in cells]

@@ -1,0 +1,60 @@
+"""Each interval's totals, as they are published."""
+
+import logging
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+from . import clock
+from .errors import Stale, Unavailable
+from .source import Source
+
+T = TypeVar("T")
+log = logging.getLogger("gridsum")
+
+_POLL_S = 0.2
+_POLL_OVERDUE_S = 2.0
+# With each new interval, so many of those that could not be had are asked for again, in turn.
+_RETRIES_MAX = 96
+
+
+def follow(source: Source, read: Callable[[int], T], after: int | None, patience_s: float | None) -> Iterator[T]:
+    """`read` raises `Unavailable` for an interval that cannot be had. That one is passed over until it can."""
+    wanted = None if after is None else after + 1
+    passed_over: deque[int] = deque()
+    while True:
+        latest = _wait_for(source, wanted or 0, patience_s)
+        new = range(latest if wanted is None else wanted, latest + 1)
+        again = [passed_over.popleft() for _ in range(min(len(passed_over), _RETRIES_MAX))]
+        for interval in (*new, *again):
+            try:
+                totals = read(interval)
+            except Unavailable as error:
+                if interval in new:
+                    log.warning("interval %d is passed over until it can be had: %s", interval, error)
+                passed_over.append(interval)
+            else:
+                yield totals
+        wanted = latest + 1
+
+
+def _wait_for(source: Source, interval: int, patience_s: float | None) -> int:
+    """The latest interval, once that is this one or a later. Silence must not pass for "nothing new", so it warns."""
+    schedule = source.epochs.in_charge(interval).terms.schedule
+    while (left_ms := schedule.start_ms(interval + 1) + schedule.cutoff_ms - clock.now_ms()) > 0:
+        time.sleep(min(1, left_ms / 1000))
+    stale_since = None
+    while True:
+        try:
+            source.follow_epochs()
+            source.in_charge(latest := source.latest())
+            if latest >= interval:
+                return latest
+        except Stale as error:
+            if stale_since is None:
+                stale_since = time.monotonic()
+                log.warning("still waiting: %s", error)
+            if patience_s is not None and time.monotonic() - stale_since >= patience_s:
+                raise
+        time.sleep(_POLL_S if stale_since is None else _POLL_OVERDUE_S)
