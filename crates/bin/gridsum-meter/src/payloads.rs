@@ -126,7 +126,7 @@ pub fn response(ResponseArgs { reading, files }: ResponseArgs) -> anyhow::Result
 /// The signed verdicts in a response. Which operator it is from shows in whose key it verifies under.
 fn verify(file: &Path, committee: &Committee, subject: Subject) -> anyhow::Result<Receipt> {
     let mut found = Receipt::new(committee.terms().epoch, subject, Vec::new());
-    match wire::decode_versioned(&std::fs::read(file)?)? {
+    match wire::decode_datagram(&std::fs::read(file)?)? {
         Response::Verdict(it) => {
             found.placements.extend(committee.threshold().operators().map(|by| it.clone().into_placement(by)))
         }

@@ -52,7 +52,7 @@ pub fn read_response(datagram: &[u8]) -> Option<(Vec<u8>, Response)> {
     let token =
         token(datagram).filter(|token| token.len() <= 8 && matches!(datagram[1], CHANGED | CONTENT))?;
     let payload = after_options(&datagram[4 + token.len()..])?;
-    Some((token.into(), wire::decode_versioned(payload).ok()?))
+    Some((token.into(), wire::decode_datagram(payload).ok()?))
 }
 
 /// Section 3.1: each option is a delta and a length in four bits each, their extensions, and its value.
@@ -176,7 +176,7 @@ impl Caller {
         if is_notification {
             packet.set_observe_value(self.notifications.into());
         }
-        packet.payload = wire::encode_versioned(response);
+        packet.payload = wire::encode_datagram(response);
         self.encode_if_short(&packet)
     }
 
@@ -213,7 +213,7 @@ mod tests {
         let response = Response::Piece { total: 0, bytes: Vec::new() };
         let mut it = packet(MessageType::Acknowledgement, MessageClass::Response(ResponseType::Changed), 1);
         it.set_token(b"abcd".into());
-        it.payload = wire::encode_versioned(&response);
+        it.payload = wire::encode_datagram(&response);
         for (number, length) in [(4, 0), (12, 12), (60, 13), (2048, 300)] {
             it.add_option(CoapOption::from(number), vec![PAYLOAD_MARKER; length]);
             let bytes = encode(&it);

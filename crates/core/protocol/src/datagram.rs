@@ -69,30 +69,36 @@ pub enum Request {
 impl Request {
     /// Writes a [`Self::Report`].
     pub fn report(credential: Credential, report: &[u8]) -> Vec<u8> {
-        [&wire::encode_versioned(&(0u8, credential)), report].concat()
+        [&wire::encode_datagram(&(0u8, credential)), report].concat()
     }
 
     /// Writes a [`Self::Poll`], padded to the size of a verdict.
     pub fn poll(credential: Credential, subject: Subject) -> Vec<u8> {
-        padded(wire::encode_versioned(&(1u8, credential, subject)), VERDICT_BYTES_MAX)
+        padded(wire::encode_datagram(&(1u8, credential, subject)), VERDICT_BYTES_MAX)
     }
 
     /// Writes a [`Self::Parcel`].
     pub fn parcel(parcel: &Parcel) -> Vec<u8> {
-        [wire::encode_versioned(&2u8), parcel.encode()].concat()
+        [wire::encode_datagram(&2u8), parcel.encode()].concat()
     }
 
     /// Writes a [`Self::ParcelPoll`], padded to the size of a receipt with a quorum of signatures.
     pub fn parcel_poll(parcel: &Hash, threshold: Threshold) -> Vec<u8> {
-        padded(wire::encode_versioned(&(3u8, parcel)), receipt_bytes_max(threshold))
+        padded(wire::encode_datagram(&(3u8, parcel)), receipt_bytes_max(threshold))
     }
 
     /// Writes a [`Self::Relay`] with the report. `keys` has the meter's for each operator in turn, the relay included.
     pub fn envelope(parcel: &Parcel, keys: &[TicketKey], relay: Operator, counter: u32) -> Vec<u8> {
         let tickets = ShortTickets::new(&parcel.id(), keys, relay);
         let own = keys[relay.index()].envelope_ticket(&parcel.id(), counter, &tickets);
-        [&[wire::VERSION, ENVELOPE][..], &counter.to_le_bytes(), tickets.as_bytes(), &own.0, parcel.report()]
-            .concat()
+        [
+            &[wire::DATAGRAM_VERSION, ENVELOPE][..],
+            &counter.to_le_bytes(),
+            tickets.as_bytes(),
+            &own.0,
+            parcel.report(),
+        ]
+        .concat()
     }
 
     /// Writes a [`Self::Relay`] without the report, padded to the size of a notice and a receipt.
@@ -106,20 +112,20 @@ impl Request {
         let tickets = ShortTickets::new(&subject.id, keys, relay);
         let digest = relay_poll_digest(subject.interval, &subject.id, &tickets);
         let credential = Credential { counter, ticket: keys[relay.index()].ticket(&digest, counter) };
-        let request = wire::encode_versioned(&(7u8, credential, subject, tickets));
+        let request = wire::encode_datagram(&(7u8, credential, subject, tickets));
         padded(request, NOTICE_DATAGRAM_BYTES_MAX + receipt_bytes_max(threshold))
     }
 
     /// Writes a [`Self::Handover`], padded to the size of its answer.
     pub fn handover(Wanted { epoch, offset, bytes }: Wanted) -> Vec<u8> {
-        let request = wire::encode_versioned(&(4u8, epoch, offset));
+        let request = wire::encode_datagram(&(4u8, epoch, offset));
         let length = request.len() + bytes;
         padded(request, length)
     }
 
     /// Writes a [`Self::Billing`], padded to the size of its longest response.
     pub fn billing(request: &billing::Request) -> Vec<u8> {
-        let bytes = wire::encode_versioned(&(5u8, request));
+        let bytes = wire::encode_datagram(&(5u8, request));
         let length = bytes.len().max(2 + request.response_bytes_max());
         padded(bytes, length)
     }
@@ -127,12 +133,12 @@ impl Request {
     /// Writes a [`Self::Time`], padded to the size of an answer with so many signed times, or else in full.
     pub fn time(count: usize, is_whole: bool) -> Vec<u8> {
         let length = if is_whole { 2 + PIECE_BYTES_MAX } else { 6 + count * SignedTime::BYTES };
-        padded(wire::encode_versioned(&8u8), length)
+        padded(wire::encode_datagram(&8u8), length)
     }
 
     /// Reads any of them.
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
-        let rest = &mut wire::after_version(bytes)?;
+        let rest = &mut wire::after_datagram_version(bytes)?;
         match wire::take::<u8>(rest)? {
             0 => Ok(Self::Report(wire::take(rest)?, Report::decode(part_of(bytes, rest))?)),
             1 => Ok(Self::Poll(wire::take(rest)?, wire::take(rest)?)),
@@ -185,7 +191,7 @@ impl Relay {
 
 /// The most reports in a relay's group: with more, "pending" and a short receipt could outgrow a household's envelope.
 pub fn relay_group_reports(threshold: Threshold) -> usize {
-    let report_bytes = 168 + 32 * threshold.faults() + Class::Household.width().proof_bytes() - 1;
+    let report_bytes = Class::Household.width().report_bytes(threshold.faults());
     let envelope_bytes = 2 + size_of::<Credential>() + 4 * (threshold.size() - 1) + report_bytes;
     let fits =
         |&count: &usize| PENDING_BYTES_MAX + 2 + ShortReceipt::bytes_max(threshold, count) <= envelope_bytes;

@@ -39,7 +39,7 @@ impl Parcel {
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
-        let rest = &mut wire::after_version(bytes)?;
+        let rest = &mut wire::after_datagram_version(bytes)?;
         let count = usize::from(wire::take::<u8>(rest)?);
         if !(1..=TICKETS_MAX).contains(&count) {
             return Err(DecodeError::Malformed("there is not one ticket for each operator".into()));
@@ -50,8 +50,12 @@ impl Parcel {
 
     /// The parcel as it travels.
     pub fn encode(&self) -> Vec<u8> {
-        [&[wire::VERSION, self.tickets.len() as u8][..], &wire::encode_each(&self.tickets), &self.report]
-            .concat()
+        [
+            &[wire::DATAGRAM_VERSION, self.tickets.len() as u8][..],
+            &wire::encode_each(&self.tickets),
+            &self.report,
+        ]
+        .concat()
     }
 
     /// Names the parcel. It covers the tickets, so a copy with spoiled ones is another parcel.

@@ -116,7 +116,7 @@ impl TicketKey {
     /// The relay's own ticket in an envelope. It covers all the bytes before it, and nobody can make it from them: one
     /// relay cannot set the others to work.
     pub fn envelope_ticket(&self, id: &ReportId, counter: u32, tickets: &ShortTickets) -> Ticket {
-        let (head, counter) = ([wire::VERSION, crate::datagram::ENVELOPE], counter.to_le_bytes());
+        let (head, counter) = ([wire::DATAGRAM_VERSION, crate::datagram::ENVELOPE], counter.to_le_bytes());
         Ticket(truncate(hash("gridsum/2 relay", &[&self.0, &id.0, &head, &counter, tickets.as_bytes()])))
     }
 

@@ -106,7 +106,8 @@ fn sums(
     for (index, dealt) in indices.into_iter().zip(&mut take(&batch)) {
         let ((located, report), Some((share, commitments))) = (&reports[index], dealt) else { continue };
         // A total is opened less the shifts of the enrolled classes. So a report under a former class gets the difference.
-        let difference = seat.roster.meter(seat.enrolled(located.entry.slot)).class.shift() - report.header().class.shift();
+        let difference = seat.roster.meter(seat.enrolled(located.entry.slot)).class.shift()
+            - report.header().class.shift();
         if difference != 0 {
             share.value += scalar_from_i64(difference);
         }

@@ -204,7 +204,7 @@ fn vectors() {
     };
     let sealed = seal(statement);
     let exchange = |request, response| {
-        let response = wire::encode_versioned(&datagram::Response::Billing(response));
+        let response = wire::encode_datagram(&datagram::Response::Billing(response));
         json!({ "request": hex::encode(datagram::Request::billing(&request)), "response": hex::encode(response) })
     };
     crate::vectors::pin(

@@ -201,7 +201,7 @@ fn a_slow_answer_is_a_notification_to_an_observer_and_a_separate_response_to_any
     ] {
         let (mut caller, _) = coap::read_request(&request).unwrap();
         let responses = [caller.respond_for_now(&BUSY), caller.respond(&BUSY)].map(|it| hex(it.unwrap()));
-        let payload = hex(wire::encode_versioned(&BUSY));
+        let payload = hex(wire::encode_datagram(&BUSY));
         assert_eq!(responses.each_ref().map(|it| it.trim_end_matches(&payload)), expected);
     }
 }

@@ -90,7 +90,7 @@ fn a_short_receipt_has_these_lengths_and_no_byte_of_it_can_change() {
             let mut group = vec![world.report(1, 10); count];
             group[2] = world.report(3, 10);
             let receipt = world.short_receipt(&group, 2, members);
-            let response = wire::encode_versioned(&Response::from(receipt.clone()));
+            let response = wire::encode_datagram(&Response::from(receipt.clone()));
             assert_eq!((response[1], response.len()), (8, length));
             let bytes = wire::encode(&receipt);
             for (position, flip) in (0..bytes.len()).flat_map(|position| [(position, 0x01), (position, 0x80)])
