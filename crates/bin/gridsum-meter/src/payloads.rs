@@ -10,7 +10,7 @@ use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Credential, Request, Response, Subject, poll_digest};
 use gridsum_protocol::label::Label;
-use gridsum_protocol::receipt::{Placement, Receipt};
+use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Interval, Operator, wire};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -68,13 +68,13 @@ pub fn request(RequestArgs { reading, wh, operator, relay, out }: RequestArgs) -
             let worker = worker.with_context(|| format!("the committee has no operator {operator}"))?;
             println!("{}", coap_url(&worker.url)?);
             let counter = counter_at(committee.schedule(), interval, now);
-            let ticketed = if relay { parcel.digest() } else { parcel.id().into() };
-            let ticketed = if is_poll { poll_digest(interval, &ticketed) } else { ticketed };
-            let ticket = posted.ticket_keys[operator.index()].ticket(&ticketed, counter);
-            let credential = Credential { counter, ticket };
+            let ticketed = if is_poll { poll_digest(interval, &parcel.id()) } else { parcel.id().into() };
+            let (keys, threshold) = (&posted.ticket_keys, committee.threshold());
+            let credential =
+                Credential { counter, ticket: keys[operator.index()].ticket(&ticketed, counter) };
             match (relay, is_poll) {
-                (true, true) => Request::relay_poll(credential, &parcel, committee.threshold()),
-                (true, false) => Request::relay(credential, &parcel),
+                (true, true) => Request::relay_poll((&parcel).into(), keys, operator, counter, threshold),
+                (true, false) => Request::envelope(&parcel, keys, operator, counter),
                 (false, true) => Request::poll(credential, Subject::from(&parcel)),
                 (false, false) => Request::report(credential, parcel.report()),
             }
@@ -95,16 +95,21 @@ pub struct ResponseArgs {
 
 pub fn response(ResponseArgs { reading, files }: ResponseArgs) -> anyhow::Result<ExitCode> {
     let (committee, home) = reading.open()?;
-    let subject @ Subject { interval, meter, id: report } =
+    let subject @ Subject { interval, meter, .. } =
         Subject::from(&home.with(|meter| meter.report(reading.interval))?.report);
-    let mut placements = Vec::new();
+    let mut receipt = Receipt::new(committee.terms().epoch, subject, Vec::new());
     for file in &files {
         match verify(file, &committee, subject) {
-            Ok(verified) => placements.extend(verified.into_iter().inspect(|it| describe(file, it))),
+            Ok(verified) => {
+                for (operator, verdict) in verified.verdicts() {
+                    println!("{}: {}, signed by operator {operator}", file.display(), name(verdict));
+                }
+                receipt.placements.extend(verified.placements);
+                receipt.short = receipt.short.or(verified.short);
+            }
             Err(error) => println!("{}: {error:#}", file.display()),
         }
     }
-    let receipt = Receipt { epoch: committee.terms().epoch, meter, interval, report, placements };
     let Ok(verdict) = receipt.verify(&committee) else {
         println!(
             "meter {}, interval {interval}: none (too few verdicts so far). It stays in the outbox.",
@@ -119,28 +124,25 @@ pub fn response(ResponseArgs { reading, files }: ResponseArgs) -> anyhow::Result
 }
 
 /// The signed verdicts in a response. Which operator it is from shows in whose key it verifies under.
-fn verify(file: &Path, committee: &Committee, subject: Subject) -> anyhow::Result<Vec<Placement>> {
-    let mut placements: Vec<_> = match wire::decode_versioned(&std::fs::read(file)?)? {
+fn verify(file: &Path, committee: &Committee, subject: Subject) -> anyhow::Result<Receipt> {
+    let mut found = Receipt::new(committee.terms().epoch, subject, Vec::new());
+    match wire::decode_versioned(&std::fs::read(file)?)? {
         Response::Verdict(it) => {
-            committee.threshold().operators().map(|by| it.clone().into_placement(by)).collect()
+            found.placements.extend(committee.threshold().operators().map(|by| it.clone().into_placement(by)))
         }
-        Response::Receipt(receipt) => receipt.placements,
+        Response::Receipt(receipt) => found.placements = receipt.placements,
+        Response::ShortReceipt(short) => found.short = Some(short),
         Response::Billing(_) => anyhow::bail!("it is about billing, and not about a report"),
         Response::Notice { notice, wait_ms, .. } | Response::Hint { notice, wait_ms } => {
             anyhow::bail!("no verdict: {notice} (wait {wait_ms} ms)")
         }
         Response::Times(_) => anyhow::bail!("no verdict: it tells the time"),
         Response::Piece { .. } => anyhow::bail!("no verdict: it is a piece of a handover"),
-    };
-    placements.retain(|placement| placement.verify(committee, subject).is_ok());
-    ensure!(!placements.is_empty(), "no operator of this committee signed it for this report");
-    Ok(placements)
-}
-
-fn describe(file: &Path, placement: &Placement) {
-    for signed in &placement.verdicts {
-        println!("{}: {}, signed by operator {}", file.display(), name(signed.verdict), signed.operator);
     }
+    found.placements.retain(|placement| placement.verify(committee, subject).is_ok());
+    found.short.take_if(|short| short.verify(committee, subject).is_err());
+    ensure!(found.verdicts().next().is_some(), "no operator of this committee signed it for this report");
+    Ok(found)
 }
 
 fn name(verdict: Verdict) -> &'static str {

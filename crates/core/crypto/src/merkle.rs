@@ -19,6 +19,12 @@ pub fn path(leaves: &[Hash], index: usize) -> Vec<Hash> {
     Tree::new(leaves).path(index)
 }
 
+/// How many siblings that path has.
+pub fn path_length(index: usize, count: usize) -> usize {
+    let heights = 0..count.next_power_of_two().ilog2();
+    heights.filter(|height| ((index >> height) ^ 1) << height < count).count()
+}
+
 /// Every level of a tree, from the leaves up, for when many paths are wanted.
 #[derive(Debug)]
 pub struct Tree(Vec<Vec<Hash>>);

@@ -160,6 +160,11 @@ impl Caller {
         Some(bytes)
     }
 
+    /// Lifts the limit on length, for a response that crosses no network.
+    pub fn unlimited(self) -> Self {
+        Self { request_bytes: crate::datagram::DATAGRAM_BYTES_MAX as u16, ..self }
+    }
+
     /// Whether the caller has had no response yet. Its library waits for one, so even a notice is better than none.
     pub fn is_owed_response(&self) -> bool {
         self.notifications == 0

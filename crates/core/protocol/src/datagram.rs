@@ -2,21 +2,23 @@
 //!
 //! Each request is answered within about a second, and never with more bytes than it had, so a forged sender address
 //! amplifies nothing. A server that has said "pending" follows that with the verdict or receipt, which still fits.
+//! Only a rejection may be longer than an envelope or a parcel. It goes whole in answer to a poll, which is padded.
 
 use crate::answer::{GROUP_REPORTS, Group, Notice, Verdict};
 use crate::keys::Signature;
-use crate::parcel::{Parcel, Tickets};
-use crate::receipt::{Placement, Receipt, SignedVerdict};
+use crate::parcel::Parcel;
+use crate::receipt::{Placement, Receipt, ShortReceipt, SignedVerdict};
 use crate::report::Report;
+use crate::roster::Class;
 use crate::shared::{Bytes, part_of};
 use crate::signed_time::SignedTime;
-use crate::ticket::Ticket;
+use crate::ticket::{ShortTickets, Ticket, TicketKey};
 use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, Operator, ReportId, Threshold, billing};
 use alloc::vec;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_crypto::merkle;
+use gridsum_crypto::{hash, merkle};
 
 /// No request or response is longer, CoAP's header included. It fits the smallest packet that IPv6 must carry.
 pub const DATAGRAM_BYTES_MAX: usize = 1152;
@@ -33,8 +35,12 @@ const PATH_BYTES_MAX: usize = GROUP_REPORTS.ilog2() as usize * size_of::<Hash>()
 const VERDICT_BYTES_MAX: usize = 9 + PATH_BYTES_MAX + size_of::<Signature>();
 /// The longest [`Response::Notice`], with the CoAP around it.
 const NOTICE_DATAGRAM_BYTES_MAX: usize = 32;
+/// How much of a request's payload is used up by "pending", and by the CoAP around the answer that follows.
+const PENDING_BYTES_MAX: usize = 26;
+/// The kind of an envelope.
+pub(crate) const ENVELOPE: u8 = 11;
 
-/// `version || kind: u8 || ...`, with the kinds counted from 0.
+/// `version || kind: u8 || ...`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// To an operator: `counter || ticket || report`.
@@ -49,8 +55,9 @@ pub enum Request {
     Handover(Wanted),
     /// To the utility's office, or to a gateway for it: `request || padding`.
     Billing(billing::Request),
-    /// To an operator, which is to ask all the others and bring back the receipt. It has two kinds: with the report, it is
-    /// `counter || ticket || parcel`, and without, `counter || ticket || interval || meter || id || tickets || padding`.
+    /// To an operator, which is to ask all the others and bring back the receipt. With the report it is an *envelope*:
+    /// `counter || short tickets || ticket || report`. Without, it is
+    /// `counter || ticket || interval || meter || id || count || short tickets || padding`.
     Relay(Relay),
     /// To either: `padding`. It asks which time has come.
     Time {
@@ -80,14 +87,26 @@ impl Request {
         padded(wire::encode_versioned(&(3u8, parcel)), receipt_bytes_max(threshold))
     }
 
-    /// Writes a [`Self::Relay`] with the report. The credential is for the parcel's digest.
-    pub fn relay(credential: Credential, parcel: &Parcel) -> Vec<u8> {
-        [wire::encode_versioned(&(6u8, credential)), parcel.encode()].concat()
+    /// Writes a [`Self::Relay`] with the report. `keys` has the meter's for each operator in turn, the relay included.
+    pub fn envelope(parcel: &Parcel, keys: &[TicketKey], relay: Operator, counter: u32) -> Vec<u8> {
+        let tickets = ShortTickets::new(&parcel.id(), keys, relay);
+        let own = keys[relay.index()].envelope_ticket(&parcel.id(), counter, &tickets);
+        [&[wire::VERSION, ENVELOPE][..], &counter.to_le_bytes(), tickets.as_bytes(), &own.0, parcel.report()]
+            .concat()
     }
 
     /// Writes a [`Self::Relay`] without the report, padded to the size of a notice and a receipt.
-    pub fn relay_poll(credential: Credential, parcel: &Parcel, threshold: Threshold) -> Vec<u8> {
-        let request = wire::encode_versioned(&(7u8, credential, Subject::from(parcel), parcel.tickets()));
+    pub fn relay_poll(
+        subject: Subject,
+        keys: &[TicketKey],
+        relay: Operator,
+        counter: u32,
+        threshold: Threshold,
+    ) -> Vec<u8> {
+        let tickets = ShortTickets::new(&subject.id, keys, relay);
+        let digest = relay_poll_digest(subject.interval, &subject.id, &tickets);
+        let credential = Credential { counter, ticket: keys[relay.index()].ticket(&digest, counter) };
+        let request = wire::encode_versioned(&(7u8, credential, subject, tickets));
         padded(request, NOTICE_DATAGRAM_BYTES_MAX + receipt_bytes_max(threshold))
     }
 
@@ -124,21 +143,12 @@ impl Request {
                 Ok(Self::Handover(Wanted { epoch, offset, bytes: rest.len().min(PIECE_BYTES_MAX) }))
             }
             5 => Ok(Self::Billing(wire::take(rest)?)),
-            6 => {
-                let (credential, (tickets, report)) =
-                    (wire::take(rest)?, Parcel::open(&part_of(bytes, rest))?);
-                Ok(Self::Relay(Relay {
-                    credential,
-                    subject: (&report).into(),
-                    tickets,
-                    report: Some(report),
-                }))
-            }
             7 => {
-                let (credential, subject) = wire::take(rest)?;
-                Ok(Self::Relay(Relay { credential, subject, tickets: Tickets::take(rest)?, report: None }))
+                let (credential, subject, tickets) = wire::take(rest)?;
+                Ok(Self::Relay(Relay { credential, subject, tickets, report: None }))
             }
             8 => Ok(Self::Time { is_whole: rest.len() >= PIECE_BYTES_MAX }),
+            ENVELOPE => Relay::open(bytes, wire::take(rest)?, rest).map(Self::Relay),
             _ => Err(DecodeError::Malformed("no request is of this kind".into())),
         }
     }
@@ -147,15 +157,39 @@ impl Request {
 /// What a meter asks of the operator that it has picked as its relay.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Relay {
-    /// Its ticket is for the parcel's digest, and not for the report's id. So it covers the other operators' tickets,
-    /// and nobody can make it from them: one relay cannot set the others to work.
+    /// Its ticket is a [`TicketKey::envelope_ticket`], or in a poll is for the [`relay_poll_digest`].
     pub credential: Credential,
     /// Which report.
     pub subject: Subject,
-    /// What the relay shows each operator.
-    pub tickets: Tickets,
+    /// What the relay shows each peer.
+    pub tickets: ShortTickets,
     /// After the cutoff a meter leaves this out, and only asks for the receipt.
     pub report: Option<Report>,
+}
+
+impl Relay {
+    /// Reads what follows an envelope's counter. It has no count of tickets, but only one size of committee leaves a report
+    /// of a possible length.
+    fn open(bytes: &Bytes, counter: u32, body: &[u8]) -> Result<Self, DecodeError> {
+        let with_peers = |peers| {
+            let rest = &mut &body[..];
+            let (tickets, ticket) = (ShortTickets::read(peers, rest).ok()?, wire::take(rest).ok()?);
+            let (credential, report) =
+                (Credential { counter, ticket }, Report::decode(part_of(bytes, rest)).ok()?);
+            Some(Self { credential, subject: (&report).into(), tickets, report: Some(report) })
+        };
+        let relay = [6, 3, 9].into_iter().find_map(with_peers);
+        relay.ok_or_else(|| DecodeError::Malformed("the envelope holds no report".into()))
+    }
+}
+
+/// The most reports in a relay's group: with more, "pending" and a short receipt could outgrow a household's envelope.
+pub fn relay_group_reports(threshold: Threshold) -> usize {
+    let report_bytes = 168 + 32 * threshold.faults() + Class::Household.width().proof_bytes() - 1;
+    let envelope_bytes = 2 + size_of::<Credential>() + 4 * (threshold.size() - 1) + report_bytes;
+    let fits =
+        |&count: &usize| PENDING_BYTES_MAX + 2 + ShortReceipt::bytes_max(threshold, count) <= envelope_bytes;
+    (0..=GROUP_REPORTS.ilog2()).map(|height| 1 << height).rfind(fits).unwrap_or(1)
 }
 
 /// A piece of the [`crate::committee_chain::Handover`] to an epoch. Asking for no bytes tells whether there is one.
@@ -189,13 +223,17 @@ pub struct Credential {
     pub ticket: Ticket,
 }
 
-/// What a poll's ticket is for. `ticketed` is the report's id, or for a relay the parcel's digest.
+/// What a poll's ticket is for.
 ///
 /// A report names its interval, but a poll only claims one. Without this, anyone could turn last interval's datagram into a
 /// poll about this one, with a counter that makes all of the meter's own look like replays.
-pub fn poll_digest(interval: Interval, ticketed: &(impl Copy + Into<Hash>)) -> Hash {
-    let ticketed: Hash = (*ticketed).into();
-    wire::digest("gridsum/1 poll", &(interval, ticketed))
+pub fn poll_digest(interval: Interval, id: &ReportId) -> Hash {
+    hash("gridsum/1 poll", &[&interval.to_le_bytes(), &id.0])
+}
+
+/// The same for a poll to a relay, whose ticket covers the peers' too.
+pub fn relay_poll_digest(interval: Interval, id: &ReportId, tickets: &ShortTickets) -> Hash {
+    hash("gridsum/2 relay poll", &[&interval.to_le_bytes(), &id.0, tickets.as_bytes()])
 }
 
 /// Which report a request is about.
@@ -223,6 +261,8 @@ impl From<&Parcel> for Subject {
 
 /// Behind the version byte.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Response {
     /// From an operator: final, and signed.
     Verdict(GroupVerdict),
@@ -256,9 +296,34 @@ pub enum Response {
     Billing(billing::Response),
     /// From an operator, its own. From a gateway, the latest `f + 1` that it has.
     Times(#[borsh(deserialize_with = "wire::read_list")] Vec<SignedTime>),
+    /// From a relay or a gateway: the report is saved, if it verifies.
+    ShortReceipt(ShortReceipt) = 8,
+}
+
+impl From<Receipt> for Response {
+    fn from(receipt: Receipt) -> Self {
+        match receipt.short {
+            Some(short) => Self::ShortReceipt(short),
+            None => Self::Receipt(receipt),
+        }
+    }
 }
 
 impl Response {
+    /// The receipt in it, if any, for one who has asked about this report. It is yet to be verified.
+    pub fn into_receipt(self, epoch: u32, subject: Subject) -> Option<Receipt> {
+        match self {
+            Self::Receipt(receipt) if receipt.subject() == subject => Some(receipt),
+            Self::ShortReceipt(short) => Some(Receipt::from_short(epoch, subject, short)),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a receipt, of either form.
+    pub fn is_receipt(&self) -> bool {
+        matches!(self, Self::Receipt(_) | Self::ShortReceipt(_))
+    }
+
     /// Denies a handover, and says by its one byte that an announcement is worth asking for.
     pub fn only_announced() -> Self {
         Self::Piece { total: 0, bytes: alloc::vec![1] }

@@ -1,6 +1,7 @@
 //! The keys of operators and the utility. They sign with Ed25519, which every browser and language has.
 //!
-//! These signatures are only ever checked one at a time and by the strict rules, so all verifiers agree.
+//! These signatures are checked one at a time and by the strict rules, so all verifiers agree. Only a
+//! [`crate::receipt::ShortReceipt`] joins several, each of which has passed that check.
 
 #[cfg(feature = "std")]
 use crate::wire::{self, DecodeError};

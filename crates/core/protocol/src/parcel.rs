@@ -1,4 +1,4 @@
-//! A parcel: a report with its ticket for each operator. It is all that a relay or a gateway needs to deliver it.
+//! A parcel: a report with its ticket for each operator. It is all that a gateway needs to deliver it.
 
 use crate::report::{REPORT_BYTES_MAX, Report};
 use crate::shared::{Bytes, part_of};
@@ -7,7 +7,6 @@ use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, Operator, ReportId};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
-use borsh::{BorshSerialize, io};
 
 /// No parcel's encoding is longer.
 pub const PARCEL_BYTES_MAX: usize = 2 + TICKETS_MAX * size_of::<Ticket>() + REPORT_BYTES_MAX;
@@ -21,7 +20,7 @@ pub struct Parcel {
     meter: MeterId,
     interval: Interval,
     id: ReportId,
-    tickets: Tickets,
+    tickets: Box<[Ticket]>,
     report: Bytes,
 }
 
@@ -33,30 +32,31 @@ impl Parcel {
 
     /// Takes the tickets as they are.
     pub fn with_tickets(report: &Report, tickets: Box<[Ticket]>) -> Self {
-        let (header, tickets) = (report.header(), Tickets(tickets));
+        let header = report.header();
         let (epoch, meter, interval) = (header.epoch, header.meter, header.interval);
         Self { epoch, meter, interval, id: report.id(), tickets, report: report.bytes().clone() }
     }
 
     /// Reads what [`Self::encode`] wrote.
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
-        Self::open(bytes).map(|(tickets, report)| Self::with_tickets(&report, tickets.0))
-    }
-
-    /// The same, for an operator, which needs all that the report says.
-    pub(crate) fn open(bytes: &Bytes) -> Result<(Tickets, Report), DecodeError> {
-        let mut rest = wire::after_version(bytes)?;
-        Ok((Tickets::take(&mut rest)?, Report::decode(part_of(bytes, rest))?))
+        let rest = &mut wire::after_version(bytes)?;
+        let count = usize::from(wire::take::<u8>(rest)?);
+        if !(1..=TICKETS_MAX).contains(&count) {
+            return Err(DecodeError::Malformed("there is not one ticket for each operator".into()));
+        }
+        let tickets = (0..count).map(|_| wire::take(rest)).collect::<Result<_, _>>()?;
+        Ok(Self::with_tickets(&Report::decode(part_of(bytes, rest))?, tickets))
     }
 
     /// The parcel as it travels.
     pub fn encode(&self) -> Vec<u8> {
-        [&wire::encode_versioned(&self.tickets)[..], &self.report].concat()
+        [&[wire::VERSION, self.tickets.len() as u8][..], &wire::encode_each(&self.tickets), &self.report]
+            .concat()
     }
 
     /// Names the parcel. It covers the tickets, so a copy with spoiled ones is another parcel.
     pub fn digest(&self) -> Hash {
-        self.tickets.parcel_digest(&self.id)
+        wire::digest("gridsum/1 parcel", &(self.id, &self.tickets))
     }
 
     /// The epoch that the report is for.
@@ -84,45 +84,8 @@ impl Parcel {
         &self.report
     }
 
-    /// An operator's ticket.
-    pub fn ticket(&self, operator: Operator) -> Ticket {
-        self.tickets.of(operator)
-    }
-
-    /// All of them.
-    pub fn tickets(&self) -> &Tickets {
-        &self.tickets
-    }
-}
-
-/// A report's ticket for each operator in turn: `count: u8 || tickets`.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Tickets(Box<[Ticket]>);
-
-impl Tickets {
     /// An operator's ticket. One that is missing is as good as a wrong one.
-    pub fn of(&self, operator: Operator) -> Ticket {
-        self.0.get(operator.index()).copied().unwrap_or_default()
-    }
-
-    /// The digest of the parcel that these make with the report of this id.
-    pub fn parcel_digest(&self, id: &ReportId) -> Hash {
-        wire::digest("gridsum/1 parcel", &(id, &self.0))
-    }
-
-    /// Decodes them from the front of `bytes`, and moves past them.
-    pub(crate) fn take(bytes: &mut &[u8]) -> Result<Self, DecodeError> {
-        let count = usize::from(wire::take::<u8>(bytes)?);
-        if !(1..=TICKETS_MAX).contains(&count) {
-            return Err(DecodeError::Malformed("there is not one ticket for each operator".into()));
-        }
-        (0..count).map(|_| wire::take(bytes)).collect::<Result<_, _>>().map(Self)
-    }
-}
-
-impl BorshSerialize for Tickets {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.0.len() as u8).serialize(writer)?;
-        self.0.iter().try_for_each(|ticket| ticket.serialize(writer))
+    pub fn ticket(&self, operator: Operator) -> Ticket {
+        self.tickets.get(operator.index()).copied().unwrap_or_default()
     }
 }

@@ -4,10 +4,10 @@
 //! proves nothing to anyone else: the report's signature is still to be checked.
 
 use crate::answer::Notice;
-use crate::{Hash, ReportId, Threshold, wire};
+use crate::{Hash, Operator, ReportId, Threshold, wire};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use core::fmt;
 use gridsum_crypto::pad::Pad;
 use gridsum_crypto::{hash, hash_secret};
@@ -20,6 +20,62 @@ impl PartialEq for Ticket {
     /// As one word, so that the time taken says nothing of how much of a guess was right.
     fn eq(&self, other: &Self) -> bool {
         u64::from_ne_bytes(self.0) == u64::from_ne_bytes(other.0)
+    }
+}
+
+/// The four bytes that a relay shows a peer. They could be guessed in time, so they are taken only from a peer, which has
+/// one wrong try for each meter in an interval.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ShortTicket(pub [u8; 4]);
+
+/// A report's short ticket for each operator but its relay, in order. With Borsh it is `count: u8 || tickets`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ShortTickets {
+    count: u8,
+    tickets: [[u8; 4]; 9],
+}
+
+impl ShortTickets {
+    /// Tickets a report, given its meter's key for each operator in turn.
+    pub fn new(id: &ReportId, keys: &[TicketKey], relay: Operator) -> Self {
+        let mut all = Self::default();
+        let peers = keys.iter().enumerate().filter(|(index, _)| *index != relay.index());
+        for (ticket, (_, key)) in all.tickets.iter_mut().zip(peers) {
+            *ticket = key.short_ticket(id).0;
+            all.count += 1;
+        }
+        all
+    }
+
+    /// The ticket that `relay` is to show `peer`. One that is missing is as good as a wrong one.
+    pub fn of(&self, peer: Operator, relay: Operator) -> ShortTicket {
+        ShortTicket(self.tickets.get(peer.index() - usize::from(peer > relay)).copied().unwrap_or_default())
+    }
+
+    /// The tickets, back to back.
+    pub fn as_bytes(&self) -> &[u8] {
+        self.tickets[..self.count.into()].as_flattened()
+    }
+
+    /// Reads so many tickets.
+    pub(crate) fn read(count: u8, reader: &mut impl io::Read) -> io::Result<Self> {
+        let mut all = Self { count, ..Self::default() };
+        let tickets = all.tickets.get_mut(..count.into()).ok_or(io::ErrorKind::InvalidData)?;
+        reader.read_exact(tickets.as_flattened_mut())?;
+        Ok(all)
+    }
+}
+
+impl BorshSerialize for ShortTickets {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.count.serialize(writer)?;
+        writer.write_all(self.as_bytes())
+    }
+}
+
+impl BorshDeserialize for ShortTickets {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read(u8::deserialize_reader(reader)?, reader)
     }
 }
 
@@ -46,10 +102,22 @@ impl TicketKey {
         threshold.operators().map(|operator| Self::new(shared_with(operator))).collect()
     }
 
-    /// The ticket for a report's id, or for the digest of a parcel or a poll. A meter raises the counter with each datagram; in an upload it is 0.
+    /// The ticket for a report's id, or for the digest of a poll. A meter raises the counter with each datagram; in an upload it is 0.
     pub fn ticket(&self, ticketed: &(impl Copy + Into<Hash>), counter: u32) -> Ticket {
         let ticketed: Hash = (*ticketed).into();
         Ticket(truncate(hash("gridsum/1 ticket", &[&self.0, &ticketed.0, &counter.to_le_bytes()])))
+    }
+
+    /// The ticket that a relay shows this operator.
+    pub fn short_ticket(&self, id: &ReportId) -> ShortTicket {
+        ShortTicket(truncate(hash("gridsum/2 ticket", &[&self.0, &id.0])))
+    }
+
+    /// The relay's own ticket in an envelope. It covers all the bytes before it, and nobody can make it from them: one
+    /// relay cannot set the others to work.
+    pub fn envelope_ticket(&self, id: &ReportId, counter: u32, tickets: &ShortTickets) -> Ticket {
+        let (head, counter) = ([wire::VERSION, crate::datagram::ENVELOPE], counter.to_le_bytes());
+        Ticket(truncate(hash("gridsum/2 relay", &[&self.0, &id.0, &head, &counter, tickets.as_bytes()])))
     }
 
     /// Bits that only the meter and this operator can work out, and that differ for each `purpose` and `input`.

@@ -4,7 +4,8 @@ use alloc::vec;
 use alloc::vec::Vec;
 use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Notice, Verdict};
-use gridsum_protocol::receipt::{Placement, Receipt, SignedVerdict, Votes};
+use gridsum_protocol::datagram::Subject;
+use gridsum_protocol::receipt::{JoinedAcks, Placement, Receipt, SignedVerdict, Votes};
 use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, ReportId, Shared, Threshold, UnixMs};
 
 /// What became of one report. Every vote in it has been verified.
@@ -30,20 +31,19 @@ impl Delivery {
 
     /// Builds the proof of the outcome, if there is an outcome.
     pub fn receipt(&self) -> Option<Receipt> {
-        let saved = self.outcome? == Verdict::Saved;
-        let (proof, position) = self.proof.as_ref()?;
-        let GroupProof { epoch, interval, ref names, ref verdicts } = **proof;
-        let (meter, report) = *names.reports.get(usize::from(*position))?;
-        let supports = |(signed, counted): &&(SignedVerdict, u32)| {
-            counted >> position & 1 == 1 && (signed.verdict == Verdict::Saved) == saved
-        };
-        let placement = Placement {
-            position: *position,
-            count: names.reports.len() as u8,
-            path: names.tree.path(usize::from(*position)),
-            verdicts: verdicts.iter().filter(supports).map(|(signed, _)| *signed).collect(),
-        };
-        Some(Receipt { epoch, meter, interval, report, placements: vec![placement] })
+        let (proof, position) = self.proof.as_ref().filter(|_| self.outcome.is_some())?;
+        let (GroupProof { epoch, interval, names, verdicts, joined }, position) = (&**proof, *position);
+        let (meter, id) = *names.reports.get(usize::from(position))?;
+        let subject = Subject { interval: *interval, meter, id };
+        if let Some(joined) = joined {
+            return Some(Receipt::from_short(*epoch, subject, joined.receipt(&names.tree, position)));
+        }
+        let (count, path) = (names.reports.len() as u8, names.tree.path(position.into()));
+        Some(Receipt::new(
+            *epoch,
+            subject,
+            vec![Placement { position, count, path, verdicts: verdicts.clone() }],
+        ))
     }
 }
 
@@ -84,15 +84,16 @@ impl Notices {
     }
 }
 
-/// The signed verdicts on one group of reports, from which each report's receipt is built. Reports that finish together
-/// share one.
+/// The signed verdicts on one group of reports, from which each report's receipt is built. Reports that finish together,
+/// on the same verdicts, share one.
 #[derive(Debug)]
 pub(crate) struct GroupProof {
     pub epoch: u32,
     pub interval: Interval,
     pub names: Shared<GroupNames>,
-    /// Each verdict, with the members for which it counts.
-    pub verdicts: Vec<(SignedVerdict, u32)>,
+    pub verdicts: Vec<SignedVerdict>,
+    /// The same, joined, if they are a quorum's acks.
+    pub joined: Option<JoinedAcks>,
 }
 
 /// Which reports a group holds.

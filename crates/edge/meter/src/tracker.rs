@@ -8,9 +8,9 @@ use crate::delivery::{Delivery, GroupNames, GroupProof, Notices};
 use alloc::vec;
 use alloc::vec::Vec;
 use gridsum_crypto::merkle;
-use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice};
+use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::receipt::{SignedVerdict, Votes};
+use gridsum_protocol::receipt::{JoinedAcks, SignedVerdict, Votes};
 use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, ReportId, Shared, Slice, UnixMs};
 
@@ -107,24 +107,39 @@ impl Tracker {
         Ok(())
     }
 
-    fn finish(&mut self, index: usize, members: u32, now: UnixMs) {
-        if members == 0 {
-            return;
-        }
-        let group = &mut self.groups[index];
+    fn finish(&mut self, index: usize, mut members: u32, now: UnixMs) {
+        let (group, threshold) = (&mut self.groups[index], self.committee.threshold());
         group.open &= !members;
-        let proof = Shared::new(GroupProof {
-            epoch: self.committee.terms().epoch,
-            interval: group.group.interval,
-            names: group.names.clone(),
-            verdicts: group.verdicts.iter().filter(|(_, counted)| counted & members != 0).copied().collect(),
-        });
-        self.finished.extend(positions(members).map(|position| {
-            let ReportVotes { votes, notices, .. } = group.members[position];
-            let outcome = votes.outcome(self.committee.threshold());
-            let proof = Some((proof.clone(), position as u8));
-            (index * GROUP_REPORTS + position, Delivery { outcome, votes, notices, finished_ms: now, proof })
-        }));
+        while members != 0 {
+            let first = members.trailing_zeros() as usize;
+            let has_first = |counted: u32| counted >> first & 1 == 1;
+            let narrow =
+                |alike, &(_, counted): &(_, u32)| alike & if has_first(counted) { counted } else { !counted };
+            let alike = group.verdicts.iter().fold(members, narrow);
+            members &= !alike;
+
+            let outcome = group.members[first].votes.outcome(threshold);
+            let supports = |(signed, counted): &&(SignedVerdict, u32)| {
+                has_first(*counted) && (signed.verdict == Verdict::Saved) == (outcome == Some(Verdict::Saved))
+            };
+            let verdicts: Vec<_> =
+                group.verdicts.iter().filter(supports).map(|(signed, _)| *signed).collect();
+            let proof = Shared::new(GroupProof {
+                epoch: self.committee.terms().epoch,
+                interval: group.group.interval,
+                names: group.names.clone(),
+                joined: JoinedAcks::new(&self.committee, &group.group, &verdicts),
+                verdicts,
+            });
+            self.finished.extend(positions(alike).map(|position| {
+                let ReportVotes { votes, notices, .. } = group.members[position];
+                let proof = Some((proof.clone(), position as u8));
+                (
+                    index * GROUP_REPORTS + position,
+                    Delivery { outcome, votes, notices, finished_ms: now, proof },
+                )
+            }));
+        }
     }
 }
 

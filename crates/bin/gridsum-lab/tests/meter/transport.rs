@@ -60,8 +60,9 @@ fn a_reading_goes_by_udp_and_through_a_gateway_where_that_is_blocked() {
             let firewall = &firewall;
             scope.spawn(move || {
                 let (receipt, seen) = (submit(meter, 0, options).1.receipt(), firewall.lock());
-                let acks = receipt.placements.iter().flat_map(|placement| &placement.verdicts);
-                let by_http = acks.filter(|ack| !seen.verdicts.contains(&(meter, ack.signature))).count();
+                let acks = signatures(receipt.into());
+                assert_eq!(acks.len(), 5);
+                let by_http = acks.iter().filter(|ack| !seen.verdicts.contains(&(meter, **ack))).count();
                 assert_eq!(by_http, acks_by_http, "meter {meter}");
             });
         }
@@ -117,7 +118,7 @@ fn a_run_waits_for_its_moment_in_the_window(running: &Running, firewall: &Mutex<
 #[derive(Default)]
 struct Firewall {
     requests: Vec<Seen>,
-    verdicts: Vec<(MeterId, Signature)>,
+    verdicts: Vec<(MeterId, [u8; 32])>,
 }
 
 #[derive(Clone, Copy)]
@@ -192,7 +193,8 @@ impl Firewall {
                         inside.send_to(&buffer[..length], node).await.unwrap();
                         // A slow answer follows a notice.
                         while let Ok(length) = inside.recv(&mut buffer).await {
-                            let signatures = signatures(&buffer[..length]);
+                            let signatures = coap::read_response(&buffer[..length])
+                                .map_or(Vec::new(), |(_, it)| signatures(it));
                             seen.lock().verdicts.extend(signatures.into_iter().map(|it| (meter, it)));
                             outside.send_to(&buffer[..length], from).await.unwrap();
                         }
@@ -203,13 +205,15 @@ impl Firewall {
     }
 }
 
-/// Those of the verdicts in a response.
-fn signatures(datagram: &[u8]) -> Vec<Signature> {
-    match coap::read_response(datagram) {
-        Some((_, Response::Verdict(verdict))) => vec![verdict.signature],
-        Some((_, Response::Receipt(receipt))) => {
-            receipt.placements.iter().flat_map(|it| &it.verdicts).map(|it| it.signature).collect()
+/// The first half of each signature in a response, which is all that a short receipt keeps.
+fn signatures(response: Response) -> Vec<[u8; 32]> {
+    let half = |it: Signature| it.0.as_chunks().0[0];
+    match response {
+        Response::Verdict(verdict) => vec![half(verdict.signature)],
+        Response::Receipt(receipt) => {
+            receipt.placements.iter().flat_map(|it| &it.verdicts).map(|it| half(it.signature)).collect()
         }
+        Response::ShortReceipt(short) => short.acks.iter().map(|it| it.r).collect(),
         _ => Vec::new(),
     }
 }

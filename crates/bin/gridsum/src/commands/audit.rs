@@ -14,7 +14,6 @@ use gridsum_protocol::evidence::Accusation;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::quoted::Quoted;
 use gridsum_protocol::receipt::Receipt;
-use gridsum_protocol::wire;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use std::collections::BTreeMap;
@@ -106,7 +105,7 @@ fn compare((new, old): (&u64, &u64)) -> String {
 }
 
 fn read_receipt(path: &Path) -> anyhow::Result<Receipt> {
-    let binary = std::fs::read(path).ok().and_then(|bytes| wire::decode_versioned(&bytes).ok());
+    let binary = std::fs::read(path).ok().and_then(|bytes| Receipt::decode_stored(&bytes).ok());
     binary.map_or_else(|| read_json(path, "a receipt"), Ok)
 }
 

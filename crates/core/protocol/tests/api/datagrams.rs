@@ -3,7 +3,9 @@
 use crate::vectors::pin;
 use crate::world::{FACTORY, INTERVAL, World, class};
 use gridsum_protocol::answer::{Group, Notice, Verdict};
-use gridsum_protocol::datagram::{Credential, GroupVerdict, Request, Response, Subject, poll_digest};
+use gridsum_protocol::datagram::{
+    Credential, GroupVerdict, Request, Response, Subject, poll_digest, relay_group_reports,
+};
 use gridsum_protocol::parcel::{PARCEL_BYTES_MAX, Parcel};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::signed_time::SignedTime;
@@ -134,6 +136,61 @@ fn all_responses_to_one_request_together_are_no_longer_than_it() {
     assert!(first_bytes > 0 && first_bytes + longest.len() <= request.len());
 }
 
+#[test]
+fn an_envelope_gives_each_peer_its_ticket_and_its_own_covers_every_byte() {
+    for (world, meter) in World::each()
+        .into_iter()
+        .zip([1, FACTORY, 1])
+        .chain(World::each().into_iter().zip([FACTORY, 1, FACTORY]))
+    {
+        let (parcel, dealer, relay) =
+            (world.parcel(meter, 1), world.dealer(meter, class(meter)), Operator(3));
+        let keys = dealer.ticket_keys();
+        let ticketed = |bytes: &[u8], by: Operator| match Request::decode(&bytes.to_vec().into()) {
+            Ok(Request::Relay(it)) => {
+                let own =
+                    keys[by.index()].envelope_ticket(&it.subject.id, it.credential.counter, &it.tickets);
+                Some(it).filter(|it| it.credential.ticket == own)
+            }
+            _ => None,
+        };
+        let bytes = Request::envelope(&parcel, keys, relay, 7);
+        assert_eq!(bytes.len(), 10 + 4 * keys.len() + parcel.report().len());
+        let opened = ticketed(&bytes, relay).unwrap();
+        assert_eq!((opened.credential.counter, opened.report.unwrap().bytes()), (7, parcel.report()));
+        for peer in world.threshold().operators().filter(|peer| *peer != relay) {
+            assert_eq!(opened.tickets.of(peer, relay), keys[peer.index()].short_ticket(&parcel.id()));
+            assert_eq!(ticketed(&bytes, peer), None);
+        }
+        for position in 0..bytes.len() {
+            let mut changed = bytes.clone();
+            changed[position] ^= 1;
+            assert_eq!((ticketed(&changed, relay), ticketed(&bytes[..position], relay)), (None, None));
+        }
+    }
+}
+
+#[test]
+fn pending_and_the_longest_short_receipt_fit_a_household_s_envelope_and_its_parcel() {
+    for world in World::each() {
+        let (parcel, notice) = (world.parcel(1, 1), Notice::Pending);
+        let fits = |payload: &[u8], pending: &Response, count: usize| {
+            let receipt = Response::from(world.short_receipt(&vec![world.report(1, 1); count], 0, 1));
+            let requests = [coap::observe, coap::request]
+                .map(|write| [0, 8].map(|length| write(0, &vec![0; length], payload.into())));
+            requests.as_flattened().iter().all(|request| {
+                let mut caller = coap::read_request(request).unwrap().0;
+                caller.respond_for_now(pending).is_some() && caller.respond(&receipt).is_some()
+            })
+        };
+        assert!(fits(&Request::parcel(&parcel), &Response::Hint { notice, wait_ms: 0 }, 32));
+        let envelope = Request::envelope(&parcel, world.dealer(1, class(1)).ticket_keys(), Operator(1), 1);
+        let pending = Response::Notice { notice, wait_ms: 0, tag: Default::default() };
+        let largest = [32, 16, 8].into_iter().find(|&count| fits(&envelope, &pending, count));
+        assert_eq!(largest, Some(relay_group_reports(world.threshold())));
+    }
+}
+
 /// These are the two ways in which stock libraries deliver a late answer.
 #[test]
 fn a_slow_answer_is_a_notification_to_an_observer_and_a_separate_response_to_anyone_else() {
@@ -155,8 +212,13 @@ fn tickets_and_datagrams_match_their_vectors() {
     let parcels = [(1, -363), (FACTORY, 250_000), (3, -289)].map(|(meter, wh)| world.parcel(meter, wh));
     let (parcel, key) = (&parcels[0], world.ticket_key(Operator(1), 1));
     let each = world.threshold().operators().map(|operator| {
-        let (key, ticket) = (wire::encode(&world.ticket_key(operator, 1)), parcel.ticket(operator));
-        json!({ "operator": operator, "key": hex(key), "ticket": hex(ticket.0) })
+        let key = world.ticket_key(operator, 1);
+        json!({
+            "operator": operator,
+            "key": hex(wire::encode(&key)),
+            "ticket": hex(parcel.ticket(operator).0),
+            "short_ticket": hex(key.short_ticket(&parcel.id()).0),
+        })
     });
     pin(
         "tickets",
@@ -170,15 +232,11 @@ fn tickets_and_datagrams_match_their_vectors() {
     );
 
     let credential = |counter| Credential { counter, ticket: key.ticket(&parcel.id(), counter) };
-    let for_relay = |counter| Credential { counter, ticket: key.ticket(&parcel.digest(), counter) };
-    let for_poll = |ticketed: Hash| Credential {
-        counter: 750,
-        ticket: key.ticket(&poll_digest(parcel.interval(), &ticketed), 750),
-    };
+    let (dealer, relay) = (world.dealer(1, class(1)), Operator(1));
+    let for_poll = Credential { counter: 750, ticket: key.ticket(&poll_digest(INTERVAL, &parcel.id()), 750) };
     let (notice, wait_ms) = (Notice::Pending, 1500);
     let tag = key.notice_tag(&parcel.id(), 501, notice, wait_ms);
     let reports = parcels.each_ref().map(|it| Report::decode(it.report().clone()).unwrap());
-    let receipt = world.receipt(&reports, 0, 0b101, &[Verdict::Saved; 5]);
     let time_ms = world.committee.schedule().close(INTERVAL);
     let time = SignedTime::sign(&world.committee, world.key(Operator(1)), time_ms);
     assert_eq!(
@@ -196,7 +254,7 @@ fn tickets_and_datagrams_match_their_vectors() {
         (
             "poll",
             750,
-            Request::poll(for_poll(parcel.id().into()), Subject::from(parcel)),
+            Request::poll(for_poll, Subject::from(parcel)),
             Response::Verdict(verdict(&world, &parcels)),
         ),
         ("parcel", 501, Request::parcel(parcel), Response::Hint { notice, wait_ms }),
@@ -204,14 +262,19 @@ fn tickets_and_datagrams_match_their_vectors() {
             "parcel poll",
             750,
             Request::parcel_poll(&parcel.digest(), world.threshold()),
-            Response::Receipt(receipt.clone()),
+            world.receipt(&reports, 0, 0b101, &[Verdict::Late; 3]).into(),
         ),
-        ("relay", 501, Request::relay(for_relay(501), parcel), Response::Notice { notice, wait_ms, tag }),
+        (
+            "envelope",
+            501,
+            Request::envelope(parcel, dealer.ticket_keys(), relay, 501),
+            Response::Notice { notice, wait_ms, tag },
+        ),
         (
             "relay poll",
             750,
-            Request::relay_poll(for_poll(parcel.digest()), parcel, world.threshold()),
-            Response::Receipt(receipt),
+            Request::relay_poll(parcel.into(), dealer.ticket_keys(), relay, 750, world.threshold()),
+            world.short_receipt(&reports, 0, 0b111).into(),
         ),
         ("time", 900, Request::time(1, false), Response::Times(vec![time])),
     ];

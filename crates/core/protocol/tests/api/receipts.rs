@@ -2,7 +2,8 @@
 
 use crate::world::World;
 use gridsum_protocol::answer::Verdict::{self, Conflict, Invalid, Late, Saved};
-use gridsum_protocol::receipt::{Receipt, ReceiptError, Votes};
+use gridsum_protocol::datagram::Response;
+use gridsum_protocol::receipt::{Receipt, ReceiptError, ShortReceipt, Votes};
 use gridsum_protocol::{Operator, Threshold, wire};
 
 #[test]
@@ -66,4 +67,70 @@ fn liars_who_reject_first_do_not_choose_the_reason() {
     assert_eq!(after(&[Invalid, Invalid, Late, Late]), None);
     assert_eq!(after(&[Invalid, Invalid, Late, Late, Late]), Some(Late));
     assert_eq!(after(&[Invalid, Invalid, Late, Conflict, Conflict]), Some(Late));
+}
+
+#[test]
+fn a_short_receipt_holds_at_every_place_of_every_group_and_reads_back() {
+    let world = World::new(4);
+    let reports: Vec<_> = (0..32).map(|wh| world.report(1, wh)).collect();
+    for (count, position) in (1..=32).flat_map(|count| (0..count).map(move |position| (count, position))) {
+        let members = if position % 2 == 0 { u32::MAX >> (32 - count) } else { 1 << position };
+        let receipt = world.short_receipt(&reports[..count.into()], position, members);
+        assert_eq!(receipt.verify(&world.committee), Ok(Saved));
+        assert_eq!(Receipt::decode_stored(&wire::encode_versioned(&receipt)).as_ref(), Ok(&receipt));
+        assert_eq!(serde_json::from_value::<Receipt>(serde_json::json!(receipt)).unwrap(), receipt);
+    }
+}
+
+#[test]
+fn a_short_receipt_has_these_lengths_and_no_byte_of_it_can_change() {
+    for (size, count, lengths) in [(4, 16, [262, 274]), (7, 16, [326, 346]), (10, 8, [358, 386])] {
+        let world = World::new(size);
+        for (members, length) in [(1 << count) - 1, 0b110].into_iter().zip(lengths) {
+            let mut group = vec![world.report(1, 10); count];
+            group[2] = world.report(3, 10);
+            let receipt = world.short_receipt(&group, 2, members);
+            let response = wire::encode_versioned(&Response::from(receipt.clone()));
+            assert_eq!((response[1], response.len()), (8, length));
+            let bytes = wire::encode(&receipt);
+            for (position, flip) in (0..bytes.len()).flat_map(|position| [(position, 0x01), (position, 0x80)])
+            {
+                let mut changed = bytes.clone();
+                changed[position] ^= flip;
+                let receipt = wire::decode::<Receipt>(&changed);
+                assert!(!receipt.is_ok_and(|it| it.verify(&world.committee).is_ok()), "byte {position}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_short_receipt_needs_a_quorum_of_different_members_that_each_cover_the_report() {
+    let world = World::new(7);
+    let group = [world.report(1, 10), world.report(3, 20)];
+    assert_eq!(
+        world.short_receipt(&group, 1, 0b01).verify(&world.committee),
+        Err(ReceiptError::Signature(Operator(1)))
+    );
+    let changed = |change: fn(&mut ShortReceipt)| {
+        let mut receipt = world.short_receipt(&group, 0, 0b01);
+        change(receipt.short.as_mut().unwrap());
+        receipt.verify(&world.committee)
+    };
+    assert_eq!(changed(|_| {}), Ok(Saved));
+    assert_eq!(changed(|it| it.acks.truncate(4)), Err(ReceiptError::TooFew));
+    assert_eq!(changed(|it| it.acks[1] = it.acks[0]), Err(ReceiptError::TooFew));
+    assert_eq!(changed(|it| it.acks[4].operator = Operator(8)), Err(ReceiptError::Signature(Operator(8))));
+    assert_eq!(changed(|it| it.acks[0].operator = Operator(0)), Err(ReceiptError::Signature(Operator(0))));
+    assert_eq!(changed(|it| it.acks[0].r = [0; 32]), Err(ReceiptError::Joined));
+    assert_eq!(changed(|it| it.sum = [0xff; 32]), Err(ReceiptError::Joined));
+    assert_eq!(changed(|it| (it.position, it.count) = (200, 201)), Err(ReceiptError::Path));
+}
+
+#[test]
+fn a_receipt_that_was_stored_in_format_3_still_verifies() {
+    let world = World::new(7);
+    let it = world.receipt(&[world.report(1, 10)], 0, 1, &[Saved; 5]);
+    let stored = wire::encode(&(3u8, it.epoch, it.meter, it.interval, it.report, it.placements));
+    assert_eq!(Receipt::decode_stored(&stored).unwrap().verify(&world.committee), Ok(Saved));
 }

@@ -6,7 +6,7 @@ use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::{Group, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{Endorsement, SigningKey};
-use gridsum_protocol::receipt::{Placement, Receipt, SignedVerdict};
+use gridsum_protocol::receipt::{JoinedAcks, Placement, Receipt, SignedVerdict};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::roster::{Class, Roster};
@@ -86,9 +86,17 @@ impl World {
             path: gridsum_crypto::merkle::path(&leaves, position.into()),
             verdicts: self.threshold().operators().zip(verdicts).map(signed).collect(),
         };
-        let report = &group[usize::from(position)];
-        let meter = report.header().meter;
-        Receipt { epoch: 0, meter, interval: INTERVAL, report: report.id(), placements: vec![placement] }
+        Receipt::new(0, (&group[usize::from(position)]).into(), vec![placement])
+    }
+
+    /// The same with a quorum's acks, joined.
+    pub fn short_receipt(&self, group: &[Report], position: u8, members: u32) -> Receipt {
+        let whole = self.receipt(group, position, members, &vec![Verdict::Saved; self.threshold().quorum()]);
+        let leaves: Vec<_> = group.iter().map(|r| Group::leaf(r.header().meter, &r.id())).collect();
+        let joined =
+            JoinedAcks::new(&self.committee, &Group::new(INTERVAL, &leaves), &whole.placements[0].verdicts);
+        let tree = gridsum_crypto::merkle::Tree::new(&leaves);
+        Receipt::from_short(0, whole.subject(), joined.unwrap().receipt(&tree, position))
     }
 
     pub fn endorse(&self, operator: Operator, summary: &Summary) -> Endorsement {

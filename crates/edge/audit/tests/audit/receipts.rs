@@ -24,6 +24,7 @@ fn receipt(world: &World, stub: &Stub, verdict: Verdict, operators: u8) -> Recei
         interval,
         report,
         placements: vec![Placement { position: 0, count: 1, path: vec![], verdicts }],
+        short: None,
     }
 }
 

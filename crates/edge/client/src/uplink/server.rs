@@ -241,8 +241,7 @@ impl Server {
             }
             (Ok(HttpReply::Handover(_)), _) => None,
             (Ok(HttpReply::Response(response)), _) => {
-                let is_receipt = matches!(response, Response::Receipt(_));
-                query.trouble = if is_receipt { UNVERIFIED.into() } else { trouble(&response) };
+                query.trouble = if response.is_receipt() { UNVERIFIED.into() } else { trouble(&response) };
                 Some(response)
             }
             (Ok(HttpReply::Refused(reason)), _) => {
@@ -268,7 +267,7 @@ impl Server {
             response
                 .into_iter()
                 .chain(end)
-                .filter_map(|it| query.caller.respond(&it))
+                .filter_map(|it| query.caller.unlimited().respond(&it))
                 .map(DeviceEvent::Datagram),
         );
     }

@@ -5,7 +5,7 @@ use super::timer::{ExchangeTimes, Timer, jitter_seed};
 use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::datagram::{Request, Response, Subject};
+use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Shared, UnixMs, coap};
@@ -55,10 +55,6 @@ impl ViaGateway {
     pub fn handle(&mut self, now: UnixMs, datagram: &[u8]) -> bool {
         let response = coap::read_response(datagram).filter(|(token, _)| *token == self.token);
         match response.filter(|_| self.outcome.is_none()) {
-            Some((_, Response::Receipt(receipt))) => {
-                self.handle_receipt(receipt);
-                self.outcome.is_some()
-            }
             Some((_, Response::Hint { notice, wait_ms }))
                 if coap::message_id(datagram).and_then(|id| self.timer.request(id)).is_some() =>
             {
@@ -75,7 +71,12 @@ impl ViaGateway {
                 self.notice = Some(notice);
                 true
             }
-            _ => false,
+            Some((_, response)) => {
+                let receipt = response.into_receipt(self.committee.terms().epoch, (&self.parcel).into());
+                self.outcome = receipt.and_then(|it| it.verify(&self.committee).ok().zip(Some(it)));
+                self.outcome.is_some()
+            }
+            None => false,
         }
     }
 
@@ -92,12 +93,5 @@ impl ViaGateway {
     /// Whether that was a refusal. It is a reason to try another route, and no more.
     pub fn hints_at_refusal(&self) -> bool {
         self.notice.is_some_and(|notice| !notice.is_transient())
-    }
-
-    fn handle_receipt(&mut self, receipt: Receipt) {
-        let Receipt { interval, meter, report: id, .. } = receipt;
-        if self.outcome.is_none() && Subject::from(&self.parcel) == (Subject { interval, meter, id }) {
-            self.outcome = receipt.verify(&self.committee).ok().zip(Some(receipt));
-        }
     }
 }

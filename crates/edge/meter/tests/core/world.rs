@@ -129,7 +129,7 @@ impl World {
             let mut signed = GroupVerdict::sign(&committee, receipt.interval, Verdict::Late, &leaves, sign);
             signed.next().unwrap().into_placement(operator)
         };
-        Receipt { placements: (1..=3).map(Operator).map(late).collect(), ..*receipt }
+        Receipt { placements: (1..=3).map(Operator).map(late).collect(), short: None, ..*receipt }
     }
 
     /// Every report is saved at once.
@@ -164,7 +164,7 @@ impl World {
             return Response::Verdict(ack(Operator(server as u8)));
         }
         let placements = (1..=5).map(Operator).map(|it| ack(it).into_placement(it)).collect();
-        Response::Receipt(Receipt { epoch, meter, interval, report: id, placements })
+        Response::Receipt(Receipt { epoch, meter, interval, report: id, placements, short: None })
     }
 }
 

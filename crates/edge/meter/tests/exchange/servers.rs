@@ -1,13 +1,16 @@
 //! One meter with its committee, and models of what honest servers say to it.
 
+use gridsum_crypto::merkle::Tree;
 use gridsum_meter::exchange::{Direct, Relayed, ViaGateway};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::{GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::coap;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::datagram::{GroupVerdict, HOLD_MS, Request, Response, Subject, poll_digest};
+use gridsum_protocol::datagram::{
+    GroupVerdict, HOLD_MS, Relay, Request, Response, Subject, poll_digest, relay_poll_digest,
+};
 use gridsum_protocol::parcel::Parcel;
-use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::receipt::{JoinedAcks, Placement, Receipt, SignedVerdict};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Hash, Operator, Threshold, UnixMs};
@@ -87,8 +90,26 @@ impl World {
             |number| self.verdict(Operator(number), verdict, subject).into_placement(Operator(number));
         let mut placement = placed(1);
         placement.verdicts.extend((2..=signers).flat_map(|number| placed(number).verdicts));
-        let Subject { interval, meter, id: report } = subject;
-        Receipt { epoch: 0, meter, interval, report, placements: vec![placement] }
+        Receipt::new(0, subject, vec![placement])
+    }
+
+    /// What an honest relay or gateway makes of a quorum's verdicts, in a group of this size.
+    pub fn answer(&self, verdict: Verdict, count: usize) -> Response {
+        let (subject, threshold) = (self.subject(), self.committee.threshold());
+        let leaves = vec![Group::leaf(subject.meter, &subject.id); count];
+        let (group, tree) = (Group::new(subject.interval, &leaves), Tree::new(&leaves));
+        let members = Group::everyone(group.count);
+        let digest = group.digest(&self.committee.fingerprint(), verdict, members);
+        let sign = |operator: Operator| {
+            let signature = self.rehearsal.operators[operator.index()].signing.sign(&digest);
+            SignedVerdict { operator, verdict, members, signature }
+        };
+        let verdicts: Vec<_> = threshold.operators().take(threshold.quorum()).map(sign).collect();
+        if let Some(acks) = JoinedAcks::new(&self.committee, &group, &verdicts) {
+            return Response::ShortReceipt(acks.receipt(&tree, 0));
+        }
+        let placement = Placement { position: 0, count: group.count, path: tree.path(0), verdicts };
+        Receipt::new(0, subject, vec![placement]).into()
     }
 
     pub fn subject(&self) -> Subject {
@@ -98,16 +119,18 @@ impl World {
     /// An operator's notice in answer to a request, whose ticket must be good.
     pub fn notice(&self, operator: Operator, request: &[u8], notice: Notice, wait_ms: u16) -> Vec<u8> {
         let (key, id) = (self.dealer.ticket_keys()[operator.index()], self.parcel.id());
-        let (credential, ticketed) = match coap::read_request(request).unwrap().1 {
-            Request::Report(credential, _) => (credential, id.into()),
-            Request::Poll(credential, subject) => (credential, poll_digest(subject.interval, &id)),
-            Request::Relay(relay) if relay.report.is_none() => {
-                (relay.credential, poll_digest(relay.subject.interval, &relay.tickets.parcel_digest(&id)))
+        let (credential, ticket) = match coap::read_request(request).unwrap().1 {
+            Request::Report(it, _) => (it, key.ticket(&id, it.counter)),
+            Request::Poll(it, subject) => (it, key.ticket(&poll_digest(subject.interval, &id), it.counter)),
+            Request::Relay(Relay { credential: it, subject, tickets, report: None }) => {
+                (it, key.ticket(&relay_poll_digest(subject.interval, &id, &tickets), it.counter))
             }
-            Request::Relay(relay) => (relay.credential, relay.tickets.parcel_digest(&id)),
+            Request::Relay(Relay { credential: it, tickets, .. }) => {
+                (it, key.envelope_ticket(&id, it.counter, &tickets))
+            }
             _ => panic!("that is for a gateway"),
         };
-        assert_eq!(credential.ticket, key.ticket(&ticketed, credential.counter));
+        assert_eq!(credential.ticket, ticket);
         let tag = key.notice_tag(&id, credential.counter, notice, wait_ms);
         respond(request, &Response::Notice { notice, wait_ms, tag })
     }
@@ -116,6 +139,11 @@ impl World {
 /// This fails if the response is longer than the request.
 pub fn respond(request: &[u8], response: &Response) -> Vec<u8> {
     coap::read_request(request).unwrap().0.respond(response).unwrap()
+}
+
+/// As a liar may, with no regard for the request's length.
+pub fn respond_at_length(request: &[u8], response: &Response) -> Vec<u8> {
+    coap::read_request(request).unwrap().0.unlimited().respond(response).unwrap()
 }
 
 pub fn hint(request: &[u8], notice: Notice, wait_ms: u16) -> Vec<u8> {
@@ -149,8 +177,10 @@ impl<'a> Servers<'a> {
         };
         let verdict = |verdict| match is_gateway {
             true => {
-                let quorum = world.committee.threshold().quorum() as u8;
-                respond(datagram, &Response::Receipt(world.receipt(verdict, quorum, world.subject())))
+                let caller = coap::read_request(datagram).unwrap().0;
+                caller
+                    .respond(&world.answer(verdict, GROUP_REPORTS))
+                    .unwrap_or_else(|| notice(Notice::Pending, 0))
             }
             false => respond(datagram, &Response::Verdict(world.verdict(server, verdict, world.subject()))),
         };

@@ -1,7 +1,7 @@
 //! A meter and a gateway.
 
 use crate::network::Link;
-use crate::servers::{CLOSE, CUTOFF, END, Servers, World, hint, respond};
+use crate::servers::{CLOSE, CUTOFF, END, Servers, World, hint, respond_at_length};
 use gridsum_meter::exchange::ViaGateway;
 use gridsum_protocol::ReportId;
 use gridsum_protocol::answer::{Notice, Verdict};
@@ -57,7 +57,7 @@ fn a_receipt_that_follows_a_hint_unasked_saves_the_poll() {
     let receipt = Response::Receipt(world.receipt(Verdict::Saved, 5, world.subject()));
     let mut meter = world.via_gateway(CLOSE);
     let log = Link::GOOD.run(&mut meter, CLOSE..END, |_, now, it| {
-        let mut pushed = respond(it, &receipt);
+        let mut pushed = respond_at_length(it, &receipt);
         pushed[2] ^= 0xff;
         [(now + 900, hint(it, Notice::Pending, 4_000)), (now + 3_000, pushed)]
     });
@@ -94,12 +94,12 @@ fn no_receipt_is_believed_but_a_whole_one_for_this_very_report() {
         stranger.receipt(Verdict::Saved, 5, ours),
         repeated,
     ] {
-        meter.handle(CLOSE + 1, &respond(&request, &Response::Receipt(lie)));
+        meter.handle(CLOSE + 1, &respond_at_length(&request, &Response::Receipt(lie)));
         assert_eq!((verdict(&meter), meter.poll_timeout()), (None, due));
     }
     for signers in [5, 4] {
         let receipt = world.receipt(Verdict::Saved, signers, ours);
-        meter.handle(CLOSE + 2, &respond(&request, &Response::Receipt(receipt)));
+        meter.handle(CLOSE + 2, &respond_at_length(&request, &Response::Receipt(receipt)));
     }
     assert_eq!(verdict(&meter), Some(Verdict::Saved));
 }

@@ -80,7 +80,7 @@ impl RequestTable {
         let known = self.receipts.get(digest).or_else(|| self.refusals.get(digest));
         let bytes = match (self.waiting.get(digest), known) {
             (Some(waiter), _) => caller.respond(&pending(now - waiter.arrived)),
-            (None, Some(response)) => caller.respond(&response),
+            (None, Some(response)) => respond_or_invite_poll(&caller, &response),
             (None, None) => caller.respond(&hint(Notice::Missing)),
         };
         self.outbox.extend(bytes.map(|bytes| (peer, bytes)));
@@ -88,8 +88,10 @@ impl RequestTable {
 
     pub fn handle_receipt(&mut self, now: Instant, digest: Hash, receipt: Receipt) {
         let Some(Waiter { requester, .. }) = self.waiting.remove(&digest) else { return };
-        let response = Response::Receipt(receipt);
-        self.outbox.extend(requester.caller.respond(&response).map(|bytes| (requester.peer, bytes)));
+        let response = Response::from(receipt);
+        self.outbox.extend(
+            respond_or_invite_poll(&requester.caller, &response).map(|bytes| (requester.peer, bytes)),
+        );
         self.receipts.insert(now, digest, &response);
     }
 
@@ -119,6 +121,12 @@ impl RequestTable {
     pub fn poll_transmit(&mut self) -> Vec<(Peer, Vec<u8>)> {
         std::mem::take(&mut self.outbox)
     }
+}
+
+/// A rejection may be longer than the parcel. The meter is then told to ask at once, which it does with a padded poll.
+fn respond_or_invite_poll(caller: &Caller, response: &Response) -> Option<Vec<u8>> {
+    let invitation = Response::Hint { notice: Notice::Pending, wait_ms: 0 };
+    caller.respond(response).or_else(|| caller.respond(&invitation))
 }
 
 fn pending(waited: Duration) -> Response {

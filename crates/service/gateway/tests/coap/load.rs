@@ -6,7 +6,7 @@
 use crate::site::{GATEWAY_THREADS, Site};
 use crate::stage::{ACKS, Role, report, spoiled};
 use gridsum_protocol::coap;
-use gridsum_protocol::datagram::{Request, Response};
+use gridsum_protocol::datagram::Request;
 use gridsum_udp::{Peer, Receiver, Sender, Socket};
 use std::fs;
 use std::net::IpAddr;
@@ -70,7 +70,7 @@ fn measure(roles: [Role; 7], rate: u64, junk: &[[u8; 4]], afterwards: Duration) 
             for datagram in batch {
                 wire_bytes += datagram.bytes.len() as u64 + 28;
                 receipts +=
-                    u64::from(matches!(coap::read_response(datagram.bytes), Some((_, Response::Receipt(_)))));
+                    u64::from(coap::read_response(datagram.bytes).is_some_and(|(_, it)| it.is_receipt()));
             }
             if drained {
                 std::thread::sleep(Duration::from_millis(2));

@@ -28,8 +28,8 @@ fn notice(response: Response) -> Option<Notice> {
     if let Response::Hint { notice, .. } = response { Some(notice) } else { None }
 }
 
-fn verdict(site: &Site, response: Response) -> Option<Verdict> {
-    if let Response::Receipt(receipt) = response { receipt.verify(&site.stage.committee).ok() } else { None }
+fn verdict(site: &Site, parcel: &Parcel, response: Response) -> Option<Verdict> {
+    response.into_receipt(parcel.epoch(), parcel.into())?.verify(&site.stage.committee).ok()
 }
 
 #[test]
@@ -102,10 +102,10 @@ fn a_slow_receipt_follows_its_hint_unasked_and_is_kept_for_polls() {
     assert_eq!(notice(meter.ask(poll(&site, &parcel))), Some(Notice::Missing));
     (meter.sent_bytes, meter.received_bytes) = (0, 0);
     assert_eq!(notice(meter.ask(Request::parcel(&parcel))), Some(Notice::Pending));
-    assert_eq!(verdict(&site, meter.response()), SAVED);
+    assert_eq!(verdict(&site, &parcel, meter.response()), SAVED);
     assert!(meter.received_bytes < meter.sent_bytes);
-    assert_eq!(verdict(&site, meter.ask(poll(&site, &parcel))), SAVED);
-    assert_eq!(verdict(&site, meter.ask(Request::parcel(&parcel))), SAVED);
+    assert_eq!(verdict(&site, &parcel, meter.ask(poll(&site, &parcel))), SAVED);
+    assert_eq!(verdict(&site, &parcel, meter.ask(Request::parcel(&parcel))), SAVED);
     assert_eq!(site.stage.seen_by(1).len(), 1);
 }
 

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::keys::Signature;
-use gridsum_protocol::ticket::Ticket;
+use gridsum_protocol::ticket::ShortTicket;
 use gridsum_protocol::{Hash, Interval, MeterId, ReportId};
 
 /// The most groups in one [`Forward`].
@@ -40,7 +40,7 @@ pub struct ForwardedGroup {
     /// The relay's number for the group, which comes back with its verdicts. `None` if it wants none.
     pub serial: Option<u64>,
     /// From 1 to [`gridsum_protocol::answer::GROUP_REPORTS`], each with the receiver's ticket.
-    pub members: Vec<(Forwarded, Ticket)>,
+    pub members: Vec<(Forwarded, ShortTicket)>,
 }
 
 /// What is passed on of one meter's request.

@@ -5,6 +5,7 @@ use super::{Judge, Rule};
 use crate::log;
 use crate::meters::Origin;
 use gridsum_aggregator::message::Message;
+use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::coap;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::datagram::Response;
@@ -26,8 +27,14 @@ impl Judge {
             }
             Some((_, Response::Receipt(receipt))) => {
                 log::count("relays.receipts", 1);
-                for signed in receipt.placements.iter().flat_map(|placement| &placement.verdicts) {
-                    self.hear(signed.operator, to.pick.interval, to.pick, signed.verdict);
+                receipt
+                    .verdicts()
+                    .for_each(|(by, verdict)| self.hear(by, to.pick.interval, to.pick, verdict));
+            }
+            Some((_, Response::ShortReceipt(short))) => {
+                log::count("relays.receipts", 1);
+                for ack in short.acks {
+                    self.hear(ack.operator, to.pick.interval, to.pick, Verdict::Saved);
                 }
             }
             Some((_, Response::Notice { .. })) => log::count("datagrams.notices", 1),

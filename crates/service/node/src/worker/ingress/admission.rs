@@ -9,11 +9,10 @@ use super::relay::RelayMarks;
 use crate::worker::clock::MonotonicMs;
 use gridsum_aggregator::{Arrival, Phase, Progress, RequestId, Seat};
 use gridsum_protocol::answer::{Answer, Notice};
-use gridsum_protocol::datagram::Credential;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Hash, Interval, UnixMs};
+use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -209,22 +208,4 @@ impl AdmissionQueue {
     pub fn has_list(&self) -> bool {
         self.has_list.load(Relaxed)
     }
-}
-
-/// Checks a ticket, and returns the key that it was made with. If the meter's pads have not been derived yet, the
-/// answer is `Busy`, since deriving them here would hold up the socket. A meter whose key gives no pads has no good
-/// ticket. It must not get `Busy`, or anyone could have reports wait in its name at every node.
-pub(crate) fn check_ticket(
-    seat: &Seat,
-    slot: Slot,
-    ticketed: Hash,
-    credential: Credential,
-) -> Result<TicketKey, Notice> {
-    seat.keyring.get(slot).ok_or(Notice::Busy)?;
-    let key = seat.keyring.ticket_key(slot).ok_or(Notice::BadTicket)?;
-    if key.ticket(&ticketed, credential.counter) == credential.ticket {
-        return Ok(key);
-    }
-    let (former, slot) = seat.former_row(slot).ok_or(Notice::BadTicket)?;
-    check_ticket(former, slot, ticketed, credential)
 }

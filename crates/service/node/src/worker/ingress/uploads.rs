@@ -2,13 +2,13 @@
 //! a notice.
 
 use super::waiting::TicketedArrival;
-use super::{AdmissionQueue, AnswerSender, Ingress, Reply, Route, Stamp, Submission, check_ticket};
+use super::{AdmissionQueue, AnswerSender, Ingress, Reply, Route, ShownTicket, Stamp, Submission};
 use crate::Runtime;
 use crate::background::BackgroundWork;
 use bytes::Bytes;
 use gridsum_aggregator::{Arrival, Asker, Seat};
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice};
-use gridsum_protocol::datagram::{Credential, Subject};
+use gridsum_protocol::datagram::Subject;
 use gridsum_protocol::lane::Entry;
 use gridsum_protocol::manifest::{Item, Manifest, Objections};
 use gridsum_protocol::report::Report;
@@ -60,7 +60,7 @@ impl<E: Runtime> Ingress<E> {
         let is_certain = manifest.interval < self.membership.configuration().horizon();
         let seat = self.membership.likely_seat(manifest.interval);
         let check = |seat: &Seat, &Item { meter, id, ticket }: &Item| {
-            check_ticket(seat, seat.find(meter)?, id.into(), Credential { counter: 0, ticket })
+            ShownTicket::uploaded(ticket).check(seat, seat.find(meter)?, &id)
         };
         let object = |item| match seat.as_deref().ok_or(Notice::Busy).and_then(|seat| check(seat, item)) {
             Err(why) if is_certain => Some(why),
@@ -82,9 +82,9 @@ impl<E: Runtime> Ingress<E> {
         let arrival = |report: Option<Report>, ticket, position| {
             let report = report.ok_or(Notice::Malformed)?;
             let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
-            let key =
-                check_ticket(&admission.seat, entry.slot, entry.id.into(), Credential { counter: 0, ticket })
-                    .inspect_err(|notice| self.keep_uploaded(*notice, &report, ticket, (arrived, late)))?;
+            let key = ShownTicket::uploaded(ticket)
+                .check(&admission.seat, entry.slot, &entry.id)
+                .inspect_err(|notice| self.keep_uploaded(*notice, &report, ticket, (arrived, late)))?;
             let entry = Entry { slot: admission.place(entry.slot, Some(&report), key), ..entry };
             // An upload that is `late` only asks for verdicts, and stores no report. Anyone who has seen a
             // ticket can send one, so it must not count as the meter's first report on time.
@@ -124,8 +124,8 @@ impl<E: Runtime> Ingress<E> {
         (arrived, late): (&Stamp, bool),
     ) {
         let arrived_ms = if late { arrived.read_ms() } else { arrived.time() };
-        let (credential, digest) = (Credential { counter: 0, ticket }, report.id().into());
-        self.keep_if_busy(notice, Some(report), TicketedArrival { arrived_ms, credential, digest });
+        let ticket = ShownTicket::uploaded(ticket);
+        self.keep_if_busy(notice, Some(report), TicketedArrival { arrived_ms, ticket });
     }
 
     /// Reduces an upload to the questions for the list, so that its memory is free while it waits. A report that cannot

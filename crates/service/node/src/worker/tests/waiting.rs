@@ -133,21 +133,29 @@ impl Site {
     async fn send_by_each_route(&mut self, first: usize, interval: Interval) {
         self.send(&self.ticketed(first, interval, 1));
 
-        let (parcel, key) =
-            (self.meters[first + 1].parcel(interval, 1).unwrap(), self.meters[first + 1].ticket_keys()[0]);
-        self.take(Request::relay(
-            Credential { counter: 1, ticket: key.ticket(&parcel.digest(), 1) },
-            &parcel,
+        let meter = &self.meters[first + 1];
+        self.take(Request::envelope(
+            &meter.parcel(interval, 1).unwrap(),
+            meter.ticket_keys(),
+            Operator(1),
+            1,
         ));
 
         let (report, ticket) = self.ticketed(first + 2, interval, 1);
         let upload = Upload { interval, late: false, reports: vec![Some(report)], tickets: vec![ticket] };
         self.worker.ingress.upload(0, self.worker.ingress.stamp(), upload).await;
 
-        let (report, ticket) = self.ticketed(first + 3, interval, 1);
+        self.forward(0, first + 3, interval, true).await;
+    }
+
+    /// One of its peers forwards a meter's report, with the right short ticket or a wrong one.
+    async fn forward(&self, peer: usize, meter: usize, interval: Interval, is_right: bool) {
+        let report = self.meters[meter].report(interval, 1).unwrap();
+        let mut ticket = self.meters[meter].ticket_keys()[0].short_ticket(&report.id());
+        ticket.0[3] ^= u8::from(!is_right);
         let members = vec![(Forwarded::Report(report.bytes().clone()), ticket)];
         let forward = Forward { number: 1, interval, groups: vec![ForwardedGroup { serial: None, members }] };
-        let peer = self.worker.membership.peer_keys()[0];
+        let peer = self.worker.membership.peer_keys()[peer];
         self.worker.ingress.receive_relayed(peer, RelayMessage::Forward(forward)).await.unwrap();
     }
 
@@ -199,6 +207,26 @@ impl Site {
             };
             inbox.deliver(key, Envelope::Archive(holdings).encode());
         }
+    }
+}
+
+#[test]
+fn a_peer_has_one_wrong_try_at_a_short_ticket_while_there_is_no_round() {
+    for has_pads in [false, true] {
+        Runner::default().start(async |context| {
+            let site = Site::new(context, Arc::new(Unmeasured)).await;
+            let site = if has_pads { site.with_pads() } else { site };
+            site.membership_writer.leave_seat(0);
+            site.wait_until(site.schedule().close(0)).await;
+            for (peer, meter, is_right) in
+                [(0, 0, false), (0, 0, true), (0, 1, false), (1, 1, true), (0, 2, true)]
+            {
+                site.forward(peer, meter, 0, is_right).await;
+            }
+            site.wait_until(site.schedule().cutoff(0) + 1).await;
+            site.membership_writer.take_seat(0, site.seat.clone());
+            assert_eq!(site.admitted(0).await, 2);
+        });
     }
 }
 

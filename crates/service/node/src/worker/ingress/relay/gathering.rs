@@ -1,21 +1,20 @@
 //! Chooses which meters' requests are relayed together as a group.
 //!
 //! An operator signs a group once if all its verdicts are ready together, and otherwise once for each part that is.
-//! Reports are verified in an order that depends on their meters' slots, so a group of any 32 meters would need several
+//! Reports are verified in an order that depends on their meters' slots, so a group of any 16 meters would need several
 //! signatures from each operator. Requests are therefore sorted by a [`GroupingKey`], and different keys are mixed only
 //! when too few requests have come.
 
 use super::RelayRequest;
 use gridsum_protocol::Interval;
-use gridsum_protocol::answer::GROUP_REPORTS;
 use std::collections::BTreeMap;
 
 /// The longest that a request waits for others to fill its group. A group costs each operator a signature and its relay
 /// six verifications, and each forward wakes several threads at each of six peers. At low rates that is more than the
 /// reports themselves cost.
 pub(super) const GATHER_MS: u64 = 100;
-/// Full groups are sent before [`GATHER_MS`] is over once there are this many, which is enough to fill a few forwards.
-const FULL_GROUPS_MIN: usize = 8;
+/// Full groups are sent before [`GATHER_MS`] is over once they hold this many requests, which fill a few forwards.
+const GROUPED_REQUESTS_MIN: usize = 256;
 
 /// The requests that are in no group yet, by interval and key.
 pub(super) struct Gathering<A> {
@@ -43,19 +42,26 @@ impl<A> Gathering<A> {
         self.requests.entry((request.interval, request.kind)).or_default().push(request);
     }
 
-    /// Removes and returns the requests that are to be forwarded now, by interval. The caller makes a group of each 32
+    /// Removes and returns the requests that are to be forwarded now, by interval. The caller makes a group of each `size`
     /// in a row.
     ///
     /// Full groups come first. Once in every [`GATHER_MS`] all the remaining requests follow, with their keys mixed.
-    pub fn take_due(&mut self, now_ms: u64) -> BTreeMap<Interval, Vec<RelayRequest<A>>> {
+    pub fn take_due(
+        &mut self,
+        now_ms: u64,
+        size: impl Fn(Interval) -> usize,
+    ) -> BTreeMap<Interval, Vec<RelayRequest<A>>> {
         let is_new_period = now_ms / GATHER_MS != self.period;
         self.period = now_ms / GATHER_MS;
-        let full_groups: usize = self.requests.values().map(|requests| requests.len() / GROUP_REPORTS).sum();
+        let in_full_groups = |interval, count: usize| count - count % size(interval);
+        let grouped: usize =
+            self.requests.iter().map(|(key, requests)| in_full_groups(key.0, requests.len())).sum();
         let mut due = BTreeMap::<_, Vec<_>>::new();
-        if is_new_period || full_groups >= FULL_GROUPS_MIN {
+        if is_new_period || grouped >= GROUPED_REQUESTS_MIN {
             for ((interval, _), requests) in &mut self.requests {
-                let in_full_groups = requests.len() / GROUP_REPORTS * GROUP_REPORTS;
-                due.entry(*interval).or_default().extend(requests.drain(..in_full_groups));
+                due.entry(*interval)
+                    .or_default()
+                    .extend(requests.drain(..in_full_groups(*interval, requests.len())));
             }
         }
         if is_new_period {

@@ -1,4 +1,4 @@
-//! A group of up to 32 meters that a relay forwards together. It collects the operators' verdicts, and makes each
+//! A group of meters that a relay forwards together. It collects the operators' verdicts, and makes each
 //! meter's receipt.
 
 use super::{RelayMarks, RelayRequest};
@@ -8,10 +8,10 @@ use bytes::Bytes;
 use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::datagram::Response;
+use gridsum_protocol::datagram::{Response, Subject};
 use gridsum_protocol::lane::Slot;
-use gridsum_protocol::parcel::Tickets;
-use gridsum_protocol::receipt::{Placement, Receipt, SignedVerdict, Votes};
+use gridsum_protocol::receipt::{JoinedAcks, Placement, Receipt, SignedVerdict, Votes};
+use gridsum_protocol::ticket::{ShortTicket, ShortTickets};
 use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, ReportId};
 use std::sync::Arc;
 
@@ -24,6 +24,7 @@ pub(super) struct RelayedGroup<A> {
     pub unreceived: OperatorSet,
     /// Whether the cutoff has passed and the group is so old that it is no longer forwarded.
     pub is_stale: bool,
+    relay: Operator,
     members: Vec<GroupMember<A>>,
     tree: merkle::Tree,
     /// Each signed verdict, with a bit mask of the members for which it counts. Only an operator's first verdict on a
@@ -34,7 +35,8 @@ pub(super) struct RelayedGroup<A> {
 struct GroupMember<A> {
     meter: MeterId,
     id: ReportId,
-    tickets: Tickets,
+    tickets: ShortTickets,
+    own_ticket: ShortTicket,
     /// The report to forward, and its meter's slot. It is dropped once all peers have it, or the cutoff has passed.
     report: Option<(Slot, Bytes)>,
     /// Where the receipt goes. It is `None` once the meter has been sent its receipt, or has been given up on.
@@ -47,18 +49,21 @@ type Responses<A> = Vec<(A, Vec<u8>)>;
 impl<A: Copy> RelayedGroup<A> {
     pub fn new(
         committee: Arc<Committee>,
+        relay: Operator,
         interval: Interval,
         requests: impl Iterator<Item = RelayRequest<A>>,
         now_ms: u64,
     ) -> Self {
-        let member = |RelayRequest { question, tickets, report, .. }: RelayRequest<A>| GroupMember {
-            meter: question.meter,
-            id: question.id,
-            tickets,
-            report,
-            question: Some(question),
-            votes: Votes::default(),
-        };
+        let member =
+            |RelayRequest { question, tickets, own_ticket, report, .. }: RelayRequest<A>| GroupMember {
+                meter: question.meter,
+                id: question.id,
+                tickets,
+                own_ticket,
+                report,
+                question: Some(question),
+                votes: Votes::default(),
+            };
         let members: Vec<_> = requests.map(member).collect();
         let leaves: Vec<_> = members.iter().map(|it| Group::leaf(it.meter, &it.id)).collect();
         Self {
@@ -67,6 +72,7 @@ impl<A: Copy> RelayedGroup<A> {
             interval,
             since_ms: now_ms,
             is_stale: false,
+            relay,
             members,
             tree: merkle::Tree::new(&leaves),
             verdicts: Vec::new(),
@@ -89,7 +95,10 @@ impl<A: Copy> RelayedGroup<A> {
             }
             _ => Forwarded::Question(member.meter, member.id),
         };
-        let members = self.members.iter().map(|member| (forwarded(member), member.tickets.of(to))).collect();
+        let ticket = |it: &GroupMember<A>| {
+            if to == self.relay { it.own_ticket } else { it.tickets.of(to, self.relay) }
+        };
+        let members = self.members.iter().map(|member| (forwarded(member), ticket(member))).collect();
         ForwardedGroup { serial: self.has_askers().then_some(serial), members }
     }
 
@@ -119,11 +128,22 @@ impl<A: Copy> RelayedGroup<A> {
         if counted != 0 {
             self.verdicts.push((SignedVerdict { operator, verdict, members, signature }, counted));
         }
+        // Neighbours mostly have the same acks, which are then joined once.
+        let (mut last, mut joined) = (Vec::new(), None);
         for position in (0..self.len()).filter(|position| counted >> position & 1 == 1) {
             if self.members[position].votes.is_conclusive(self.committee.threshold())
                 && let Some(question) = self.members[position].question.take()
             {
-                responses.extend(question.respond(Response::Receipt(self.receipt(position))));
+                if !self.verdicts_on(position).eq(&last) {
+                    last = self.verdicts_on(position).copied().collect();
+                    joined = JoinedAcks::new(&self.committee, &signed.group(), &last);
+                }
+                responses.extend(match &joined {
+                    Some(acks) => {
+                        question.respond(Response::ShortReceipt(acks.receipt(&self.tree, position as u8)))
+                    }
+                    None => self.rejection(position, &question),
+                });
             }
         }
     }
@@ -161,31 +181,27 @@ impl<A: Copy> RelayedGroup<A> {
         self.members.iter().any(|member| member.question.is_some())
     }
 
-    /// Makes a member's receipt. One for a saved report has only acks. One for a rejection also has any acks, which
-    /// show the meter that it need not ask those operators again.
-    fn receipt(&self, position: usize) -> Receipt {
-        let GroupMember { meter, id, votes, .. } = self.members[position];
-        let is_saved = votes.outcome(self.committee.threshold()) == Some(Verdict::Saved);
-        let counts = |(signed, counted): &&(SignedVerdict, u32)| {
-            counted >> position & 1 == 1 && (!is_saved || signed.verdict == Verdict::Saved)
-        };
-        let mut verdicts: Vec<_> = self.verdicts.iter().filter(counts).map(|(signed, _)| *signed).collect();
-        // Rejections go first, and the rest is cut off at a quorum. No more fit into a datagram, and a meter needs no
-        // more.
-        verdicts.sort_by_key(|signed| signed.verdict == Verdict::Saved);
+    fn verdicts_on(&self, position: usize) -> impl Iterator<Item = &SignedVerdict> {
+        self.verdicts
+            .iter()
+            .filter(move |(_, counted)| counted >> position & 1 == 1)
+            .map(|(signed, _)| signed)
+    }
+
+    /// Writes the receipt of a member that is rejected. It also has any acks, which show the meter that it need not ask
+    /// those operators again.
+    ///
+    /// A poll has room for a quorum of verdicts, and a meter needs no more. An envelope may have room for fewer, so this
+    /// relay's own goes first: the next relay's receipt then adds to this one.
+    fn rejection(&self, position: usize, question: &Question<A>) -> Option<(A, Vec<u8>)> {
+        let mut verdicts: Vec<_> = self.verdicts_on(position).copied().collect();
+        verdicts.sort_by_key(|signed| (signed.operator != self.relay, signed.verdict == Verdict::Saved));
         verdicts.truncate(self.committee.threshold().quorum());
-        let placement = Placement {
-            position: position as u8,
-            count: self.len() as u8,
-            path: self.tree.path(position),
-            verdicts,
-        };
-        Receipt {
-            epoch: self.committee.terms().epoch,
-            meter,
-            interval: self.interval,
-            report: id,
-            placements: vec![placement],
-        }
+        let subject = Subject { interval: self.interval, meter: question.meter, id: question.id };
+        (1..=verdicts.len()).rev().find_map(|fitting| {
+            let (path, verdicts) = (self.tree.path(position), verdicts[..fitting].to_vec());
+            let placement = Placement { position: position as u8, count: self.len() as u8, path, verdicts };
+            question.respond(Receipt::new(self.committee.terms().epoch, subject, vec![placement]).into())
+        })
     }
 }

@@ -4,7 +4,7 @@ use crate::worker::ingress::responder::FOLLOW_UP;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Operator, UnixMs};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 /// A worker relays for one meter once in this many seconds, on average. That is also how long it keeps a request, so a
 /// hacked meter can have at most two in its memory. An honest meter tries all other operators before it comes back to
@@ -14,14 +14,16 @@ const RELAY_SPACING_S: u32 = FOLLOW_UP.as_secs() as u32;
 const RELAY_BURST: u32 = 1;
 /// The bit of a mark which says that a peer has forwarded the meter's report. Operators are numbered from 1, so it is
 /// no operator's bit.
-const FORWARDED: u16 = 1;
+const FORWARDED: u32 = 1;
 /// The bit which says that a report of the meter is certified. No committee has an operator with its number.
-const CERTIFIED: u16 = 1 << 15;
+const CERTIFIED: u32 = 1 << 15;
+/// Shifted by an operator's number, the bit which says that its relay has shown a wrong short ticket for the meter.
+const GUESSED: u32 = 1 << 16;
 
 pub(crate) struct RelayMarks {
-    /// For each slot, a bit mask. Bit `i` says that operator `i`'s relay has asked about the meter. [`FORWARDED`] and
-    /// [`CERTIFIED`] are the other bits.
-    marks: Vec<AtomicU16>,
+    /// For each slot, a bit mask. Bit `i` says that operator `i`'s relay has asked about the meter. [`FORWARDED`],
+    /// [`CERTIFIED`] and [`GUESSED`] are the other bits.
+    marks: Vec<AtomicU32>,
     /// For each slot, the state of the meter's rate limit. The low 32 bits are the counter of its last relayed request.
     /// The high 32 bits are a time in seconds, which each relayed request moves on by [`RELAY_SPACING_S`].
     accounts: Vec<AtomicU64>,
@@ -30,7 +32,7 @@ pub(crate) struct RelayMarks {
 impl RelayMarks {
     pub fn new(meters: usize) -> Self {
         Self {
-            marks: (0..meters).map(|_| AtomicU16::default()).collect(),
+            marks: (0..meters).map(|_| AtomicU32::default()).collect(),
             accounts: (0..meters).map(|_| AtomicU64::default()).collect(),
         }
     }
@@ -66,6 +68,16 @@ impl RelayMarks {
 
     pub fn was_forwarded(&self, slot: Slot) -> bool {
         self.marks[slot as usize].load(Relaxed) & FORWARDED != 0
+    }
+
+    /// Notes that a relay has used up its one wrong try at a meter's short ticket. That is no sign of a lie, since an honest
+    /// relay cannot check what it passes on.
+    pub fn note_guess(&self, slot: Slot, relay: Operator) {
+        self.marks[slot as usize].fetch_or(GUESSED << relay.0, Relaxed);
+    }
+
+    pub fn has_guessed(&self, slot: Slot, relay: Operator) -> bool {
+        self.marks[slot as usize].load(Relaxed) & GUESSED << relay.0 != 0
     }
 
     pub fn note_certified(&self, slot: Slot) {

@@ -26,11 +26,10 @@ use crate::net::relay::{FORWARD_GROUPS_MAX, Forward, GroupSignature, RelayMessag
 use answering::{Answers, OpenForwards};
 use bytes::Bytes;
 use gathering::{GATHER_MS, Gathering};
-use gridsum_protocol::answer::GROUP_REPORTS;
-use gridsum_protocol::datagram::HOLD_MS;
+use gridsum_protocol::datagram::{HOLD_MS, relay_group_reports};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::lane::Slot;
-use gridsum_protocol::parcel::Tickets;
+use gridsum_protocol::ticket::{ShortTicket, ShortTickets};
 use gridsum_protocol::{Interval, Operator};
 use group::RelayedGroup;
 use receiving::AdmittedForward;
@@ -84,7 +83,9 @@ pub(super) struct RelayRequest<A> {
     pub interval: Interval,
     pub kind: GroupingKey,
     pub question: Question<A>,
-    pub tickets: Tickets,
+    pub tickets: ShortTickets,
+    /// The short ticket with which the relay asks its own worker.
+    pub own_ticket: ShortTicket,
     /// The report and its meter's slot, if this worker is the first to have it.
     pub report: Option<(Slot, Bytes)>,
 }
@@ -196,20 +197,26 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
 
     /// Makes groups of the meters that fill one or have waited long enough, and asks this worker about them.
     fn form_groups(&mut self, now_ms: u64) {
-        for (interval, requests) in self.gathering.take_due(now_ms) {
+        let size = |interval| relay_group_reports(self.ingress.membership.committee_at(interval).threshold());
+        for (interval, requests) in self.gathering.take_due(now_ms, size) {
             let (committee, first) = (self.ingress.membership.committee_at(interval), self.next_serial);
+            let (own_key, slice) = (self.ingress.membership.link_key(), self.ingress.membership.slice());
+            let Ok(me) = self.ingress.counterpart(&committee, own_key) else {
+                self.requests -= requests.len();
+                continue;
+            };
             let mut requests = requests.into_iter();
             while requests.len() > 0 {
                 let group = RelayedGroup::new(
                     committee.clone(),
+                    me,
                     interval,
-                    requests.by_ref().take(GROUP_REPORTS),
+                    requests.by_ref().take(relay_group_reports(committee.threshold())),
                     now_ms,
                 );
                 self.groups.insert(self.next_serial, group);
                 self.next_serial += 1;
             }
-            let (own_key, slice) = (self.ingress.membership.link_key(), self.ingress.membership.slice());
             for operator in committee.threshold().operators() {
                 match committee.worker(operator, slice).map(|worker| worker.link_key) {
                     Some(key) if key == own_key => self.ask_self(operator, key, interval, first),

@@ -19,9 +19,8 @@ const PEER: Operator = Operator(2);
 impl Rig {
     /// A request to relay meter 0's report.
     fn relay(&self, interval: Interval, counter: u32) -> Vec<u8> {
-        let (parcel, key) = (self.meters[0].parcel(interval, 1).unwrap(), self.meters[0].ticket_keys()[0]);
-        let credential = Credential { counter, ticket: key.ticket(&parcel.digest(), counter) };
-        coap::observe(1, b"token", Request::relay(credential, &parcel))
+        let (parcel, keys) = (self.meters[0].parcel(interval, 1).unwrap(), self.meters[0].ticket_keys());
+        coap::observe(1, b"token", Request::envelope(&parcel, keys, Operator(1), counter))
     }
 
     /// The relay poll that meter 0 sends to this worker once the cutoff has passed.
@@ -125,14 +124,17 @@ fn a_ticket_is_good_for_no_other_interval_or_kind_of_request_than_its_own() {
         };
         let (threshold, moved) =
             (rig.admission.seat.threshold(), Subject { interval: OPEN, ..(&old).into() });
-        let mut moved_relay_poll = Request::relay_poll(credential(rig.relay_poll(PAST)), &old, threshold);
-        // The interval follows the version, the kind and the credential.
-        moved_relay_poll[14..22].copy_from_slice(&OPEN.to_le_bytes());
+        let relay_poll = |subject, credential: Credential| {
+            let mut poll =
+                Request::relay_poll(subject, rig.meters[0].ticket_keys(), Operator(1), 0, threshold);
+            poll[2..14].copy_from_slice(&gridsum_protocol::wire::encode(&credential));
+            poll
+        };
         let forgeries = [
-            moved_relay_poll,
+            relay_poll(moved, credential(rig.relay_poll(PAST))),
             Request::poll(credential(rig.poll(&rig.report(0, PAST), u32::MAX)), moved),
             Request::poll(credential(rig.copy(&rig.report(0, OPEN), 1)), (&new).into()),
-            Request::relay_poll(credential(rig.relay(OPEN, 1)), &new, threshold),
+            relay_poll((&new).into(), credential(rig.relay(OPEN, 1))),
         ];
         for forgery in forgeries {
             rig.send(STRANGER, &coap::observe(1, b"token", forgery), 1);
@@ -167,7 +169,10 @@ fn a_round_is_told_when_a_liars_copy_keeps_a_report_out_of_the_forwards() {
     play(async |mut rig| {
         rig.send(METER, &rig.relay(OPEN, 1), 1);
         let parcel = rig.meters[0].parcel(OPEN, 1).unwrap();
-        let copy = (Forwarded::Report(parcel.report().clone()), parcel.ticket(Operator(1)));
+        let copy = (
+            Forwarded::Report(parcel.report().clone()),
+            rig.meters[0].ticket_keys()[0].short_ticket(&parcel.id()),
+        );
         let groups = vec![ForwardedGroup { serial: None, members: vec![copy; 2] }];
         let forward = RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
         let liar = rig.admission.seat.committee.worker(Operator(3), 0).unwrap().link_key;
@@ -219,5 +224,25 @@ fn a_relay_tells_its_meter_that_the_report_is_not_signed_with_the_enrolled_key()
         assert!(!told.is_empty());
         let is_told = matches!(told.last(), Some(Response::Notice { notice: Notice::BadSignature, .. }));
         assert!(is_told, "{told:?}");
+    });
+}
+
+/// The second try stands for the lucky one of four thousand million.
+#[test]
+fn a_peer_that_guesses_at_short_tickets_cannot_take_a_meter_s_place() {
+    play(async |rig| {
+        let mut taken = Vec::new();
+        for (peer, meter, is_right) in [(2, 0, false), (2, 0, true), (2, 1, true), (3, 0, true)] {
+            let report = rig.report(meter, OPEN);
+            let mut ticket = rig.meters[meter].ticket_keys()[0].short_ticket(&report.id());
+            ticket.0[3] ^= u8::from(!is_right);
+            let members = vec![(Forwarded::Report(report.bytes().clone()), ticket)];
+            let groups = vec![ForwardedGroup { serial: None, members }];
+            let forward = RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
+            let peer = rig.admission.seat.committee.worker(Operator(peer), 0).unwrap().link_key;
+            rig.ingress.receive_relayed(peer, forward).await.unwrap();
+            taken.push(rig.arrivals().iter().any(|arrival| arrival.report.is_some()));
+        }
+        assert_eq!(taken, [false, false, true, true]);
     });
 }

@@ -9,23 +9,25 @@
 //! end admission before then. Those that cannot be checked yet `spill` to the disk too, if there are many.
 
 mod courier;
+mod guesses;
 mod spill;
 
 pub(in crate::worker) use courier::Courier;
 
 use super::rate_limit::RateLimit;
-use super::{AdmissionQueue, check_ticket};
+use super::{AdmissionQueue, ShownTicket};
 use crate::Runtime;
 use crate::worker::{Membership, Services};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_aggregator::Seat;
 use gridsum_protocol::answer::Notice;
-use gridsum_protocol::datagram::Credential;
 use gridsum_protocol::lane::{Scope, Slot};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::{Hash, Interval, MeterId, UnixMs};
+use gridsum_protocol::{Interval, MeterId, UnixMs};
+use guesses::Guesses;
 use parking_lot::Mutex;
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -74,6 +76,7 @@ struct WaitingInterval {
     files: u16,
     /// Whether unchecked reports wait on the disk.
     has_spilled: bool,
+    guesses: Guesses,
 }
 
 /// A report, with all that its round needs to check it again. Its encoding is part of the data folder's format.
@@ -87,9 +90,7 @@ struct WaitingReport {
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct TicketedArrival {
     pub arrived_ms: UnixMs,
-    pub credential: Credential,
-    /// What the ticket was made on.
-    pub digest: Hash,
+    pub ticket: ShownTicket,
 }
 
 impl Waiting {
@@ -108,7 +109,18 @@ impl Waiting {
             return false;
         }
         let terms = membership.likely_seat(interval).map(|seat| seat.scope(interval));
-        let Some((queue, needs_change)) = sort(membership, report, ticketed) else { return false };
+        let has_missed = Cell::new(false);
+        let place = sort(membership, report, ticketed, &has_missed);
+        if let ShownTicket::Forwarded(relay, ticket) = ticketed.ticket {
+            let is_wrong = has_missed.get() && !matches!(place, Some((Queue::Ticketed, _)));
+            let mut intervals = self.intervals.lock();
+            let guesses = &mut intervals.entry(interval).or_default().guesses;
+            self.news.notify_one();
+            if !guesses.allow(relay, meter, (report.id(), ticket), is_wrong) {
+                return false;
+            }
+        }
+        let Some((queue, needs_change)) = place else { return false };
         let mut intervals = self.intervals.lock();
         if intervals.values().map(|it| it.queue(queue).len()).sum::<usize>() >= QUEUE_MAX[queue as usize] {
             drop(intervals);
@@ -187,7 +199,7 @@ impl WaitingReport {
 impl TicketedArrival {
     fn check(&self, seat: &Seat, report: &Report) -> Result<Slot, Notice> {
         let slot = seat.screen(report.header().interval, report.header())?;
-        check_ticket(seat, slot, self.digest, self.credential).map(|key| seat.place(slot, Some(report), key))
+        self.ticket.check(seat, slot, &report.id()).map(|key| seat.place(slot, Some(report), key))
     }
 }
 
@@ -215,15 +227,25 @@ fn is_wanted<E: Runtime>(services: &Services<E>, membership: &Membership, interv
 
 /// Checks a report by the newest known terms, and says where it waits, and whether its ticket is good under a
 /// former row, or only under a change that may yet be adopted. `None` means that it can never count.
-fn sort(membership: &Membership, report: &Report, ticketed: TicketedArrival) -> Option<(Queue, bool)> {
+/// `has_missed` is set if the ticket was held against a key, and failed.
+fn sort(
+    membership: &Membership,
+    report: &Report,
+    ticketed: TicketedArrival,
+    has_missed: &Cell<bool>,
+) -> Option<(Queue, bool)> {
+    let check = |seat: &Seat| {
+        let has_key = seat.find(report.header().meter).is_ok_and(|slot| seat.keyring.get(slot).is_some());
+        ticketed.check(seat, report).inspect_err(|_| has_missed.set(has_missed.get() || has_key))
+    };
     let interval = report.header().interval;
     // This is read first, since the terms cannot change once they are certain.
     let is_certain = interval < membership.configuration().horizon();
-    let is_former = |seat: Arc<Seat>| ticketed.check(&seat, report).map(|slot| seat.enrolled(slot) != slot);
+    let is_former = |seat: Arc<Seat>| check(&seat).map(|slot| seat.enrolled(slot) != slot);
     match membership.likely_seat(interval).ok_or(Notice::Busy).and_then(is_former) {
         Ok(is_former) => Some((Queue::Ticketed, is_former)),
         // A newcomer has no other seat until it knows of the handover.
-        Err(_) if !is_certain && membership.any_coming_seat(|seat| ticketed.check(seat, report).is_ok()) => {
+        Err(_) if !is_certain && membership.any_coming_seat(|seat| check(seat).is_ok()) => {
             Some((Queue::Ticketed, true))
         }
         Err(Notice::Busy) => Some((Queue::Unchecked, false)),

@@ -1,16 +1,25 @@
 //! A receipt: proof, for anyone with the committee file, of what became of one report.
 
+mod multiscalar;
+mod short;
+
+pub use short::{Ack, JoinedAcks, ShortReceipt};
+
 use crate::answer::{GROUP_REPORTS, Group, Verdict};
 use crate::committee::Committee;
 use crate::datagram::Subject;
 use crate::keys::Signature;
+use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, Operator, OperatorSet, ReportId, Threshold};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::merkle;
 use serde::{Deserialize, Serialize};
 
-/// The signed verdicts on one report. With five acks to one upload it is under 600 bytes.
+/// The oldest format whose stored receipts are read. They are those of today, without [`Receipt::short`].
+const VERSION_MIN: u8 = 3;
+
+/// The signed verdicts on one report.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Receipt {
     /// The epoch of the committee that signed.
@@ -24,9 +33,43 @@ pub struct Receipt {
     /// One for each group that brought a verdict: each operator has its own for datagrams, and all share an upload's.
     #[borsh(deserialize_with = "crate::wire::read_list")]
     pub placements: Vec<Placement>,
+    /// The usual proof that a report is saved, in place of any placements. Its encoding follows theirs, with no tag.
+    #[borsh(serialize_with = "short::write_if_any", deserialize_with = "short::read_if_any")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub short: Option<ShortReceipt>,
 }
 
 impl Receipt {
+    /// A receipt of whole signatures.
+    pub fn new(epoch: u32, subject: Subject, placements: Vec<Placement>) -> Self {
+        let Subject { interval, meter, id: report } = subject;
+        Self { epoch, meter, interval, report, placements, short: None }
+    }
+
+    /// A short receipt, with what it leaves to its verifier.
+    pub fn from_short(epoch: u32, subject: Subject, short: ShortReceipt) -> Self {
+        Self { short: Some(short), ..Self::new(epoch, subject, Vec::new()) }
+    }
+
+    /// Reads a receipt that this release or an earlier one has stored, behind its version byte.
+    pub fn decode_stored(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match bytes {
+            [VERSION_MIN..=wire::VERSION, rest @ ..] => wire::decode(rest),
+            _ => wire::decode_versioned(bytes),
+        }
+    }
+
+    /// The report that it is about.
+    pub fn subject(&self) -> Subject {
+        Subject { interval: self.interval, meter: self.meter, id: self.report }
+    }
+
+    /// Who is said to have given which verdict.
+    pub fn verdicts(&self) -> impl Iterator<Item = (Operator, Verdict)> {
+        let whole = self.placements.iter().flat_map(|it| &it.verdicts).map(|it| (it.operator, it.verdict));
+        whole.chain(self.short.iter().flat_map(|it| &it.acks).map(|it| (it.operator, Verdict::Saved)))
+    }
+
     /// Returns the outcome that this receipt proves.
     pub fn verify(&self, committee: &Committee) -> Result<Verdict, ReceiptError> {
         if self.epoch != committee.terms().epoch {
@@ -34,11 +77,13 @@ impl Receipt {
         }
         let mut votes = Votes::default();
         for placement in &self.placements {
-            placement
-                .verify(committee, Subject { interval: self.interval, meter: self.meter, id: self.report })?;
+            placement.verify(committee, self.subject())?;
             placement.verdicts.iter().for_each(|signed| votes.add(signed.operator, signed.verdict));
         }
-        votes.outcome(committee.threshold()).ok_or(ReceiptError::TooFew)
+        match &self.short {
+            Some(short) => short.verify(committee, self.subject()).map(|()| Verdict::Saved),
+            None => votes.outcome(committee.threshold()).ok_or(ReceiptError::TooFew),
+        }
     }
 }
 
@@ -60,10 +105,7 @@ pub struct Placement {
 impl Placement {
     /// Checks that every verdict in it is on this report, and signed.
     pub fn verify(&self, committee: &Committee, subject: Subject) -> Result<(), ReceiptError> {
-        let leaf = Group::leaf(subject.meter, &subject.id);
-        let root = merkle::climb(leaf, self.position.into(), self.count.into(), &self.path);
-        let root = root.filter(|_| usize::from(self.count) <= GROUP_REPORTS).ok_or(ReceiptError::Path)?;
-        let group = Group { interval: subject.interval, count: self.count, root };
+        let group = place(subject, self.position, self.count, &self.path)?;
         for signed in &self.verdicts {
             let digest = group.digest(&committee.fingerprint(), signed.verdict, signed.members);
             let covered = signed.members >> self.position & 1 == 1;
@@ -73,6 +115,13 @@ impl Placement {
         }
         Ok(())
     }
+}
+
+/// The group in which a report has this position and path.
+fn place(subject: Subject, position: u8, count: u8, path: &[Hash]) -> Result<Group, ReceiptError> {
+    let root = merkle::climb(Group::leaf(subject.meter, &subject.id), position.into(), count.into(), path);
+    let root = root.filter(|_| usize::from(count) <= GROUP_REPORTS).ok_or(ReceiptError::Path)?;
+    Ok(Group { interval: subject.interval, count, root })
 }
 
 /// One operator's verdict on some members of a group.
@@ -150,6 +199,9 @@ pub enum ReceiptError {
     /// A bad signature.
     #[error("operator {0}'s signature in the receipt does not cover this report")]
     Signature(Operator),
+    /// One of the joined signatures is bad, and nothing tells which.
+    #[error("the joined signatures in the receipt do not cover this report")]
+    Joined,
     /// Not enough good ones.
     #[error("too few operators signed the receipt for it to be final")]
     TooFew,

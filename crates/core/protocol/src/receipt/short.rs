@@ -1,0 +1,191 @@
+//! The short receipt: a quorum's acks of one group, with their Ed25519 signatures half-aggregated.
+//!
+//! Each signature `(R, S)` keeps its `R`, and the `S` are added up under weights that depend on every `R`, key and message
+//! (Chalkias and others, CT-RSA 2021). Joining takes no secret, so a relay or a gateway does it.
+
+use super::{ReceiptError, SignedVerdict, multiscalar, place};
+use crate::answer::{Group, Verdict};
+use crate::committee::Committee;
+use crate::datagram::Subject;
+use crate::{Hash, Operator, OperatorSet, Threshold};
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize, io};
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use ed25519_dalek::{Digest, Sha512};
+use gridsum_crypto::{hash, merkle};
+
+/// In the encoded set of signers, this bit says that each one's `members` follow. No operator has its number.
+const HAS_MEMBERS: u16 = 1 << 15;
+
+/// Shows that a quorum said `saved` of a report, to whoever knows which report that is.
+///
+/// It is encoded as `position || count || signers: u16 || [each members] || each R || sum || path`. The `members` are left
+/// out if every ack is for the whole group.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct ShortReceipt {
+    /// The report's position in its group.
+    pub position: u8,
+    /// The size of the group.
+    pub count: u8,
+    /// From the report's leaf to the group's root.
+    pub path: Vec<Hash>,
+    /// Exactly a quorum, in rising order of operator.
+    pub acks: Vec<Ack>,
+    /// The weighted sum of the signatures' second halves.
+    #[serde(with = "hex")]
+    pub sum: [u8; 32],
+}
+
+/// What a short receipt keeps of one operator's ack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Ack {
+    /// Who signed.
+    pub operator: Operator,
+    /// For which members of the group.
+    pub members: u32,
+    /// The first half of the signature.
+    #[serde(with = "hex")]
+    pub r: [u8; 32],
+}
+
+/// The part of a short receipt that is the same for all the members that its acks cover.
+#[derive(Clone, Debug)]
+pub struct JoinedAcks {
+    count: u8,
+    acks: Vec<Ack>,
+    sum: [u8; 32],
+}
+
+impl JoinedAcks {
+    /// Joins verdicts that have been verified. It gives `None` unless a quorum of them say `saved`.
+    pub fn new(committee: &Committee, group: &Group, verdicts: &[SignedVerdict]) -> Option<Self> {
+        let threshold = committee.threshold();
+        let ack_of = |by| verdicts.iter().find(|it| it.operator == by && it.verdict == Verdict::Saved);
+        let split = |&SignedVerdict { operator, members, signature, .. }: &SignedVerdict| {
+            let halves = signature.0.as_chunks().0;
+            (Ack { operator, members, r: halves[0] }, Scalar::from_bytes_mod_order(halves[1]))
+        };
+        let (acks, halves): (Vec<_>, Vec<_>) =
+            threshold.operators().filter_map(ack_of).take(threshold.quorum()).map(split).unzip();
+        let signed = signed(committee, group, &acks).ok()?;
+        let sum: Scalar = weights(&signed).zip(halves).map(|(weight, half)| weight * half).sum();
+        Some(Self { count: group.count, acks, sum: sum.to_bytes() })
+    }
+
+    /// The receipt of one member of the group with this tree.
+    pub fn receipt(&self, tree: &merkle::Tree, position: u8) -> ShortReceipt {
+        let Self { count, acks, sum } = self.clone();
+        ShortReceipt { position, count, path: tree.path(position.into()), acks, sum }
+    }
+}
+
+impl ShortReceipt {
+    /// The longest encoding, in a group whose size is this power of two.
+    pub fn bytes_max(threshold: Threshold, count: usize) -> usize {
+        36 + 36 * threshold.quorum() + count.ilog2() as usize * size_of::<Hash>()
+    }
+
+    /// Checks that a quorum said `saved` of this report.
+    pub fn verify(&self, committee: &Committee, subject: Subject) -> Result<(), ReceiptError> {
+        let group = place(subject, self.position, self.count, &self.path)?;
+        if let Some(ack) = self.acks.iter().find(|ack| ack.members >> self.position & 1 == 0) {
+            return Err(ReceiptError::Signature(ack.operator));
+        }
+        let remainder = self.remainder(&signed(committee, &group, &self.acks)?);
+        remainder.filter(EdwardsPoint::is_small_order).map(drop).ok_or(ReceiptError::Joined)
+    }
+
+    /// The sum of `weight (R + k A)` over the signers, less `sum` times the base point.
+    fn remainder(&self, signed: &[Signed]) -> Option<EdwardsPoint> {
+        let mut terms = multiscalar::Sum::with_capacity(1 + 2 * signed.len());
+        terms.add(&Scalar::from_canonical_bytes(self.sum).into_option()?, &-ED25519_BASEPOINT_POINT);
+        for (it @ [r, key, _], weight) in signed.iter().zip(weights(signed)) {
+            let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest(it.as_flattened()).into());
+            terms.add(&weight, &decompress(r)?);
+            terms.add(&(weight * k), &decompress(key)?);
+        }
+        Some(terms.finish())
+    }
+}
+
+/// A signature's `R`, its key and its message, in the order in which Ed25519 hashes them.
+type Signed = [[u8; 32]; 3];
+
+/// What each ack signs, if they are those of exactly a quorum of the committee, in rising order.
+fn signed(committee: &Committee, group: &Group, acks: &[Ack]) -> Result<Vec<Signed>, ReceiptError> {
+    if acks.len() != committee.threshold().quorum() || !acks.is_sorted_by(|a, b| a.operator < b.operator) {
+        return Err(ReceiptError::TooFew);
+    }
+    let mut signed = Vec::with_capacity(acks.len());
+    for &Ack { operator, members, r } in acks {
+        let key = committee.member(operator).ok_or(ReceiptError::Signature(operator))?.key;
+        signed.push([r, key.0, group.digest(&committee.fingerprint(), Verdict::Saved, members).0]);
+    }
+    Ok(signed)
+}
+
+/// 128 bits for each signature.
+fn weights(signed: &[Signed]) -> impl Iterator<Item = Scalar> {
+    let all = hash("gridsum/2 acks", &[signed.as_flattened().as_flattened()]);
+    (0..signed.len() as u8).map(move |index| {
+        let mut bytes = hash("gridsum/2 ack weight", &[&all.0, &[index]]).0;
+        bytes[16..].fill(0);
+        Scalar::from_bytes_mod_order(bytes)
+    })
+}
+
+/// A point that is not of small order, and whose `y` is below `2^255 - 19`.
+fn decompress(bytes: &[u8; 32]) -> Option<EdwardsPoint> {
+    let is_too_large = bytes[0] >= 0xed && bytes[1..31] == [0xff; 30] && bytes[31] & 0x7f == 0x7f;
+    CompressedEdwardsY(*bytes).decompress().filter(|point| !is_too_large && !point.is_small_order())
+}
+
+impl BorshSerialize for ShortReceipt {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let has_members = self.acks.iter().any(|ack| ack.members != Group::everyone(self.count));
+        let signers: OperatorSet = self.acks.iter().map(|ack| ack.operator).collect();
+        (self.position, self.count, signers.0 | if has_members { HAS_MEMBERS } else { 0 })
+            .serialize(writer)?;
+        if has_members {
+            self.acks.iter().try_for_each(|ack| ack.members.serialize(writer))?;
+        }
+        self.acks.iter().try_for_each(|ack| writer.write_all(&ack.r))?;
+        writer.write_all(&self.sum)?;
+        self.path.iter().try_for_each(|hash| writer.write_all(&hash.0))
+    }
+}
+
+impl BorshDeserialize for ShortReceipt {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        read_if_any(reader)?.ok_or(io::ErrorKind::InvalidData.into())
+    }
+}
+
+pub(super) fn write_if_any(short: &Option<ShortReceipt>, writer: &mut impl io::Write) -> io::Result<()> {
+    short.iter().try_for_each(|short| short.serialize(writer))
+}
+
+/// Reads a short receipt, or gives `None` at the end of the input.
+pub(super) fn read_if_any(reader: &mut impl io::Read) -> io::Result<Option<ShortReceipt>> {
+    let mut position = 0;
+    if reader.read(core::slice::from_mut(&mut position))? == 0 {
+        return Ok(None);
+    }
+    let (count, flags) = <(u8, u16)>::deserialize_reader(reader)?;
+    let (signers, everyone) = (OperatorSet(flags & !HAS_MEMBERS), Group::everyone(count));
+    let mut acks = Vec::with_capacity(signers.len());
+    for operator in signers.iter() {
+        let members = if flags == signers.0 { everyone } else { u32::deserialize_reader(reader)? };
+        acks.push(Ack { operator, members, r: [0; 32] });
+    }
+    if flags != signers.0 && acks.iter().all(|ack| ack.members == everyone) {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    acks.iter_mut().try_for_each(|ack| reader.read_exact(&mut ack.r))?;
+    let sum = BorshDeserialize::deserialize_reader(reader)?;
+    let mut path = alloc::vec![Hash::default(); merkle::path_length(position.into(), count.into())];
+    path.iter_mut().try_for_each(|hash| reader.read_exact(&mut hash.0))?;
+    Ok(Some(ShortReceipt { position, count, path, acks, sum }))
+}
