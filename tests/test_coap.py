@@ -21,8 +21,8 @@ OPERATORS = range(1, 8)
 EARLY_S = 5
 #: Longer than a server holds a request, and than a CoAP client waits before it sends again.
 STALL_S = 4
-#: The first two bytes of a response that is a receipt.
-RECEIPT = bytes([2, 3])
+#: The second byte of a response that is a notice or a hint.
+NOTICES = (1, 2)
 
 
 def libcoap(uri, request, response):
@@ -53,7 +53,7 @@ def aiocoap_observing(uri, request, response):
                 aiocoap.Message(code=aiocoap.FETCH, uri=uri, payload=payload, observe=0, content_format=42)
             )
             notice = await asked.response
-            assert notice.code == aiocoap.CONTENT and not notice.payload.startswith(RECEIPT)
+            assert notice.code == aiocoap.CONTENT and notice.payload[1] in NOTICES
             return await anext(aiter(asked.observation))
         finally:
             await client.shutdown()

@@ -1,6 +1,7 @@
 /* A stranger who sees what meters send, holds no key, and is nearer to the servers than they are. It is part of the switch.
  *
  * It sends from an address of its own, at which nobody listens. Neither that nor the answers are in the capture. */
+enum { PEERS = 6 };
 enum { STRANGER = 54, CLIENTS = 100, VICTIM_EVERY = 32, SEEN = 1024, DATAGRAM_MAX = 1500, FORGERIES_A_TURN = 16 };
 /* Where the meter and the nonce lie in a report. */
 enum { METER_AT = 5, NONCE_AT = 22, REPORT_HEAD = 38 };
@@ -36,7 +37,7 @@ static void overhear(const uint8_t *ip, uint32_t length) {
     int kind = at + 30 < length ? payload[1] : -1;
     if (kind == 0) it.report_at = at + 14;
     if (kind == 2) it.report_at = at + 4 + 8 * payload[3];
-    if (kind == 6) it.report_at = at + 16 + 8 * payload[15];
+    if (kind == 11) it.report_at = at + 14 + 4 * PEERS;
     if (it.report_at + REPORT_HEAD > length) it.report_at = 0;
     uint32_t meter_at = it.report_at ? it.report_at + METER_AT : kind == 1 || kind == 7 ? at + 22 : 0;
     int to = ip[19], is_victim = meter_at && ip[meter_at] % VICTIM_EVERY == 0;

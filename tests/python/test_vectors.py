@@ -171,6 +171,45 @@ def test_a_tampered_receipt_is_refused(complaint, tamper):
         Receipt.parse(receipt).verify(COMMITTEE)
 
 
+def test_a_short_receipt_proves_that_its_report_is_saved():
+    for each in vector("short-receipt"):
+        assert Receipt.parse(each["receipt"]).verify(COMMITTEE) == "saved"
+
+
+@pytest.mark.parametrize(
+    ("complaint", "tamper"),
+    [
+        ("does not verify", lambda receipt, _: receipt.update(meter=2)),
+        ("does not verify", lambda receipt, _: receipt.update(interval=6)),
+        ("does not verify", lambda _, short: short.update(sum="01" + "00" * 31)),
+        (
+            "does not verify",
+            lambda _, short: short.update(sum=plus_the_order(short["sum"])),
+        ),
+        (
+            "does not verify",
+            lambda _, short: short["acks"][0].update(r=short["acks"][1]["r"]),
+        ),
+        ("does not verify", lambda _, short: short["acks"][0].update(r="00" * 32)),
+        ("does not verify", lambda _, short: short["acks"][0].update(members=1)),
+        ("does not verify", lambda _, short: short["acks"][4].update(operator=6)),
+        ("other reports", lambda _, short: short["acks"][0].update(members=4)),
+        ("a quorum", lambda _, short: short["acks"].pop()),
+        ("a quorum", lambda _, short: short["acks"][0].update(short["acks"][1])),
+        ("a quorum", lambda _, short: short["acks"][4].update(operator=8)),
+    ],
+)
+def test_a_tampered_short_receipt_is_refused(complaint, tamper):
+    receipt = vector("short-receipt")[0]["receipt"]
+    tamper(receipt, receipt["short"])
+    with pytest.raises(Invalid, match=complaint):
+        Receipt.parse(receipt).verify(COMMITTEE)
+
+
+def plus_the_order(scalar):
+    return (int.from_bytes(bytes.fromhex(scalar), "little") + group.ORDER).to_bytes(32, "little").hex()
+
+
 def test_nobody_signs_for_the_identity():
     [stub] = Stub.read_all(bytes(STUB_BYTES))
     forged = replace(stub, signature=group.times_base(1) + (1).to_bytes(32, "little"))

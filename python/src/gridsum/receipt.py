@@ -4,6 +4,7 @@ from os import PathLike
 from pathlib import Path
 from typing import Literal, Self, get_args
 
+from . import ed25519
 from .committee import Committee
 from .encoding import U8, U32, U64, Bytes32, Many, Record, Signature, u8, u32, u64
 from .errors import require
@@ -29,13 +30,44 @@ class Placement(Record):
     verdicts: Many[SignedVerdict]
 
     def verify(self, leaf: bytes, interval: int, committee: Committee) -> None:
-        require(self.count <= _GROUP_SIZE_MAX, "the receipt's group is too large")
-        root = climb(leaf, self.position, self.count, self.path)
-        group = committee.fingerprint + u64(interval) + u8(self.count) + root
+        group = _group(self, leaf, interval, committee)
         for each in self.verdicts:
-            require(bool(each.members >> self.position & 1), f"operator {each.operator} spoke of other reports")
-            signed = digest("answer", group, u8(get_args(Verdict).index(each.verdict)), u32(each.members))
-            committee.verify_signature(each.operator, signed, each.signature)
+            committee.verify_signature(each.operator, _signed(group, self.position, each.verdict, each), each.signature)
+
+
+class Ack(Record):
+    operator: U8
+    members: U32
+    r: Bytes32
+
+
+class ShortReceipt(Record):
+    """A quorum's acks of one group, with their signatures joined."""
+
+    position: U8
+    count: U8
+    path: Many[Bytes32]
+    acks: Many[Ack]
+    sum: Bytes32
+
+    def verify(self, leaf: bytes, interval: int, committee: Committee) -> None:
+        group, signers = _group(self, leaf, interval, committee), [each.operator for each in self.acks]
+        keys = {number: member.key for number, member in enumerate(committee.terms.members, 1)}
+        is_quorum = len(signers) == committee.quorum and signers == sorted(keys.keys() & signers)
+        require(is_quorum, "the receipt's signers are not exactly a quorum, in rising order")
+        signed = [(each.r, keys[each.operator], _signed(group, self.position, "saved", each)) for each in self.acks]
+        require(ed25519.verifies_joined(signed, self.sum), "the receipt's joined signature does not verify")
+
+
+def _group(place: Placement | ShortReceipt, leaf: bytes, interval: int, committee: Committee) -> bytes:
+    require(place.count <= _GROUP_SIZE_MAX, "the receipt's group is too large")
+    root = climb(leaf, place.position, place.count, place.path)
+    return committee.fingerprint + u64(interval) + u8(place.count) + root
+
+
+def _signed(group: bytes, position: int, verdict: Verdict, by: SignedVerdict | Ack) -> bytes:
+    require(bool(by.members >> position & 1), f"operator {by.operator} spoke of other reports")
+    return digest("answer", group, u8(get_args(Verdict).index(verdict)), u32(by.members))
 
 
 class Receipt(Record):
@@ -44,6 +76,7 @@ class Receipt(Record):
     interval: U64
     report: Bytes32
     placements: Many[Placement]
+    short: ShortReceipt | None = None
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
@@ -56,6 +89,9 @@ class Receipt(Record):
         leaf = digest("answer leaf", u64(self.meter), self.report)
         for placement in self.placements:
             placement.verify(leaf, self.interval, committee)
+        if self.short:
+            self.short.verify(leaf, self.interval, committee)
+            return "saved"
 
         verdicts = [each for placement in self.placements for each in placement.verdicts]
         if len({each.operator for each in verdicts if each.verdict == "saved"}) >= committee.quorum:

@@ -138,11 +138,7 @@ fn all_responses_to_one_request_together_are_no_longer_than_it() {
 
 #[test]
 fn an_envelope_gives_each_peer_its_ticket_and_its_own_covers_every_byte() {
-    for (world, meter) in World::each()
-        .into_iter()
-        .zip([1, FACTORY, 1])
-        .chain(World::each().into_iter().zip([FACTORY, 1, FACTORY]))
-    {
+    for (world, meter) in World::each().zip([1, FACTORY, 1]).chain(World::each().zip([FACTORY, 1, FACTORY])) {
         let (parcel, dealer, relay) =
             (world.parcel(meter, 1), world.dealer(meter, class(meter)), Operator(3));
         let keys = dealer.ticket_keys();

@@ -129,6 +129,11 @@ fn upload_frames_and_receipt() {
     let receipt = world.receipt(&reports, 0, 0b101, &[Verdict::Saved; 5]);
     assert_eq!(receipt.verify(&world.committee), Ok(Verdict::Saved));
     pin("receipt", json!({ "receipt": receipt, "bytes": hex(wire::encode_versioned(&receipt)) }));
+    let short = [0b111, 0b101].map(|members| {
+        let receipt = world.short_receipt(&reports, 0, members);
+        json!({ "receipt": receipt, "bytes": hex(wire::encode_versioned(&receipt)) })
+    });
+    pin("short-receipt", json!(short));
 
     let leaves = reports.map(|report| Group::leaf(report.header().meter, &report.id()));
     let group = Group::new(INTERVAL, &leaves);

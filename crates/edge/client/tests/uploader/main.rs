@@ -52,7 +52,7 @@ async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
         assert_eq!(receipt.verify(&stage.committee), Ok(Verdict::Saved));
         assert_eq!((receipt.meter, receipt.report), (meter, report(meter).id()));
         assert_eq!(delivery.ackers().len(), 5, "no more signatures are verified than it takes");
-        assert!(wire::encode_versioned(&receipt).len() <= 577);
+        assert!(wire::encode_versioned(&receipt).len() <= 433);
     }
     uploader.idle().await;
     assert_eq!(stage.seen_by(1).len(), 1);
@@ -173,7 +173,7 @@ async fn a_retry_carries_only_the_groups_that_wait_and_the_receipt_stays_small()
     let deliveries =
         deliver(&stage.uploader(UploaderConfig::default()), 0..100, SendOptions::default()).await;
     let receipt = deliveries[40].receipt().unwrap();
-    assert_eq!((receipt.verify(&stage.committee), receipt.placements.len()), (Ok(Verdict::Saved), 1));
+    assert_eq!((receipt.verify(&stage.committee), receipt.placements.len()), (Ok(Verdict::Saved), 0));
     let [first, retry] = &stage.seen_by(1)[..] else { panic!("{:?}", stage.seen_by(1)) };
     assert_eq!(retry.late, first.late, "a retry is as punctual as the first send");
     assert!(retry.meters.contains(&40) && retry.meters.len() < 100);

@@ -22,11 +22,15 @@ fn every_response_fits_every_request_that_can_draw_it() {
             Response::Notice { notice, wait_ms: 0, tag: Ticket::default() },
             hint.clone(),
         ];
-        let from_gateway = [Response::Receipt(longest_receipt(&world)), hint];
+        // A parcel that has no room for its rejection gets a hint, and the poll that follows has room.
+        let from_gateway =
+            [world.answer(Verdict::Saved, GROUP_REPORTS), hint, longest_rejection(&world).into()];
+        let (keys, threshold) = (world.dealer.ticket_keys(), world.committee.threshold());
         for (payload, responses) in [
             (Request::report(credential, world.parcel.report()), &from_operator[..]),
             (Request::poll(credential, world.subject()), &from_operator),
-            (Request::parcel(&world.parcel), &from_gateway),
+            (Request::parcel(&world.parcel), &from_gateway[..2]),
+            (Request::relay_poll(world.subject(), keys, Operator(1), 1, threshold), &from_gateway),
             (Request::parcel_poll(&world.parcel.digest(), world.committee.threshold()), &from_gateway),
         ] {
             for token in [&[][..], &[0; 8]] {
@@ -42,12 +46,12 @@ fn every_response_fits_every_request_that_can_draw_it() {
 }
 
 /// Gives a gateway's tracker every mix of verdicts, as far as it listens.
-fn longest_receipt(world: &World) -> Receipt {
+fn longest_rejection(world: &World) -> Receipt {
     const VERDICTS: [Verdict; 4] = [Verdict::Saved, Verdict::Late, Verdict::Conflict, Verdict::Invalid];
     let threshold = world.committee.threshold();
     let reports = [(world.parcel.meter(), world.parcel.id()); GROUP_REPORTS];
     let receipts = (0..=threshold.faults()).flat_map(|acks| (1..=3).map(move |reasons| (acks, reasons)));
-    let receipts = receipts.chain([(threshold.size(), 1)]).map(|(acks, reasons)| {
+    let receipts = receipts.map(|(acks, reasons)| {
         let mut tracker = Tracker::new(world.committee.clone(), 1, &reports);
         for operator in threshold.operators() {
             let Some(mut attempt) = tracker.attempt(operator) else { break };
@@ -80,5 +84,5 @@ fn a_household_s_link_carries_these_bytes_for_a_reading() {
             .run(&mut world.via_gateway(CLOSE), CLOSE..END, |to, now, it| gateway.serve(to, now, it));
         [direct.bytes, relayed.bytes]
     });
-    assert_eq!(bytes, [[7_098, 1_397], [9_155, 2_059]]);
+    assert_eq!(bytes, [[7_098, 1_177], [9_155, 1_839]]);
 }

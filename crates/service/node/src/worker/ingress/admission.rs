@@ -8,7 +8,7 @@ use super::pace::Throughput;
 use super::relay::RelayMarks;
 use crate::worker::clock::MonotonicMs;
 use gridsum_aggregator::{Arrival, Phase, Progress, RequestId, Seat};
-use gridsum_protocol::answer::{Answer, Notice};
+use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::TicketKey;
