@@ -27,7 +27,7 @@ try {
   const demo = trust.isDemo ? await Demo.join(trust.host, feed) : null;
   const { first_close_ms, interval_ms } = feed.schedule;
   const timeline = new Timeline(demo?.timeline ?? { firstStartMs: first_close_ms - interval_ms, intervalMs: interval_ms });
-  room = { feed, demo, timeline, pin: trust.pin };
+  room = { feed, demo, timeline, pin: trust.pin, tree: trust.areas ?? [] };
   changed();
   // Countdowns move even when no node has news.
   setInterval(changed, 500);

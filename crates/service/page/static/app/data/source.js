@@ -3,7 +3,7 @@
 import { Forgery } from "../proof/borsh.js";
 import { tokenFor } from "./tokens.js";
 
-const PATIENCE_MS = 10_000;
+export const PATIENCE_MS = 10_000;
 /** A node that has let us down is asked last for this long. */
 const DISFAVOUR_MS = 60_000;
 /** No status or single total is longer. Parsing takes the page's one thread, so each route has its own limit. */
@@ -60,8 +60,7 @@ export class Source {
     }
     if (text.length > limit) throw limit < charactersMax ? new Error("its last long answer was of no use") : new Endless("it is endless");
     if (text.length > SHORT_CHARACTERS) {
-      const valuesMax = Math.ceil(charactersMax / CHARACTERS_PER_VALUE);
-      if (text.split(/[,[{]/, valuesMax).length === valuesMax) throw new Endless("it is endless");
+      if (countValues(text) >= charactersMax / CHARACTERS_PER_VALUE) throw new Endless("it is endless");
       this.#hasSentLong = true;
     }
     return parse(text);
@@ -87,6 +86,16 @@ export class Source {
   get isResting() {
     return performance.now() - this.#failedAt < DISFAVOUR_MS;
   }
+}
+
+/** It counts commas and opening brackets, also within strings. */
+function countValues(text) {
+  let values = 1;
+  for (let at = 0; at < text.length; at++) {
+    const code = text.charCodeAt(at);
+    if (code === 0x2c || code === 0x5b || code === 0x7b) values++;
+  }
+  return values;
 }
 
 /** Numbers may exceed 2^53. A browser that cannot give their digits rounds them, and they then fail to verify. */

@@ -6,6 +6,8 @@ import { COMMITTEE_CHARACTERS_MAX, Source } from "./source.js";
 /** A node that lies could otherwise lead the search for a pinned committee on for ever. */
 const EARLIER_EPOCHS_MAX = 1000;
 const FILE = { charactersMax: COMMITTEE_CHARACTERS_MAX };
+/** It may have a tree of areas. It comes from the host that is trusted for the code. */
+const CONFIG = { charactersMax: 256 << 20 };
 
 /**
  * A committee file in config.json settles it, and no link can override that. Otherwise the file comes from a
@@ -13,7 +15,7 @@ const FILE = { charactersMax: COMMITTEE_CHARACTERS_MAX };
  */
 export async function establishTrust() {
   const host = new Source(new URL(".", location).href, location.host);
-  const config = (await host.get("/config.json", FILE)) ?? {};
+  const config = (await host.get("/config.json", CONFIG)) ?? {};
   const query = new URLSearchParams(location.search);
   const pin = query.get("fingerprint")?.replace(/\s/g, "").toLowerCase() || null;
   const checked = (file) => {
@@ -23,7 +25,7 @@ export async function establishTrust() {
     }
     return committee;
   };
-  if (config.committee) return { committee: checked(config.committee), pin: "host", host, isDemo: config.demo };
+  if (config.committee) return { committee: checked(config.committee), pin: "host", host, isDemo: config.demo, areas: config.areas };
 
   const named = query.getAll("node").map((url) => new Source(url, url));
   const reasons = [];

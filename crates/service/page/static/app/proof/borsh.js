@@ -12,10 +12,44 @@ export function demand(condition, reason = "it is malformed") {
   if (!condition) throw new Forgery(reason);
 }
 
-export function encode(codec, value) {
-  const bytes = [];
-  codec.write(bytes, value);
-  return Uint8Array.from(bytes);
+export const encode = (codec, value) => new Output().write(codec, value).slice();
+
+/** Bytes as they are written. One can be used for many values, which spares an interval's statements an array each. */
+export class Output {
+  #bytes = new Uint8Array(256);
+  #length = 0;
+  #kept;
+
+  /** Each value's bytes come after these. */
+  constructor(prefix = []) {
+    this.append(prefix);
+    this.#kept = this.#length;
+  }
+
+  /** The result holds until the next call. */
+  write(codec, value) {
+    this.#length = this.#kept;
+    codec.write(this, value);
+    return this.#bytes.subarray(0, this.#length);
+  }
+
+  push(byte) {
+    this.#reserve(1);
+    this.#bytes[this.#length++] = byte;
+  }
+
+  append(bytes) {
+    this.#reserve(bytes.length);
+    this.#bytes.set(bytes, this.#length);
+    this.#length += bytes.length;
+  }
+
+  #reserve(count) {
+    if (this.#length + count <= this.#bytes.length) return;
+    const larger = new Uint8Array(2 * (this.#length + count));
+    larger.set(this.#bytes);
+    this.#bytes = larger;
+  }
 }
 
 export function decode(codec, bytes) {
@@ -51,16 +85,22 @@ export const i64 = integer(8, BigInt.asIntN);
 export const fixed = (size) => ({
   write(out, hex) {
     demand(typeof hex === "string" && hex.length === 2 * size && /^[0-9a-f]*$/.test(hex));
-    out.push(...hexToBytes(hex));
+    out.append(hexToBytes(hex));
   },
   read: (take) => bytesToHex(take(size)),
 });
+
+const UTF8 = new TextEncoder();
+/** Room for a name. An array for each would take longer than hashing it. */
+const SHORT = new Uint8Array(1024);
 
 export const string = {
   write(out, text) {
     // A lone surrogate would be encoded as the replacement character is.
     demand(typeof text === "string" && !/\p{Surrogate}/u.test(text));
-    list(u8).write(out, [...new TextEncoder().encode(text)]);
+    const bytes = 3 * text.length > SHORT.length ? UTF8.encode(text) : SHORT.subarray(0, UTF8.encodeInto(text, SHORT).written);
+    u32.write(out, bytes.length);
+    out.append(bytes);
   },
 };
 
@@ -93,7 +133,7 @@ export const option = (item) => ({
 export const record = (fields) => ({
   write(out, value) {
     demand(value instanceof Object && Object.keys(value).every((name) => Object.hasOwn(fields, name)));
-    for (const [name, field] of Object.entries(fields)) field.write(out, value[name]);
+    for (const name in fields) fields[name].write(out, value[name]);
   },
   read: (take) => Object.fromEntries(Object.entries(fields).map(([name, field]) => [name, field.read(take)])),
 });

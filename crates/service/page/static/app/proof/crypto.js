@@ -1,23 +1,30 @@
 // Hashes, Merkle trees and operators' signatures. Browsers' own cryptography is withheld on plain http.
 
 import { blake3, bytesToHex, bytesToNumberLE, ed25519, hexToBytes, sha512 } from "../../vendor/crypto.js";
-import { demand, encode, fixed, record } from "./borsh.js";
+import { Output, demand, encode, fixed } from "./borsh.js";
 
 export const Hash = fixed(32);
 export const Signature = fixed(64);
-const Pair = record({ left: Hash, right: Hash });
 
 /** The digest of a value's encoding, in hex. */
 export function hash(tag, codec, value) {
   return bytesToHex(tagged(tag, 32).update(encode(codec, value)).digest());
 }
 
-export function tagged(tag, length) {
-  return blake3.create({ dkLen: length }).update(new TextEncoder().encode(`gridsum/1 ${tag}\0`));
+export const tagged = (tag, length) => blake3.create({ dkLen: length }).update(prefix(tag));
+
+const prefix = (tag) => new TextEncoder().encode(`gridsum/1 ${tag}\0`);
+
+/** A function that does what `hash` does, for thousands of values, and gives bytes. */
+export function hasher(tag, codec) {
+  const out = new Output(prefix(tag));
+  return (value) => blake3(out.write(codec, value));
 }
 
-const parent = (left, right) => hash("node", Pair, { left, right });
+const ofPair = hasher("node", { write: (out, pair) => pair.forEach((digest) => out.append(digest)) });
+const parent = (left, right) => ofPair([left, right]);
 
+/** Leaves are bytes, and a root is in hex. */
 export function merkleRoot(leaves) {
   let level = leaves;
   while (level.length > 1) {
@@ -27,18 +34,18 @@ export function merkleRoot(leaves) {
     }
     level = above;
   }
-  return level[0] ?? "00".repeat(32);
+  return bytesToHex(level[0] ?? new Uint8Array(32));
 }
 
 export function climb(node, index, count, path) {
   demand(Number.isInteger(index) && index >= 0 && index < count && Array.isArray(path));
   let used = 0;
   for (; count > 1; index = Math.floor(index / 2), count = Math.ceil(count / 2)) {
-    if (index % 2) node = parent(path[used++], node);
-    else if (index + 1 < count) node = parent(node, path[used++]);
+    if (index % 2) node = parent(encode(Hash, path[used++]), node);
+    else if (index + 1 < count) node = parent(node, encode(Hash, path[used++]));
   }
   demand(used === path.length);
-  return node;
+  return bytesToHex(node);
 }
 
 /** Ed25519 with no cofactor, as the nodes verify it. The library's own check accepts more than they do. */

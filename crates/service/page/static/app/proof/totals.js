@@ -2,7 +2,7 @@
 
 import { demand, i64, list, option, record, string, u32, u64, word } from "./borsh.js";
 import { demandAllowed, demandAllowedAlone } from "./cover.js";
-import { Hash, climb, hash, merkleRoot } from "./crypto.js";
+import { Hash, climb, hasher, merkleRoot } from "./crypto.js";
 
 const status = word("published", "refused");
 const Published = record({ status, wh: i64, blinding: Hash });
@@ -14,6 +14,8 @@ const Statement = record({
   enrolled: u64,
   list: list(record({ count: u32, root: Hash })),
 });
+
+const hashStatement = hasher("statement", Statement);
 
 const NOT_SIGNED = "its figures are not the ones that were signed";
 /** No district's name is longer, and no list has more parts. */
@@ -45,7 +47,7 @@ export function verifyTotal(committeeChain, district, { statement, position, pat
 function leaf(statement) {
   // Hashing a name of megabytes would freeze the page.
   demand(!(statement?.district?.length > LENGTH_MAX || statement?.list?.length > LENGTH_MAX), NOT_SIGNED);
-  return hash("statement", Statement, statement);
+  return hashStatement(statement);
 }
 
 function flatten(interval, { district, outcome, counted, enrolled }) {

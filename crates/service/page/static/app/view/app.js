@@ -1,32 +1,32 @@
 // The page's layout, and what the viewer has chosen to look at.
 
-import { html, useMemo } from "../../vendor/preact.js";
+import { html, useMemo, useState } from "../../vendor/preact.js";
+import { addUpAreas } from "../data/areas.js";
 import { freshness } from "../data/freshness.js";
 import { outage } from "../data/outage.js";
 import { useAddress } from "./address.js";
 import { Aggregators } from "./aggregators.js";
+import { Area } from "./area.js";
 import { Days } from "./days.js";
 import { DemoBar } from "./demo.js";
 import { District, Refusals } from "./district.js";
-import { Districts } from "./districts.js";
+import { Districts, TILES_MAX } from "./districts.js";
 import { usePublication } from "./fetching.js";
-import { count, coverage, duration, plural } from "./format.js";
+import { count, coverage, duration, plural, someOf } from "./format.js";
 import { Header, useTheme } from "./header.js";
 import { Icon } from "./icon.js";
 import { Liars } from "./liars.js";
 import { OpenInterval } from "./open-interval.js";
 import { stretchOf } from "./stretch.js";
 import { System, Waiting } from "./system.js";
+import { useChanges } from "./usual.js";
 
-/** An alarm names so many districts. */
-const NAMES_MAX = 5;
-
-export function App({ feed, demo, timeline, pin }) {
+export function App({ feed, demo, timeline, pin, tree }) {
   const [theme, toggleTheme] = useTheme();
   const [choices, choose] = useAddress();
   const { latest } = feed;
   const stretch = latest && stretchOf(timeline, latest.interval, choices);
-  const view = { feed, demo, timeline, theme, pin, stretch, choices, choose };
+  const view = { feed, demo, timeline, theme, pin, tree, stretch, choices, choose };
   const fresh = freshness(feed);
   const loss = useMemo(() => latest && outage(latest), [latest]);
   return html`
@@ -46,13 +46,18 @@ export function App({ feed, demo, timeline, pin }) {
 
 /** Each panel has the figures of the interval that is chosen, or says why it has none. */
 function Panels(props) {
-  const { feed, stretch, choices, choose } = props;
+  const { feed, timeline, tree, stretch, choices, choose } = props;
   const { publication, absence, retry } = usePublication(feed, stretch.interval);
   const { districts } = publication ?? feed.latest;
-  const wanted = choices.district ?? districts.reduce((a, b) => (b.enrolled > a.enrolled ? b : a), districts[0])?.district;
+  const largest = useMemo(() => districts.reduce((a, b) => (b.enrolled > a.enrolled ? b : a), districts[0]), [districts]);
+  const wanted = choices.district ?? largest?.district;
   const find = (totals) => totals?.find((total) => total.district === wanted);
   const name = find(districts) || find(feed.latest.districts) ? wanted : null;
-  const select = (district) => choose({ district });
+  const select = (district) => choose({ district, area: null });
+  const areas = useMemo(() => new Map(publication && addUpAreas(tree, publication).map((area) => [area.id, area])), [publication]);
+  const area = areas.get(choices.area);
+  const [form, setForm] = useState(districts.length > TILES_MAX && tree.length === 0 ? "table" : "load");
+  const changes = useChanges(feed, timeline, stretch.interval, Boolean(publication) && (Boolean(area) || ["usual", "table"].includes(form)));
   const visit = (interval, from = stretch.from) =>
     choose(interval === null || interval >= feed.latest.interval ? { interval: null, from: null } : { interval, from });
   const view = { ...props, publication, absence, retry, wanted, name, district: find(publication?.districts), select, visit };
@@ -61,8 +66,8 @@ function Panels(props) {
     <${Nodes} ...${view} />
     ${wanted !== undefined &&
     html`
-      <${Districts} ...${view} />
-      <div class="side"><${District} ...${view} /><${Refusals} ...${view} /></div>
+      <${Districts} ...${view} ...${changes} areas=${areas} area=${area} form=${form} setForm=${setForm} />
+      <div class="side"><${area ? Area : District} ...${view} ...${changes} area=${area} /><${Refusals} ...${view} /></div>
       <${Days} ...${view} />
       <div class="side"><${Liars} ...${view} /></div>
     `}
@@ -96,10 +101,7 @@ function Stale({ label, retired, early, overdueMs, witnesses, needed }) {
 }
 
 function Outage({ label, counted, enrolled, silenced, thin }) {
-  const names = (totals) => {
-    const more = totals.length - NAMES_MAX;
-    return totals.slice(0, NAMES_MAX).map((total) => total.district).join(", ") + (more > 0 ? ` and ${count(more)} more` : "");
-  };
+  const names = (totals) => someOf(totals.map((total) => total.district));
   return html`
     <div class="alarm" role="alert">
       <${Icon} name="warning" />

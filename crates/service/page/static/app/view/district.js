@@ -1,11 +1,15 @@
 // The chosen district, and those whose totals were refused.
 
-import { html } from "../../vendor/preact.js";
+import { html, useMemo } from "../../vendor/preact.js";
 import { isSilenced } from "../data/outage.js";
 import { Chart } from "./chart.js";
 import { Energy, Estimate, Fact, Figure } from "./controls.js";
 import { ABSENCES, useHistory } from "./fetching.js";
 import { count, coverage, explainRefusal, power, refusal } from "./format.js";
+import { Usual } from "./usual.js";
+
+/** In a wide outage, thousands are refused. */
+const REFUSALS_LISTED_MAX = 100;
 
 export function District(view) {
   const { timeline, stretch, wanted, name } = view;
@@ -36,13 +40,16 @@ function Load(view) {
       html`
         <${Energy} total=${total} demo=${demo} />
         <${Fact} name="Coverage">${coverage(total)} <small>${count(total.counted)} of ${count(total.enrolled)}</small><//>
+        <${Usual} feed=${feed} timeline=${timeline} total=${total} />
       `}
       <${Estimate} key=${name} feed=${feed} total=${total} timeline=${timeline} />
     </dl>
   `;
 }
 
-export function Refusals({ publication, absence, select }) {
+export const Refusals = (view) => useMemo(() => drawRefusals(view), [view.publication, view.absence]);
+
+function drawRefusals({ publication, absence, select }) {
   if (!publication) return html`<section class="card refusals"><h2>Refused</h2><p class="muted">${ABSENCES[absence][1]}</p></section>`;
   const { terms } = publication.committee;
   const silenced = publication.districts.filter((total) => isSilenced(terms, total));
@@ -59,7 +66,8 @@ export function Refusals({ publication, absence, select }) {
   return html`
     <section class="card refusals" aria-labelledby="refusals-title">
       <h2 id="refusals-title">Refused <span>${why.filter(Boolean).join(", ")}</span></h2>
-      ${refused.length ? html`<ul>${refused.map(row)}</ul>` : html`<p class="muted">Every district has a total.</p>`}
+      ${refused.length ? html`<ul>${refused.slice(0, REFUSALS_LISTED_MAX).map(row)}</ul>` : html`<p class="muted">Every district has a total.</p>`}
+      ${refused.length > REFUSALS_LISTED_MAX && html`<p class="muted">For the rest, sort the table by coverage.</p>`}
     </section>
   `;
 }

@@ -44,6 +44,11 @@ export const count = (number) => number.toLocaleString("en-GB").replace("-", "âˆ
 
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
+/** The first few names, and how many more there are. */
+export function someOf(names, few = 5) {
+  return names.slice(0, few).join(", ") + (names.length > few ? ` and ${count(names.length - few)} more` : "");
+}
+
 /** Three digits and a prefixed unit, as in ["1.25", "MW"]. */
 export function scaled(value, unit) {
   const power = Math.max(0, Math.min(4, Math.floor(Math.log10(Math.abs(value) * 1.0005) / 3)));
@@ -64,6 +69,12 @@ export function duration(ms) {
 }
 
 export const refusal = (total, terms) => (isSilenced(terms, total) ? "Readings missing" : "Too small");
+
+/** A district's or an area's power, or why it has none. */
+export function load(timeline, total, terms) {
+  if (total.refusal) return total.level ? "Refused" : refusal(total, terms);
+  return power(timeline.watts(total)) + (total.missing?.length ? ", partial" : "");
+}
 
 export function explainRefusal(total, { meters_min, coverage_min_percent }) {
   if (total.refusal === "disowned") {

@@ -8,6 +8,7 @@ import { ABSENCES, Retry, useHistory } from "./fetching.js";
 import { count, coverage, duration, explainRefusal, power } from "./format.js";
 import { Icon } from "./icon.js";
 import { after, spans } from "./stretch.js";
+import { Usual } from "./usual.js";
 
 export const Waiting = () => html`
   <section class="card system" aria-labelledby="system-title">
@@ -57,6 +58,7 @@ export function System(view) {
             <${Fact} name="Coverage">
               ${coverage(system)} <small>${count(system.counted)} of ${count(system.enrolled)} meters</small>
             <//>
+            <${Usual} feed=${feed} timeline=${timeline} total=${system} />
           `}
           <${Estimate} feed=${feed} total=${system} parts=${publication?.districts} timeline=${timeline} />
           ${hasPeak && html`<${Fact} name="Peak of the chart">${power(timeline.watts(peak))} <small>${timeline.label(peak.interval)}</small><//>`}

@@ -1,8 +1,9 @@
-// A tile for each district. Its area follows the meters enrolled, which seldom change, so tiles keep their places.
+// A tile for each district or area. Its size follows the meters enrolled, which seldom change, so tiles keep their places.
 
 import { hierarchy, treemap, treemapSquarify } from "../../vendor/charts.js";
 import { html, useLayoutEffect, useMemo, useRef, useState } from "../../vendor/preact.js";
-import { count, coverage, plural, power, refusal } from "./format.js";
+import { count, coverage, load, plural } from "./format.js";
+import { SHADES, changeText, shadeOf } from "./usual.js";
 
 /** A hamlet must be seen beside a city, so no tile is smaller than this share of the mean. */
 const AREA_MIN_SHARE = 0.15;
@@ -10,7 +11,10 @@ const AREA_MIN_SHARE = 0.15;
 const [LINE, CHARACTER, MARGIN, CAPTION] = [15, 6.3, 8, 54];
 const DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
-export function Treemap({ timeline, terms, districts, matches, chosen, select, measure }) {
+const isPartial = (total) => !total.refusal && total.missing?.length > 0;
+
+/** The arrow keys `point` at a tile. A click, or Enter, `select`s it. */
+export function Treemap({ timeline, terms, districts, matches, chosen, select, point, measure, changeOf }) {
   const frame = useRef();
   const [[width, height], setSize] = useState([0, 0]);
   const [hovered, setHovered] = useState(null);
@@ -20,7 +24,12 @@ export function Treemap({ timeline, terms, districts, matches, chosen, select, m
     return () => observer.disconnect();
   }, []);
   const tiles = useMemo(() => layOut(districts, width, height), [districts, width, height]);
-  const scale = useMemo(() => (measure === "load" ? loadScale(timeline, districts) : COVERAGE_SCALE), [districts, measure]);
+  const scales = {
+    load: () => loadScale(timeline, districts),
+    usual: () => ({ shade: (total) => shadeOf(changeOf(total)), shades: SHADES, low: "40% under usual", high: "40% over" }),
+    coverage: () => COVERAGE_SCALE,
+  };
+  const scale = useMemo(scales[measure], [districts, measure, changeOf]);
   const current = tiles.findIndex((tile) => tile.data.district === chosen);
 
   const move = (event) => {
@@ -28,22 +37,25 @@ export function Treemap({ timeline, terms, districts, matches, chosen, select, m
     const shown = tiles.filter((tile) => matches.has(tile.data));
     const next = direction && (current < 0 ? shown[0] : neighbour(tiles[current], shown, direction));
     if (direction) event.preventDefault();
-    if (next) select(next.data.district);
+    if (next) point(next.data);
+    if (event.key === "Enter" && current >= 0) select(tiles[current].data);
   };
-  const load = (total) => (total.refusal ? refusal(total, terms) : power(timeline.watts(total)));
-  const caption = (total) => (measure !== "load" ? coverage(total) : total.refusal ? "Refused" : load(total));
+  const change = (total) => (changeOf(total) ? changeText(changeOf(total)) : "no past");
+  const described = (total) => load(timeline, total, terms) + (measure === "usual" && !total.refusal ? `, ${change(total)}` : "");
+  const caption = (total) =>
+    measure === "coverage" ? coverage(total) : total.refusal ? "Refused" : measure === "usual" ? change(total) : described(total);
   const draw = ({ data: total, x0, y0, x1, y1 }, index) => {
     const shade = scale.shade(total);
     const style = { left: `${x0}px`, top: `${y0}px`, width: `${x1 - x0}px`, height: `${y1 - y0}px` };
     // A name wraps, and goes before its caption.
     const [letters, lines] = [Math.floor((x1 - x0 - MARGIN) / CHARACTER), Math.floor((y1 - y0 - MARGIN) / LINE)];
     const hasName = lines > 0 && letters >= Math.min(5, total.district.length);
-    const hasCaption = hasName && x1 - x0 > CAPTION && lines > Math.ceil(total.district.length / letters);
+    const hasCaption = hasName && x1 - x0 > Math.max(CAPTION, CHARACTER * caption(total).length) && lines > Math.ceil(total.district.length / letters);
     return html`
       <div id=${`tile-${index}`} key=${total.district} role="option" aria-selected=${index === current} style=${style}
-        class=${`tile ${shade}${matches.has(total) ? "" : " dimmed"}`}
-        aria-label=${`${total.district} ${load(total)}, ${coverage(total)} counted`}
-        onClick=${() => select(total.district)} onMouseEnter=${() => setHovered(index)}>
+        class=${`tile ${shade}${matches.has(total) ? "" : " dimmed"}${isPartial(total) ? " partial" : ""}`}
+        aria-label=${`${total.district} ${described(total)}, ${coverage(total)} counted`}
+        onClick=${() => select(total)} onMouseEnter=${() => setHovered(index)}>
         ${hasName && html`<b style=${{ "-webkit-line-clamp": String(lines - hasCaption) }}>${total.district} </b>`}
         ${hasCaption && html`<span>${caption(total)}</span>`}
       </div>
@@ -53,7 +65,7 @@ export function Treemap({ timeline, terms, districts, matches, chosen, select, m
   const tip = ({ data: total, x0, x1, y0 }) => html`
     <div class=${x0 < width / 2 ? "tip" : "tip flipped"}
       style=${{ left: `${x0 < width / 2 ? x1 : x0}px`, top: `${Math.min(y0, height - 76)}px` }}>
-      <span>${total.district}</span><b>${load(total)}</b>
+      <span>${total.district}</span><b>${described(total)}</b>
       <span>${count(total.counted)} of ${plural(total.enrolled, "meter")} counted</span>
     </div>
   `;
@@ -64,8 +76,10 @@ export function Treemap({ timeline, terms, districts, matches, chosen, select, m
       ${tiles[hovered] && tip(tiles[hovered])}
     </div>
     <div class="legend">
-      <span>Area shows meters enrolled</span>
+      <span>Size shows meters enrolled</span>
       ${measure === "load" && html`<span><i class="refused"></i>Refused</span>`}
+      ${measure === "usual" && html`<span><i class="refused"></i>Refused, or no past</span>`}
+      ${districts.some(isPartial) && html`<span><i class="plain partial"></i>Partial</span>`}
       <span>${scale.low}<span class="ramp">${scale.shades.map((shade) => html`<i class=${shade}></i>`)}</span>${scale.high}</span>
     </div>
   `;

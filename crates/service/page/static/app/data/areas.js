@@ -1,0 +1,31 @@
+// Verified totals added up into the areas that the page's host has named. A refused district is left out, and named.
+
+/** Each area in the shape of a district's total, with its `level`, its `parts` and the names that are `missing`. */
+export function addUpAreas(areas, { districts }) {
+  const byName = new Map();
+  for (const total of areas.length ? districts : []) byName.set(total.district.normalize(), total);
+  return areas.map(({ level, name, parent, districts: names }) => {
+    const found = names.map((name) => byName.get(name));
+    const parts = found.filter(Boolean);
+    const published = parts.filter((total) => total.wh !== null);
+    const sum = (totals, field) => totals.reduce((all, total) => all + Number(total[field]), 0);
+    return {
+      id: areaId([level, name]),
+      parent: parent && areaId(parent),
+      level,
+      district: name,
+      wh: published.length ? sum(published, "wh") : null,
+      refusal: published.length ? null : "no_district",
+      counted: sum(published, "counted"),
+      enrolled: sum(parts, "enrolled"),
+      parts,
+      missing: names.filter((_, at) => (found[at]?.wh ?? null) === null),
+    };
+  });
+}
+
+/** Two levels may share a name. */
+const areaId = ([level, name]) => `${level} ${name}`;
+
+/** An area and those that it is in, the largest first. */
+export const lineage = (byId, id) => (byId.has(id) ? [...lineage(byId, byId.get(id).parent), byId.get(id)] : []);
