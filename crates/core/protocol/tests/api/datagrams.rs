@@ -54,7 +54,11 @@ fn a_parcel_is_read_whole_or_not_at_all_and_its_digest_covers_its_tickets() {
         (Parcel::decode(&bytes.clone().into()).as_ref(), bytes.len()),
         (Ok(&parcel), PARCEL_BYTES_MAX)
     );
-    assert!((0..bytes.len()).all(|length| Parcel::decode(&bytes[..length].to_vec().into()).is_err()));
+    // Cut to the length for a smaller committee, a report may be well formed. It is then another, which no ticket covers.
+    for length in 0..bytes.len() {
+        let Ok(cut) = Parcel::decode(&bytes[..length].to_vec().into()) else { continue };
+        assert!([48, 96].contains(&(bytes.len() - length)) && cut.id() != parcel.id());
+    }
     let changed = |position: usize, byte| {
         let mut bytes = bytes.clone();
         bytes[position] = byte;
@@ -138,9 +142,7 @@ fn all_responses_to_one_request_together_are_no_longer_than_it() {
 
 #[test]
 fn an_envelope_gives_each_peer_its_ticket_and_its_own_covers_every_byte() {
-    for (world, meter) in
-        World::each().into_iter().zip([1, FACTORY, 1]).chain(World::each().zip([FACTORY, 1, FACTORY]))
-    {
+    for (world, meter) in World::each().zip([1, FACTORY, 1]).chain(World::each().zip([FACTORY, 1, FACTORY])) {
         let (parcel, dealer, relay) =
             (world.parcel(meter, 1), world.dealer(meter, class(meter)), Operator(3));
         let keys = dealer.ticket_keys();

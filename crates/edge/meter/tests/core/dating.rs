@@ -148,8 +148,10 @@ impl Life {
         if let Some((delay_ms, response)) =
             path(Exchange { world: &self.world, true_ms, port, request: &request, honest })
         {
-            self.on_their_way
-                .push((true_ms + delay_ms, caller.respond(&response).expect("nothing is amplified")));
+            self.on_their_way.push((
+                true_ms + delay_ms,
+                self.world.respond(&caller, &response).expect("nothing is amplified"),
+            ));
             let is_on_time = |it: &Interval| is_taken && true_ms + delay_ms / 2 <= close(*it) + 60_000;
             self.on_time.extend(report.map(|it| it.interval).filter(is_on_time));
         }

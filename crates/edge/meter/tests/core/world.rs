@@ -1,15 +1,17 @@
 //! A committee through its epochs, and what its honest servers answer.
 
 use crate::flash::Flash;
+use gridsum_crypto::merkle::Tree;
 use gridsum_meter::{Config, Meter, MeterSecret};
 use gridsum_protocol::amendment::{Amendment, Place};
 use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::billing::{Approval, Calendar, SignedCalendar};
+use gridsum_protocol::coap::Caller;
 use gridsum_protocol::committee::{Committee, CommitteeFile};
 use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
 use gridsum_protocol::datagram::{GroupVerdict, Relay, Request, Response, Subject};
 use gridsum_protocol::keys::Endorsement;
-use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::receipt::{JoinedAcks, Receipt};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::signed_time::SignedTime;
@@ -130,6 +132,18 @@ impl World {
             signed.next().unwrap().into_placement(operator)
         };
         Receipt { placements: (1..=3).map(Operator).map(late).collect(), short: None, ..*receipt }
+    }
+
+    /// Encodes a response as a server does, which joins a quorum's acks. `None` if it is longer than its request.
+    pub fn respond(&self, caller: &Caller, response: &Response) -> Option<Vec<u8>> {
+        let Response::Receipt(receipt) = response else { return caller.respond(response) };
+        let leaves = [Group::leaf(receipt.meter, &receipt.report)];
+        let verdicts = Vec::from_iter(receipt.placements.iter().flat_map(|it| &it.verdicts).copied());
+        let committee = self.committee_chain.committee_at(receipt.interval);
+        match JoinedAcks::new(committee, &Group::new(receipt.interval, &leaves), &verdicts) {
+            Some(acks) => caller.respond(&Response::ShortReceipt(acks.receipt(&Tree::new(&leaves), 0))),
+            None => caller.respond(response),
+        }
     }
 
     /// Every report is saved at once.
