@@ -139,6 +139,23 @@ tests:
               summary: "3 rows of the roster wait for this operator's approval."
               runbook: Rows wait
 
+  - name: the ceiling is warned of when it is near, or half a year away
+    interval: 5m
+    input_series:
+      - {series: 'gridsum_roster_rows{instance="near"}', values: 900x30}
+      - {series: 'gridsum_roster_rows_max{instance="near"}', values: 1000x30}
+      - {series: 'gridsum_roster_rows{instance="fast"}', values: 600x30 _x256 603x30}
+      - {series: 'gridsum_roster_rows_max{instance="fast"}', values: _x286 1000x30}
+      - {series: 'gridsum_roster_rows{instance="slow"}', values: 600x30 _x256 602x30}
+      - {series: 'gridsum_roster_rows_max{instance="slow"}', values: _x286 1000x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="GridsumCeilingNear", alertstate="firing"})
+        eval_time: 2h
+        exp_samples: [{labels: '{instance="near"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="GridsumCeilingNear", alertstate="firing"})
+        eval_time: 1d2h
+        exp_samples: [{labels: '{instance="fast"}', value: 1}]
+
   - name: a Prometheus that stores no more scrapes says so
     interval: 30s
     input_series:

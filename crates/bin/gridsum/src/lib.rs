@@ -5,6 +5,7 @@
 mod allocator;
 mod amending;
 mod commands;
+mod duration;
 mod exposure;
 mod files;
 mod flapping;

@@ -34,6 +34,10 @@ impl FirstRoster {
         self.with_file(|file| slice_roster::check_file(file, self.digest))
     }
 
+    pub fn count_meters(&self) -> anyhow::Result<u64> {
+        self.with_file(|file| slice_roster::count_meters(file, self.digest))
+    }
+
     /// Makes one of a committee's slices of an interval's roster. It reads the whole file, but holds only that slice.
     pub fn scan(
         &self,

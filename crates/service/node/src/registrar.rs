@@ -16,7 +16,9 @@ use gridsum_protocol::application::Opinion;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
 use gridsum_protocol::{Hash, Interval, wire};
-use gridsum_register::{ApprovalFolder, Assessment, Basis, Case, Register, Review, RosterCheck, assess};
+use gridsum_register::{
+    ApprovalFolder, Assessment, Basis, Case, Ceiling, Register, Review, RosterCheck, assess,
+};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -48,6 +50,8 @@ pub(crate) struct Registrar {
     disowned_until: Option<u64>,
     /// What the last assessment was made from.
     assessed: Option<Inputs>,
+    /// The end of the history when its rows were last counted, and how many the first roster has.
+    counted: Option<(Hash, Option<u64>)>,
     findings: watch::Sender<RegistrarStatus>,
 }
 
@@ -58,6 +62,8 @@ pub(crate) struct RegistrarStatus {
     pub opinion: Option<Bytes>,
     /// How many of its rows wait for a person.
     pub rows_waiting: usize,
+    /// How the rows that were ever enrolled stand against the operator's limit.
+    pub ceiling: Option<Ceiling>,
     /// Why the register could not be read, the last time that it was tried.
     pub register_error: Option<String>,
     /// Why the application could not be assessed, or the review not written.
@@ -93,6 +99,7 @@ impl Registrar {
             register: None,
             checked: None,
             assessed: None,
+            counted: None,
             findings: watch::Sender::default(),
         })
     }
@@ -128,6 +135,7 @@ impl Registrar {
                     self.read_register(interval, applied.is_some() || self.is_check_due(&history, in_force));
                     self.check_roster(&history, interval, in_force, &membership_writer);
                     self.step(applied.as_deref(), &history, interval, &membership_writer);
+                    self.count_rows(&history);
                 }
                 std::thread::sleep(PERIOD);
             }
@@ -151,6 +159,22 @@ impl Registrar {
             self.findings.send_modify(|findings| findings.register_error = error);
             (self.read_in, self.register) = (Some(interval), read.ok());
         }
+    }
+
+    fn count_rows(&mut self, history: &History) {
+        let (head, (counted_at, first)) = (history.next_place().previous, self.counted.unzip());
+        if counted_at == Some(head) {
+            return;
+        }
+        // A roster that cannot be read is reported where it is needed.
+        let first = first.flatten().or_else(|| self.first_roster.count_meters().ok());
+        self.counted = Some((head, first));
+        let adopted = history.amendments().map(|amendment| amendment.change());
+        let ceiling = first.map(|first| Ceiling::new(first, adopted, self.rows_max));
+        if let Some(warning) = ceiling.and_then(|ceiling| ceiling.warning()) {
+            tracing::warn!("{warning}");
+        }
+        self.findings.send_modify(|findings| findings.ceiling = ceiling);
     }
 
     fn is_check_due(&self, history: &History, in_force: u64) -> bool {

@@ -19,6 +19,8 @@ const NAMED_MAX: usize = 10;
 pub struct RosterCheck {
     /// The meters that it disowns, in each district that has any.
     by_district: BTreeMap<String, BTreeSet<MeterId>>,
+    /// Those of them whose device it plans. They give no cover either, but nobody need be told of them.
+    planned: BTreeSet<MeterId>,
     /// The districts in which they are over [`UNATTENDED_PERCENT`] of the meters, or over half of what an attacker needs.
     pub exposed: Vec<String>,
     /// How many enrolled meters it lacks, or gives only in part. They may be invented.
@@ -28,26 +30,27 @@ pub struct RosterCheck {
 impl RosterCheck {
     /// Holds every enrolled meter against the register.
     pub fn of(registry: &Registry, register: &Register, rule: Rule) -> Self {
-        let mut found = BTreeMap::<_, BTreeSet<_>>::new();
+        let (mut found, mut planned) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
         let mut unregistered = registry.sizes().values().sum::<u64>();
         for record in register.known_meters().filter_map(|meter| registry.find(meter)) {
             let Some(row) = record.row else { continue };
             unregistered = unregistered.saturating_sub(1);
             if register.disowns(Some(record.district), row) {
                 found.entry(record.district).or_default().insert(row.meter);
+                planned.extend(register.plans(record.district, row).then_some(row.meter));
             }
         }
         let counts = Sizes::from_iter(found.iter().map(|(name, meters)| (*name, meters.len() as u64)));
         let exposed = exposed(&counts, registry.sizes(), rule).map(str::to_owned).collect();
         let by_district = found.into_iter().map(|(name, meters)| (name.to_owned(), meters)).collect();
-        Self { by_district, exposed, unregistered }
+        Self { by_district, planned, exposed, unregistered }
     }
 
     /// Adds each meter to the district that `later` gives it, if it has other keys there than in the roster that was
     /// `checked`. In an overlap the former keys count in that district.
     pub fn follow_moves(mut self, checked: &Registry, later: &Registry) -> Self {
         let key = |registry: &Registry, meter| Some(registry.find(meter)?.row?.signing_key);
-        for meter in Vec::from_iter(self.meters()) {
+        for meter in Vec::from_iter(self.by_district.values().flatten().copied()) {
             if let Some(record) = later.find(meter).filter(|it| it.row.is_some())
                 && key(checked, meter) != key(later, meter)
             {
@@ -57,14 +60,14 @@ impl RosterCheck {
         self
     }
 
-    /// How many enrolled meters the register disowns.
+    /// How many enrolled meters the register disowns, and does not plan.
     pub fn disowned(&self) -> u64 {
-        self.by_district.values().map(|meters| meters.len() as u64).sum()
+        self.meters().count() as u64
     }
 
     /// Those meters, district by district.
     pub fn meters(&self) -> impl Iterator<Item = MeterId> {
-        self.by_district.values().flatten().copied()
+        self.by_district.values().flatten().copied().filter(|meter| !self.planned.contains(meter))
     }
 
     /// The meters that are to give no cover in each district: all that this check or `another` has found.

@@ -6,6 +6,8 @@
 //!
 //! The roster itself is held against the register too, in a [`RosterCheck`].
 //!
+//! The utility works out its rows from the roster that it wants, in a [`Plan`].
+//!
 //! Registers and rosters share one format, which [`roster_csv`] reads.
 
 mod allowance;
@@ -17,6 +19,7 @@ mod register;
 mod review;
 pub mod roster_csv;
 mod row;
+mod wanted;
 
 pub use allowance::{Allowance, UNATTENDED_PERCENT};
 pub use approval::{Approval, ApprovalFolder};
@@ -26,3 +29,4 @@ pub use disowned::RosterCheck;
 pub use register::Register;
 pub use review::{Review, WaitingRow};
 pub use row::RowChange;
+pub use wanted::{Plan, Situation, is_swap};

@@ -1,7 +1,7 @@
 //! A register of meters from a source other than the utility, such as a metering authority.
 
 use crate::RowChange;
-use crate::roster_csv::{self, Row};
+use crate::roster_csv::{self, Row, Status};
 use anyhow::{Context, bail, ensure};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::application::Objection;
@@ -21,6 +21,8 @@ const KEYLESS_LINES_MAX: usize = 4_000_000;
 pub struct Register {
     /// In rising order of meter.
     entries: Vec<(MeterId, Entry)>,
+    /// The devices that are to replace installed ones, in the same order.
+    planned: Vec<(MeterId, Entry)>,
     /// The number by which entries name each district.
     districts: BTreeMap<String, u16>,
 }
@@ -40,14 +42,16 @@ impl Register {
         read().with_context(|| format!("cannot use the register {}", path.display()))
     }
 
-    /// Reads CSV with the roster's columns, and a column `status` that says `removed` of a meter that is gone.
+    /// Reads CSV with the roster's columns, and a column `status` that says `removed` of a meter that is gone. A
+    /// meter's second line says `planned`, and gives the device that is to replace it.
     ///
     /// One bad line spoils it all, since the lines after a fault cannot be trusted to mean what they say.
     pub fn parse(csv: impl Read) -> anyhow::Result<Self> {
         let (mut entries, mut districts, mut keyless) = (Vec::new(), BTreeMap::new(), 0);
-        roster_csv::read_register(csv, |row: Row, is_removed| {
+        let mut planned = Vec::new();
+        roster_csv::read_register(csv, |row: Row, status| {
             let entry = match row.resolve(None) {
-                _ if is_removed => Entry::Removed,
+                _ if status == Status::Removed => Entry::Removed,
                 Ok((district, enrolment)) => {
                     ensure!(
                         districts.len() <= 2 * DISTRICTS_MAX,
@@ -68,15 +72,26 @@ impl Register {
                 keyless <= KEYLESS_LINES_MAX,
                 "over {KEYLESS_LINES_MAX} of its meters are removed or incomplete; leave out those that the roster no longer has"
             );
-            entries.push((row.meter, entry));
+            if status == Status::Planned { &mut planned } else { &mut entries }.push((row.meter, entry));
             Ok(())
         })?;
         ensure!(!entries.is_empty(), "it names no meter");
-        entries.sort_unstable_by_key(|(meter, _)| *meter);
-        if let Some(pair) = entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            bail!("it names meter {} twice", Label(pair[0].0));
+        for entries in [&mut entries, &mut planned] {
+            entries.sort_unstable_by_key(|(meter, _)| *meter);
+            if let Some(pair) = entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+                bail!("it names meter {} twice", Label(pair[0].0));
+            }
         }
-        Ok(Self { entries, districts })
+        Ok(Self { entries, planned, districts })
+    }
+
+    /// Whether this is the device that is to replace a meter which is installed in the same district. It is still in
+    /// somebody's van, so it is disowned until the register says that it is installed.
+    pub(crate) fn plans(&self, district: &str, row: &Enrolment) -> bool {
+        let Some(Entry::Installed(number, planned)) = find(&self.planned, row.meter) else { return false };
+        planned == row
+            && self.districts.get(district) == Some(number)
+            && matches!(self.entry(row.meter), Some(Entry::Installed(home, _)) if home == number)
     }
 
     /// Whether it says that a meter is removed, has other keys, or is not in `district` if one is given. Whoever has
@@ -98,8 +113,7 @@ impl Register {
     }
 
     fn entry(&self, meter: MeterId) -> Option<&Entry> {
-        let position = self.entries.binary_search_by_key(&meter, |(meter, _)| *meter).ok()?;
-        Some(&self.entries[position].1)
+        find(&self.entries, meter)
     }
 
     /// Whether it confirms a row. It must say that a meter is removed, since a file that was cut short omits meters too.
@@ -112,7 +126,12 @@ impl Register {
             {
                 Ok(())
             }
+            (RowChange::Enrol(district, row), _) if self.plans(district, row) => Ok(()),
             (RowChange::Enrol(..), _) => Err(Objection::NotAsRegistered),
         }
     }
+}
+
+fn find(entries: &[(MeterId, Entry)], meter: MeterId) -> Option<&Entry> {
+    Some(&entries[entries.binary_search_by_key(&meter, |(meter, _)| *meter).ok()?].1)
 }

@@ -61,6 +61,18 @@ fn the_example_bills_a_week_as_the_plain_readings_would() {
     }
 }
 
+#[test]
+fn the_example_does_a_days_work_on_a_running_committee() {
+    let (_turn, folder) = (support::Turn::wait(), tempfile::tempdir().unwrap());
+    let ports: Vec<_> = (0..15).map(|_| Port::reserve().unwrap()).collect();
+    let numbers: Vec<_> = ports.iter().map(|port| port.address().port().to_string()).collect();
+    let mut example = example("daily-work.sh", folder.path());
+    example.env("PORTS", numbers.join(" ")).env(gridsum_lab::mirror::OFF_VARIABLE, "1");
+    let memory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+    example.env("FOLDER", memory.path().join("day"));
+    assert!(support::expect(0, &mut example).contains("Done: roster"));
+}
+
 /// A script in `examples/`, which finds the programs by way of `folder`.
 fn example(name: &str, folder: &Path) -> Command {
     let mut example = Command::new(format!("{}/../../../examples/{name}", env!("CARGO_MANIFEST_DIR")));

@@ -6,7 +6,7 @@ mod scan;
 mod served;
 
 pub use reader::ScanError;
-pub use scan::{check_file, districts_with_industry, scan};
+pub use scan::{check_file, count_meters, districts_with_industry, scan};
 pub use served::{KeyFingerprint, ServedMeter};
 
 use crate::cover::Count;

@@ -19,6 +19,15 @@ pub fn check_file(file: impl Read, digest: Hash) -> Result<(), ScanError> {
     RosterReader::new(file)?.finish(digest)
 }
 
+/// How many meters a file has, which must be the roster with this digest.
+pub fn count_meters(file: impl Read, digest: Hash) -> Result<u64, ScanError> {
+    let (mut reader, mut meters) = (RosterReader::new(file)?, 0);
+    while let Some((_, size)) = reader.next_district()? {
+        meters += size as u64;
+    }
+    reader.finish(digest).map(|()| meters)
+}
+
 /// The districts that have an industrial meter in a file, which must be the roster with this digest.
 pub fn districts_with_industry(file: impl Read, digest: Hash) -> Result<BTreeSet<String>, ScanError> {
     let (mut reader, mut names) = (RosterReader::new(file)?, BTreeSet::new());

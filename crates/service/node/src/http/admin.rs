@@ -101,6 +101,10 @@ impl Snapshot {
         self.gauge("register_failing", help, fails.into());
         let help = "Rows that the utility has applied for, and that wait for this operator's approval.";
         self.gauge("rows_waiting", help, findings.rows_waiting as f64);
+        if let Some(ceiling) = findings.ceiling {
+            self.gauge("roster_rows", "Rows that were ever enrolled.", ceiling.listed as f64);
+            self.gauge("roster_rows_max", "This operator's limit on those.", ceiling.rows_max as f64);
+        }
         let help = "Enrolled meters that the register says are removed or moved, or have other keys.";
         self.gauge("meters_disowned", help, findings.roster.disowned() as f64);
         let help = "Districts in which the register disowns too many of the meters.";

@@ -1,14 +1,15 @@
 //! Which cell of a line holds which column.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::Label;
 use gridsum_sheet::{Row as Record, Sheet, SheetError};
 use std::io::Read;
 use std::iter::Peekable;
 
-/// In the order of a file that has no header. The last is for a register, which also says which meters are gone.
-pub(super) const COLUMNS: [&str; 6] = ["meter", "district", "class", "signing_key", "exchange_key", "status"];
+/// In the order of a file that has no header. A register has a `status`, and only a wanted roster has `from`.
+pub(super) const COLUMNS: [&str; 7] =
+    ["meter", "district", "class", "signing_key", "exchange_key", "status", "from"];
 /// A heading that is so few letters from an absent column's name is taken for a slip.
 const SLIPS_MAX: usize = 2;
 
@@ -35,25 +36,35 @@ pub(super) struct Layout {
 }
 
 impl Layout {
-    /// Passes over other columns, unless one may be meant for ours: an absent column is no error, so a slip would be unseen.
     pub fn new(header: Option<&Record>) -> Result<Self, SheetError> {
-        let mut layout = Self { positions: std::array::from_fn(Some), width: COLUMNS.len() };
+        Self::of(header, &COLUMNS[..COLUMNS.len() - 1])
+    }
+
+    /// The same, with the column `from`.
+    pub fn dated(header: Option<&Record>) -> Result<Self, SheetError> {
+        Self::of(header, &COLUMNS)
+    }
+
+    /// Passes over other columns, unless one may be meant for ours: an absent column is no error, so a slip would be unseen.
+    fn of(header: Option<&Record>, columns: &[&'static str]) -> Result<Self, SheetError> {
+        let positions = std::array::from_fn(|at| (at < columns.len()).then_some(at));
+        let mut layout = Self { positions, width: columns.len() };
         let Some(header) = header else { return Ok(layout) };
         layout.width = header.width();
-        for (position, name) in layout.positions.iter_mut().zip(COLUMNS) {
+        for (position, name) in layout.positions.iter_mut().zip(columns) {
             *position = header.column(name)?;
         }
         if layout.positions[0].is_none() {
             return Err(header.lacks("meter", &COLUMNS[..5]));
         }
-        let absent = Vec::from_iter(COLUMNS.into_iter().filter(|name| layout.position(name).is_none()));
+        let absent = Vec::from_iter(columns.iter().copied().filter(|name| layout.position(name).is_none()));
         for heading in layout.unread(header).filter(|heading| !heading.is_empty()) {
             let lowered: String = heading.to_lowercase().chars().take(40).collect();
             let is_meant =
                 |name: &&&str| lowered.contains(**name) || strsim::osa_distance(&lowered, name) <= SLIPS_MAX;
             let advice = match absent.iter().find(is_meant) {
                 Some(name) => format!("name it `{name}` if that is meant, and otherwise less like it"),
-                None if absent.len() + 1 == COLUMNS.len() => format!("the columns are {}", COLUMNS.join(",")),
+                None if absent.len() + 1 == columns.len() => format!("the columns are {}", columns.join(",")),
                 None => continue,
             };
             return Err(header.error(format!("there is no column {lowered:?}; {advice}")));
@@ -69,6 +80,14 @@ impl Layout {
         let is_unread = |(at, _): &(usize, _)| !self.positions.contains(&Some(*at));
         record.cells.iter().enumerate().take(self.width).filter(is_unread).map(|(_, text)| text)
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Status {
+    Installed,
+    /// The device that is to take an installed one's place.
+    Planned,
+    Removed,
 }
 
 pub(super) struct Line<'a> {
@@ -88,24 +107,27 @@ impl Line<'_> {
         text.map(|text| parse(text).with_context(|| self.place(column))).transpose()
     }
 
+    /// Whether it reaches to each of the roster's own columns that the file has.
+    pub fn has_every_cell(&self) -> bool {
+        self.layout.positions[..5].iter().flatten().all(|at| *at < self.record.cells.len())
+    }
+
     pub fn meter(&self) -> anyhow::Result<MeterId> {
         let meter = self.cell("meter", |id| Ok(id.parse::<Label>()?.0))?;
         meter.with_context(|| format!("{} is empty", self.place("meter")))
     }
 
-    pub fn is_removed(&self) -> anyhow::Result<bool> {
-        let is_removed = |text: &str| text.eq_ignore_ascii_case("removed");
+    pub fn status(&self) -> anyhow::Result<Status> {
+        const NAMES: [(&str, Status); 3] =
+            [("installed", Status::Installed), ("planned", Status::Planned), ("removed", Status::Removed)];
+        let named = |text: &str| Some(NAMES.iter().find(|(name, _)| text.eq_ignore_ascii_case(name))?.1);
         let status = self.cell("status", |text| {
-            ensure!(
-                is_removed(text) || text.eq_ignore_ascii_case("installed"),
-                "expected installed or removed, or nothing"
-            );
-            Ok(is_removed(text))
+            named(text).context("expected installed or removed, or planned, or nothing")
         })?;
-        if status.is_none() && self.layout.unread(self.record).any(is_removed) {
+        if status.is_none() && self.layout.unread(self.record).any(|it| named(it) == Some(Status::Removed)) {
             bail!("line {}: it says `removed`, but not in a column named `status`", self.record.line);
         }
-        Ok(status == Some(true))
+        Ok(status.unwrap_or(Status::Installed))
     }
 
     fn place(&self, column: &str) -> String {

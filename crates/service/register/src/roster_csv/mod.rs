@@ -1,13 +1,18 @@
 //! Rosters and changes to them as CSV: `meter,district,class,signing_key,exchange_key`.
 
 mod layout;
+mod wanted;
+
+pub(crate) use layout::Status;
+pub(crate) use wanted::WantedLine;
+pub use wanted::WantedRoster;
 
 use anyhow::{Context, anyhow, ensure};
 use gridsum_crypto::Point;
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::{LETTERED_FIRST, Label};
 use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, District, Enrolment, Roster};
-use gridsum_sheet::{Row as Record, composed};
+use gridsum_sheet::{Row as Record, SheetError, composed};
 use layout::{COLUMNS, Layout, Line, open};
 use rayon::prelude::*;
 use serde::Deserialize;
@@ -97,25 +102,35 @@ pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
 /// `meter` must, and others are passed over.
 pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
     let read = || {
-        let (header, mut records) = open(File::open(path)?)?;
+        let (header, records) = open(File::open(path)?)?;
         let layout = Layout::new(header.as_ref())?;
-        let parse = |record: Record| {
+        parse_on_all_cores(records, |record| {
             let line = Line { record: &record, layout: &layout };
-            ensure!(!line.is_removed()?, "line {}: a removed meter cannot be enrolled", record.line);
+            ensure!(
+                line.status()? != Status::Removed,
+                "line {}: a removed meter cannot be enrolled",
+                record.line
+            );
             Row::parse(&line, true)
-        };
-        let mut rows = Vec::new();
-        loop {
-            let batch: Vec<_> = records.by_ref().take(BATCH_LINES).collect::<Result<_, _>>()?;
-            if batch.is_empty() {
-                return anyhow::Ok(rows);
-            }
-            let parsed: Vec<_> = batch.into_par_iter().map(parse).collect();
-            // Only now, so that the error is always the first line's.
-            rows.extend(parsed.into_iter().collect::<anyhow::Result<Vec<_>>>()?);
-        }
+        })
     };
     read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+fn parse_on_all_cores<T: Send>(
+    mut records: impl Iterator<Item = Result<Record, SheetError>>,
+    parse: impl Fn(Record) -> anyhow::Result<T> + Sync,
+) -> anyhow::Result<Vec<T>> {
+    let mut rows = Vec::new();
+    loop {
+        let batch: Vec<_> = records.by_ref().take(BATCH_LINES).collect::<Result<_, _>>()?;
+        if batch.is_empty() {
+            return Ok(rows);
+        }
+        let parsed: Vec<_> = batch.into_par_iter().map(&parse).collect();
+        // Only now, so that the error is always the first line's.
+        rows.extend(parsed.into_iter().collect::<anyhow::Result<Vec<_>>>()?);
+    }
 }
 
 /// A file that only names meters.
@@ -139,7 +154,7 @@ impl MeterList {
                 meter.is_none() && later.any(|heading| heading.to_lowercase().contains("meter"));
             ensure!(!is_doubtful, "it is unclear which column holds the meters; name that one `meter`");
             let width = header.as_ref().map_or(usize::MAX, Record::width);
-            let layout = Layout { positions: [meter.or(Some(0)), None, None, None, None, None], width };
+            let layout = Layout { positions: [meter.or(Some(0)), None, None, None, None, None, None], width };
             let parse = |record: Result<Record, _>| {
                 let record = &record?;
                 record.within(width)?;
@@ -181,18 +196,18 @@ impl MeterList {
     }
 }
 
-/// Gives each line of a register, and whether it says that the meter is removed.
+/// Gives each line of a register, and its status.
 ///
 /// A register's keys are only ever compared with keys that have been checked, so a node spends no time on them.
 pub(crate) fn read_register(
     csv: impl Read,
-    mut take: impl FnMut(Row, bool) -> anyhow::Result<()>,
+    mut take: impl FnMut(Row, Status) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (header, records) = open(csv)?;
     let layout = Layout::new(header.as_ref())?;
     for record in records {
         let line = Line { record: &record?, layout: &layout };
-        take(Row::parse(&line, false)?, line.is_removed()?)?;
+        take(Row::parse(&line, false)?, line.status()?)?;
     }
     Ok(())
 }

@@ -8,3 +8,4 @@ mod limits;
 mod operator;
 mod registers;
 mod utility_alone;
+mod wanted;

@@ -17,7 +17,7 @@ pub type Row = (MeterId, Option<(&'static str, u8)>);
 pub const OWN_KEYS: u8 = 1;
 
 pub struct Operator {
-    first: Roster,
+    pub first: Roster,
     pub adopted: Vec<Change>,
     approvals: Vec<Approval>,
     pub rows_max: Option<u64>,

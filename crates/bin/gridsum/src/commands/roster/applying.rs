@@ -9,13 +9,13 @@ use gridsum_protocol::amendment::{
     Amendment, AmendmentError, Change, Overlap, RUN_AMENDMENTS_MAX, RosterChange,
 };
 use gridsum_protocol::application::{Application, Objection};
-use gridsum_protocol::history::History;
+use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::{MeterId, Operator, OperatorSet};
 use gridsum_register::RowChange;
 use std::collections::{BTreeMap, HashSet};
-use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 /// Once a quorum have answered, the others get an interval to read their registers, but no less or more than this.
@@ -44,13 +44,33 @@ pub struct Applicant<'a> {
     pub backlog: Backlog,
     /// The meters whose former keys or class are to count beside the new ones for a while.
     pub overlapping: HashSet<MeterId>,
+    /// If given, rows that are left are not adopted until they are applied for again, and these are shown beside them.
+    pub foreseen: Option<Vec<RosterChange>>,
+}
+
+/// What came of an application that was not refused.
+#[derive(Default)]
+pub struct Outcome {
+    pub adoption: Option<Arc<Adoption>>,
+    pub left: Vec<Left>,
+}
+
+/// A row that too few operators would sign for.
+pub struct Left {
+    pub meter: MeterId,
+    pub objectors: BTreeMap<Objection, Vec<Operator>>,
 }
 
 impl Applicant<'_> {
-    /// Rows that too few would sign for are left with the operators, who can approve them.
-    pub async fn pursue(mut self, pieces: &[RosterChange]) -> anyhow::Result<ExitCode> {
+    /// Rows that too few would sign for are left with the operators, who can approve them. Returns nothing if the
+    /// application was refused, having said why. `report` is called as soon as any rows are adopted.
+    pub async fn pursue(
+        &mut self,
+        pieces: &[RosterChange],
+        report: impl Fn(&History, &Adoption),
+    ) -> anyhow::Result<Option<Outcome>> {
         let rows: Vec<_> = pieces.iter().flat_map(RowChange::all_of).collect();
-        let Some(whole) = self.apply_first(pieces).await? else { return Ok(ExitCode::FAILURE) };
+        let Some(whole) = self.apply_first(pieces).await? else { return Ok(None) };
         self.backlog.forget();
         eprintln!(
             "Handed in. Waiting for the operators to sign for it, and to adopt it with an interval's totals."
@@ -73,7 +93,7 @@ impl Applicant<'_> {
             }
             let applied =
                 if is_whole { Some(whole.clone()) } else { self.apply(rows_where(chosen, true)).await? };
-            let Some(Application { head, run, .. }) = applied else { return Ok(ExitCode::FAILURE) };
+            let Some(Application { head, run, .. }) = applied else { return Ok(None) };
             let known = self.history.adoptions().len();
             if !self.waiting.until(self.reader, &mut self.history, |now| now.next_place() != head).await {
                 continue;
@@ -83,32 +103,47 @@ impl Applicant<'_> {
                 // The operators make these by themselves, so they are no sign of a second applicant.
                 let mut rivals = self.history.amendments().skip(head.sequence as usize);
                 anyhow::ensure!(rivals.any(|it| matches!(it.change(), Change::Roster(_))), Overtaken);
-                return refused(&"another change was adopted in its place; run this again");
+                return refused(&"another change was adopted in its place; run this again").map(|_| None);
             };
-            self.waiting.report(&self.history, adoption);
-            if is_whole {
-                return Ok(ExitCode::SUCCESS);
-            }
-            if self.apply(rows_where(chosen, false)).await?.is_some() {
+            report(&self.history, adoption);
+            let has_more = !is_whole || self.foreseen.as_ref().is_some_and(|rows| !rows.is_empty());
+            if has_more && self.apply(self.to_leave(rows_where(chosen, false))).await?.is_some() {
                 self.backlog.forget();
             }
-            return Ok(explain(&rows, chosen, &opinions));
+            return Ok(Some(Outcome {
+                adoption: Some(adoption.clone()),
+                left: left(&rows, chosen, &opinions),
+            }));
         }
         if choices.is_empty() {
-            return Ok(explain(&rows, &vec![false; rows.len()], &opinions));
+            if self.foreseen.is_some() {
+                self.apply(self.to_leave(pieces.to_vec())).await?;
+            }
+            return Ok(Some(Outcome {
+                adoption: None,
+                left: left(&rows, &vec![false; rows.len()], &opinions),
+            }));
         }
         bail!("it is not adopted yet, and still may be; see `gridsum history`, and the operators' logs")
     }
 
-    /// Takes back all that waits. An application cannot be empty, so this has one amendment of no rows, for which no
-    /// node signs.
-    pub async fn withdraw(self) -> anyhow::Result<ExitCode> {
-        if self.apply_first(&[RosterChange::default()]).await?.is_none() {
-            return Ok(ExitCode::FAILURE);
+    /// Leaves just these rows with the operators, and takes back any others. Returns whether they have taken that.
+    pub async fn leave(&self, pieces: Vec<RosterChange>) -> anyhow::Result<bool> {
+        let is_taken = self.apply_first(&self.to_leave(pieces)).await?.is_some();
+        if is_taken {
+            self.backlog.forget();
         }
-        self.backlog.forget();
-        eprintln!("No row waits any more.");
-        Ok(ExitCode::SUCCESS)
+        Ok(is_taken)
+    }
+
+    /// No node signs for a run that has an amendment of no rows. So one stands for an application of nothing, and
+    /// keeps rows that are only shown from being adopted.
+    pub fn to_leave(&self, mut pieces: Vec<RosterChange>) -> Vec<RosterChange> {
+        if pieces.is_empty() || self.foreseen.is_some() {
+            pieces.push(RosterChange::default());
+        }
+        pieces.extend(self.foreseen.iter().flatten().cloned());
+        pieces
     }
 
     /// Operators adopt a change a moment apart, so those who refuse may be ahead of the history that was read, or behind.
@@ -225,25 +260,26 @@ fn choices(opinions: &Opinions, quorum: usize) -> Vec<Vec<bool>> {
     choices
 }
 
-/// Says which rows were not adopted, and what most of those who object hold against each.
-fn explain(rows: &[RowChange], chosen: &[bool], opinions: &Opinions) -> ExitCode {
-    let left: Vec<_> = (0..rows.len()).filter(|row| !chosen[*row]).collect();
-    eprintln!("{} row(s) wait, since too few operators would sign for them:", left.len());
-    for &row in left.iter().take(ROWS_SHOWN) {
+fn left(rows: &[RowChange], chosen: &[bool], opinions: &Opinions) -> Vec<Left> {
+    let left = |row: usize| {
         let mut objectors = BTreeMap::<_, Vec<_>>::new();
         for (operator, objections) in opinions {
-            objections[row]
-                .iter()
-                .for_each(|why| objectors.entry(*why).or_default().push(operator.to_string()));
+            objections[row].iter().for_each(|why| objectors.entry(*why).or_default().push(*operator));
         }
-        let reasons = objectors.iter().map(|(why, who)| format!("{why} (operator {})", who.join(", ")));
-        eprintln!("  meter {}: {}", Label(rows[row].meter()), Vec::from_iter(reasons).join("; "));
+        Left { meter: rows[row].meter(), objectors }
+    };
+    (0..rows.len()).filter(|row| !chosen[*row]).map(left).collect()
+}
+
+/// Says which rows were not adopted, and what those who object hold against each.
+pub fn explain(left: &[Left]) -> String {
+    let mut text = format!("{} row(s) wait, since too few operators would sign for them:", left.len());
+    for Left { meter, objectors } in left.iter().take(ROWS_SHOWN) {
+        let names = |who: &[Operator]| Vec::from_iter(who.iter().map(Operator::to_string)).join(", ");
+        let reasons = objectors.iter().map(|(why, who)| format!("{why} (operator {})", names(who)));
+        text += &format!("\n  meter {}: {}", Label(*meter), Vec::from_iter(reasons).join("; "));
     }
-    eprintln!(
-        "Operators see them with `gridsum roster review`. Each later change carries them on, until you give \
-         --drop-waiting. Once enough have approved, run this again."
-    );
-    ExitCode::FAILURE
+    text
 }
 
 #[cfg(test)]

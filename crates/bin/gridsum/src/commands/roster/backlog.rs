@@ -38,12 +38,15 @@ impl Backlog {
         let held = reader.application(key, history).await.context(
             "cannot learn which rows wait from earlier changes; try again, or give them up with --drop-waiting",
         )?;
-        let held: Option<Handed> = held
-            .map(|(application, run)| (application.head, run.iter().filter_map(rows_of).cloned().collect()));
+        // Rows after an amendment of none are only shown ahead of their date, and do not wait.
+        let waiting = |run: &[Amendment]| {
+            run.iter().filter_map(rows_of).take_while(|it| **it != RosterChange::default()).cloned().collect()
+        };
+        let held: Option<Handed> = held.map(|(application, run)| (application.head, waiting(&run)));
         let next = history.next_place();
         anyhow::ensure!(held.iter().all(|(head, _)| head.sequence <= next.sequence), Overtaken);
         // The note may be another deployment's, or its rows may have been taken back from another machine.
-        let is_withdrawn = held.iter().any(|(_, pieces)| *pieces == [RosterChange::default()]);
+        let is_withdrawn = held.iter().any(|(_, pieces)| pieces.is_empty());
         let is_in_history = |head| head == next || history.amendments().any(|it| it.place() == head);
         let noted = self.read()?.filter(|(head, _)| !is_withdrawn && is_in_history(*head));
 
@@ -87,7 +90,7 @@ impl Backlog {
     }
 }
 
-fn rows_of(amendment: &Amendment) -> Option<&RosterChange> {
+pub fn rows_of(amendment: &Amendment) -> Option<&RosterChange> {
     match amendment.change() {
         Change::Roster(rows) => Some(rows),
         _ => None,

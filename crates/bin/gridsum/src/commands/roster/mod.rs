@@ -4,6 +4,8 @@ mod applying;
 mod backlog;
 mod change;
 mod review;
+mod sync;
+mod tally;
 
 use crate::remote::{Connection, fetch_history};
 use anyhow::Context;
@@ -22,11 +24,13 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    /// The utility: bring the roster to the one in a file, with swaps at their dates, and see which rows wait.
+    Sync(sync::Args),
     /// The utility: add, re-key, re-class, move or remove meters, in bulk and without a restart.
     Change(change::Args),
     /// An operator: see the rows that your node does not sign for by itself, why, and what they would do to privacy.
     Review(review::Args),
-    /// An operator: approve the rows that you have reviewed, so that your node signs for them.
+    /// An operator: see the rows that wait and approve them, so that your node signs for them.
     Approve(review::ApproveArgs),
     /// Anyone: print the roster as CSV, verified from the first committee file.
     Show(ShowArgs),
@@ -44,6 +48,7 @@ struct ShowArgs {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     tokio::runtime::Runtime::new()?.block_on(async {
         match args.command {
+            Command::Sync(args) => sync::run(args).await,
             Command::Change(args) => change::run(args).await,
             Command::Review(args) => review::review(&args),
             Command::Approve(args) => review::approve(&args),

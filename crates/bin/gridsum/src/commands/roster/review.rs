@@ -22,6 +22,9 @@ const HALVED_NAMED_MAX: usize = 5;
 /// An error may quote the register, which is somebody else's text.
 const ERROR_CHARS_MAX: usize = 400;
 
+/// A person who is asked types so many digits of the fingerprint, so that no `yes` in a script can stand in.
+const DIGITS_ASKED: usize = 4;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The settings of your running node, or of its first worker
@@ -30,6 +33,9 @@ pub struct Args {
     /// A CSV whose first column is meters to leave out. They go on waiting
     #[arg(long, value_name = "FILE")]
     leave_out: Option<PathBuf>,
+    /// Only the rows that your register confirms, such as a day's moves and swaps. The others go on waiting
+    #[arg(long)]
+    confirmed: bool,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -39,16 +45,23 @@ pub struct Args {
 pub struct ApproveArgs {
     #[command(flatten)]
     review: Args,
-    /// The fingerprint that `gridsum roster review` printed, with the same --leave-out
+    /// The fingerprint that `gridsum roster review` printed, with the same options. Without it, the rows are shown and you are asked
     #[arg(long, value_name = "HEX")]
-    fingerprint: Hash,
+    fingerprint: Option<Hash>,
 }
 
 pub fn review(args: &Args) -> anyhow::Result<ExitCode> {
     match args.read()? {
         (config, Some(review)) => {
             let effects = Effects::of(&review, config.register.is_some());
-            println!("{}", if args.json { effects.to_json().to_string() } else { effects.to_text()? });
+            if args.json {
+                println!("{}", effects.to_json());
+            } else {
+                let (text, fingerprint) = (effects.to_text()?, review.fingerprint());
+                println!(
+                    "{text}To approve them all, run `gridsum roster approve --fingerprint {fingerprint}`."
+                );
+            }
         }
         (_, None) if args.json => println!("{}", json!({ "rows": [] })),
         (_, None) => println!("No rows wait for your approval."),
@@ -59,7 +72,19 @@ pub fn review(args: &Args) -> anyhow::Result<ExitCode> {
 pub fn approve(ApproveArgs { review: args, fingerprint }: &ApproveArgs) -> anyhow::Result<ExitCode> {
     let (config, review) = args.read()?;
     crate::files::refuse_root_in(&config.key_file)?;
-    let Some(review) = review.filter(|review| review.fingerprint() == *fingerprint) else {
+    let (review, fingerprint) = match (fingerprint, review) {
+        (Some(fingerprint), review) => (review, *fingerprint),
+        (None, None) => {
+            let json = json!({ "approved": 0 }).to_string();
+            println!("{}", if args.json { &json } else { "No rows wait for your approval." });
+            return Ok(ExitCode::SUCCESS);
+        }
+        (None, Some(shown)) if ask(&Effects::of(&shown, config.register.is_some()))? => {
+            (args.read()?.1, shown.fingerprint())
+        }
+        (None, Some(_)) => return refused(&"that is not the code, so nothing is approved"),
+    };
+    let Some(review) = review.filter(|review| review.fingerprint() == fingerprint) else {
         return refused(
             &"what waits is no longer what had that fingerprint; run `gridsum roster review` again",
         );
@@ -76,19 +101,41 @@ pub fn approve(ApproveArgs { review: args, fingerprint }: &ApproveArgs) -> anyho
     Ok(ExitCode::SUCCESS)
 }
 
+fn ask(effects: &Effects) -> anyhow::Result<bool> {
+    let (code, mut answer) = (&effects.review.fingerprint().to_string()[..DIGITS_ASKED], String::new());
+    eprintln!("{}To approve them all, type {code}", effects.to_text()?);
+    std::io::stdin().read_line(&mut answer)?;
+    Ok(answer.trim().eq_ignore_ascii_case(code))
+}
+
+/// A register's objection comes before any of these, so it has none.
+fn is_confirmed(row: &WaitingRow) -> bool {
+    use Objection::*;
+    matches!(row.objection, Move | SmallDistrict | OverLimit | PartOfApproval | Disowned)
+}
+
 impl Args {
     fn read(&self) -> anyhow::Result<(Config, Option<Review>)> {
         let config = Config::load(&self.config)?;
         ensure!(config.worker == 0, "only an operator's first worker judges rows; give its settings");
+        ensure!(
+            !self.confirmed || config.register.is_some(),
+            "--confirmed needs a register; set `register` in {}",
+            self.config.display()
+        );
         let leave_out = self.leave_out.as_deref().map(MeterList::read).transpose()?.unwrap_or_default();
         let mut review = Review::read(&config.data_dir)?;
         let waiting: HashSet<_> = review.iter().flat_map(|it| &it.rows).map(|row| row.meter).collect();
         leave_out.check(|meter| waiting.is_empty() || waiting.contains(&meter), "has no row that waits")?;
         let leave_out: HashSet<_> = leave_out.meters().collect();
-        if let Some(advice) = review.as_ref().and_then(|review| review.ceiling.advice()) {
+        if let Some(advice) =
+            review.as_ref().and_then(|review| review.ceiling.advice().or(review.ceiling.warning()))
+        {
             eprintln!("warning: {advice}.");
         }
-        review.iter_mut().for_each(|review| review.rows.retain(|row| !leave_out.contains(&row.meter)));
+        let is_meant =
+            |row: &WaitingRow| !leave_out.contains(&row.meter) && (!self.confirmed || is_confirmed(row));
+        review.iter_mut().for_each(|review| review.rows.retain(is_meant));
         Ok((config, review.filter(|review| !review.rows.is_empty())))
     }
 }
@@ -161,11 +208,6 @@ impl<'a> Effects<'a> {
         }
         writeln!(text, "\n{}", self.weakest)?;
         self.warnings().iter().try_for_each(|warning| writeln!(text, "WARNING: {warning}"))?;
-        write!(
-            text,
-            "To approve them all, run `gridsum roster approve --fingerprint {}`.",
-            self.review.fingerprint()
-        )?;
         Ok(text)
     }
 
@@ -191,17 +233,7 @@ impl<'a> Effects<'a> {
         let count = |is_meant: &dyn Fn(&WaitingRow) -> bool| {
             Some(self.review.rows.iter().filter(|row| is_meant(row)).count()).filter(|count| *count > 0)
         };
-        let is_confirmed = |row: &WaitingRow| {
-            self.has_register
-                && matches!(
-                    row.objection,
-                    Objection::Move
-                        | Objection::SmallDistrict
-                        | Objection::OverLimit
-                        | Objection::PartOfApproval
-                        | Objection::Disowned
-                )
-        };
+        let is_confirmed = |row: &WaitingRow| self.has_register && is_confirmed(row);
         let invented = count(&|row| row.to.is_some() && !is_confirmed(row)).map(|count| {
             format!(
                 "no register confirms {count} of these meters. An invented meter looks like any other, and each \

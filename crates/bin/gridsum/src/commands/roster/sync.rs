@@ -1,0 +1,336 @@
+//! `gridsum roster sync`.
+
+use super::applying::{Applicant, Left, Outcome, Overtaken, explain};
+use super::backlog::{Backlog, rows_of};
+use super::change::ATTEMPTS;
+use super::tally::Tally;
+use crate::amending::{POLL_PAUSE, Waiting, refused};
+use anstream::println;
+use anyhow::{Context, ensure};
+use gridsum_ceremony::files::read_secrets;
+use gridsum_client::now_ms;
+use gridsum_client::reader::Reader;
+use gridsum_protocol::Interval;
+use gridsum_protocol::amendment::{AmendmentError, Overlap, RosterChange};
+use gridsum_protocol::history::History;
+use gridsum_protocol::keys::SigningKey;
+use gridsum_protocol::label::Label;
+use gridsum_protocol::period::Moment;
+use gridsum_protocol::registry::Registry;
+use gridsum_protocol::roster::Roster;
+use gridsum_protocol::row::utc;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_register::roster_csv::WantedRoster;
+use gridsum_register::{Ceiling, Plan, RowChange, Situation, is_swap};
+use jiff::tz::TimeZone;
+use serde_json::{Value, json};
+use std::collections::HashSet;
+use std::fs::File;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, SystemTime};
+
+/// A file that lacks more meters than this, and than one in a hundred, may have been cut short.
+const ABSENT_MIN: u64 = 10;
+
+#[derive(clap::Args)]
+#[command(after_help = "Exit code 1 means that some rows wait, or that the operators refused them all.")]
+pub struct Args {
+    /// Every meter, as `gridsum roster show` prints them. A time in a column `from` dates a line ahead
+    file: PathBuf,
+    /// Keep running: read the file again when it changes, and hand in each row when it is due or approved
+    #[arg(long, conflicts_with = "dry_run")]
+    follow: bool,
+    /// Only say what would change
+    #[arg(long)]
+    dry_run: bool,
+    /// Refuse a file that lacks more enrolled meters than this [default: 1% of them, or 10]
+    #[arg(long, value_name = "N", env = "GRIDSUM_ABSENT_MAX")]
+    absent_max: Option<u64>,
+    /// Show dated rows to the operators this long ahead, so that they can approve them in time
+    #[arg(long, value_name = "DURATION", env = "GRIDSUM_SHOW_AHEAD", default_value = "4d", value_parser = crate::duration::parse)]
+    show_ahead: Duration,
+    /// The time zone of times that name none, as in Europe/Amsterdam [default: this machine's]
+    #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
+    tz: Option<TimeZone>,
+    /// The utility's key, from the ceremony
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_UTILITY_KEY")]
+    utility_key: PathBuf,
+    #[command(flatten)]
+    waiting: Waiting,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let key = read_secrets(&args.utility_key)?.signing;
+    args.stamp()?;
+    let (reader, history, first) = super::fetch(&args.waiting.connection.reader()?).await?;
+    let mut sync = Sync { args: &args, key, reader, history, first, wanted: None };
+    if args.follow {
+        return tokio::select! {
+            never = sync.follow() => never,
+            () = gridsum_http::stop_signal()? => Ok(ExitCode::SUCCESS),
+        };
+    }
+    for _ in 0..ATTEMPTS {
+        match sync.pass().await {
+            Err(error) if error.is::<Overtaken>() => eprintln!("{error}."),
+            Err(error) => return Err(error),
+            Ok(None) => return Ok(ExitCode::FAILURE),
+            Ok(Some(Report { text, is_done })) => {
+                println!("{text}");
+                return Ok(if is_done { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+            }
+        }
+    }
+    refused(&"other changes keep being adopted in its place; run this again")
+}
+
+/// Tells one version of the file from the next.
+type Stamp = (SystemTime, u64);
+
+struct Sync<'a> {
+    args: &'a Args,
+    key: SigningKey,
+    reader: Reader,
+    history: History,
+    first: Roster,
+    wanted: Option<(Stamp, WantedRoster)>,
+}
+
+struct Report {
+    text: String,
+    is_done: bool,
+}
+
+impl Sync<'_> {
+    /// One pass in the middle of each interval, when the last has adopted its rows, and one for each new file.
+    async fn follow(&mut self) -> anyhow::Result<ExitCode> {
+        let (schedule, mut said) = (*self.reader.committee().schedule(), String::new());
+        loop {
+            let (stamp, began) = (self.args.stamp().ok(), now_ms());
+            match self.pass().await.map_err(|error| gridsum_cli::printable(&error)) {
+                Ok(Some(Report { text, .. })) if text != said => {
+                    println!("{text}");
+                    said = text;
+                }
+                Err(why) if why != said => {
+                    tracing::error!("{why}; trying again in each interval");
+                    said = why;
+                }
+                _ => {}
+            }
+            let half = schedule.interval_ms / 2;
+            let next = schedule.close(under_way(&schedule, began + half)).saturating_sub(half);
+            tokio::time::sleep(POLL_PAUSE).await;
+            while now_ms() < next && self.args.stamp().ok() == stamp {
+                tokio::time::sleep(POLL_PAUSE).await;
+            }
+        }
+    }
+
+    /// Returns nothing if the operators have refused the rows, having said why.
+    async fn pass(&mut self) -> anyhow::Result<Option<Report>> {
+        self.reader = self.reader.follow().await;
+        self.history =
+            self.reader.complete(self.history.clone()).await.context("cannot fetch the history")?;
+        let Self { args, key, reader, history, first, wanted } = self;
+        let committee = history.committee_chain().newest();
+        ensure!(
+            key.public() == history.committee_chain().last_fixed().terms().utility,
+            AmendmentError::Unsigned
+        );
+        let (registry, stamp) = (history.registry(first, u64::MAX), args.stamp()?);
+        let (_, wanted) = match wanted.take().filter(|(read, _)| *read == stamp || !args.follow) {
+            Some(known) => wanted.insert(known),
+            None => wanted.insert((stamp, args.read(&registry, committee.schedule()).await?)),
+        };
+        let plan = args.plan(wanted, &registry, history, first).with_context(|| args.cannot_use())?;
+
+        let (due, deferred) = (RowChange::pack(plan.due.clone()), RowChange::pack(plan.deferred.clone()));
+        let tally = Tally::of(&registry, plan.due.iter().chain(&plan.deferred).copied());
+        let forecast =
+            tally.forecast(&registry, &[&due[..], &deferred].concat(), committee.terms().rule())?;
+        let held = reader.application(key, history).await.context("cannot learn which rows wait")?;
+        let (head, held) = held.map(|(application, run)| (application.head, run)).unzip();
+        let held = Vec::from_iter(held.iter().flatten().filter_map(rows_of).cloned());
+        let withdrawn = withdrawn(&held, &plan, head == Some(history.next_place()));
+
+        let foreseen = RowChange::pack(plan.dated[..plan.foreseen].iter().map(|(_, row)| *row));
+        let swaps = plan.due.iter().filter(|row| is_swap(&registry, **row));
+        let mut applicant = Applicant {
+            waiting: &args.waiting,
+            reader,
+            key: key.clone(),
+            history: history.clone(),
+            backlog: Backlog::beside(&args.utility_key),
+            overlapping: swaps.map(|row| row.meter()).collect(),
+            foreseen: (plan.guards_overlap || !foreseen.is_empty()).then_some(foreseen),
+        };
+        let mut outcome = Outcome::default();
+        if !args.dry_run && !due.is_empty() {
+            let Some(pursued) = applicant.pursue(&due, |_, _| ()).await? else { return Ok(None) };
+            outcome = pursued;
+        } else if !args.dry_run {
+            let (to_leave, nothing) = (applicant.to_leave(deferred.clone()), [RosterChange::default()]);
+            let is_there = match to_leave == nothing {
+                true => held.is_empty() || held == nothing,
+                false => held == to_leave && head == Some(history.next_place()),
+            };
+            if !is_there && !applicant.leave(deferred).await? {
+                return Ok(None);
+            }
+        }
+
+        let first_rows = first.districts().iter().map(|it| it.meters.len() as u64).sum();
+        let ceiling = Ceiling::new(first_rows, applicant.history.amendments().map(|it| it.change()), None);
+        let account = Account { history, plan: &plan, outcome: &outcome, withdrawn, ceiling };
+        let text = match args.waiting.json {
+            true => account.to_json(&tally, &forecast).to_string(),
+            false => account.to_text(forecast, args.follow),
+        };
+        Ok(Some(Report {
+            text,
+            is_done: args.dry_run || (outcome.left.is_empty() && plan.deferred.is_empty()),
+        }))
+    }
+}
+
+impl Args {
+    fn cannot_use(&self) -> String {
+        format!("cannot use {}", self.file.display())
+    }
+
+    fn stamp(&self) -> anyhow::Result<Stamp> {
+        let stamp = self.file.metadata().and_then(|about| Ok((about.modified()?, about.len())));
+        stamp.with_context(|| self.cannot_use())
+    }
+
+    async fn read(&self, registry: &Registry<'_>, schedule: &Schedule) -> anyhow::Result<WantedRoster> {
+        let (zone, stamp) = (self.tz.clone().unwrap_or_else(TimeZone::system), self.stamp()?);
+        let interval_of = |time: Moment| under_way(schedule, time.at(&zone).as_millisecond().max(0) as u64);
+        let read = || WantedRoster::parse(File::open(&self.file)?, registry, interval_of);
+        let wanted = read().with_context(|| self.cannot_use())?;
+        if self.follow {
+            tokio::time::sleep(POLL_PAUSE).await;
+            ensure!(
+                self.stamp()? == stamp,
+                "{} is being written; rename a whole file over it",
+                self.file.display()
+            );
+        }
+        Ok(wanted)
+    }
+
+    fn plan<'a>(
+        &self,
+        wanted: &'a WantedRoster,
+        registry: &Registry,
+        history: &History,
+        first: &Roster,
+    ) -> anyhow::Result<Plan<'a>> {
+        let committee = history.committee_chain().newest();
+        let last = history.adoptions().last().map_or(&[][..], |adoption| &adoption.amendments);
+        let situation = Situation {
+            first,
+            adopted: &Vec::from_iter(history.amendments().map(|amendment| amendment.change())),
+            overlapping: last.iter().filter(|it| it.overlap() == Overlap::UntilNextChange).count(),
+            now: under_way(committee.schedule(), now_ms()),
+            notice: committee.terms().notice_intervals,
+            faults: committee.threshold().faults() as u64,
+            foresight: self.show_ahead.as_millis() as u64 / committee.schedule().interval_ms,
+        };
+        let plan = Plan::new(wanted, registry, &situation)?;
+        let absent = plan.due.iter().chain(&plan.deferred).filter(|row| !wanted.names(row.meter())).count();
+        let usual = ABSENT_MIN.max(registry.sizes().values().sum::<u64>() / 100);
+        ensure!(
+            absent as u64 <= self.absent_max.unwrap_or(usual),
+            "it lacks {absent} enrolled meters, so it may have been cut short. To remove them, give --absent-max {absent}, \
+             or list them with the status `removed`"
+        );
+        Ok(plan)
+    }
+}
+
+/// The interval that a moment lies in.
+fn under_way(schedule: &Schedule, moment_ms: u64) -> Interval {
+    schedule.last_closed(moment_ms).map_or(0, |closed| closed + 1)
+}
+
+/// How many meters have a row with the operators, and none in the plan.
+fn withdrawn(held: &[RosterChange], plan: &Plan, is_current: bool) -> usize {
+    let planned = plan.due.iter().chain(&plan.deferred).chain(plan.dated.iter().map(|(_, row)| row));
+    let planned: HashSet<_> = planned.map(|row| row.meter()).collect();
+    held.iter()
+        .flat_map(RowChange::all_of)
+        .filter(|row| is_current && !planned.contains(&row.meter()))
+        .count()
+}
+
+/// What a pass has done, and what is still to come.
+struct Account<'a> {
+    history: &'a History,
+    plan: &'a Plan<'a>,
+    outcome: &'a Outcome,
+    withdrawn: usize,
+    /// That of an operator who has set none.
+    ceiling: Ceiling,
+}
+
+impl Account<'_> {
+    fn start(&self, interval: Interval) -> jiff::Timestamp {
+        utc(self.history.committee_chain().trusted().schedule().start(interval))
+    }
+
+    fn to_text(&self, forecast: String, follows: bool) -> String {
+        let Self { history, plan, outcome, withdrawn, ceiling } = self;
+        let mut lines = vec![forecast];
+        if let Some(adoption) = &outcome.adoption {
+            let (interval, from) = (adoption.interval(), history.holds_from(adoption));
+            let start = self.start(from);
+            lines.push(format!(
+                "Adopted in interval {interval}. It holds from interval {from}, which starts at {start}."
+            ));
+        }
+        if !outcome.left.is_empty() {
+            lines.push(explain(&outcome.left) + "\nAsk the operators to run `gridsum roster approve`.");
+        }
+        if let count @ 1.. = plan.deferred.len() {
+            lines.push(format!(
+                "{count} row(s) are held back for up to a notice, since they would cut a swap short."
+            ));
+        }
+        if let Some((date, row)) = plan.dated.first() {
+            let (count, meter, start) = (plan.dated.len(), Label(row.meter()), self.start(*date));
+            lines
+                .push(format!("{count} row(s) are dated ahead. The next is of meter {meter}, from {start}."));
+        }
+        if *withdrawn > 0 {
+            lines.push(format!("{withdrawn} row(s) that waited are not in the file, and so are given up."));
+        }
+        if !follows && outcome.left.len() + plan.deferred.len() + plan.dated.len() > 0 {
+            lines.push(
+                "Only a later run hands in the rest. --follow keeps running, and does so in time.".into(),
+            );
+        }
+        lines.extend(ceiling.warning().map(|warning| format!("warning: by default, {warning}.")));
+        lines.join("\n")
+    }
+
+    fn to_json(&self, tally: &Tally, forecast: &str) -> Value {
+        let Self { history, plan, outcome, withdrawn, ceiling } = self;
+        let left = |Left { meter, objectors }: &Left| json!({ "meter": Label(*meter).to_string(), "why": objectors });
+        let dated = |(date, row): &(Interval, RowChange)| json!({ "meter": Label(row.meter()).to_string(), "interval": date, "start_utc": self.start(*date) });
+        let warnings = forecast.lines().filter_map(|line| line.strip_prefix("warning: ")).map(str::to_owned);
+        json!({
+            "rows": tally,
+            "adopted_in": outcome.adoption.as_ref().map(|it| it.interval()),
+            "holds_from": outcome.adoption.as_ref().map(|it| history.holds_from(it)),
+            "waiting": Vec::from_iter(outcome.left.iter().map(left)),
+            "held_back": Vec::from_iter(plan.deferred.iter().map(|row| Label(row.meter()).to_string())),
+            "dated": Vec::from_iter(plan.dated.iter().map(dated)),
+            "given_up": withdrawn,
+            "rows_ever_enrolled": ceiling.listed,
+            "warnings": Vec::from_iter(warnings.chain(ceiling.warning())),
+        })
+    }
+}

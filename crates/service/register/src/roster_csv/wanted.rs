@@ -1,0 +1,101 @@
+//! The whole roster as the utility wants it, with a column `from` for lines that hold from a later time.
+
+use super::layout::{Layout, Line, Status, open};
+use super::{Row, parse_on_all_cores};
+use crate::RowChange;
+use anyhow::{Context, anyhow, bail, ensure};
+use gridsum_protocol::label::Label;
+use gridsum_protocol::period::Moment;
+use gridsum_protocol::registry::Registry;
+use gridsum_protocol::roster::Enrolment;
+use gridsum_protocol::{Interval, MeterId};
+use gridsum_sheet::Row as Record;
+use rayon::prelude::*;
+use std::io::Read;
+
+/// Lines in order of meter. A meter has at most two, and then the second has a date.
+pub struct WantedRoster(Vec<WantedLine>);
+
+pub(crate) struct WantedLine {
+    pub meter: MeterId,
+    /// The interval in which its date lies.
+    pub from: Option<Interval>,
+    number: u64,
+    /// Nothing for a meter that is removed.
+    place: Option<(Box<str>, Enrolment)>,
+}
+
+impl WantedRoster {
+    /// A cell that is empty, or a column that is absent, keeps what the registry has.
+    pub fn parse(
+        csv: impl Read,
+        registry: &Registry,
+        interval_of: impl Fn(Moment) -> Interval + Sync,
+    ) -> anyhow::Result<Self> {
+        let (header, records) = open(csv)?;
+        let layout = Layout::dated(header.as_ref())?;
+        let mut lines = parse_on_all_cores(records, |record: Record| {
+            WantedLine::parse(&Line { record: &record, layout: &layout }, registry, &interval_of)
+        })?;
+        ensure!(!lines.is_empty(), "it names no meter");
+        lines.par_sort_unstable_by_key(|line| (line.meter, line.from.is_some(), line.number));
+        let key = |line: &WantedLine| (line.meter, line.from.is_some());
+        if let Some([one, other]) = lines.array_windows().find(|[one, other]| key(one) == key(other)) {
+            bail!(
+                "lines {} and {} both name meter {}; a meter may have one line without a time in `from`, and one with",
+                one.number,
+                other.number,
+                Label(one.meter)
+            );
+        }
+        Ok(Self(lines))
+    }
+
+    pub(crate) fn lines(&self) -> &[WantedLine] {
+        &self.0
+    }
+
+    /// Whether it has a line for this meter, if only to remove it.
+    pub fn names(&self, meter: MeterId) -> bool {
+        self.0.binary_search_by_key(&meter, |line| line.meter).is_ok()
+    }
+}
+
+impl WantedLine {
+    pub fn row(&self) -> RowChange<'_> {
+        self.place.as_ref().map_or(RowChange::Remove(self.meter), |(name, row)| RowChange::Enrol(name, row))
+    }
+
+    fn parse(
+        line: &Line,
+        registry: &Registry,
+        interval_of: impl Fn(Moment) -> Interval,
+    ) -> anyhow::Result<Self> {
+        let (mut row, number, status) = (Row::parse(line, false)?, line.record.line, line.status()?);
+        row.compose_district(|name| registry.sizes().contains_key(name));
+        let mut wanted = Self { meter: row.meter, from: None, number, place: None };
+        if status != Status::Removed {
+            ensure!(line.has_every_cell(), "line {number} ends early, so the file may have been cut short");
+            let old = registry.find(row.meter).and_then(|old| Some((old.district, old.row?)));
+            let (district, new) = row.resolve(old).with_context(|| format!("line {number}"))?;
+            // Keys are slow to check, and those that are enrolled have been.
+            if old.is_none_or(|(_, old)| *old != new) {
+                Row::parse(line, true)?;
+            }
+            wanted.place = Some((district.into(), new));
+        }
+        wanted.from = line.cell("from", |text| {
+            let moment = text.parse().map_err(|_| anyhow!("expected a time like 2027-03-15T10:30"))?;
+            ensure!(
+                text.contains(':') || !crate::is_swap(registry, wanted.row()),
+                "a swap needs its time of day, as in {text}T10:30, since both devices count only for hours around it"
+            );
+            Ok(interval_of(moment))
+        })?;
+        ensure!(
+            status != Status::Planned || wanted.from.is_some(),
+            "line {number}: a planned meter needs a time in the column `from`"
+        );
+        Ok(wanted)
+    }
+}

@@ -1,0 +1,254 @@
+//! The utility's plan, and devices that a register plans.
+
+use crate::operator::{Operator, enrolment, signed_for};
+use gridsum_crypto::Point;
+use gridsum_protocol::Interval;
+use gridsum_protocol::amendment::Change;
+use gridsum_protocol::application::Objection::*;
+use gridsum_protocol::period::Moment;
+use gridsum_protocol::registry::Registry;
+use gridsum_protocol::roster::Roster;
+use gridsum_protocol::row::utc;
+use gridsum_register::roster_csv::WantedRoster;
+use gridsum_register::{Basis, Ceiling, Plan, Register, RosterCheck, RowChange, Situation, is_swap};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use std::collections::BTreeMap;
+
+const NOTICE: u64 = 12;
+
+/// The numbers of keys that a file may hold.
+fn usable_keys() -> impl Iterator<Item = u8> {
+    (4..).filter(|keys| Point([*keys; 32]).is_usable())
+}
+
+fn new_keys() -> u8 {
+    usable_keys().nth(1).unwrap()
+}
+
+fn harbour() -> Operator {
+    let (mut operator, keys) = (Operator::new(&[]), usable_keys().next().unwrap());
+    operator.first = Roster::new((0..200).map(|meter| ("Harbour", enrolment(meter, keys)))).unwrap();
+    operator
+}
+
+/// Here an interval lasts a second.
+fn line(meter: u64, keys: u8, status: &str, from: Option<Interval>) -> String {
+    let from = from.map(|interval| utc(interval * 1000).to_string()).unwrap_or_default();
+    format!("{meter},Harbour,household,{0},{0},{status},{from}\n", hex::encode([keys; 32]))
+}
+
+fn installed(meters: impl IntoIterator<Item = u64>) -> String {
+    let keys = usable_keys().next().unwrap();
+    meters.into_iter().map(|meter| line(meter, keys, "", None)).collect()
+}
+
+/// A committee that adopts whatever is due, as nodes would.
+struct Town {
+    operator: Operator,
+    /// When each change was adopted, and the meters that overlap in it.
+    adoptions: Vec<(Interval, Vec<u64>)>,
+}
+
+impl Town {
+    fn new() -> Self {
+        Self { operator: harbour(), adoptions: Vec::new() }
+    }
+
+    /// Returns how many rows are due, held back and dated.
+    fn sync(&mut self, file: &str, now: Interval, adopts: bool) -> anyhow::Result<[usize; 3]> {
+        let (first, adopted) = (&self.operator.first, Vec::from_iter(&self.operator.adopted));
+        let mut registry = Registry::new(first);
+        adopted.iter().for_each(|change| registry.apply(change));
+        let second = |moment| if let Moment::Exact(time) = moment { time.as_second() as u64 } else { 0 };
+        let wanted = WantedRoster::parse(file.as_bytes(), &registry, second)?;
+        let overlap = self.adoptions.last().filter(|(_, meters)| !meters.is_empty()).map(|(at, _)| *at);
+        let overlapping = overlap.iter().len();
+        let at = Situation {
+            first,
+            adopted: &adopted,
+            overlapping,
+            now,
+            notice: NOTICE,
+            faults: 2,
+            foresight: 96,
+        };
+        let plan = Plan::new(&wanted, &registry, &at)?;
+        let swaps = plan.due.iter().filter(|row| is_swap(&registry, **row)).map(|row| row.meter()).collect();
+        let coming = self.adoptions.iter().filter(|(at, _)| at + NOTICE > now).count();
+        let rows = RowChange::pack(plan.due.clone())
+            .pop()
+            .filter(|_| coming < 3)
+            .map(|it| (Change::Roster(it), swaps));
+        let end = overlap.filter(|at| at + NOTICE <= now).map(|_| (Change::OverlapEnd, Vec::new()));
+        if let Some((change, swaps)) = rows.or(end).filter(|_| adopts) {
+            self.operator.adopted.push(change);
+            self.adoptions.push((now, swaps));
+        }
+        Ok([plan.due.len(), plan.deferred.len(), plan.dated.len()])
+    }
+
+    /// From when a meter's new key counts, and from when its old one does not.
+    fn overlap(&self, meter: u64) -> (Interval, Interval) {
+        let at = self.adoptions.iter().position(|(_, meters)| meters.contains(&meter)).unwrap();
+        (self.adoptions[at].0 + NOTICE, self.adoptions[at + 1].0 + NOTICE)
+    }
+}
+
+#[test]
+fn both_devices_count_from_an_hour_before_a_visit_to_two_hours_after_though_other_rows_come() {
+    let (mut town, mut file) = (Town::new(), installed(0..200) + &line(7, new_keys(), "planned", Some(100)));
+    for now in 0..130 {
+        file += &if now == 86 { line(500, new_keys(), "", None) } else { String::new() };
+        let expected = match now {
+            ..84 => [0, 0, 1],
+            84 | 96 => [1, 0, 0],
+            86..96 => [0, 1, 0],
+            _ => [0, 0, 0],
+        };
+        assert_eq!(town.sync(&file, now, true).unwrap(), expected, "in interval {now}");
+    }
+    assert_eq!(town.overlap(7), (96, 108));
+}
+
+/// How many homes lose each number of intervals, counting that of the visit. Meters are added all the while.
+fn losses(swaps: u64, liars: u64) -> BTreeMap<u64, u32> {
+    let mut losses = BTreeMap::new();
+    for seed in 0..14 {
+        let (mut town, mut random) = (Town::new(), StdRng::seed_from_u64(seed));
+        let visits = Vec::from_iter((0..swaps).map(|meter| (meter, random.random_range(40..72))));
+        let mut file = installed(0..200);
+        file.extend(visits.iter().map(|&(meter, visit)| line(meter, new_keys(), "", Some(visit))));
+        for now in 0..100 {
+            file.extend((now < 70 && random.random_bool(0.3)).then(|| line(500 + now, new_keys(), "", None)));
+            town.sync(&file, now, (now + seed) % 7 >= liars).unwrap();
+        }
+        assert_eq!(town.sync(&file, 100, true).unwrap(), [0; 3]);
+        for (meter, visit) in visits {
+            let (from, until) = town.overlap(meter);
+            *losses.entry(from.max(visit + 1) - until.min(visit)).or_default() += 1;
+        }
+    }
+    println!("{swaps} swaps in a working day, {liars} liars: {losses:?}");
+    losses
+}
+
+#[test]
+fn a_home_loses_only_the_interval_of_the_visit_however_crowded_the_day() {
+    for swaps in [1, 3, 10, 50] {
+        assert_eq!(Vec::from_iter(losses(swaps, 0).into_keys()), [1]);
+    }
+}
+
+#[test]
+fn liars_that_leave_changes_out_cost_a_home_at_most_an_interval_each() {
+    for swaps in [1, 3, 10, 50] {
+        assert!(losses(swaps, 2).into_keys().all(|lost| lost <= 3));
+    }
+}
+
+#[test]
+fn a_meter_that_the_file_lacks_goes_at_once_and_a_dated_one_comes_or_goes_at_its_date() {
+    let mut town = Town::new();
+    let file = installed(1..200) + &line(1, 0, "removed", Some(50)) + &line(500, new_keys(), "", Some(60));
+    for now in 0..80 {
+        town.sync(&file, now, true).unwrap();
+    }
+    assert_eq!(Vec::from_iter(town.adoptions.iter().map(|(at, _)| at + NOTICE)), [NOTICE, 50, 60]);
+    assert_eq!(
+        [0, 1, 2, 500].map(|it| town.operator.roster().find(it).is_some()),
+        [false, false, true, true]
+    );
+}
+
+#[test]
+fn a_file_of_districts_alone_keeps_classes_and_keys() {
+    let rows = (0..200).map(|meter| format!("{meter};{}\r\n", if meter < 3 { "Hill" } else { "Harbour" }));
+    let file = "\u{feff}Meter;District\r\n".to_owned() + &String::from_iter(rows);
+    assert_eq!(Town::new().sync(&file, 0, true).unwrap(), [3, 0, 0]);
+}
+
+#[test]
+fn a_file_that_may_not_mean_what_it_says_is_refused_with_its_line() {
+    let (mut town, all) = (Town::new(), installed(0..200));
+    let swap = line(7, new_keys(), "", None);
+    let header = "meter,district,class,signing_key,exchange_key,status,";
+    for (file, why) in [
+        (String::new(), "names no meter"),
+        (all.clone() + "500,Har", "line 201 ends early"),
+        (all.clone() + "500,Harbour,,,", "line 201: meter 500 is not enrolled yet"),
+        (all.clone() + &swap, "lines 8 and 201 both name meter 7"),
+        (all.clone() + &line(500, 0, "", None), "line 201, column `signing_key`: the key is unusable"),
+        (all.clone() + &line(7, new_keys(), "planned", None), "needs a time in the column `from`"),
+        (all.clone() + &swap.replace('\n', "2027-03-15\n"), "a swap needs its time of day"),
+        (all.clone() + &swap.replace('\n', "03/04/2027 10:30\n"), "expected a time like"),
+        (format!("{header}valid from\n{all}"), "name it `from`"),
+    ] {
+        let error = format!("{:#}", town.sync(&file, 0, true).unwrap_err());
+        assert!(error.contains(why), "{error}");
+    }
+    town.sync(&(installed(2..200) + &line(1, new_keys(), "", None)), 0, true).unwrap();
+    town.sync(&installed(2..200), 1, true).unwrap();
+    let stale = town.sync(&(installed(2..200) + &line(1, new_keys(), "", None)), 2, true);
+    assert!(stale.unwrap_err().to_string().contains("gives meter 1 a key that has been replaced or removed"));
+}
+
+fn planning(meters: std::ops::Range<u64>) -> Register {
+    let planned = String::from_iter(meters.map(|meter| line(meter, 2, "planned", None)));
+    Register::parse((installed(0..200) + &planned).as_bytes()).unwrap()
+}
+
+#[test]
+fn a_planned_device_is_enrolled_unattended_but_gives_no_cover_until_the_register_says_it_is_installed() {
+    let (mut operator, register) = (harbour(), planning(7..8));
+    let check = |operator: &Operator, register: &Register| {
+        RosterCheck::of(&Registry::new(&operator.roster()), register, operator.rule)
+    };
+    assert_eq!(check(&operator, &register), RosterCheck::default(), "the old device still counts");
+    assert_eq!(
+        operator.offer(Basis::Register(&register), &[(7, Some(("Harbour", 3)))]),
+        [Some(NotAsRegistered)]
+    );
+    assert_eq!(operator.offer(Basis::Register(&register), &[(7, Some(("Harbour", 2)))]), [None]);
+    let in_the_van = check(&operator, &register);
+    assert_eq!(in_the_van.discounts(None), [("Harbour".into(), [7].into())].into());
+    assert_eq!(in_the_van.disowned(), 0, "nobody is paged for it");
+
+    let fitted = installed((0..200).filter(|meter| *meter != 7)) + &line(7, 2, "installed", None);
+    assert_eq!(check(&operator, &Register::parse(fitted.as_bytes()).unwrap()), RosterCheck::default());
+}
+
+#[test]
+fn no_approval_puts_over_5_percent_of_a_district_in_the_utilitys_van() {
+    let (mut operator, register) = (harbour(), planning(0..199));
+    let rows = Vec::from_iter((0..199).map(|meter| (meter, Some(("Harbour", 2)))));
+    assert_eq!(signed_for(&operator.offer(Basis::Register(&register), &rows)), 10);
+    operator.approve(&rows[10..]);
+    assert_eq!(operator.offer(Basis::Register(&register), &rows[10..]), [Some(Disowned); 189]);
+    assert_eq!(operator.offer(Basis::Register(&register), &rows[10..11]), [Some(Disowned)]);
+}
+
+#[test]
+fn a_planned_line_confirms_no_new_meter_no_removed_one_and_no_move() {
+    let operator = harbour();
+    let lines = [
+        installed(1..200),
+        line(0, 0, "removed", None),
+        line(0, 2, "planned", None),
+        line(500, 2, "planned", None),
+        line(1, 2, "planned", None).replace("Harbour", "Hill"),
+    ];
+    let register = Register::parse(lines.concat().as_bytes()).unwrap();
+    let rows = [(0, Some(("Harbour", 2))), (500, Some(("Harbour", 2))), (1, Some(("Hill", 2)))];
+    assert_eq!(
+        operator.assess(Basis::Register(&register), &rows).objections,
+        [NotAsRegistered, Unregistered, NotAsRegistered].map(Some)
+    );
+}
+
+#[test]
+fn the_ceiling_is_warned_of_while_a_tenth_is_left() {
+    let warning = |first| Ceiling::new(first, [].into_iter(), Some(1000)).warning();
+    assert_eq!(warning(899), None);
+    assert!(warning(900).unwrap().starts_with("900 rows have been enrolled, of the 1000"));
+}
