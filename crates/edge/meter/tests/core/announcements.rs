@@ -65,7 +65,11 @@ impl Rig {
                 let (caller, request) = coap::read_request(&transmit.datagram).unwrap();
                 for response in self.answer(transmit.to.port, request) {
                     self.device
-                        .handle_datagram(self.now, self.now, &self.truth.respond(&caller, &response).unwrap())
+                        .handle_datagram(
+                            self.now,
+                            self.now,
+                            &self.served.respond(&caller, &response).unwrap(),
+                        )
                         .unwrap();
                 }
             }
