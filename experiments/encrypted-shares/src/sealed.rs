@@ -1,9 +1,9 @@
 //! Textbook Pedersen sharing, with each share sealed under a cached Diffie-Hellman key.
 
+use bulletproofs::pad::ExchangeSecret;
+use bulletproofs::{Nonce, Operator, Point, Scalar, Share, Threshold, hash};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit};
-use gridsum_crypto::pad::ExchangeSecret;
-use gridsum_crypto::{Nonce, Operator, Point, Scalar, Share, Threshold, hash};
 use rand::CryptoRng;
 
 pub struct Dealing {

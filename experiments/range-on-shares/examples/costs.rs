@@ -3,14 +3,14 @@
 //! Run `cargo run --release --example costs`. Add `--features gridsum-curve/no-avx512` for the AVX2 engine, or
 //! `--features gridsum-curve/no-avx2` for the portable one.
 
-use cpu_time::ThreadTime;
-use gridsum_crypto::check::{self, Item, Outlook};
-use gridsum_crypto::pad::Pad;
-use gridsum_crypto::range::{self, Width};
-use gridsum_crypto::schnorr::{self, Claim, SigningKey};
-use gridsum_crypto::{
+use bulletproofs::check::{self, Item, Outlook};
+use bulletproofs::pad::Pad;
+use bulletproofs::range::{self, Width};
+use bulletproofs::schnorr::{self, Claim, SigningKey};
+use bulletproofs::{
     Commitments, Dealing, Engine, Hash, Nonce, Operator, Point, ShareKey, Threshold, deal, hash,
 };
+use cpu_time::ThreadTime;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use range_on_shares::{Meter, Report, Statement, Submission, Verifier};

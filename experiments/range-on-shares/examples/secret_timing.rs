@@ -3,9 +3,9 @@
 //! Run `cargo build --release --example secret_timing && valgrind target/release/examples/secret_timing`.
 //! It works as `experiments/secret-timing` does, and `README.md` lists the reports to expect.
 
-use gridsum_crypto::pad::Pad;
-use gridsum_crypto::range::Width;
-use gridsum_crypto::{Hash, Operator, Point, Threshold};
+use bulletproofs::pad::Pad;
+use bulletproofs::range::Width;
+use bulletproofs::{Hash, Operator, Point, Threshold};
 use rand_core::SeedableRng;
 use range_on_shares::{Meter, Report, Statement, Submission, Verifier};
 use std::hint::black_box;

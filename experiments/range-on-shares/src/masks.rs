@@ -1,8 +1,8 @@
 //! Draws masks from pads, and adds them up into shares or coefficients.
 
 use crate::weights::{WEIGHT_SUM_BITS, Weights};
-use gridsum_crypto::Hash;
-use gridsum_crypto::pad::Pad;
+use bulletproofs::Hash;
+use bulletproofs::pad::Pad;
 use gridsum_curve::Factor;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 

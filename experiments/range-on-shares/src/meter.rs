@@ -6,9 +6,9 @@ use crate::report::{Report, Statement};
 use crate::scalars::to_scalar;
 use crate::squares::Witness;
 use crate::weights::Weights;
-use gridsum_crypto::pad::Pad;
-use gridsum_crypto::schnorr::SigningKey;
-use gridsum_crypto::{Hash, Nonce, Point, Scalar, Share, Threshold, hash_secret};
+use bulletproofs::pad::Pad;
+use bulletproofs::schnorr::SigningKey;
+use bulletproofs::{Hash, Nonce, Point, Scalar, Share, Threshold, hash_secret};
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 

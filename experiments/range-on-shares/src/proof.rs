@@ -3,7 +3,7 @@
 use crate::masks::{Masks, SHORT_MASK_BITS};
 use crate::scalars::ROOT_OF_MINUS_ONE;
 use crate::squares::{DIGIT_MAX, SUM_OF_SQUARES, Witness};
-use gridsum_crypto::{Hash, Operator, hash};
+use bulletproofs::{Hash, Operator, hash};
 use gridsum_curve::Factor;
 
 /// The length of an offset. It is what bounds the witness, so it is part of the proof and no mere encoding.

@@ -1,9 +1,9 @@
 //! What a report is about, and its bytes.
 
 use crate::proof::Proof;
-use gridsum_crypto::range::Width;
-use gridsum_crypto::schnorr::Signature;
-use gridsum_crypto::{Hash, Nonce, Point, Threshold, hash};
+use bulletproofs::range::Width;
+use bulletproofs::schnorr::Signature;
+use bulletproofs::{Hash, Nonce, Point, Threshold, hash};
 use gridsum_curve::Factor;
 
 /// What the meter and the operator both know beforehand. It would come from a report's header and the roster.

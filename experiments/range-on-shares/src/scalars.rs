@@ -1,6 +1,6 @@
 //! Small helpers for numbers modulo the group's order.
 
-use gridsum_crypto::Scalar;
+use bulletproofs::Scalar;
 use gridsum_curve::Factor;
 use std::sync::LazyLock;
 use subtle::ConstantTimeEq;

@@ -3,7 +3,7 @@
 //! A mask of coalition `T` is spread by `h_T(X)`, the product of `1 - X / t` over the members `t`. It is zero on
 //! `T`, and exactly 1 at zero. Any other value there would show `T` the reading modulo that value.
 
-use gridsum_crypto::{Operator, OperatorSet, Threshold};
+use bulletproofs::{Operator, OperatorSet, Threshold};
 use gridsum_curve::Factor;
 
 /// The absolute values of the numerators add up to less than 2 to this power, for up to ten operators.

@@ -5,7 +5,7 @@ use crate::proof::{Challenges, OFFSET_BYTES};
 use crate::scalars::ROOT_OF_MINUS_ONE;
 use crate::squares::{DIGIT_MAX, SUM_OF_SQUARES, Witness};
 use crate::{Report, Statement};
-use gridsum_crypto::{Operator, OperatorSet, Point};
+use bulletproofs::{Operator, OperatorSet, Point};
 use gridsum_curve::Factor;
 
 #[test]

@@ -6,8 +6,8 @@ use crate::scalars::ROOT_OF_MINUS_ONE;
 use crate::squares::{DIGIT_MAX, SUM_OF_SQUARES, Witness};
 use crate::weights::{Weights, denominator};
 use crate::{Refusal, Report, Submission};
-use gridsum_crypto::pad::Pad;
-use gridsum_crypto::{Hash, Operator, Scalar, Threshold, open};
+use bulletproofs::pad::Pad;
+use bulletproofs::{Hash, Operator, Scalar, Threshold, open};
 use gridsum_curve::Factor;
 use rand_core::SeedableRng;
 

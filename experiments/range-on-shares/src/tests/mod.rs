@@ -8,9 +8,9 @@ use crate::masks::{Drawn, Masks};
 use crate::squares::Witness;
 use crate::weights::Weights;
 use crate::{Meter, Report, Statement, Submission, Verifier};
-use gridsum_crypto::pad::Pad;
-use gridsum_crypto::range::Width;
-use gridsum_crypto::{Hash, Operator, Point, Share, Threshold, hash};
+use bulletproofs::pad::Pad;
+use bulletproofs::range::Width;
+use bulletproofs::{Hash, Operator, Point, Share, Threshold, hash};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 

@@ -9,7 +9,7 @@ use crate::proof::Proof;
 use crate::squares::{DIGIT_MAX, Witness};
 use crate::weights::Weights;
 use crate::{Refusal, Report, Statement};
-use gridsum_crypto::{Hash, Operator};
+use bulletproofs::{Hash, Operator};
 use gridsum_curve::Factor;
 
 /// Where the pad of operators 6 and 7 comes among the 21. It is the only one that they lack.

@@ -1,0 +1,81 @@
+//! The group, ristretto255, and Pedersen commitments in it.
+//!
+//! The public interface speaks `curve25519-dalek`'s types. Work in bulk is done in `gridsum-curve`'s, and
+//! values cross between the two as their encodings.
+
+use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use gridsum_curve::{Element, Engine, Factor};
+use serde::{Deserialize, Serialize};
+
+/// The encoding of a group element, not yet checked.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Point(#[serde(with = "hex")] pub [u8; 32]);
+
+impl Point {
+    /// Returns the element, unless these bytes are not the canonical encoding of one.
+    pub fn decode(&self) -> Option<RistrettoPoint> {
+        CompressedRistretto(self.0).decompress()
+    }
+
+    /// Whether this can be a public key: an element, and not the identity, whose secret everyone knows.
+    pub fn is_usable(&self) -> bool {
+        *self != Self::default() && self.decode().is_some()
+    }
+
+    pub(crate) fn decode_all(points: impl IntoIterator<Item = Point>) -> Vec<Option<Element>> {
+        Engine::fastest().decode(&points.into_iter().map(|point| point.0).collect::<Vec<_>>())
+    }
+
+    pub(crate) fn encode_all(elements: &[Element]) -> Vec<Point> {
+        Engine::fastest().encode(elements).into_iter().map(Point).collect()
+    }
+
+    pub(crate) fn encode_each<const N: usize>(elements: [Element; N]) -> [Point; N] {
+        let points = Self::encode_all(&elements);
+        core::array::from_fn(|i| points[i])
+    }
+}
+
+impl From<RistrettoPoint> for Point {
+    fn from(point: RistrettoPoint) -> Self {
+        Self(point.compress().0)
+    }
+}
+
+/// Returns `value G + blinding H`, in constant time.
+pub fn commit(value: &Scalar, blinding: &Scalar) -> RistrettoPoint {
+    crate::bases::commit(value, blinding)
+}
+
+pub(crate) fn from_element(element: Element) -> RistrettoPoint {
+    Point::encode_each([element])[0].decode().expect("every element's encoding decodes")
+}
+
+pub(crate) fn to_factor(scalar: &Scalar) -> Factor {
+    Factor::reduce(scalar.as_bytes())
+}
+
+/// Maps a signed number into the scalar field, without branching on its sign.
+pub fn scalar_from_i64(value: i64) -> Scalar {
+    const HALF: u64 = 1 << 63;
+    Scalar::from(value.cast_unsigned() ^ HALF) - Scalar::from(HALF)
+}
+
+/// Undoes [`scalar_from_i64`], if the scalar is the image of any number.
+pub fn scalar_to_i64(scalar: &Scalar) -> Option<i64> {
+    let shifted = (scalar - scalar_from_i64(i64::MIN)).to_bytes();
+    let (low, high) = shifted.split_first_chunk::<8>()?;
+    high.iter().all(|&byte| byte == 0).then(|| i64::from_le_bytes(*low) ^ i64::MIN)
+}
+
+/// Draws a uniform scalar.
+pub(crate) fn random_scalar(rng: &mut impl rand_core::CryptoRng) -> Scalar {
+    let mut wide = zeroize::Zeroizing::new([0; 64]);
+    rng.fill_bytes(&mut *wide);
+    Scalar::from_bytes_mod_order_wide(&wide)
+}

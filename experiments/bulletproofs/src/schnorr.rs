@@ -1,0 +1,109 @@
+//! Meters' signatures: Schnorr over ristretto255.
+//!
+//! The group has prime order and one encoding for each element, so a batch check and a single check agree
+//! on every input, and nobody but the signer can turn one valid signature into another.
+
+use crate::batch::{self, Equation, Fixed};
+use crate::check::Outlook;
+use crate::hash::hash_to_factor;
+use crate::{Hash, Point, bases, hash_to_scalar};
+use alloc::{vec, vec::Vec};
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use gridsum_curve::{Element, Factor};
+use rand_core::CryptoRng;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+/// `R || s`.
+pub type Signature = [u8; 64];
+
+/// A meter's signing key.
+#[derive(Clone, ZeroizeOnDrop)]
+pub struct SigningKey {
+    secret: Scalar,
+    #[zeroize(skip)]
+    public: Point,
+}
+
+impl SigningKey {
+    /// Derives the key from the meter's seed.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let secret = hash_to_scalar("gridsum/1 meter signing key", &[seed]);
+        Self { secret, public: RistrettoPoint::mul_base(&secret).into() }
+    }
+
+    /// The matching public key.
+    pub fn public(&self) -> Point {
+        self.public
+    }
+
+    /// Signs `digest` for the committee keys named by `keyset`. The same input gives the same bytes.
+    pub fn sign(&self, keyset: &Hash, digest: &Hash) -> Signature {
+        let parts: [&[u8]; 3] = [self.secret.as_bytes(), &keyset.0, &digest.0];
+        let nonce = Zeroizing::new(hash_to_scalar("gridsum/1 signature nonce", &parts));
+        let r = Point::from(RistrettoPoint::mul_base(&nonce));
+        let c = Scalar::from_bytes_mod_order(challenge(&r, &self.public, keyset, digest).to_bytes());
+        let s = *nonce + c * self.secret;
+        let mut signature = [0; 64];
+        signature[..32].copy_from_slice(&r.0);
+        signature[32..].copy_from_slice(s.as_bytes());
+        signature
+    }
+}
+
+/// The claim that `key` signed `digest`.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    /// The meter's public key.
+    pub key: Point,
+    /// What it is said to have signed.
+    pub digest: Hash,
+    /// The signature.
+    pub signature: Signature,
+}
+
+impl Claim {
+    /// Checks this one claim.
+    pub fn verify(&self, keyset: &Hash) -> bool {
+        let (r, s) = self.halves();
+        let c = Scalar::from_bytes_mod_order(challenge(&r, &self.key, keyset, &self.digest).to_bytes());
+        self.key()
+            .and_then(|key| key.decode())
+            .zip(Scalar::from_canonical_bytes(s).into_option())
+            .is_some_and(|(key, s)| {
+                Point::from(RistrettoPoint::vartime_double_scalar_mul_basepoint(&-c, &key, &s)) == r
+            })
+    }
+
+    /// The key, unless it is the identity, for which anyone can sign.
+    fn key(&self) -> Option<Point> {
+        (self.key != Point::default()).then_some(self.key)
+    }
+
+    /// `R` and `s`.
+    fn halves(&self) -> (Point, [u8; 32]) {
+        let (halves, _) = self.signature.as_chunks();
+        (Point(halves[0]), halves[1])
+    }
+}
+
+/// Says of each claim what [`Claim::verify`] would, at a fraction of the cost.
+pub fn verify_all(keyset: &Hash, claims: &[Claim], rng: &mut impl CryptoRng) -> Vec<bool> {
+    let equations = equations(keyset, claims, &batch::weights(claims.len(), rng));
+    batch::solve(Fixed::Public(&[bases::element(bases::VALUE)]), &equations, Outlook::Clean)
+}
+
+/// `R + c A - s G` for each claim.
+fn equations(keyset: &Hash, claims: &[Claim], weights: &[Factor]) -> Vec<Option<Equation>> {
+    let points = Point::decode_all(claims.iter().flat_map(|claim| [claim.halves().0, claim.key]));
+    let equation = |((claim, points), &weight): ((&Claim, &[Option<Element>]), &Factor)| {
+        let (r, s) = claim.halves();
+        let c = challenge(&r, &claim.key()?, keyset, &claim.digest);
+        let own = vec![(weight, points[0]?), (weight * c, points[1]?)];
+        Some(Equation { own, fixed: vec![-weight * Factor::decode(&s)?] })
+    };
+    claims.iter().zip(points.chunks(2)).zip(weights).map(equation).collect()
+}
+
+fn challenge(r: &Point, key: &Point, keyset: &Hash, digest: &Hash) -> Factor {
+    hash_to_factor("gridsum/1 signature", &[&r.0, &key.0, &keyset.0, &digest.0])
+}
