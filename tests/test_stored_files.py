@@ -38,72 +38,35 @@ def receipt(meter):
 
 
 def test_exports_pass_the_audit_and_evidence_still_names_its_culprits():
-    for name, *options in [
-        ("export", "--evidence", "printed/evidence.json"),
-        ("two-readings",),
-    ]:
+    for name, *options in [("export", "--evidence", "printed/evidence.json"), ("two-readings",)]:
         before = printed(f"{name}.json")
-        now = json.loads(
-            run(
-                GRIDSUM,
-                "audit",
-                "--bundle",
-                f"printed/{name}.bundle",
-                "--json",
-                *options,
-            )
-        )
+        now = json.loads(run(GRIDSUM, "audit", "--bundle", f"printed/{name}.bundle", "--json", *options))
         assert {field: now[field] for field in before} == before
-    assert {it["kind"] for it in printed("export.json")["evidence"]} == {
-        "fork",
-        "bad_sums",
-        "two_readings",
-    }
+    assert {it["kind"] for it in printed("export.json")["evidence"]} == {"fork", "bad_sums", "two_readings"}
 
 
 @pytest.mark.parametrize("meter", [1, 2], ids=["from a gateway", "from the operators"])
 def test_a_receipt_verifies_and_is_on_the_list(meter):
-    assert "is on the list" in run(
-        GRIDSUM,
-        "audit",
-        "--bundle",
-        "printed/export.bundle",
-        "--receipt",
-        receipt(meter),
-    )
+    assert "is on the list" in run(GRIDSUM, "audit", "--bundle", "printed/export.bundle", "--receipt", receipt(meter))
     [newest] = Path("operator1/keys").glob("epoch-1-*.toml")
     assert Receipt.load(receipt(meter)).verify(Committee.load(newest)) == "saved"
 
 
 def test_the_office_has_the_same_invoices_and_a_home_has_its_statement():
     for _ in range(2):
-        assert (
-            changed_bills(
-                "utility/office.sqlite", Path("utility"), "--period", "2027-03-01"
-            )
-            == []
-        )
-    assert (
-        len(
-            lines(run(GRIDSUM_METER, "statement", "--dir", "meter2", "--all", "--json"))
-        )
-        == 1
-    )
+        assert changed_bills("utility/office.sqlite", Path("utility"), "--period", "2027-03-01") == []
+    assert len(lines(run(GRIDSUM_METER, "statement", "--dir", "meter2", "--all", "--json"))) == 1
 
 
 def test_the_pages_verifier_agrees_with_the_stored_vectors(page, past):
-    vectors = {
-        path.stem: json.loads(path.read_text()) for path in Path("vectors").iterdir()
-    }
+    vectors = {path.stem: json.loads(path.read_text()) for path in Path("vectors").iterdir()}
     page.goto(f"{past.page}/v1/status")
     assert page.evaluate((ROOT / "tests/page_proofs.js").read_text(), vectors) == []
 
 
 def test_the_committee_carries_on_from_its_folders():
     """The committee file names its ports, so this takes a network of its own."""
-    if subprocess.run(
-        ["unshare", "-rn", "true"], capture_output=True, check=False
-    ).returncode:
+    if subprocess.run(["unshare", "-rn", "true"], capture_output=True, check=False).returncode:
         pytest.skip("needs user namespaces")
     run("unshare", "-rn", sys.executable, "-B", __file__)
 
@@ -115,20 +78,14 @@ def carry_on(processes):
     def start(name, *arguments):
         (memory := Path(f"run-{name}").absolute()).mkdir()
         process = subprocess.Popen(
-            [GRIDSUM, *arguments, "--log", "warn"],
-            env=os.environ | {"RUNTIME_DIRECTORY": str(memory)},
+            [GRIDSUM, *arguments, "--log", "warn"], env=os.environ | {"RUNTIME_DIRECTORY": str(memory)}
         )
         processes.callback(processes.enter_context(process).kill)
 
     # No operator is there yet, so the handover is from the gateway's own file.
     files = ["--tokens", "gateway/tokens.toml", "--handovers", "gateway/handovers"]
     start("gateway", "gateway", "--listen", "127.0.0.1:7400", *files)
-    assert (
-        served("http://127.0.0.1:7400/v1/epochs/1").json()["committee"]["terms"][
-            "epoch"
-        ]
-        == 1
-    )
+    assert served("http://127.0.0.1:7400/v1/epochs/1").json()["committee"]["terms"]["epoch"] == 1
 
     # Operator 7 was left behind, and does as the changelog says.
     for reports in Path("operator7/data/store").glob("spool-*"):
@@ -146,52 +103,23 @@ def carry_on(processes):
     assert totals | {"signers": []} == printed("totals.json") | {"signers": []}
     assert client.audit(old, receipts=[receipt(1), receipt(2)]).passed
     run(GRIDSUM, "export", "--interval", str(old), "--out", "again.bundle")
-    assert "is on the list" in run(
-        GRIDSUM, "audit", "--bundle", "again.bundle", "--receipt", receipt(1)
-    )
+    assert "is on the list" in run(GRIDSUM, "audit", "--bundle", "again.bundle", "--receipt", receipt(1))
     for evidence in printed("evidence.json"):
-        assert (
-            evidence
-            in served(
-                f"http://127.0.0.1:7401/v1/evidence?interval={evidence['interval']}"
-            ).json()
-        )
+        assert evidence in served(f"http://127.0.0.1:7401/v1/evidence?interval={evidence['interval']}").json()
 
     schedule = tomllib.loads(Path(COMMITTEE).read_text())["terms"]["schedule"]
-    new = (
-        int((time.time() - behind_s) * 1000 - schedule["first_close_ms"])
-        // schedule["interval_ms"]
-        + 4
-    )
+    new = int((time.time() - behind_s) * 1000 - schedule["first_close_ms"]) // schedule["interval_ms"] + 4
     reading = ["--dir", "meter1", "--wh", "7", "--interval", str(new)]
-    run(
-        GRIDSUM_METER,
-        "submit",
-        *reading,
-        "--gateway",
-        "http://127.0.0.1:7400",
-        "--no-direct",
-    )
-    assert "is on the list" in run(
-        GRIDSUM, "audit", "--receipt", f"meter1/receipts/{new}.json", "--wait", "120"
-    )
+    run(GRIDSUM_METER, "submit", *reading, "--gateway", "http://127.0.0.1:7400", "--no-direct")
+    assert "is on the list" in run(GRIDSUM, "audit", "--receipt", f"meter1/receipts/{new}.json", "--wait", "120")
 
 
 def set_clock(time_s):
     """Sets the wall clock of the programs that start from now on. Returns by how many seconds it is behind."""
     behind_s = int(time.time()) - time_s
-    run(
-        "cc",
-        "-shared",
-        "-fPIC",
-        "-o",
-        "clock.so",
-        ROOT / "crates/bin/gridsum-lab/tests/epochs/wall_clock.c",
-    )
+    run("cc", "-shared", "-fPIC", "-o", "clock.so", ROOT / "crates/bin/gridsum-lab/tests/epochs/wall_clock.c")
     Path("clock").write_bytes(struct.pack("=q", -1000 * behind_s))
-    os.environ.update(
-        LD_PRELOAD=os.path.abspath("clock.so"), WALL_CLOCK_FILE=os.path.abspath("clock")
-    )
+    os.environ.update(LD_PRELOAD=os.path.abspath("clock.so"), WALL_CLOCK_FILE=os.path.abspath("clock"))
     return behind_s
 
 

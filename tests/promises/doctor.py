@@ -115,7 +115,7 @@ class Forgery:
         verdicts = [struct.pack("<BBI", seat, code, 1) + self.keys[seat - 1].sign(signed).signature for seat in seats]
         receipt = struct.pack("<IQQ32s", 0, reading.meter, reading.interval, report)
         receipt += wire.listed([b"\0\1" + wire.listed([]) + wire.listed(verdicts)])
-        self.files.packets.append(Packet(at, at, True, 1, CLIENTS, PORT, 1, b"\x50\x45\0\0\xff\3\3" + receipt))
+        self.files.packets.append(Packet(at, at, True, 1, CLIENTS, PORT, 1, b"\x50\x45\0\0\xff\4\3" + receipt))
 
     def answers(self, change):
         """Changes each datagram that went to a meter."""
@@ -375,7 +375,7 @@ def a_mirror_denies_while_its_node_is_down(it):
 @breaks("R6")
 def a_stub_holds_a_nonce(it):
     read = it.reads(it.path + "/stubs")[0]
-    read["body"] = next(iter(it.good.heads))[22:] + read["body"][16:]
+    read["body"] = read["body"][:-16] + next(iter(it.good.heads))[22:]
 
 
 @breaks("R6")
@@ -448,7 +448,7 @@ def serve_calendar(it, first, signers=5):
     calendar = bytes(96) + wire.u64(first) + bytes(16 + 3 * 4) + wire.u32(56) + wire.u32(0)
     message = wire.digest("calendar", calendar)
     approvals = [key.verify_key.encode() + key.sign(message).signature for key in it.keys[:signers]]
-    body = wire.u8(wire.VERSION) + calendar + bytes(64) + wire.listed(approvals)
+    body = wire.u8(wire.FILE_VERSION) + calendar + bytes(64) + wire.listed(approvals)
     it.files.reads.append(it.reads(it.path)[0] | {"path": "/v1/calendars?from=0", "body": body})
 
 
@@ -474,7 +474,7 @@ def bill(it, rows, import_kwh=0):
 @breaks("DB9")
 def a_receipt_has_no_row(it):
     bill(it, [])
-    sealed, head = bytes(wire.SEALED), b"\0\0\xff\3\5\2"
+    sealed, head = bytes(wire.SEALED), b"\0\0\xff\4\5\2"
     signature = it.keys[0].sign(wire.digest("statement receipt", sealed)).signature
     it.files.packets.append(Packet(1, 1, True, CLIENTS, OFFICE, 1, PORT, b"\x50\2" + head + sealed))
     it.files.packets.append(Packet(2, 2, True, OFFICE, CLIENTS, PORT, 1, b"\x50\x44" + head + signature))

@@ -5,7 +5,7 @@ import struct
 from gridsum import Client, Receipt, lists
 from gridsum.encoding import VERSION, option, sequence, string, u8, u32, u64
 from gridsum.hashing import digest
-from gridsum.stub import Stub
+from gridsum.stub import RUN_MARK, Stub
 from support import Cabal, Network, vector
 
 
@@ -27,7 +27,7 @@ class Interval:
         stub = bytearray(self.stubs[0])
         stub[offset] ^= 1
         self.stubs[0] = bytes(stub)
-        self.lists[0][0] = self.lists[0][0][:8] + next(Stub.read_all(self.stubs[0])).id
+        self.lists[0][0] = self.lists[0][0][:8] + next(Stub.read_all(RUN_MARK + self.stubs[0])).id
 
     def relist(self, index, meter):
         self.lists[0][index] = struct.pack("<Q", meter) + self.lists[0][index][8:]
@@ -38,7 +38,7 @@ class Interval:
         return {
             "/v1/intervals/5": self.cabal.publish(self.statements, roster=self.roster),
             "/v1/intervals/5/entries": b"".join(self.lists[0] + self.lists[1]),
-            "/v1/intervals/5/stubs": b"".join(self.stubs),
+            "/v1/intervals/5/stubs": RUN_MARK + b"".join(self.stubs),
             f"/v1/rosters/{vector('roster')['digest']}": bytes.fromhex(vector("roster")["bytes"]),
         } | {f"/v1/adoptions/{number}": body for number, body in enumerate(self.amendments.adoptions)}
 

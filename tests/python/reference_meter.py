@@ -3,230 +3,237 @@
 It is here to show that the document is enough. Never put it in a meter: its time depends on the reading.
 """
 
-import hashlib
 import struct
+from functools import cache
 from itertools import combinations
+from math import isqrt
 
-import rbcl
-from gridsum import Invalid, group
-from gridsum.encoding import VERSION, Reader, u8, u32, u64
+from gridsum import Invalid, group, hashing
 from gridsum.errors import require
-from gridsum.group import BLINDING_BASE as H
 from gridsum.group import ORDER, commit, hash_to_scalar, times, times_base
-from gridsum.hashing import digest
-from merlin import Transcript, chacha20
 
-G = times_base(1)
-BITS = [16, 32]  # by the class's tag
-FAULTS = 2
-COALITIONS = sorted(combinations(range(1, 8), FAULTS), key=lambda members: sum(1 << (i - 1) for i in members))
-
-
-def make_report(seed, committee, meter, tag, interval, wh):
-    """The report's bytes, and every value on the way to them."""
-    keyset, bits = committee.keyset, BITS[tag]
-    v, given = wh + 2 ** (bits - 1), seed + keyset + struct.pack("<QBQq", meter, tag, interval, wh)
-    nonce = digest("nonce", given)[:16]
-    masks = dealing_masks(seed, committee, meter, interval, nonce)
-    a, b = polynomials(masks)
-    offset, a[0] = v - a[0], v
-    commitments = [commit(a_k, b_k) for a_k, b_k in zip(a, b, strict=True)]
-
-    transcript = start_transcript(keyset, meter, interval, bits, commitments[0])
-    proof_seed = digest("proof seed", given)
-    proof, proof_steps = prove(transcript, bits, v, b[0], Masks(proof_seed, v, b[0]))
-
-    named = u32(committee.terms.epoch) + u64(meter) + u64(interval) + u8(tag)
-    signed = report_digest(named, nonce, encode(offset), commitments, proof)
-    x = hash_to_scalar("meter signing key", seed)
-    k = hash_to_scalar("signature nonce", encode(x), keyset, signed)
-    c = hash_to_scalar("signature", times_base(k), times_base(x), keyset, signed)
-    header = named + nonce + encode(offset) + u8(len(commitments)) + b"".join(commitments)
-    return u8(VERSION) + header + times_base(k) + encode(k + c * x) + proof, {
-        "meter": meter,
-        "input": given.hex(),
-        "dealing": {"v": v, "masks": [show(r_T=r, s_T=s) for r, s in masks]} | show(nonce=nonce, b_0=b[0]),
-        "proof": show(seed=proof_seed) | proof_steps,
-        "signature": show(x=x, k=k, R=times_base(k), c=c, s=k + c * x),
-    }
+P, J = 2**128 - 159, 0x57C19F8F7866F8633AC1D25B92FC83B4
+B = 2**16 - 1
+K = B**2 + 1
+HALF_BITS = {1: 59, 2: 57, 3: 54}  # `b`, by `f`
+HEADER = struct.Struct("<BIQQB")
+NONCE_END = HEADER.size + 16
 
 
-def dealing_masks(seed, committee, meter, interval, nonce):
-    e, masks = hash_to_scalar("meter exchange key", seed), []
-    for members, key in zip(COALITIONS, committee.terms.coalition_keys, strict=True):
-        named = struct.pack("<QH", meter, sum(1 << (i - 1) for i in members))
-        pad = digest("pad", committee.keyset, named, times(2 * e, key))[:16]
-        wide = digest("mask", pad, u64(interval), nonce, size=64)
-        masks.append([int.from_bytes(half, "little") % 2**252 for half in (wide[:32], wide[32:])])
-    return masks
+class Meter:
+    """One meter's keys and pads for one committee."""
 
+    def __init__(self, seed, number, f, keyset, coalition_keys):
+        self.seed, self.number, self.f, self.keyset = seed, number, f, keyset
+        self.x, e = hash_to_scalar("meter signing key", seed), hash_to_scalar("meter exchange key", seed)
+        self.signing_key, self.exchange_key = times_base(self.x), times_base(e)
+        self.pads = [
+            hashing.digest("pad", keyset, struct.pack("<QH", number, bits_of(members)), times(2 * e, key))[:16]
+            for members, key in zip(coalitions(f), coalition_keys, strict=True)
+        ]
 
-def polynomials(masks):
-    """The coefficients of a and of b, before the offset is added."""
-    g = [(t * u, -t - u, 1) for t, u in COALITIONS]
-    return [[sum(mask[side] * g_T[k] for mask, g_T in zip(masks, g, strict=True)) for k in range(3)] for side in (0, 1)]
+    def report(self, epoch, interval, digits, v):
+        """The report's bytes, and every value on the way to them."""
+        header = HEADER.pack(4, epoch, self.number, interval, digits - 1)
+        witnesses = [witness(v >> 16 * place & B) for place in range(digits)]
+        nonce = self.nonce(header, witnesses)
+        masks = Masks(self, header + nonce)
+        plain = masks.of_digits(lambda _: 1)
+        commitments = [masks.commitment(lambda it, k=k: h(it, ORDER)[k]) for k in range(self.f + 1)]
+        offsets = pack([w[k] + r[k] for w, r in zip(witnesses, plain, strict=True) for k in range(4)], 8)
+
+        norms = []
+        for *r, g, m, p1, p2 in plain:
+            a1, b1, a2, b2 = factors(r)
+            norms.append([(a1 * b1 + a2 * b2 + g) % P, (p1 * b1 + p2 * b2 + m) % P])
+        c = small("c", masks.label, *map(pack, norms))
+        for numbers, (*r, _, _, p1, p2) in zip(norms, plain, strict=True):
+            a1, _, a2, _ = factors(r)
+            numbers += [(p1 + c * a1) % P, (p2 + c * a2) % P]
+        front = header + nonce + b"".join(commitments) + b"".join(map(pack, norms))
+
+        proof = Proof(masks, front, offsets)
+        tau = sum(proof.tags) % P
+        assert proof.v(tau, lambda _: 1) == 0
+        # V is affine in the masks, so a coefficient of theirs gives one of V once the constant is taken away.
+        constant = proof.v(tau, lambda _: 0)
+        claims = [(proof.v(tau, lambda it, k=k: h(it, P)[k]) - constant) % P for k in range(1, self.f + 1)]
+
+        unsigned = front + offsets + pack([tau, *claims])
+        signed = digest("report", stub(unsigned + bytes(64))[:-64])
+        k = hash_to_scalar("signature nonce", pack([self.x], 32), self.keyset, signed)
+        challenge = hash_to_scalar("signature", times_base(k), self.signing_key, self.keyset, signed)
+        s = (k + challenge * self.x) % ORDER
+        scalars = {name: pack([it], 32).hex() for name, it in {"x": self.x, "k": k, "c": challenge, "s": s}.items()}
+        steps = {"nonce": nonce, "label": masks.label, "mask_streams": masks.streams, "c": c, "bound": proof.bound}
+        steps |= {"q_t_z1_z2": [it for numbers in norms for it in numbers], "front_id": digest("front", front)}
+        steps |= {"tags": proof.tags, "tau": tau, "u": proof.u(tau), "claims": claims}
+        return unsigned + times_base(k) + pack([s], 32), {name: show(it) for name, it in steps.items()} | {
+            "meter": self.number,
+            "v": v,
+            "witnesses": witnesses,
+            "r": [str(it) for r in plain for it in r[:4]],
+            "signature": scalars | {"R": times_base(k).hex()},
+        }
+
+    def nonce(self, header, witnesses):
+        return digest("nonce", self.seed, self.keyset, header, *self.pads, *(pack(w, 2) for w in witnesses))[:16]
 
 
 class Masks:
-    def __init__(self, seed, v, b_0):
-        self.stream, self.witness = chacha20(seed), u64(v) + encode(b_0)
+    """Those of a report that begins so. A `weight` says how much each coalition's masks count in a sum."""
 
-    def rekey(self, transcript):
-        self.generator = transcript.copy_of_state()
-        self.generator.meta_ad(b"witness" + u32(40))
-        self.generator.key(self.witness)
-        self.generator.meta_ad(b"rng")
-        self.generator.key(next(self.stream))
+    def __init__(self, meter, start):
+        self.meter, self.digits, self.coalitions = meter, start[HEADER.size - 1] + 1, coalitions(meter.f)
+        self.label = digest("label", meter.keyset, meter.signing_key, meter.exchange_key, start[:NONCE_END])
+        self.streams = [digest("masks", pad, self.label, size=64 + 128 * self.digits) for pad in meter.pads]
 
-    def mask(self):
-        self.generator.meta_ad(u32(64))
-        return int.from_bytes(self.generator.prf(64), "little") % ORDER
+    def sum(self, weight, values):
+        return sum(weight(members) * it for members, it in zip(self.coalitions, values, strict=True))
 
+    def of_digits(self, weight):
+        """For each digit: r_0 to r_3, g, m, p1 and p2."""
 
-def prove(transcript, n, v, b_0, masks):
-    gs, hs, bit = generators(b"G", n), generators(b"H", n), [v >> i & 1 for i in range(n)]
-    masks.rekey(transcript)
-    alpha = masks.mask()
-    big_a = combine([(alpha, H), *((bit[i], gs[i]) for i in range(n)), *((bit[i] - 1, hs[i]) for i in range(n))])
+        def read(block):
+            halves = [it % 2 ** HALF_BITS[self.meter.f] for it in unpack(block[:64], 8)]
+            return [halves[2 * k] + halves[2 * k + 1] for k in range(4)] + [it % P for it in unpack(block[64:128])]
 
-    transcript.append(b"A", big_a)
-    masks.rekey(transcript)
-    y, z = draw(transcript, b"y"), draw(transcript, b"z")
-    p = [bit[i] - z for i in range(n)]
-    q = [bit[i] - 1 + z + z**2 * 2**i * power(y, n - i) for i in range(n)]
-    gamma = alpha + z**2 * power(y, n + 1) * b_0
+        drawn = ([read(it[64 + 128 * place :]) for it in self.streams] for place in range(self.digits))
+        return [[self.sum(weight, column) for column in zip(*rows, strict=True)] for rows in drawn]
 
-    rounds, sides = [], b""
-    while h := len(p) // 2:
-        ks, lambda_j, rho_j = range(h), masks.mask(), masks.mask()
-        left, right = [(lambda_j, H)], [(rho_j, H)]
-        for k in ks:
-            left += [(p[k] * power(y, -h), gs[h + k]), (q[h + k], hs[k]), (p[k] * power(y, k + 1) * q[h + k], G)]
-            right += [(p[h + k] * power(y, h), gs[k]), (q[k], hs[h + k]), (p[h + k] * power(y, h + k + 1) * q[k], G)]
-        left, right = combine(left), combine(right)
-        transcript.append(b"L", left)
-        transcript.append(b"R", right)
-        masks.rekey(transcript)
-        e = draw(transcript, b"e")
-        over_e = power(e, -1)
-        p = [(e * p[k] + power(y, h) * p[h + k] * over_e) % ORDER for k in ks]
-        q = [(q[k] * over_e + e * q[h + k]) % ORDER for k in ks]
-        gs = [combine([(over_e, gs[k]), (e * power(y, -h), gs[h + k])]) for k in ks]
-        hs = [combine([(e, hs[k]), (over_e, hs[h + k])]) for k in ks]
-        gamma += e**2 * lambda_j + over_e**2 * rho_j
-        rounds.append(show(**{"lambda": lambda_j}, rho=rho_j, L=left, R=right, e=e, gamma=gamma))
-        sides += left + right
-
-    r0, s0, delta, eta = (masks.mask() for _ in range(4))
-    a1 = combine([(r0, gs[0]), (s0, hs[0]), (y * (r0 * q[0] + s0 * p[0]), G), (delta, H)])
-    big_b = commit(r0 * y * s0, eta)
-    transcript.append(b"A1", a1)
-    transcript.append(b"B", big_b)
-    e = draw(transcript, b"e")
-    r1, s1, d1 = r0 + e * p[0], s0 + e * q[0], eta + e * delta + e**2 * gamma
-    steps = show(alpha=alpha, A=big_a, y=y, z=z, r0=r0, s0=s0, delta=delta, eta=eta, A1=a1, B=big_b, e=e)
-    proof = b"\x01" + encode(d1) + big_a + a1 + big_b + encode(r1) + encode(s1) + sides
-    return proof, steps | show(r1=r1, s1=s1, d1=d1) | {"rounds": rounds}
+    def commitment(self, weight):
+        value = sum(r[0] << 16 * place for place, r in enumerate(self.of_digits(weight)))
+        return commit(-value, self.sum(weight, (unpack(it[:32], 32)[0] % 2**252 for it in self.streams)))
 
 
-def failed_check(report, committee, upload_interval, enrolled):
-    """The name of the first check that a report fails, or None. `enrolled` has each meter's class and seed."""
+class Proof:
+    """Steps 8 to 10, which a meter and an operator both take."""
+
+    def __init__(self, masks, front, offsets):
+        self.masks, self.offsets = masks, offsets
+        self.norms = [unpack(front[-64 * left :][:64]) for left in range(masks.digits, 0, -1)]
+        self.bound = digest("bound", masks.label, digest("front", front))
+        self.tags = [small("tag", pad, self.bound, offsets) for pad in masks.meter.pads]
+
+    def u(self, tau):
+        return small("u", self.bound, self.offsets, pack([tau]))
+
+    def v(self, tau, weight):
+        c, u, terms = small("c", self.masks.label, *(pack(it[:2]) for it in self.norms)), self.u(tau), []
+        for place, (*r, g, m, p1, p2) in enumerate(self.masks.of_digits(weight)):
+            (q, t, z1, z2), (a1, b1, a2, b2) = self.norms[place], factors(r)
+            e = unpack(self.offsets[32 * place :][:32], 8)
+            e[0] = 2 * e[0] - B
+            cross = 4 * e[0] * r[0] + 2 * (e[1] * r[1] + e[2] * r[2] + e[3] * r[3])
+            terms += [sum(it**2 for it in e) - cross + (q - g) - K, z1 - p1 - c * a1, z2 - p2 - c * a2]
+            terms.append(z1 * b1 + z2 * b2 + m - t - c * (q - g))
+        terms.append(tau - self.masks.sum(weight, self.tags))
+        return sum(it * pow(u, k, P) for k, it in enumerate(terms)) % P
+
+
+def split(report):
+    """Its f, its front, its offsets, and tau with the claims."""
+    digits = report[HEADER.size - 1] + 1
+    f, rest = divmod(len(report) - 150 - 96 * digits, 48)
+    require(digits <= 2 and f in HALF_BITS and rest == 0, "its length fits no committee")
+    end = NONCE_END + 32 * (f + 1) + 64 * digits
+    return f, report[:end], report[end : end + 32 * digits], report[end + 32 * digits : -64]
+
+
+def stub(report):
+    _, front, offsets, tail = split(report)
+    d = sum(e_0 << 16 * place for place, e_0 in enumerate(unpack(offsets, 8)[::4]))
+    public = front[1 : HEADER.size] + front[NONCE_END:][:32] + pack([d], 10)
+    return public + digest("hidden", digest("front", front), offsets, tail) + report[-64:]
+
+
+def failed_check(report, epoch, upload_interval, enrolled, i=1):
+    """The first check that a report fails at operator `i`, or None. `enrolled` has each class's tag and `Meter`."""
     try:
-        check, reader = "format", Reader(report, "the report")
-        version, named, nonce, offset = reader.number(1), reader.take(21), reader.take(16), reader.take(32)
-        epoch, meter, interval, tag = struct.unpack("<IQQB", named)
-        commitments, signature = [reader.take(32) for _ in range(reader.number(1))], reader.take(64)
-        require(version == VERSION and tag < len(BITS) and 1 <= len(commitments) <= 4, check)
-        proof = reader.take([449, 513][tag])
-        reader.finish()
+        check = "format"
+        version, its_epoch, number, interval, tag = HEADER.unpack_from(report)
+        f, front, offsets, tail = split(report)
+        limit = len(coalitions(f)) * 2 ** (HALF_BITS[f] + 1) + 2**16
+        require(version == 4 and max(unpack(front[-64 * (tag + 1) :] + tail)) < P, check)
+        require(max(unpack(offsets, 8)) < limit, check)
         require(interval == upload_interval, check := "interval")
-        require(epoch == committee.terms.epoch, check := "epoch")
-        require(meter in enrolled, check := "meter")
-        enrolled_tag, seed = enrolled[meter]
+        require(its_epoch == epoch, check := "epoch")
+        require(number in enrolled, check := "meter")
+        enrolled_tag, meter = enrolled[number]
         require(tag == enrolled_tag, check := "class")
 
-        check, key = "signature", times_base(hash_to_scalar("meter signing key", seed))
-        big_r, s = group.point(signature[:32]), group.scalar(signature[32:])
-        signed = report_digest(named, nonce, offset, commitments, proof)
-        c = hash_to_scalar("signature", big_r, key, committee.keyset, signed)
-        require(times_base(s) == combine([(1, big_r), (c, key)]), check)
+        check = "signature"
+        big_r, s = group.point(report[-64:-32]), group.scalar(report[-32:])
+        c = hash_to_scalar("signature", big_r, meter.signing_key, meter.keyset, digest("report", stub(report)[:-64]))
+        require(times_base(s) == group.add(big_r, times(c, meter.signing_key)), check)
+        require(f == meter.f, check := "size")
 
-        require(len(commitments) == FAULTS + 1, check := "dealing")
-        commitments, d = list(map(group.point, commitments)), group.scalar(offset)
+        masks, (tau, *claims) = Masks(meter, front), unpack(tail)
+        value = Proof(masks, front, offsets).v(tau, lambda it: at(h(it, P), i))
+        require(value == at([0, *claims], i) % P, check := "proof")
 
-        # Operator 1's share is the sum of the coefficients.
-        a, b = polynomials(dealing_masks(seed, committee, meter, interval, nonce))
-        require(commit(d + sum(a), sum(b)) == group.total(commitments), check := "share")
-
-        check, n = "proof", BITS[tag]
-        verify(start_transcript(committee.keyset, meter, interval, n, commitments[0]), n, commitments[0], proof)
+        check = "commitments"
+        points = (times(i**k, group.point(front[NONCE_END + 32 * k :][:32])) for k in range(f + 1))
+        require(masks.commitment(lambda it: at(h(it, ORDER), i)) == group.total(points), check)
     except Invalid:
         return check
     return None
 
 
-def verify(transcript, n, c_0, proof):
-    d1, big_a, a1, big_b, r1, s1, *sides = (proof[at : at + 32] for at in range(1, len(proof), 32))
-    d1, r1, s1 = map(group.scalar, (d1, r1, s1))
-    require(proof[0] == 1 and group.IDENTITY not in map(group.point, (big_a, a1, big_b, *sides)), "it is malformed")
-    transcript.append(b"A", big_a)
-    y, z, es = draw(transcript, b"y"), draw(transcript, b"z"), []
-    inner = [(1, big_a), (z**2 * power(y, n + 1), c_0)]
-    for left, right in zip(sides[::2], sides[1::2], strict=True):
-        transcript.append(b"L", left)
-        transcript.append(b"R", right)
-        es.append(draw(transcript, b"e"))
-        inner += [(power(es[-1], 2), left), (power(es[-1], -2), right)]
-    transcript.append(b"A1", a1)
-    transcript.append(b"B", big_b)
-    e, s = draw(transcript, b"e"), [1]
-    for e_j in es:
-        s = [before * factor % ORDER for before in s for factor in (power(e_j, -1), e_j)]
-
-    gs, hs, powers = generators(b"G", n), generators(b"H", n), sum(power(y, i + 1) for i in range(n))
-    terms = [(e * r1 * power(y, -i) * s[i] + e**2 * z, gs[i]) for i in range(n)]
-    terms += [(e * s1 * s[n - 1 - i] - e**2 * z - e**2 * z**2 * 2**i * power(y, n - i), hs[i]) for i in range(n)]
-    terms += [(r1 * y * s1 + e**2 * (z**3 * power(y, n + 1) * (2**n - 1) + (z**2 - z) * powers), G), (d1, H)]
-    require(combine([(1, big_b), (e, a1), (e**2, combine(inner))]) == combine(terms), "it does not hold")
+def witness(x):
+    target = K - (2 * x - B) ** 2
+    for y1 in range(isqrt(target) & ~1, -1, -2):
+        left = target - y1**2
+        for y3 in range(0, isqrt(left) + 1, 2):
+            if (y2 := isqrt(left - y3**2)) ** 2 == left - y3**2:
+                return [x, y1, y2, y3]
+    raise ValueError("every digit has a witness")
 
 
-def start_transcript(keyset, meter, interval, n, c_0):
-    transcript = Transcript(b"gridsum/1 range")
-    transcript.append(b"context", digest("range context", keyset, u64(meter), u64(interval)))
-    transcript.append(b"dom-sep", b"Bulletproofs+ Range Proof")
-    for label, message in [(b"H", G), (b"G", H), (b"N", u64(n)), (b"T", u64(1)), (b"M", u64(1)), (b"Ci", c_0)]:
-        transcript.append(label, message)
-    transcript.append(b"vi - minimum_value", u64(0))
-    return transcript
+@cache
+def coalitions(f):
+    return sorted(combinations(range(1, 3 * f + 2), f), key=bits_of)
 
 
-def report_digest(named, nonce, offset, commitments, proof):
-    return digest("report", named, commitments[0], digest("hidden part", nonce, offset, *commitments[1:], proof))
+def bits_of(members):
+    return sum(1 << (i - 1) for i in members)
 
 
-def generators(letter, count):
-    blocks = hashlib.shake_256(b"GeneratorsChain" + letter + u32(0)).digest(64 * count)
-    return [rbcl.crypto_core_ristretto255_from_hash(blocks[64 * i : 64 * i + 64]) for i in range(count)]
+@cache
+def h(members, modulus):
+    """The coefficients of `h_T`, constant term first."""
+    product = [1]
+    for i in members:
+        product = [(a - b * pow(i, -1, modulus)) % modulus for a, b in zip([*product, 0], [0, *product], strict=True)]
+    return product
 
 
-def draw(transcript, label):
-    challenge = int.from_bytes(transcript.challenge(label), "little") % ORDER
-    require(challenge != 0, "a challenge is zero")
-    return challenge
+def at(coefficients, x):
+    return sum(it * x**k for k, it in enumerate(coefficients))
 
 
-def combine(terms):
-    return group.total(times(factor, point) for factor, point in terms)
+def factors(r):
+    return 2 * r[0] + J * r[1], 2 * r[0] - J * r[1], r[2] + J * r[3], r[2] - J * r[3]
 
 
-def power(number, exponent):
-    return pow(number, exponent, ORDER)
+def digest(tag, *message, size=32):
+    return hashing.digest(tag, *message, size=size, series=2)
 
 
-def encode(number):
-    return (number % ORDER).to_bytes(32, "little")
+def small(tag, *message):
+    return unpack(digest(tag, *message))[0] % P
 
 
-def show(**values):
-    """As the vectors have them."""
-    return {name: (value if isinstance(value, bytes) else encode(value)).hex() for name, value in values.items()}
+def pack(numbers, size=16):
+    return b"".join(it.to_bytes(size, "little") for it in numbers)
+
+
+def unpack(data, size=16):
+    return [int.from_bytes(data[start : start + size], "little") for start in range(0, len(data), size)]
+
+
+def show(value):
+    """As the vectors have it."""
+    if isinstance(value, list):
+        return list(map(show, value))
+    return (value if isinstance(value, bytes) else pack([value])).hex()

@@ -6,7 +6,7 @@ from gridsum import Unavailable
 from support import flip
 
 # Where a stub's fields start.
-EPOCH, INTERVAL, CLASS, COMMITMENT, HIDDEN, RESPONSE = 0, 12, 20, 21, 53, 117
+EPOCH, INTERVAL, CLASS, COMMITMENT, OFFSET, HIDDEN, RESPONSE = 0, 12, 20, 21, 53, 63, 127
 
 
 def test_the_true_interval_passes():
@@ -50,6 +50,7 @@ FRAUDS = [
     ("meter 1: the listed report is of another interval", lambda it: it.alter_report(INTERVAL)),
     ("meter 1: the listed report is of another class", lambda it: it.alter_report(CLASS)),
     ("meter 1: the listed report was not signed", lambda it: it.alter_report(COMMITMENT)),
+    ("meter 1: the listed report was not signed", lambda it: it.alter_report(OFFSET)),
     ("meter 1: the listed report was not signed", lambda it: it.alter_report(HIDDEN)),
     ("meter 1: the listed report was not signed", lambda it: it.alter_report(RESPONSE)),
 ]

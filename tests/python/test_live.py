@@ -10,7 +10,7 @@ import pytest
 import requests
 from gridsum import Client, Committee, Invalid, Stale, Unavailable
 from gridsum.epochs import Epochs
-from gridsum.stub import STUB_BYTES
+from gridsum.stub import RUN_MARK, STUB_BYTES
 from support import Cabal, Network, flip
 
 DISTRICT = "Ashford"
@@ -92,7 +92,7 @@ def in_sorted_stubs(tamper):
     def sort(body):
         return b"".join(sorted(body[at : at + STUB_BYTES] for at in range(0, len(body), STUB_BYTES)))
 
-    return lambda body, url: tamper(sort(body), url)
+    return lambda body, url: RUN_MARK + tamper(sort(body.removeprefix(RUN_MARK)), url)
 
 
 def answer_to(old, new):

@@ -1,76 +1,60 @@
 """The wire format is enough to write a meter from, and its rules on randomness are needed."""
 
-import random
+from pathlib import Path
 
 import pytest
-import reference_meter
+from blake3 import blake3
 from gridsum import Committee, group
-from reference_meter import combine, failed_check, generators, make_report
+from gridsum.hashing import digest
+from reference_meter import Meter, coalitions, failed_check, split, stub, unpack
 from support import vector
 
 COMMITTEE = Committee.parse(vector("committee")["file"])
-SEEDS = [bytes.fromhex(keys["seed"]) for keys in vector("meter-keys")]
-ENROLLED = {1: (0, SEEDS[0]), 2: (1, SEEDS[1])}
+METERS = [
+    Meter(bytes.fromhex(keys["seed"]), number, COMMITTEE.faults, COMMITTEE.keyset, COMMITTEE.terms.coalition_keys)
+    for number, keys in enumerate(vector("meter-keys"), 1)
+]
+ENROLLED = {meter.number: (tag, meter) for tag, meter in enumerate(METERS)}
 REFUSED = vector("refused")
-A_AT = 264  # in a report
 
 
-@pytest.mark.parametrize("index", [0, 1], ids=["household", "industrial"])
-def test_a_meter_written_from_the_document_reproduces_every_value_of_the_vectors(index):
-    expected = vector("report")[index]
-    tag, seed = ENROLLED[expected["meter"]]
-    report, steps = make_report(seed, COMMITTEE, expected["meter"], tag, expected["interval"], expected["wh"])
-    assert steps == vector("prover")[index]
+@pytest.mark.parametrize("tag", [0, 1], ids=["household", "industrial"])
+def test_a_meter_written_from_the_document_reproduces_every_value_of_the_vectors(tag):
+    expected = vector("report")[tag]
+    report, steps = METERS[tag].report(0, expected["interval"], tag + 1, expected["wh"] + 2 ** (15 + 16 * tag))
+    assert steps == vector("prover")[tag]
     assert report.hex() == expected["bytes"]
-    assert failed_check(report, COMMITTEE, expected["interval"], ENROLLED) is None
+    assert [failed_check(report, 0, expected["interval"], ENROLLED, i) for i in range(1, 8)] == [None] * 7
+
+
+@pytest.mark.parametrize("f", [1, 2, 3])
+def test_it_reproduces_the_reports_for_each_size_of_committee(f):
+    text = (Path(__file__).parents[2] / "docs/vectors/reports.txt").read_text()
+    expected, keyset = dict(line.rsplit(" ", 1) for line in text.splitlines()), b"\1" * 32
+    secrets = (blake3(b"coalition secret\0" + keyset + bytes(members)).digest(64) for members in coalitions(f))
+    keys = [group.times_base(int.from_bytes(secret, "little")) for secret in secrets]
+    for digits, v in (1, 0), (1, 33_188), (2, 2_147_999_999):
+        name, (report, _) = f"{3 * f + 1} {digits} {v}", Meter(b"\2" * 32, 1, f, keyset, keys).report(3, 9, digits, v)
+        assert (report.hex(), stub(report).hex()) == (expected[f"report {name}"], expected[f"stub {name}"])
 
 
 @pytest.mark.parametrize("case", REFUSED["refused"], ids=lambda case: case["fault"])
 def test_each_refused_report_fails_the_check_that_it_names(case):
-    assert failed_check(bytes.fromhex(case["bytes"]), COMMITTEE, REFUSED["interval"], ENROLLED) == case["check"]
+    assert failed_check(bytes.fromhex(case["bytes"]), 0, REFUSED["interval"], ENROLLED) == case["check"]
 
 
 def test_the_report_that_they_were_made_from_passes():
-    assert failed_check(bytes.fromhex(REFUSED["accepted"]), COMMITTEE, REFUSED["interval"], ENROLLED) is None
+    assert failed_check(bytes.fromhex(REFUSED["accepted"]), 0, REFUSED["interval"], ENROLLED) is None
 
 
-class StaleMasks:
-    """A vendor's mistake: a generator that starts from the same secret for every proof."""
+def test_stale_masks_pass_every_check_and_give_away_what_the_specified_ones_hide(monkeypatch):
+    def difference_of_offsets():
+        reports = [METERS[0].report(0, 5, 1, wh + 2**15)[0] for wh in (3000, 212)]
+        assert [failed_check(it, 0, 5, ENROLLED) for it in reports] == [None, None]
+        first, second = (unpack(split(it)[2], 8)[0] for it in reports)
+        return first - second
 
-    def __init__(self, *_):
-        self.generator = random.Random("a secret that nobody else knows")
-
-    def rekey(self, _):
-        pass
-
-    def mask(self):
-        return self.generator.randrange(group.ORDER)
-
-
-def test_stale_masks_pass_every_check_and_give_away_what_the_specified_ones_hide(
-    monkeypatch,
-):
-    def reports():
-        made = [make_report(SEEDS[0], COMMITTEE, 1, 0, interval, wh)[0] for interval, wh in enumerate([3000, 212])]
-        assert [failed_check(it, COMMITTEE, interval, ENROLLED) for interval, it in enumerate(made)] == [None, None]
-        return made
-
-    assert difference_of_readings(*reports()) is None
-    monkeypatch.setattr(reference_meter, "Masks", StaleMasks)
-    assert difference_of_readings(*reports()) == 3000 - 212
-
-
-def difference_of_readings(first, second):
-    """With one alpha, A - A' has -1, 0 or 1 times G_i + H_i for each bit. Two halves meet in the middle."""
-    bases = list(map(group.add, generators(b"G", 16), generators(b"H", 16)))
-
-    def sums(start, bits):
-        found = {start: 0}
-        for i in bits:
-            steps = [(group.times(sign, bases[i]), sign * 2**i) for sign in (-1, 1)]
-            found |= {group.add(point, step): wh + more for point, wh in found.items() for step, more in steps}
-        return found
-
-    gap = combine([(1, first[A_AT : A_AT + 32]), (-1, second[A_AT : A_AT + 32])])
-    low, high = sums(group.IDENTITY, range(8)), sums(gap, range(8, 16))
-    return next((low[point] - high[point] for point in low.keys() & high.keys()), None)
+    assert abs(difference_of_offsets()) > 2**32
+    # A vendor's mistake: a nonce that is secret, but does not cover the reading.
+    monkeypatch.setattr(Meter, "nonce", lambda meter, header, _: digest("nonce", meter.seed, header)[:16])
+    assert difference_of_offsets() == 3000 - 212

@@ -13,8 +13,9 @@ from gridsum.hashing import climb, digest
 from gridsum.history import History
 from gridsum.registry import derive
 from gridsum.roster import Roster
-from gridsum.stub import STUB_BYTES, Stub
+from gridsum.stub import RUN_MARK, STUB_BYTES, Stub
 from gridsum.totals import Publication, SignedTotal
+from reference_meter import split
 from support import Cabal, flip, vector
 
 COMMITTEE = Committee.parse(vector("committee")["file"])
@@ -37,7 +38,7 @@ def test_roster():
 
 def test_reports():
     for report, keys in zip(vector("report"), vector("meter-keys"), strict=True):
-        [stub] = Stub.read_all(bytes.fromhex(report["stub_bytes"]))
+        [stub] = Stub.read_all(RUN_MARK + bytes.fromhex(report["stub_bytes"]))
         assert (stub.digest.hex(), stub.id.hex()) == (report["digest"], report["id"])
         assert (stub.commitment.hex(), stub.meter_class.name.lower()) == (report["commitments"][0], report["class"])
         stub.verify_signature(bytes.fromhex(keys["enrolment"]["signing_key"]), COMMITTEE.keyset)
@@ -46,9 +47,9 @@ def test_reports():
 def test_a_stub_has_only_a_hash_of_what_keys_could_open():
     for report in vector("report"):
         whole, stub = bytes.fromhex(report["bytes"]), bytes.fromhex(report["stub_bytes"])
-        secrets = [bytes.fromhex(each) for each in (report["nonce"], report["offset"], *report["commitments"][1:])]
-        proof = whole.partition(bytes.fromhex(report["signature"]))[2]
-        assert stub[53:85] == digest("hidden part", *secrets, proof)
+        secrets = [bytes.fromhex(each) for each in (report["nonce"], *report["commitments"][1:])]
+        _, front, *rest = split(whole)
+        assert stub[63:95] == digest("hidden", digest("front", front, series=2), *rest, series=2)
         assert len(stub) == STUB_BYTES and not any(secret in stub for secret in secrets)
 
 
@@ -56,7 +57,8 @@ def test_commitments():
     shares, report = vector("shares"), vector("report")[0]
     assert (group.times_base(1).hex(), group.BLINDING_BASE.hex()) == (shares["G"], shares["H"])
     blinding = group.scalar(bytes.fromhex(shares["opening"]["blinding"]))
-    assert group.commit(report["wh"] + 2**15, blinding).hex() == report["commitments"][0]
+    offset = int.from_bytes(bytes.fromhex(report["offset"]), "little")
+    assert group.commit(report["wh"] + 2**15 - offset, blinding).hex() == report["commitments"][0]
 
 
 def test_lists():
@@ -211,7 +213,7 @@ def plus_the_order(scalar):
 
 
 def test_nobody_signs_for_the_identity():
-    [stub] = Stub.read_all(bytes(STUB_BYTES))
+    [stub] = Stub.read_all(RUN_MARK + bytes(STUB_BYTES))
     forged = replace(stub, signature=group.times_base(1) + (1).to_bytes(32, "little"))
     with pytest.raises(Invalid, match="identity"):
         forged.verify_signature(group.IDENTITY, COMMITTEE.keyset)

@@ -48,6 +48,7 @@ class _Tally:
     """What a set of reports adds up to."""
 
     shift: int = 0
+    """By how much the commitment's value is above the readings: their classes' shifts, less their offsets."""
     commitment: group.Point = group.IDENTITY
 
     def __add__(self, other: "_Tally") -> "_Tally":
@@ -143,7 +144,7 @@ class Auditor:
                     enrolment, stub = district.meters[entry.meter], stubs[entry.report]
                     self._verify_report(stub, entry.meter, enrolment)
                     commitments.append(group.point(stub.commitment))
-                    shift += stub.meter_class.shift
+                    shift += stub.meter_class.shift - stub.offset
         self._reports += len(commitments)
         if len(commitments) < sum(map(len, parts)):
             return None

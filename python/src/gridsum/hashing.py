@@ -8,9 +8,9 @@ from blake3 import blake3
 from .errors import require
 
 
-def digest(tag: str, *message: bytes, size: int = 32) -> bytes:
-    """The wire format's `hash`, or with a size of 64 its `wide`. The tag is given without `gridsum/1 `."""
-    return blake3(b"".join((b"gridsum/1 ", tag.encode(), b"\x00", *message))).digest(size)
+def digest(tag: str, *message: bytes, size: int = 32, series: int = 1) -> bytes:
+    """The wire format's `hash`, or with a size of 64 its `wide`. The tag is given without `gridsum/SERIES `."""
+    return blake3(b"".join((f"gridsum/{series} {tag}\0".encode(), *message))).digest(size)
 
 
 def digests(tag: str, messages: Iterable[bytes]) -> list[bytes]:

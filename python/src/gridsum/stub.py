@@ -12,7 +12,10 @@ from .hashing import digest
 from .roster import MeterClass
 
 _PUBLIC = struct.Struct("<IQQB32s")
-STUB_BYTES = _PUBLIC.size + 32 + 64
+_OFFSET_BYTES = 10
+STUB_BYTES = _PUBLIC.size + _OFFSET_BYTES + 32 + 64
+RUN_MARK = b"\x04\xff\xff\xff"
+"""It begins a run of stubs. A run without it is of wire format 3, whose stubs have no offset."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,18 +25,23 @@ class Stub:
     interval: int
     meter_class: MeterClass
     commitment: bytes
-    """`C_0`, which holds the reading plus its class's shift."""
+    """`C_0`. With `d G` added, it holds the reading plus its class's shift."""
+    offset: int
+    """`d`."""
     digest: bytes
     signature: bytes
 
     @classmethod
     def read_all(cls, data: bytes) -> Iterator[Self]:
-        reader = Reader(data, "a report")
+        """Reads a run of either format."""
+        offset_bytes, series = (_OFFSET_BYTES, 2) if data.startswith(RUN_MARK) else (0, 1)
+        reader = Reader(data.removeprefix(RUN_MARK), "a report")
         while not reader.done:
-            public, hidden, signature = reader.take(_PUBLIC.size), reader.take(32), reader.take(64)
+            public, offset = reader.take(_PUBLIC.size), reader.take(offset_bytes)
+            signed, signature = digest("report", public, offset, reader.take(32), series=series), reader.take(64)
             epoch, meter, interval, tag, commitment = _PUBLIC.unpack(public)
-            signed = digest("report", public, hidden)
-            yield cls(epoch, meter, interval, MeterClass.from_tag(tag), commitment, signed, signature)
+            meter_class, d = MeterClass.from_tag(tag), int.from_bytes(offset, "little")
+            yield cls(epoch, meter, interval, meter_class, commitment, d, signed, signature)
 
     @property
     def id(self) -> bytes:
