@@ -122,7 +122,7 @@ async fn answer(
         [.., "total"] => Json(publication.total(position)).into_response(),
         [.., "list"] => Json(Page::of(&lists[position], query["page"].parse().unwrap())).into_response(),
         [.., "entries"] => in_pieces(lists.iter().flatten().flat_map(wire::encode).collect()),
-        [.., "stubs"] => in_pieces(stubs.iter().flat_map(wire::encode).collect()),
+        [.., "stubs"] => in_pieces(gridsum_protocol::stub::encode_run(&stubs)),
         _ => StatusCode::NOT_FOUND.into_response(),
     }
 }
