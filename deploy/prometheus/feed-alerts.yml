@@ -1,4 +1,4 @@
-# For the control room's own Prometheus, which scrapes the feed's port 7690 as the job "gridsum-feed".
+# For the control room's own Prometheus, which scrapes the feed's port 7790 as the job "gridsum-feed".
 # Each runbook is a row of the table of alerts in docs/feed.md.
 groups:
   - name: gridsum-feed

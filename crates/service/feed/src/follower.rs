@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 /// Keeps a wait from hammering operators that fail at once.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// While an interval is overdue, so often are the operators asked whether they have gone on without it.
-const SEARCH_PAUSE: Duration = Duration::from_secs(2);
+const SEARCH_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) type Newest = watch::Receiver<Option<Arc<Snapshot>>>;
 
@@ -76,8 +76,9 @@ impl Feed {
                 );
                 self.search(&reader, Some(interval)).await
             };
+            // After an outage it leaps to the present. The intervals between are for the backlogs.
             snapshot = tokio::select! {
-                next = self.wait_for(&reader, interval + 1) => next,
+                next = self.wait_for(&reader, interval + 1), if now_ms() <= overdue => next,
                 later = later => later,
             };
         }
@@ -103,8 +104,8 @@ impl Feed {
         }
     }
 
+    /// It asks however early it is. Going by a clock that is slow, it would give each total late, and call it fresh.
     async fn wait_for(&self, reader: &watch::Sender<Reader>, interval: Interval) -> Arc<Snapshot> {
-        until(self.reader().committee().schedule().opening(interval)).await;
         loop {
             let start = Instant::now();
             reader.send_replace(self.reader().follow().await);

@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE", env = "GRIDSUM_AREAS", value_parser = Tree::open)]
     areas: Option<Tree>,
     /// Where /metrics and /readyz are served, without TLS or tokens
-    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "127.0.0.1:7690")]
+    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "127.0.0.1:7790")]
     listen: SocketAddr,
     /// Print one line of JSON for each interval
     #[arg(long)]
