@@ -176,6 +176,19 @@ def test_real_nodes_totals_reach_every_output_as_they_were_signed(room, committe
     assert math.isnan(power)
 
 
+def test_a_plan_keeps_a_running_committees_roster_and_its_tree_adds_up_the_totals(room, committee):
+    roster = room.run("roster", "show", "--committee", committee.file).stdout
+    (room.folder / "roster.csv").write_text(roster)
+    header, *rows = roster.replace("district", "transformer", 1).splitlines()
+    (room.folder / "export.csv").write_text("\n".join([f"{header},feeder,substation", *(f"{row},F,S" for row in rows)]))
+    assert room.run("districts", "export.csv", "--out=plan").returncode == 2, "it must be told of the roster"
+    assert room.run("districts", "export.csv", "--out=plan", "--roster=roster.csv").returncode == 0
+    assert (room.folder / "plan/districts.csv").read_text() == roster
+    table = Client(committee.file).totals(areas=room.folder / "plan/areas.csv")
+    whole = sum(wh or 0 for name, wh in signed(committee, table.interval[0]).items() if name)
+    assert list(table.partial_wh) == [whole, whole]
+
+
 @pytest.mark.skipif(not shutil.which("prometheus"), reason="needs Prometheus")
 def test_prometheus_has_each_figure_under_its_own_name_and_answers_the_dashboard(room, past):
     room.feed(past, "--areas=areas.csv")

@@ -10,4 +10,4 @@
 
 **Test.** `test_an_area_is_the_sum_of_its_districts_and_is_refused_with_any_of_them`, and `only_a_smaller_district_is_called_so`.
 
-**Cost.** None. The columns of `--csv` and `--json` are as they were, and do not name the district.
+**Cost.** None.

@@ -1,0 +1,89 @@
+"""The control room's areas, its loads against their usual, and its earlier days, held to what Python works out."""
+
+import re
+import subprocess
+import threading
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from statistics import median
+
+import pytest
+import test_page_states
+from conftest import GRIDSUM
+from gridsum import Client
+from playwright.sync_api import expect
+
+# In UTC, as the made-up days are.
+page = test_page_states.page
+DAY = 96
+# At noon on day 30 District 002 is dark, as it was three weeks before.
+NOON = 30 * DAY + 48
+
+
+def cells(page, column):
+    return page.locator(f".districts tbody tr > :nth-child({column})")
+
+
+def statements(past, interval):
+    return {each["district"]: each for each in past.publication(interval)["statements"] if "wh" in each["outcome"]}
+
+
+@pytest.mark.parametrize(("interval", "days"), [(NOON + 7 * DAY, (7, 14, 21)), (2 * DAY + 5, (1, 2))])
+def test_each_district_is_sorted_and_shaded_against_its_usual(page, past, interval, days):
+    def means(interval):
+        return {name: it["outcome"]["wh"] / it["counted"] for name, it in statements(past, interval).items() if name}
+
+    earlier = [means(interval - each * DAY) for each in days]
+    changes = {
+        name: now / median(it[name] for it in earlier if name in it) - 1 for name, now in means(interval).items()
+    }
+    names = sorted(changes, key=changes.get)
+    texts = [re.sub("^.0%", "0%", f"{changes[name]:+.0%}").replace("-", "\N{MINUS SIGN}") for name in names]
+
+    page.goto(f"{past.page}/#interval={interval}&district={names[0]}")
+    expect(page.locator(".district .facts")).to_contain_text(f"Against usual{texts[0]}")
+    page.get_by_role("button", name="Table").click()
+    page.get_by_role("button", name="Change").click()
+    expect(cells(page, 4)).to_have_text([*texts, ""])
+    expect(cells(page, 1)).to_have_text([*names, "District 001"])
+    page.get_by_role("button", name="Against usual").click()
+    for name, change in changes.items():
+        shade = "out-" if change < -0.075 else "plain" if change < 0.075 else "in-"
+        expect(page.get_by_role("option", name=name)).to_have_class(re.compile(f"tile {shade}"))
+
+
+def test_the_first_day_has_no_usual_and_no_earlier_days(page, past):
+    page.goto(f"{past.page}/#interval=5")
+    page.get_by_role("button", name="Table").click()
+    expect(page.locator(".districts")).to_contain_text("There is no earlier day to compare with.")
+    expect(page.locator(".change, .overlays > *")).to_have_count(0)
+
+
+def test_a_chart_has_the_same_time_on_the_day_and_the_week_before(page, past):
+    page.goto(f"{past.page}/#interval={NOON}")
+    expect(page.locator(".system")).to_contain_text("Peak of the chart")
+    chart = page.locator(".system .u-over")
+    chart.hover(position={"x": chart.bounding_box()["width"] * 48.5 / DAY, "y": 20})
+    for name, days in [("Day", 1), ("Week", 7)]:
+        megawatts = statements(past, NOON - days * DAY)[None]["outcome"]["wh"] * 4 / 10**6
+        expect(page.locator(".system .tip")).to_contain_text(f"{name} before: {megawatts:#.3g} MW")
+
+
+def test_a_hosted_page_adds_up_areas_as_python_does_and_names_what_one_lacks(page, past, tmp_path):
+    file, odd = tmp_path / "areas.csv", "<b>North & #1"
+    rows = (f"District 00{number},{substation},{odd}\n" for number, substation in enumerate([odd] * 3 + ["South"], 1))
+    file.write_text("district,substation,region\n" + "".join(rows))
+    subprocess.run([GRIDSUM, "page", "--committee", past.file, "--areas", file, "--out", tmp_path], check=True)
+    region, north, _ = next(Client(past.file).follow(areas=file, after=NOON - 1)).partial_wh
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as host:
+        threading.Thread(target=host.serve_forever, daemon=True).start()
+        page.goto(f"http://127.0.0.1:{host.server_port}/#interval={NOON}")
+        page.get_by_role("button", name="Regions").click()
+        host.shutdown()
+    for wh, below, tiles in [(region, "Substations", 2), (north, "Districts", 3)]:
+        page.locator(".tile.partial", has_text=odd).click()
+        expect(page.locator(".area data")).to_have_attribute("value", str(wh))
+        expect(page.locator(".area")).to_contain_text("Partial. It lacks 2 districts: District 001, District 002.")
+        expect(page.locator("#districts-title")).to_contain_text(f"{below} {tiles}")
+    page.get_by_role("searchbox").fill("004")
+    expect(page.locator("#district-title")).to_contain_text("District 004")
