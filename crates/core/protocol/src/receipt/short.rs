@@ -136,10 +136,8 @@ fn weights(signed: &[Signed]) -> impl Iterator<Item = Scalar> {
     })
 }
 
-/// A point that is not of small order, and whose `y` is below `2^255 - 19`.
 fn decompress(bytes: &[u8; 32]) -> Option<EdwardsPoint> {
-    let is_too_large = bytes[0] >= 0xed && bytes[1..31] == [0xff; 30] && bytes[31] & 0x7f == 0x7f;
-    CompressedEdwardsY(*bytes).decompress().filter(|point| !is_too_large && !point.is_small_order())
+    CompressedEdwardsY(*bytes).decompress_rfc8032().filter(|point| !point.is_small_order())
 }
 
 impl BorshSerialize for ShortReceipt {
