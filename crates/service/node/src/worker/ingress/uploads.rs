@@ -1,15 +1,15 @@
 //! Takes a gateway's upload. It goes to its interval's round, or is answered from the stored list, or is sent back with
 //! a notice.
 
-use super::waiting::TicketedArrival;
-use super::{AdmissionQueue, AnswerSender, Ingress, Reply, Route, ShownTicket, Stamp, Submission};
+use super::{
+    AdmissionQueue, AnswerSender, Incoming, Ingress, Reply, Route, ShownTicket, Source, Stamp, Submission,
+    TicketedArrival,
+};
 use crate::Runtime;
 use crate::background::BackgroundWork;
-use bytes::Bytes;
-use gridsum_aggregator::{Arrival, Asker, Seat};
+use gridsum_aggregator::{Asker, Seat};
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice};
 use gridsum_protocol::datagram::Subject;
-use gridsum_protocol::lane::Entry;
 use gridsum_protocol::manifest::{Item, Manifest, Objections};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::Ticket;
@@ -75,33 +75,18 @@ impl<E: Runtime> Ingress<E> {
     /// Puts each report that has a good ticket in the round's queue, and answers the rest at once.
     fn admit(&self, admission: &AdmissionQueue, arrived: &Stamp, upload: Upload, answers: AnswerSender) {
         let Upload { interval, late, reports, tickets } = upload;
-        let (request, on_time) = (admission.next_request(), arrived.time() <= admission.cutoff);
+        let (request, arrived_ms) = (admission.next_request(), arrived.time());
         // What was read by the cutoff is on time, whatever its sender's clock says. Of what may only have lain in the
         // socket since then, its sender knows more than this worker does.
         let late = late && arrived.read_ms() > admission.cutoff;
         let arrival = |report: Option<Report>, ticket, position| {
             let report = report.ok_or(Notice::Malformed)?;
-            let entry = Entry { slot: admission.seat.screen(interval, report.header())?, id: report.id() };
-            let key = ShownTicket::uploaded(ticket)
-                .check(&admission.seat, entry.slot, &entry.id)
+            let ticketed = TicketedArrival { arrived_ms, ticket: ShownTicket::uploaded(ticket) };
+            let (checked, _) = admission
+                .check(Incoming::report(interval, &report, ticketed))
                 .inspect_err(|notice| self.keep_uploaded(*notice, &report, ticket, (arrived, late)))?;
-            let entry = Entry { slot: admission.place(entry.slot, Some(&report), key), ..entry };
-            // An upload that is `late` only asks for verdicts, and stores no report. Anyone who has seen a
-            // ticket can send one, so it must not count as the meter's first report on time.
-            let is_first = admission.is_first(entry.slot, on_time && !late);
-            if !is_first && !admission.has_room_for_repeat() {
-                return Err(Notice::Busy);
-            }
-            // The bytes are copied, since a slice of the upload would keep all of it in memory.
-            let report = (!late).then(|| Bytes::copy_from_slice(report.bytes()));
-            Ok(Arrival {
-                asker: Asker::new(request, position),
-                entry,
-                report,
-                on_time,
-                waits: true,
-                relaying: None,
-            })
+            let asker = Asker::new(request, position);
+            admission.admit(checked, Source::Upload { is_late: late }, Some(asker)).ok_or(Notice::Busy)
         };
         let (mut arrivals, mut at_once) = (Vec::with_capacity(reports.len()), Vec::new());
         for ((report, ticket), position) in reports.into_iter().zip(tickets).zip(0..=u16::MAX) {
@@ -124,8 +109,8 @@ impl<E: Runtime> Ingress<E> {
         (arrived, late): (&Stamp, bool),
     ) {
         let arrived_ms = if late { arrived.read_ms() } else { arrived.time() };
-        let ticket = ShownTicket::uploaded(ticket);
-        self.keep_if_busy(notice, Some(report), TicketedArrival { arrived_ms, ticket });
+        let ticketed = TicketedArrival { arrived_ms, ticket: ShownTicket::uploaded(ticket) };
+        self.keep_if_busy(notice, Incoming::report(report.header().interval, report, ticketed));
     }
 
     /// Reduces an upload to the questions for the list, so that its memory is free while it waits. A report that cannot

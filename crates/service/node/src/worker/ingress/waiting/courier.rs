@@ -7,14 +7,12 @@ use super::{
 };
 use crate::store::{IntervalStore, StoreError};
 use crate::worker::clock::MonotonicMs;
-use crate::worker::ingress::admission::UNANSWERED;
-use crate::worker::ingress::{AdmissionQueue, Submission, Watermark};
+use crate::worker::ingress::{AdmissionQueue, Incoming, Source, Submission, Watermark};
 use crate::worker::{Membership, Rounds, Services};
 use crate::{Runtime, room};
-use gridsum_aggregator::{Arrival, Asker};
+use gridsum_aggregator::Arrival;
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Notice;
-use gridsum_protocol::lane::Entry;
 use gridsum_protocol::report::Report;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -356,16 +354,7 @@ fn arrival(
     report: &Report,
     ticketed: &TicketedArrival,
 ) -> Option<Arrival> {
-    let is_on_time = report.header().interval == interval && ticketed.arrived_ms <= admission.cutoff;
-    if !is_on_time || !has_pads(&admission.seat, report) {
-        return None;
-    }
-    Some(Arrival {
-        asker: Asker::new(UNANSWERED, 0),
-        entry: Entry { slot: ticketed.check(&admission.seat, report).ok()?, id: report.id() },
-        report: Some(report.bytes().clone()),
-        on_time: true,
-        waits: false,
-        relaying: None,
-    })
+    let incoming =
+        has_pads(&admission.seat, report).then(|| Incoming::report(interval, report, *ticketed))?;
+    admission.admit(admission.check(incoming).ok()?.0, Source::Waiting, None)
 }

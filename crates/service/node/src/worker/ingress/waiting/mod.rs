@@ -15,7 +15,7 @@ mod spill;
 pub(in crate::worker) use courier::Courier;
 
 use super::rate_limit::RateLimit;
-use super::{AdmissionQueue, ShownTicket};
+use super::{AdmissionQueue, Incoming, ShownTicket, TicketedArrival};
 use crate::Runtime;
 use crate::worker::{Membership, Services};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,7 +24,7 @@ use gridsum_aggregator::Seat;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::lane::{Scope, Slot};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::{Interval, MeterId, UnixMs};
+use gridsum_protocol::{Interval, MeterId};
 use guesses::Guesses;
 use parking_lot::Mutex;
 use std::cell::Cell;
@@ -84,13 +84,6 @@ struct WaitingInterval {
 struct WaitingReport {
     ticketed: TicketedArrival,
     bytes: Vec<u8>,
-}
-
-/// When and with what ticket a report came.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct TicketedArrival {
-    pub arrived_ms: UnixMs,
-    pub ticket: ShownTicket,
 }
 
 impl Waiting {
@@ -198,8 +191,9 @@ impl WaitingReport {
 
 impl TicketedArrival {
     fn check(&self, seat: &Seat, report: &Report) -> Result<Slot, Notice> {
-        let slot = seat.screen(report.header().interval, report.header())?;
-        self.ticket.check(seat, slot, &report.id()).map(|key| seat.place(slot, Some(report), key))
+        let incoming = Incoming::report(report.header().interval, report, *self);
+        let slot = incoming.screen(seat)?;
+        incoming.key(seat, slot).map(|key| seat.place(slot, Some(report), key))
     }
 }
 

@@ -1,0 +1,137 @@
+//! The one way into a round. Whatever brought a report or a question, it becomes an [`Arrival`] here.
+//!
+//! There are two steps, so that a caller can apply its own limits between them. [`AdmissionQueue::check`] is the same for
+//! all: the roster, the ticket and the cutoff. [`AdmissionQueue::admit`] has the rules that differ by [`Source`]. Neither
+//! waits, so any thread may take them.
+
+use super::admission::{Novelty, UNANSWERED};
+use super::{AdmissionQueue, ShownTicket};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use gridsum_aggregator::{Arrival, Asker, Relaying, Seat};
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::datagram::Subject;
+use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::report::Report;
+use gridsum_protocol::ticket::TicketKey;
+use gridsum_protocol::{Interval, Operator, UnixMs};
+
+/// A report, or a question about one, as it came.
+#[derive(Clone, Copy)]
+pub(super) struct Incoming<'a> {
+    /// The interval is the one that the sender names, which the report's own may not be.
+    pub subject: Subject,
+    pub report: Option<&'a Report>,
+    pub ticketed: TicketedArrival,
+}
+
+/// When and with what ticket something came. Its encoding is part of the data folder's format.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct TicketedArrival {
+    pub arrived_ms: UnixMs,
+    pub ticket: ShownTicket,
+}
+
+/// What has a good ticket, and a slot in the round.
+#[derive(Clone, Copy)]
+pub(super) struct Checked<'a> {
+    pub entry: Entry,
+    pub report: Option<&'a Report>,
+    pub on_time: bool,
+}
+
+/// How something came.
+#[derive(Clone, Copy)]
+pub(super) enum Source {
+    /// From its meter, which wants this worker's own verdict.
+    Datagram(Novelty),
+    /// The same, after it has waited because it was over a rate limit.
+    Overflow,
+    /// From its meter, for this worker to relay.
+    Envelope,
+    /// From a gateway. One that knows that it is late only asks for verdicts.
+    Upload { is_late: bool },
+    /// From this operator's relay.
+    Forward(Operator),
+    /// By any of those ways, before the round was open.
+    Waiting,
+}
+
+impl<'a> Incoming<'a> {
+    pub fn report(interval: Interval, report: &'a Report, ticketed: TicketedArrival) -> Self {
+        Self { subject: Subject { interval, ..report.into() }, report: Some(report), ticketed }
+    }
+
+    /// Finds the meter in a roster, and checks that the report's header fits its row.
+    pub fn screen(&self, seat: &Seat) -> Result<Slot, Notice> {
+        match self.report {
+            Some(report) => seat.screen(self.subject.interval, report.header()),
+            None => seat.find(self.subject.meter),
+        }
+    }
+
+    /// Checks the ticket, and returns the key that it was made with.
+    pub fn key(&self, seat: &Seat, slot: Slot) -> Result<TicketKey, Notice> {
+        self.ticketed.ticket.check(seat, slot, &self.subject.id)
+    }
+}
+
+impl AdmissionQueue {
+    /// Checks what has come under the round's terms, and returns it with its ticket's key.
+    pub(super) fn check<'a>(&self, incoming: Incoming<'a>) -> Result<(Checked<'a>, TicketKey), Notice> {
+        let (Incoming { subject, report, ticketed }, slot) = (incoming, incoming.screen(&self.seat)?);
+        let key = match ticketed.ticket {
+            ShownTicket::Forwarded(relay, _) if self.relayed.has_guessed(slot, relay) => {
+                Err(Notice::BadTicket)
+            }
+            ShownTicket::Forwarded(relay, _) => {
+                // After this, `Busy` means that it is wrong for the meter's row, and cannot yet be checked for the former one.
+                self.seat.keyring.get(slot).ok_or(Notice::Busy)?;
+                incoming.key(&self.seat, slot).inspect_err(|_| self.relayed.note_guess(slot, relay))
+            }
+            _ => incoming.key(&self.seat, slot),
+        }?;
+        let entry = Entry { slot: self.place(slot, report, key), id: subject.id };
+        Ok((Checked { entry, report, on_time: ticketed.arrived_ms <= self.cutoff }, key))
+    }
+
+    /// Makes the arrival, which the caller must submit. Its answer goes to `asker`, if there is one.
+    ///
+    /// What the roster bounds is always admitted. Anything else is a repeat, and gives `None` if there is no room for it,
+    /// or the round has no use for it.
+    pub(super) fn admit(&self, checked: Checked, source: Source, asker: Option<Asker>) -> Option<Arrival> {
+        let Checked { entry: entry @ Entry { slot, .. }, report, on_time } = checked;
+        let (is_asked, asker) = (asker.is_some(), asker.unwrap_or(Asker::new(UNANSWERED, 0)));
+        let report = report.map(|report| report.bytes().clone());
+        let mut it = Arrival { asker, entry, report, on_time, waits: false, relaying: None };
+        let is_admitted = match source {
+            Source::Datagram(novelty) => {
+                it.waits = novelty == Novelty::First;
+                it.waits || self.has_room_for_repeat()
+            }
+            Source::Overflow => self.has_room_for_overflow(),
+            Source::Envelope => {
+                it.relaying = Some(Relaying::Begun);
+                it.report.is_some() && self.is_first(slot, on_time)
+            }
+            Source::Upload { is_late } => {
+                // Anyone who has seen a ticket can send a late upload, so it must not count as the first report on time.
+                let is_admitted = self.is_first(slot, on_time && !is_late) || self.has_room_for_repeat();
+                // The bytes are copied, since a slice of the upload would keep all of it in memory.
+                it.report =
+                    it.report.filter(|_| is_admitted && !is_late).map(|it| Bytes::copy_from_slice(&it));
+                it.waits = true;
+                is_admitted
+            }
+            Source::Forward(relay) => {
+                let is_news = it.report.is_some() && self.relayed.note_forwarded(slot);
+                it.report = it.report.filter(|_| self.is_first(slot, on_time));
+                it.relaying = (is_news && it.report.is_none()).then_some(Relaying::Overtaken);
+                it.waits = is_asked && self.relayed.note_question(slot, relay);
+                is_news || it.report.is_some() || it.waits || (self.has_room_for_repeat() && is_asked)
+            }
+            Source::Waiting => on_time,
+        };
+        is_admitted.then_some(it)
+    }
+}
