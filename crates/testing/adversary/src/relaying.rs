@@ -4,8 +4,8 @@
 //! So it treats its groups in each of the ways below in turn.
 
 use crate::plot::Plot;
+use gridsum_aggregator::relay::message::{Forward, ForwardedGroup, RelayMessage};
 use gridsum_node::net::Envelope;
-use gridsum_node::net::relay::{Forward, ForwardedGroup, RelayMessage};
 use gridsum_protocol::Operator;
 
 /// How long after the cutoff the reports that were held back are sent.

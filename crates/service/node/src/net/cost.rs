@@ -2,11 +2,11 @@
 //!
 //! This is the processor's time only. `replies` counts the bytes that a message makes its receiver send.
 
-use super::relay::RelayMessage;
 use super::{AmendmentMessage, ArchiveMessage, EngineChannel, Envelope};
 use gridsum_aggregator::message::{
     BACKFILL_ENTRIES_MAX, BACKFILL_RUNS_MAX, Message, RUN_BATCHES_MAX, RUN_BYTES_MAX,
 };
+use gridsum_aggregator::relay::message::RelayMessage;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Entry, Slot};
 
 impl Envelope {

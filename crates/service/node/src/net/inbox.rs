@@ -178,7 +178,7 @@ mod tests {
             Envelope::Engine(1, EngineChannel::Votes, Bytes::new()),
             Envelope::Archive(ArchiveMessage::WantTotals { interval: 1, piece: 0 }),
             Envelope::Amendment(AmendmentMessage::Want(Hash::default())),
-            Envelope::Relay(crate::net::relay::RelayMessage::Received(1)),
+            Envelope::Relay(gridsum_aggregator::relay::message::RelayMessage::Received(1)),
         ];
         let topics = envelopes.map(|envelope| Topic::of(&envelope.encode()));
         assert_eq!(

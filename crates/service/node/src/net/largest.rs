@@ -4,12 +4,14 @@
 //! good. No kind can be left out here. Each `match` is exhaustive, so a new kind does not compile without its largest
 //! case. And the kinds to try are found by asking the decoder, so no list of them can fall behind.
 
-use super::relay::{FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, SIGNATURES_MAX};
 use super::*;
 use crate::worker::CalendarMessage;
 use gridsum_aggregator::message::{
     DISOWNED_METERS_MAX, DisownedPiece, FETCH_REPORTS_MAX, Order, RUN_BATCHES_MAX, RUN_BYTES_MAX, Status,
     WANT_IDS_MAX, run,
+};
+use gridsum_aggregator::relay::message::{
+    FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, SIGNATURES_MAX,
 };
 use gridsum_crypto::Point;
 use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Change, Place, RosterChange, Warrant};

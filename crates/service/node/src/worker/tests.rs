@@ -6,7 +6,6 @@ mod disk;
 mod waiting;
 
 use super::{MembershipWriter, Parts, Worker, WorkerIdentity, neighbours};
-use crate::net::relay::{Forward, ForwardedGroup, GroupSignature, RelayMessage};
 use crate::net::{
     AmendmentMessage, ArchiveMessage, DropReason, EngineChannel, Envelope, Inbox, PEER_PROTOCOL, TotalsPiece,
     Transport, Waiting,
@@ -16,6 +15,7 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Supervisor};
 use gridsum_aggregator::message::{Message, Order};
+use gridsum_aggregator::relay::message::{Forward, ForwardedGroup, GroupSignature, RelayMessage};
 use gridsum_aggregator::{Seat, Tuning};
 use gridsum_meter::MeterSecret;
 use gridsum_protocol::amendment::{RUN_AMENDMENTS_MAX, RosterChange};

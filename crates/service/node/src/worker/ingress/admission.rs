@@ -5,8 +5,8 @@
 //! repeats get only a limited room.
 
 use super::pace::Throughput;
-use super::relay::RelayMarks;
 use crate::worker::clock::MonotonicMs;
+use gridsum_aggregator::relay::RelayMarks;
 use gridsum_aggregator::{Arrival, Phase, Progress, RequestId, Seat};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::Slot;
@@ -37,7 +37,7 @@ pub(crate) type AnswerSender = mpsc::UnboundedSender<Vec<(u16, Answer)>>;
 pub(crate) struct AdmissionQueue {
     pub seat: Arc<Seat>,
     pub cutoff: UnixMs,
-    pub relayed: RelayMarks,
+    pub relayed: Arc<RelayMarks>,
     /// How many of the files of reports that waited for it the round has been given.
     pub files_given: AtomicU16,
     /// For each slot: 0 until a report has come, 1 if only late ones have, and 2 once one has come on time.
@@ -90,7 +90,7 @@ impl AdmissionQueue {
         Self {
             cutoff: seat.committee.schedule().cutoff(interval),
             seat,
-            relayed: RelayMarks::new(meters),
+            relayed: RelayMarks::new(meters).into(),
             files_given: Default::default(),
             reported: (0..meters).map(|_| AtomicU8::default()).collect(),
             polled: (0..meters).map(|_| AtomicU64::default()).collect(),

@@ -6,7 +6,7 @@
 //! only some of a meter's tries.
 
 use super::rate_limit::RateLimit;
-use super::responder::Question;
+use gridsum_aggregator::relay::Question;
 use gridsum_protocol::{Interval, UnixMs};
 use std::collections::{HashSet, VecDeque};
 use std::hash::{BuildHasher, Hash};

@@ -6,11 +6,10 @@
 
 use super::{AdmissionQueue, AnswerSender, Ingress, Lookup};
 use crate::Runtime;
+use gridsum_aggregator::relay::{FOLLOW_UP, Question, follow_up_ms, wait_ms};
+use gridsum_protocol::Interval;
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice, Verdict};
-use gridsum_protocol::coap::Caller;
 use gridsum_protocol::datagram::{GroupVerdict, HOLD_MS, Response, Subject};
-use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Interval, MeterId, ReportId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,17 +17,10 @@ use tokio::sync::mpsc;
 
 /// How often answers are sent. A longer period puts more verdicts under each signature.
 const PERIOD: Duration = Duration::from_millis(20);
-/// How long after its question a verdict may still be sent unasked. By then a NAT has forgotten the meter, or soon
-/// will.
-pub(super) const FOLLOW_UP: Duration = Duration::from_secs(30);
-/// The least time that a meter is told to wait for such a verdict before it polls.
-const FOLLOW_UP_MS_MIN: u16 = 3_000;
 /// How many messages from the intake may wait. That is about a second's worth.
 const QUEUE_MAX: usize = 1024;
 /// Batches of questions about past intervals that may wait for the disk. The rest are told that the worker is busy.
 const LOOKUPS_MAX: usize = 64;
-/// About the time from a report to its ack, when there is no backlog.
-const WAIT_MS_MIN: u64 = 500;
 
 /// Answers what one [`super::DatagramIntake`] takes.
 pub struct Responder<E: Runtime, A> {
@@ -52,18 +44,6 @@ pub(super) struct Questions<A> {
     /// The questions that have no answer yet, by their position in the batch.
     open: BTreeMap<u16, Question<A>>,
     answers: mpsc::UnboundedReceiver<Vec<(u16, Answer)>>,
-}
-
-/// One meter's request for a verdict, with all that is needed to respond to it.
-pub(super) struct Question<A> {
-    pub from: A,
-    pub caller: Caller,
-    pub meter: MeterId,
-    pub id: ReportId,
-    /// The key that authenticates notices to the meter. It is `None` if the ticket could not be checked, and notices
-    /// then go as hints.
-    pub key: Option<TicketKey>,
-    pub counter: u32,
 }
 
 struct Outstanding<A> {
@@ -175,17 +155,6 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
     }
 }
 
-/// How long a meter is told to wait before it polls: the time that the round needs to answer all who wait. So a meter
-/// polls about once, and all polls together come no faster than verdicts could, however long a round is stalled.
-fn wait_ms(notice: Notice, backlog_ms: u64) -> u16 {
-    if notice == Notice::Missing { 0 } else { backlog_ms.max(WAIT_MS_MIN).try_into().unwrap_or(u16::MAX) }
-}
-
-/// How long a meter is told to wait for an answer that will follow unasked. Its poll should come well after that answer.
-pub(super) fn follow_up_ms(backlog_ms: u64) -> u16 {
-    wait_ms(Notice::Pending, backlog_ms).saturating_mul(2).saturating_add(FOLLOW_UP_MS_MIN)
-}
-
 impl<A> Questions<A> {
     pub fn new(
         interval: Interval,
@@ -214,43 +183,6 @@ impl<A> Questions<A> {
                     give(question, answer);
                 }
             }
-        }
-    }
-}
-
-impl<A: Copy> Question<A> {
-    /// The datagram of a response that ends the exchange, and its address.
-    pub fn respond(&self, response: Response) -> Option<(A, Vec<u8>)> {
-        Some((self.from, self.caller.respond(&response)?))
-    }
-
-    /// A notice that ends the exchange, so that the meter must ask again.
-    pub fn notice(&self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
-        self.respond(self.notice_response(notice, wait_ms))
-    }
-
-    /// A notice that leaves the exchange open, so that the verdict can follow unasked.
-    pub fn notice_for_now(&mut self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
-        Some((self.from, self.caller.respond_for_now(&self.notice_response(notice, wait_ms))?))
-    }
-
-    /// What to send when the question is dropped without an answer: a last notice, if the meter is still owed a
-    /// response.
-    pub fn give_up(&self, backlog_ms: u64) -> Option<(A, Vec<u8>)> {
-        if !self.caller.is_owed_response() {
-            return None;
-        }
-        self.notice(Notice::Pending, wait_ms(Notice::Pending, backlog_ms))
-    }
-
-    fn notice_response(&self, notice: Notice, wait_ms: u16) -> Response {
-        match self.key {
-            Some(key) => Response::Notice {
-                notice,
-                wait_ms,
-                tag: key.notice_tag(&self.id, self.counter, notice, wait_ms),
-            },
-            None => Response::Hint { notice, wait_ms },
         }
     }
 }

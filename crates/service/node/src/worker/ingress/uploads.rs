@@ -29,7 +29,8 @@ impl<E: Runtime> Ingress<E> {
         let group = |reports: &[Option<Report>]| {
             Group::new(upload.interval, &Vec::from_iter(reports.iter().map(leaf)))
         };
-        let (answers, reply) = self.reply(upload.interval, upload.reports.chunks(GROUP_REPORTS).map(group));
+        let (answers, reply) =
+            Reply::new(self, upload.interval, upload.reports.chunks(GROUP_REPORTS).map(group));
         match self.route(upload.interval) {
             Ok(Route::Round(admission)) => self.admit(&admission, &arrived, upload, answers),
             Ok(Route::List) => {

@@ -1,13 +1,13 @@
 //! Reports that come on time, while a worker has no round for them.
 
 use super::{NoLinks, start_on, unsigned_totals};
-use crate::net::relay::{Forward, Forwarded, ForwardedGroup, RelayMessage};
 use crate::net::{ArchiveMessage, Envelope, Inbox};
 use crate::worker::{DatagramIntake, MembershipWriter, Parts, Relay, Worker, WorkerIdentity};
 use crate::{DiskGauge, FaultHook, NoFaults, Unmeasured};
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Blob, Clock, Handle, Runner as _, Storage, Supervisor};
 use gridsum_aggregator::message::Message;
+use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, RelayMessage};
 use gridsum_aggregator::{Phase, Seat};
 use gridsum_crypto::Point;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};

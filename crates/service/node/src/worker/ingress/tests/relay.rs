@@ -2,7 +2,7 @@
 
 use super::{OPEN, PAST, Rig, play};
 use crate::net::Envelope;
-use crate::net::relay::{Forward, Forwarded, ForwardedGroup, RelayMessage};
+use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, RelayMessage};
 use gridsum_aggregator::{Phase, Progress, Relaying};
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};

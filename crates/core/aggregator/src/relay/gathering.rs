@@ -25,7 +25,7 @@ pub(super) struct Gathering<A> {
 
 /// Requests with the same key will have their verdicts at about the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(in crate::worker::ingress) struct GroupingKey {
+pub struct GroupingKey {
     /// Whether the report is new to this worker. One that is not was sent earlier, and so is further on in every
     /// operator's queue.
     pub is_new: bool,

@@ -1,6 +1,6 @@
 //! What a worker remembers of each meter in one interval, so that neither meters nor relays can make work without end.
 
-use crate::worker::ingress::responder::FOLLOW_UP;
+use super::FOLLOW_UP;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Operator, UnixMs};
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,7 +20,8 @@ const CERTIFIED: u32 = 1 << 15;
 /// Shifted by an operator's number, the bit which says that its relay has shown a wrong short ticket for the meter.
 const GUESSED: u32 = 1 << 16;
 
-pub(crate) struct RelayMarks {
+/// The threads that read the network share it.
+pub struct RelayMarks {
     /// For each slot, a bit mask. Bit `i` says that operator `i`'s relay has asked about the meter. [`FORWARDED`],
     /// [`CERTIFIED`] and [`GUESSED`] are the other bits.
     marks: Vec<AtomicU32>,
@@ -30,6 +31,7 @@ pub(crate) struct RelayMarks {
 }
 
 impl RelayMarks {
+    /// For a round with this many slots.
     pub fn new(meters: usize) -> Self {
         Self {
             marks: (0..meters).map(|_| AtomicU32::default()).collect(),
@@ -66,6 +68,7 @@ impl RelayMarks {
         self.marks[slot as usize].fetch_or(FORWARDED, Relaxed) & FORWARDED == 0
     }
 
+    /// Whether any peer has.
     pub fn was_forwarded(&self, slot: Slot) -> bool {
         self.marks[slot as usize].load(Relaxed) & FORWARDED != 0
     }
@@ -76,14 +79,17 @@ impl RelayMarks {
         self.marks[slot as usize].fetch_or(GUESSED << relay.0, Relaxed);
     }
 
+    /// Whether that relay's short tickets for the meter are to be ignored.
     pub fn has_guessed(&self, slot: Slot, relay: Operator) -> bool {
         self.marks[slot as usize].load(Relaxed) & GUESSED << relay.0 != 0
     }
 
+    /// Notes that a report of the meter is certified.
     pub fn note_certified(&self, slot: Slot) {
         self.marks[slot as usize].fetch_or(CERTIFIED, Relaxed);
     }
 
+    /// Whether one is.
     pub fn is_certified(&self, slot: Slot) -> bool {
         self.marks[slot as usize].load(Relaxed) & CERTIFIED != 0
     }

@@ -1,9 +1,8 @@
 //! A group of meters that a relay forwards together. It collects the operators' verdicts, and makes each
 //! meter's receipt.
 
-use super::{RelayMarks, RelayRequest};
-use crate::net::relay::{Forwarded, ForwardedGroup, GroupSignature};
-use crate::worker::ingress::responder::{Question, follow_up_ms};
+use super::message::{Forwarded, ForwardedGroup, GroupSignature};
+use super::{Question, RelayMarks, RelayRequest, follow_up_ms};
 use bytes::Bytes;
 use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Group, Notice, Verdict};
@@ -24,7 +23,8 @@ pub(super) struct RelayedGroup<A> {
     pub unreceived: OperatorSet,
     /// Whether the cutoff has passed and the group is so old that it is no longer forwarded.
     pub is_stale: bool,
-    relay: Operator,
+    /// This worker's operator in that committee.
+    pub relay: Operator,
     members: Vec<GroupMember<A>>,
     tree: merkle::Tree,
     /// Each signed verdict, with a bit mask of the members for which it counts. Only an operator's first verdict on a

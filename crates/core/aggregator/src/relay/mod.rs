@@ -1,0 +1,300 @@
+//! Relaying: a meter sends its report to one operator, which passes it on to the rest and brings back the receipt.
+//!
+//! The socket's reader has already admitted the report. So everything here can be lost without losing a reading, since
+//! peers fetch any report that they were not sent.
+//!
+//! Like a round, it touches no socket, thread or clock. It has two sides. The [`Relay`] sorts meters' requests into groups
+//! (`gathering`), and sends each `group` to every operator, which signs it as a whole. A *forward* is one [`message`] with
+//! several groups, and a `window` limits the forwards in flight to each peer. [`OpenForwards`] is the side that answers,
+//! and a relay asks its own worker through that too. [`RelayMarks`] bound the work that one meter or one relay can cause.
+
+mod answering;
+mod framer;
+mod gathering;
+mod group;
+mod marks;
+pub mod message;
+mod question;
+#[cfg(test)]
+mod tests;
+mod window;
+
+pub use answering::{Answers, OpenForward, OpenForwards};
+pub use framer::{Framer, UnsignedFrame};
+pub use gathering::GroupingKey;
+pub use marks::RelayMarks;
+pub use question::{FOLLOW_UP, Question, follow_up_ms, wait_ms};
+
+use bytes::Bytes;
+use gathering::{GATHER_MS, Gathering};
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::datagram::{HOLD_MS, relay_group_reports};
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::lane::Slot;
+use gridsum_protocol::ticket::{ShortTicket, ShortTickets};
+use gridsum_protocol::{Interval, Operator, Slice, UnixMs};
+use group::RelayedGroup;
+use message::{FORWARD_GROUPS_MAX, Forward, GroupSignature};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use window::Window;
+
+/// How often forwards, verdicts and receipts go out.
+pub const PERIOD_MS: u64 = 20;
+/// How often the groups are checked for expiry.
+const SWEEP_MS: u64 = 500;
+/// After the cutoff, a group that is older than this is no longer forwarded. A peer that has been away needs its time
+/// to catch up with the totals, and would otherwise get half a minute of the whole fleet's questions. Those meters will
+/// ask again.
+const STALE_MS: u64 = 5_000;
+/// A forward stops growing at this size, so that a vote behind it in a slow stream does not wait long.
+const FORWARD_BYTES: usize = 40 << 10;
+/// The most forwards that one peer is sent in a period. A link drops messages beyond 4,000 a second.
+const FORWARDS_PER_PERIOD_MAX: usize = 16;
+/// Beyond this many open requests, some 200 MB, the oldest are given up early. Their meters have gone on to other
+/// relays, whereas the newest must get their notices, or they would ask again all the sooner. Their reports are still
+/// forwarded, since the roster bounds those.
+const REQUESTS_MAX: usize = 1 << 20;
+
+/// What a relay reads of its worker. None of it waits.
+pub trait Host {
+    /// The committee that is in charge of an interval.
+    fn committee(&self, interval: Interval) -> Arc<Committee>;
+    /// The marks of an interval, if its round is open.
+    fn marks(&self, interval: Interval) -> Option<Arc<RelayMarks>>;
+    /// About how long that round will take to answer all who wait.
+    fn backlog_ms(&self, interval: Interval) -> u64;
+}
+
+/// A worker's relay, for all intervals. `A` is a meter's address, and each `now_ms` is of a monotonic clock.
+///
+/// Once in every [`PERIOD_MS`], unless it is idle, its owner hands it what has come, calls [`Self::forward`], hands it its
+/// own worker's answers, and calls [`Self::respond`].
+pub struct Relay<A> {
+    link_key: PublicKey,
+    slice: Slice,
+    gathering: Gathering<A>,
+    /// By serial number, and so in order of age.
+    groups: BTreeMap<u64, RelayedGroup<A>>,
+    next_serial: u64,
+    /// The serial number of the first group whose meters have not yet been sent a notice.
+    next_notice: u64,
+    /// How many requests are being gathered or are in a group.
+    requests: usize,
+    windows: BTreeMap<PublicKey, Window>,
+    responses: Vec<(A, Vec<u8>)>,
+    forwarded_ms: u64,
+    responded_ms: u64,
+}
+
+/// One meter's request, whose credential has been checked.
+pub struct RelayRequest<A> {
+    /// The report's interval.
+    pub interval: Interval,
+    /// Which other requests it should share a group with.
+    pub kind: GroupingKey,
+    /// Where the receipt goes.
+    pub question: Question<A>,
+    /// The peers' tickets.
+    pub tickets: ShortTickets,
+    /// The short ticket with which the relay asks its own worker.
+    pub own_ticket: ShortTicket,
+    /// The report and its meter's slot, if this worker is the first to have it.
+    pub report: Option<(Slot, Bytes)>,
+}
+
+/// Whom a forward is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipient {
+    /// The relay's own worker, whose operator has this number in that interval.
+    Own(Operator),
+    /// The worker with this link key.
+    Peer(PublicKey),
+}
+
+/// The operator whose worker for a slice has this link key.
+pub fn counterpart(committee: &Committee, slice: Slice, key: PublicKey) -> Option<Operator> {
+    let has_key =
+        |&operator: &Operator| committee.worker(operator, slice).is_some_and(|it| it.link_key == key);
+    committee.threshold().operators().find(has_key)
+}
+
+impl<A: Copy> Relay<A> {
+    /// The relay of the worker with this link key.
+    pub fn new(link_key: PublicKey, slice: Slice, now_ms: u64) -> Self {
+        Self {
+            link_key,
+            slice,
+            gathering: Gathering::new(),
+            groups: BTreeMap::new(),
+            next_serial: 0,
+            next_notice: 0,
+            requests: 0,
+            windows: BTreeMap::new(),
+            responses: Vec::new(),
+            forwarded_ms: now_ms,
+            responded_ms: now_ms,
+        }
+    }
+
+    /// Takes meters' requests.
+    pub fn take_requests(&mut self, requests: Vec<RelayRequest<A>>) {
+        self.requests += requests.len();
+        requests.into_iter().for_each(|request| self.gathering.add(request));
+    }
+
+    /// Takes a peer's word that it has read the forward with this number.
+    pub fn take_received(&mut self, peer: PublicKey, number: u64, now_ms: u64) {
+        let Some(window) = self.windows.get_mut(&peer) else { return };
+        for serial in window.note_received(number, now_ms) {
+            let Some(group) = self.groups.get_mut(&serial) else { continue };
+            if let Some(operator) = counterpart(&group.committee, self.slice, peer) {
+                group.unreceived.remove(operator);
+            }
+            if group.unreceived.is_empty() {
+                group.drop_reports();
+            }
+        }
+    }
+
+    /// Takes a verdict whose signature has been verified.
+    pub fn take_verdict(&mut self, operator: Operator, signed: &GroupSignature) {
+        if let Some(group) = self.groups.get_mut(&signed.serial) {
+            group.take_verdict(operator, signed, &mut self.responses);
+        }
+    }
+
+    /// Takes the answers of its own worker.
+    pub fn take_own_answers(&mut self, Answers { signatures, forged }: Answers) {
+        for (serial, members) in forged {
+            if let Some(group) = self.groups.get_mut(&serial) {
+                group.refuse_forged(members, &mut self.responses);
+            }
+        }
+        for signed in signatures {
+            if let Some(group) = self.groups.get_mut(&signed.serial) {
+                group.take_verdict(group.relay, &signed, &mut self.responses);
+            }
+        }
+    }
+
+    /// Forms the groups that are due, and returns the forwards to send now.
+    pub fn forward(&mut self, host: &impl Host, now_ms: u64) -> Vec<(Recipient, Forward)> {
+        let passed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.forwarded_ms, now_ms));
+        let mut forwards = Vec::new();
+        let size = |interval| relay_group_reports(host.committee(interval).threshold());
+        for (interval, requests) in self.gathering.take_due(now_ms, size) {
+            forwards.extend(self.form_groups(host.committee(interval), interval, requests, now_ms));
+        }
+        self.windows.values_mut().for_each(|window| window.tick(passed_ms, now_ms));
+        for peer in Vec::from_iter(self.windows.keys().copied()) {
+            let next = std::iter::from_fn(|| self.next_forward(host, peer, now_ms));
+            forwards.extend(next.take(FORWARDS_PER_PERIOD_MAX).map(|it| (Recipient::Peer(peer), it)));
+        }
+        forwards
+    }
+
+    /// Returns the datagrams that are ready for meters. The time of day is only compared with cutoffs.
+    pub fn respond(&mut self, host: &impl Host, now_ms: u64, time_of_day: UnixMs) -> Vec<(A, Vec<u8>)> {
+        self.send_notices(host, now_ms);
+        if std::mem::replace(&mut self.responded_ms, now_ms) / SWEEP_MS != now_ms / SWEEP_MS {
+            self.sweep(now_ms, time_of_day);
+        }
+        std::mem::take(&mut self.responses)
+    }
+
+    /// Whether it has nothing to do until the next request.
+    pub fn is_idle(&self) -> bool {
+        self.requests == 0 && self.windows.is_empty()
+    }
+
+    /// Makes groups, and queues them for each peer. Returns the forwards that ask this worker about them.
+    fn form_groups(
+        &mut self,
+        committee: Arc<Committee>,
+        interval: Interval,
+        requests: Vec<RelayRequest<A>>,
+        now_ms: u64,
+    ) -> Vec<(Recipient, Forward)> {
+        let Some(me) = counterpart(&committee, self.slice, self.link_key) else {
+            self.requests -= requests.len();
+            return Vec::new();
+        };
+        let (mut requests, mut own, first) = (requests.into_iter(), Vec::new(), self.next_serial);
+        while requests.len() > 0 {
+            let members = requests.by_ref().take(relay_group_reports(committee.threshold()));
+            let mut group = RelayedGroup::new(committee.clone(), me, interval, members, now_ms);
+            group.unreceived.remove(me);
+            own.push(group.forward(self.next_serial, me, None));
+            self.groups.insert(self.next_serial, group);
+            self.next_serial += 1;
+        }
+        let peers = committee.threshold().operators().filter(|operator| *operator != me);
+        for peer in peers.filter_map(|operator| committee.worker(operator, self.slice)) {
+            self.windows.entry(peer.link_key).or_default().unsent.extend(first..self.next_serial);
+        }
+        let forward = |groups: &[_]| Forward { number: 0, interval, groups: groups.into() };
+        own.chunks(FORWARD_GROUPS_MAX).map(|groups| (Recipient::Own(me), forward(groups))).collect()
+    }
+
+    /// A peer's next forward, if it is owed a group and its window has room.
+    fn next_forward(&mut self, host: &impl Host, peer: PublicKey, now_ms: u64) -> Option<Forward> {
+        let window = self.windows.get_mut(&peer)?;
+        let is_needless = |serial: &mut u64| self.groups.get(serial).is_none_or(|group| group.is_stale);
+        while window.unsent.pop_front_if(is_needless).is_some() {}
+        let next = self.groups.get(window.unsent.front()?).filter(|_| window.has_room())?;
+        let (to, interval) = (counterpart(&next.committee, self.slice, peer)?, next.interval);
+        let marks = host.marks(interval);
+        let (mut serials, mut groups, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let fits = |serial: &mut u64| self.groups.get(serial).is_none_or(|group| group.interval == interval);
+        while bytes < FORWARD_BYTES
+            && groups.len() < FORWARD_GROUPS_MAX
+            && let Some(serial) = window.unsent.pop_front_if(fits)
+        {
+            let Some(group) = self.groups.get(&serial).map(|it| it.forward(serial, to, marks.as_deref()))
+            else {
+                continue;
+            };
+            bytes += borsh::object_length(&group).unwrap_or(0);
+            serials.push(serial);
+            groups.push(group);
+        }
+        Some(Forward { number: window.send(serials, bytes, now_ms), interval, groups })
+    }
+
+    /// Answers the meters whose receipts are not ready within the time that a request may be held.
+    fn send_notices(&mut self, host: &impl Host, now_ms: u64) {
+        let is_due = |group: &RelayedGroup<A>| {
+            now_ms.saturating_sub(group.since_ms) + GATHER_MS + 2 * PERIOD_MS >= HOLD_MS
+        };
+        for (serial, group) in
+            self.groups.range_mut(self.next_notice..).take_while(|(_, group)| is_due(group))
+        {
+            group.send_notices(host.backlog_ms(group.interval), &mut self.responses);
+            self.next_notice = serial + 1;
+        }
+    }
+
+    /// Gives up on old requests, and removes the groups that are finished.
+    ///
+    /// It also stops forwarding reports once the cutoff has passed. Peers then fetch all that they lack at full speed,
+    /// so they would get each report twice.
+    fn sweep(&mut self, now_ms: u64, time_of_day: UnixMs) {
+        self.groups.retain(|serial, group| {
+            let is_in_the_way = self.requests > REQUESTS_MAX && *serial < self.next_notice;
+            if is_in_the_way || now_ms.saturating_sub(group.since_ms) >= FOLLOW_UP.as_millis() as u64 {
+                group.give_up(&mut self.responses);
+            }
+            if time_of_day > group.committee.schedule().cutoff(group.interval) {
+                group.drop_reports();
+                group.is_stale = now_ms.saturating_sub(group.since_ms) >= STALE_MS;
+            }
+            let is_finished = group.is_finished();
+            self.requests -= if is_finished { group.len() } else { 0 };
+            !is_finished
+        });
+        if self.groups.is_empty() {
+            self.windows.retain(|_, window| !window.is_idle());
+        }
+    }
+}
