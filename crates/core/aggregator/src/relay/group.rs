@@ -138,12 +138,16 @@ impl<A: Copy> RelayedGroup<A> {
                     last = self.verdicts_on(position).copied().collect();
                     joined = JoinedAcks::new(&self.committee, &signed.group(), &last);
                 }
-                responses.extend(match &joined {
+                let response = match &joined {
                     Some(acks) => {
                         question.respond(Response::ShortReceipt(acks.receipt(&self.tree, position as u8)))
                     }
                     None => self.rejection(position, &question),
-                });
+                };
+                if response.is_none() && !self.members[position].votes.voters().contains(self.relay) {
+                    self.members[position].question = Some(question);
+                }
+                responses.extend(response);
             }
         }
     }
@@ -191,14 +195,15 @@ impl<A: Copy> RelayedGroup<A> {
     /// Writes the receipt of a member that is rejected. It also has any acks, which show the meter that it need not ask
     /// those operators again.
     ///
-    /// A poll has room for a quorum of verdicts, and a meter needs no more. An envelope may have room for fewer, so this
-    /// relay's own goes first: the next relay's receipt then adds to this one.
+    /// A poll has room for a quorum of verdicts, and a meter needs no more. An envelope may have room for fewer. Those
+    /// wait for this relay's own and begin with it, so that each relay that the meter asks adds to what it has.
     fn rejection(&self, position: usize, question: &Question<A>) -> Option<(A, Vec<u8>)> {
         let mut verdicts: Vec<_> = self.verdicts_on(position).copied().collect();
         verdicts.sort_by_key(|signed| (signed.operator != self.relay, signed.verdict == Verdict::Saved));
         verdicts.truncate(self.committee.threshold().quorum());
         let subject = Subject { interval: self.interval, meter: question.meter, id: question.id };
-        (1..=verdicts.len()).rev().find_map(|fitting| {
+        let fewest = if verdicts.first()?.operator == self.relay { 1 } else { verdicts.len() };
+        (fewest..=verdicts.len()).rev().find_map(|fitting| {
             let (path, verdicts) = (self.tree.path(position), verdicts[..fitting].to_vec());
             let placement = Placement { position: position as u8, count: self.len() as u8, path, verdicts };
             question.respond(Receipt::new(self.committee.terms().epoch, subject, vec![placement]).into())
