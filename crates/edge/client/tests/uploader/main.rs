@@ -64,7 +64,7 @@ async fn all_operators_get_the_same_upload_and_each_report_a_small_receipt() {
             [(&report(0).report()[..], Default::default())].into_iter()
         )
         .len(),
-        702
+        364
     );
     assert!(
         uploader.traffic().sent > 700 * report(0).report().len() as u64 && uploader.traffic().received > 0

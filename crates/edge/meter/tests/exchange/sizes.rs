@@ -84,5 +84,5 @@ fn a_household_s_link_carries_these_bytes_for_a_reading() {
             .run(&mut world.via_gateway(CLOSE), CLOSE..END, |to, now, it| gateway.serve(to, now, it));
         [direct.bytes, relayed.bytes]
     });
-    assert_eq!(bytes, [[7_098, 1_177], [9_155, 1_839]]);
+    assert_eq!(bytes, [[4_732, 839], [6_236, 1_501]]);
 }

@@ -17,7 +17,8 @@ fn a_prompt_receipt_takes_one_datagram_each_way_and_a_slow_one_a_poll_more() {
         for (start, ack_ms, outcome, counts) in [
             (CLOSE, 300, Verdict::Saved, (1, 0)),
             (CLOSE, 10_000, Verdict::Saved, (1, 1)),
-            (CUTOFF + 1, 300, Verdict::Late, (1, 0)),
+            // A rejection in a full group is longer than the parcel, so it takes a padded poll.
+            (CUTOFF + 1, 300, Verdict::Late, (1, 1)),
         ] {
             let (mut meter, mut gateway) = (world.via_gateway(start), Servers::new(&world, ack_ms));
             let log = Link::GOOD.run(&mut meter, start..END, |to, now, it| gateway.serve(to, now, it));

@@ -95,6 +95,22 @@ fn a_stranger_that_counts_requests_cannot_keep_a_meter_from_every_piece() {
     assert!((0..450).any(|_| is_answered()));
 }
 
+/// These take five verdicts to tell the reason, which no parcel has room for.
+#[test]
+fn a_rejection_that_outgrows_its_parcel_is_announced_and_comes_to_the_poll() {
+    let [late, conflict, invalid] = [Verdict::Late, Verdict::Conflict, Verdict::Invalid].map(Role::Says);
+    let site = Site::new([late, late, conflict, conflict, invalid, Role::Dead, Role::Dead]);
+    let (mut meter, parcel) = (Wire::to(site.address), report(1));
+    for _ in 0..2 {
+        assert_eq!(
+            meter.ask(Request::parcel(&parcel)),
+            Response::Hint { notice: Notice::Pending, wait_ms: 0 }
+        );
+    }
+    assert_eq!(verdict(&site, &parcel, meter.ask(poll(&site, &parcel))), Some(Verdict::Late));
+    assert_eq!(site.deliver(vec![report(2)], drop), [Some(Verdict::Late)]);
+}
+
 #[test]
 fn a_slow_receipt_follows_its_hint_unasked_and_is_kept_for_polls() {
     let site = Site::new([Role::Slow(Duration::from_secs(2)); 7]);
