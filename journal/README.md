@@ -33,6 +33,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The anchor](anchor.md): a second machine that may only say no. [Its service](anchor-service.md): cells, their store, and what an answer proves.
 - [Announced handovers](announced-handovers.md), and rows that overlap, so that a stall loses no reading.
 - [Keeping the roster from one file](roster-sync.md): swaps with a date, and a register that plans.
+- [Silent meters](silent-meters.md), [a node's backup](backups.md) and [an auditor's record](audit-record.md): the daily work around the totals.
 - [Mass disowning](mass-disowning.md): telling a depot from a bad register by its size.
 - [A limit on open rounds](round-limit.md), whatever the notice.
 - [The office's journal](office-journal.md): a receipt that stands for two copies. [Settling by the display](displays.md).

@@ -1,6 +1,6 @@
 # promtool test rules alerts.test.yml
 # Each alert is shown quiet at one moment and firing at a later one.
-rule_files: [alerts.yml, gateway-alerts.yml, office-alerts.yml]
+rule_files: [alerts.yml, audit-alerts.yml, gateway-alerts.yml, office-alerts.yml]
 evaluation_interval: 1m
 
 tests:
@@ -594,3 +594,29 @@ tests:
             exp_annotations:
               summary: "A day after the call, over a tenth of the meters have sent no statement that can be billed."
               runbook: Statements do not come
+
+  - name: the alerts of the daily work are quiet while all is well, and each fires for its fault
+    interval: 1m
+    input_series:
+      - {series: 'up{job="gridsum-audit"}', values: 1x200}
+      - {series: gridsum_audit_reached_timestamp_seconds, values: 0+60x99 6000x100}
+      - {series: gridsum_audit_failed_timestamp_seconds, values: 0x99 6000x100}
+      - {series: gridsum_audit_missed_timestamp_seconds, values: 0x99 6000x100}
+      - {series: gridsum_office_thin_districts, values: 0x60 1x29 0x9 1x100}
+      - {series: gridsum_office_enrolled_meters, values: 1000x200}
+      - {series: gridsum_office_silent_meters, values: 10x99 11x100}
+      - {series: gridsum_office_totals_age_seconds, values: 900x200}
+      - {series: gridsum_office_lists_age_seconds, values: 1800x99 9000x100}
+    promql_expr_test:
+      - expr: &daily count(ALERTS{alertstate="firing", alertname=~"Gridsum(Audit.*|DistrictsThin|MetersSilent|ListsUnread)"})
+        eval_time: 90m
+      - {expr: *daily, eval_time: 170m, exp_samples: [{labels: "{}", value: 6}]}
+
+  - name: a rotation leaves a day for the next backup
+    interval: 5m
+    input_series:
+      - {series: gridsum_backup_outdated, values: 1x300}
+    promql_expr_test:
+      - expr: &backup count(ALERTS{alertstate="firing", alertname="GridsumBackupOutdated"})
+        eval_time: 23h
+      - {expr: *backup, eval_time: 24h5m, exp_samples: [{labels: "{}", value: 1}]}

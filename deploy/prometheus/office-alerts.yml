@@ -42,3 +42,26 @@ groups:
         annotations:
           summary: "A day after the call, over a tenth of the meters have sent no statement that can be billed."
           runbook: Statements do not come
+
+      - alert: GridsumDistrictsThin
+        expr: gridsum_office_thin_districts > 0
+        for: 35m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} district(s) count under 90% of their meters, or have no total."
+          runbook: Districts lack meters
+
+      - alert: GridsumMetersSilent
+        expr: gridsum_office_silent_meters > 0.01 * gridsum_office_enrolled_meters
+        labels: {severity: ticket}
+        annotations:
+          summary: "Over 1% of the meters have not been counted for three days."
+          runbook: Many meters are silent
+
+      - alert: GridsumListsUnread
+        expr: gridsum_office_lists_age_seconds > gridsum_office_totals_age_seconds + 2 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The office does not learn which meters are silent. Nodes keep their lists for two days."
+          runbook: Lists do not come

@@ -38,7 +38,7 @@ start_of() { date -u -d "@$((first_close + $1 - 1))" +%FT%TZ; }
 # RUNTIME_DIRECTORY stands for the folder in memory that systemd gives a service.
 # Reports are kept for longer than the usual eight intervals, which here would leave an auditor only seconds.
 start_operator() {
-    RUNTIME_DIRECTORY=$PWD/run/operator$1 GRIDSUM_NODE_RETENTION__REPORTS=30 GRIDSUM_NODE_THREADS=2 \
+    RUNTIME_DIRECTORY=$PWD/run/operator$1 GRIDSUM_NODE_RETENTION__REPORTS=12 GRIDSUM_NODE_THREADS=2 \
         start "operator$1" gridsum node --config "operator$1/node.toml" --log error,gridsum=info
     start "operator$1-mirror" gridsum mirror --config "operator$1/node.toml"
 }
@@ -77,10 +77,10 @@ for i in {1..4}; do
     start_operator "$i"
 done
 for i in {1..4}; do eventually curl -fsS "$(url "$i")/readyz"; done
-# The task `roster` starts meter 1, whose device it swaps.
+# The task `roster` starts meter 1, whose device it swaps. The last meter soon falls silent.
 for m in $(seq 2 $METERS); do start_meter "meter$m"; done
 for m in $(seq 2 $METERS); do eventually is_reading "meter$m"; done
 first=$(($(now) + 3))
 first=$((first < 0 ? 0 : first))
-for m in $(seq 2 $METERS); do registers "$first" $((first + 600)) >"meter$m/registers"; done
+for m in $(seq 2 $METERS); do registers "$first" $((first + (m < METERS ? 600 : 3))) >"meter$m/registers"; done
 gridsum totals --interval "$first" --wait 60

@@ -35,7 +35,7 @@ gridsum totals --interval $((visit + 2)) --wait 60
 cat logs/sync.log
 for ((k = visit - NOTICE; k <= visit + 2; k++)); do
     total=$(gridsum totals --interval "$k" --wait 60 --district Harbour --json)
-    [[ $total == *"\"net_wh\":$((7 * (METERS - (k == visit)))),"* ]] || fail "with the visit in interval $visit: $total"
+    [[ $total == *"\"net_wh\":$((7 * (METERS - 1 - (k == visit)))),"* ]] || fail "with the visit in interval $visit: $total"
 done
 
 say "Yesterday's file would bring the old key back, and one that was cut short would remove meters. Both are refused"

@@ -4,6 +4,7 @@
 
 mod allocator;
 mod amending;
+mod auditor;
 mod commands;
 mod duration;
 mod exposure;

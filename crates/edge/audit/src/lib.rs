@@ -3,7 +3,7 @@
 //! An [`Audit`] is handed the data and does no I/O. It checks the statements against the roster and the rules,
 //! the lists against the statements, and each listed report against the lists, and it ends in a [`Conclusion`]
 //! that names every [`Finding`]. It holds one slice at a time. The data comes from the operators ([`online`]) or from a file ([`bundle`]).
-//! What only the lists of many intervals show is in [`flapping`].
+//! What only the lists of many intervals show is in [`flapping`], and what an auditor keeps of each in a [`record`].
 //!
 //! # Example
 //!
@@ -47,6 +47,7 @@ mod finding;
 pub mod flapping;
 mod list;
 pub mod online;
+pub mod record;
 mod statements;
 mod sums;
 mod turns;

@@ -26,6 +26,7 @@ const OUTGOING: &str = "outgoing.toml";
 /// - `anchor.toml` and `anchor.key`, the operator's anchor and the key that it shares with it;
 /// - `calendar.toml`, the standing file that the operator has approved;
 /// - `calendars/`, every billing calendar that its node has signed;
+/// - `backup.recipient` and `backed-up`, what backups are sealed to, and which secrets the last one has;
 /// - any of these names followed by `.RANDOM.draft`, after a crash.
 #[derive(Clone, Debug)]
 pub struct KeyFolder {
@@ -262,6 +263,28 @@ impl KeyFolder {
     /// The folder in which the node notes each calendar before it signs it.
     pub fn signed_calendars(&self) -> PathBuf {
         self.folder().join("calendars")
+    }
+
+    /// The file in which `gridsum backup` notes [`Self::secrets_held`].
+    pub fn backup_note(&self) -> PathBuf {
+        self.folder().join("backed-up")
+    }
+
+    /// Text that changes whenever an epoch's secrets come or are erased. It shows nothing of them.
+    pub fn secrets_held(&self) -> String {
+        let line = |path: PathBuf| {
+            Some(format!("{} {}\n", path.file_name()?.display(), path.metadata().ok()?.len()))
+        };
+        let files = self.list("key").map(|(_, path)| path).chain([self.key_file.clone()]);
+        let mut lines =
+            Vec::from_iter(files.filter_map(line).filter(|line| !line.contains("-rotation.key ")));
+        lines.sort();
+        lines.concat()
+    }
+
+    /// Whether the last backup has just the secrets that are here now.
+    pub fn is_backed_up(&self) -> bool {
+        std::fs::read_to_string(self.backup_note()).is_ok_and(|noted| noted == self.secrets_held())
     }
 
     /// Erases the secrets of a committee whose time is over, of earlier ones, and of ceremonies for those

@@ -76,6 +76,22 @@ async fn survey(intake: &Intake) -> anyhow::Result<Vec<(&'static str, &'static s
             seconds_since(covered_until),
         ),
     ];
+    let ([enrolled, counted, thin], listed) = (store.coverage().await?, store.newest_list().await?);
+    gauges.extend([
+        ("enrolled_meters", "The meters of the newest totals.", enrolled),
+        ("counted_meters", "Those of them that were counted.", counted),
+        ("thin_districts", "Districts of 50 meters or more that count under 90%, or have no total.", thin),
+        (
+            "silent_meters",
+            "Meters that have not been counted for three days.",
+            store.count_silent(3 * 86_400).await?,
+        ),
+        (
+            "lists_age_seconds",
+            "Since the end of the last interval whose list was read.",
+            seconds_since(listed.map_or(0, |(newest, _)| newest + 1)),
+        ),
+    ]);
     if let Some(period) = periods.iter().rev().find(|period| intake.is_called(period, now)) {
         let progress = store.progress_of(period).await?;
         gauges.extend([

@@ -1,7 +1,7 @@
 //! The utility's side of billing. `docs/office.md` describes it for those who run it.
 //!
 //! A running office does two things, which share only the [`Store`]. It [`follow`]s the committee, for verified totals,
-//! calendars and meters' keys. And it [`serve`]s meters: it calls for their statements, and signs for each once it is on
+//! lists, calendars and meters' keys. And it [`serve`]s meters: it calls for their statements, and signs for each once it is on
 //! disk twice: in the database, and in a journal from which a restored database catches up.
 //!
 //! Everything else is computed from the store on demand, by any process: a [`Settlement`] gives one period's invoices,
@@ -13,6 +13,7 @@ mod days;
 mod displays;
 mod follow;
 mod intake;
+mod lists;
 mod moves;
 mod rows;
 mod serve;

@@ -70,7 +70,7 @@ fn the_example_does_a_days_work_on_a_running_committee() {
     example.env("PORTS", numbers.join(" ")).env(gridsum_lab::mirror::OFF_VARIABLE, "1");
     let memory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     example.env("FOLDER", memory.path().join("day"));
-    assert!(support::expect(0, &mut example).contains("Done: roster"));
+    assert!(support::expect(0, &mut example).contains("Done: roster silent audit backup"));
 }
 
 /// A script in `examples/`, which finds the programs by way of `folder`.

@@ -40,12 +40,17 @@ pub struct Args {
     evidence: Option<PathBuf>,
     #[command(flatten)]
     flapping: flapping::Options,
+    #[command(flatten)]
+    auditor: crate::auditor::Options,
     /// Print the conclusion as JSON
     #[arg(long)]
     json: bool,
 }
 
 pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
+    if let Some(outcome) = args.auditor.run(&args.remote.connection, args.json) {
+        return outcome;
+    }
     let receipts = args.receipt.iter().map(|path| read_receipt(path));
     let receipts: Vec<Receipt> = receipts.collect::<Result<_, _>>()?;
     let accusations = args.evidence.as_deref().map(|path| read_json::<Vec<Accusation>>(path, "evidence"));
@@ -159,6 +164,12 @@ fn print_text(conclusion: &Conclusion) {
     if !conclusion.passed() {
         return println!("Interval {interval} FAILED the audit.");
     }
+    if !conclusion.has_reports {
+        return println!(
+            "{} operators signed the list of interval {interval}. They no longer keep its reports, so its sums were not checked.",
+            signers.len()
+        );
+    }
     let refused = publication.districts().iter().filter(|statement| statement.wh().is_none()).count();
     let system = publication.statements.last().and_then(|statement| statement.wh());
     println!("Interval {interval} passed the audit.");
@@ -202,6 +213,7 @@ fn to_json(
     json!({
         "interval": conclusion.publication.interval(),
         "passed": conclusion.passed(),
+        "sums_checked": conclusion.has_reports,
         "signers": conclusion.signers.iter().collect::<Vec<_>>(),
         "reports": conclusion.reports,
         "system_net_wh": conclusion.publication.statements.last().and_then(|statement| statement.wh()),

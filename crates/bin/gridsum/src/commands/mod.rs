@@ -2,6 +2,7 @@
 
 mod anchor;
 mod audit;
+mod backup;
 mod calendar;
 mod ceremony;
 mod certificate;
@@ -33,7 +34,7 @@ pub enum Command {
     Totals(totals::Args),
     /// Give each verified total to a control room as it comes: by Prometheus, MQTT, Modbus TCP or JSON.
     Feed(Box<feed::Args>),
-    /// Check one interval from public data: every report and every sum.
+    /// Check one interval from public data, or each as it comes: every report and every sum.
     Audit(audit::Args),
     /// Audit one interval, and save its data to be audited again later.
     Export(export::Args),
@@ -56,6 +57,10 @@ pub enum Command {
     ForceSeal(force_seal::Args),
     /// Make a node that has lost its disk take part in an interval that it sits out. This is a last resort.
     Rejoin(rejoin::Args),
+    /// Write an encrypted backup of your node's keys and settings.
+    Backup(backup::Args),
+    /// Put a node's keys and settings back from a backup.
+    Restore(backup::RestoreArgs),
     /// Make a TLS certificate, and a private authority for clients.
     Certificate(certificate::Args),
     /// Make a token for a gateway or a reader.
@@ -99,6 +104,8 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::ForceSeal(args) => force_seal::run(args),
             Self::Rejoin(args) => rejoin::run(args),
+            Self::Backup(args) => backup::run(args),
+            Self::Restore(args) => backup::restore(args),
             Self::Certificate(args) => certificate::run(args),
             Self::Token(args) => token::run(args),
             Self::Gateway(args) => gateway::run(args),

@@ -46,6 +46,7 @@ fn moves(town: &Town, arguments: &str, rows: &str) {
 fn downgrade(town: &Town) {
     town.execute(
         "DELETE FROM settings WHERE name = 'journal'; DROP TABLE displays;
+         DROP VIEW silent_meters; DROP TABLE silences; DROP TABLE newest_list;
          ALTER TABLE statements RENAME COLUMN row_checksum TO checksum;
          UPDATE settings SET value = '5' WHERE name = 'schema'",
     );

@@ -16,13 +16,16 @@ use gridsum_protocol::billing::{
 use gridsum_protocol::certificate::Motion;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::cover::Count;
+use gridsum_protocol::evidence::Accusation;
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::keys::Endorsement;
+use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_protocol::totals::{self, Outcome, Publication, SignedSummary, Summary};
 use gridsum_protocol::{Hash, Interval, MeterId, Threshold, wire};
 use rayon::prelude::*;
+use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -56,6 +59,11 @@ pub struct Served {
     calendars: Vec<SignedCalendar>,
     adoptions: Vec<Arc<Adoption>>,
     pub publications: Vec<Publication>,
+    /// Each interval's list, unless it is pruned. Totals name no list until this is set.
+    pub lists: Option<BTreeMap<Interval, axum::body::Bytes>>,
+    /// Earlier intervals' stubs are pruned, and later ones have none.
+    pub stubs_from: Interval,
+    pub evidence: Vec<Accusation>,
     /// Whether requests for adoptions fail.
     pub hides_adoptions: bool,
 }
@@ -111,6 +119,7 @@ impl Town {
 
     /// Publishes every interval before `until`. A reading of `None` is not counted.
     pub fn publish(&self, until: Interval, reading: impl Fn(MeterId, Interval) -> Option<i64> + Sync) {
+        let has_lists = self.served.read().unwrap().lists.is_some();
         let publication = |interval| {
             let tally = |district: &gridsum_protocol::roster::District| {
                 let readings = district.meters.iter().filter_map(|it| reading(it.meter, interval));
@@ -125,6 +134,17 @@ impl Town {
             };
             let mut statements =
                 Vec::from_iter(self.roster.districts().iter().map(|it| total(Some(&*it.name), tally(it))));
+            let mut list = Vec::new();
+            for (district, statement) in
+                self.roster.districts().iter().zip(&mut statements).filter(|_| has_lists)
+            {
+                let counted = district.meters.iter().filter(|it| reading(it.meter, interval).is_some());
+                let entries =
+                    Vec::from_iter(counted.map(|it| Listed { meter: it.meter, report: Default::default() }));
+                statement.list = vec![Part::of(&entries)];
+                list.extend_from_slice(&wire::encode(&entries)[4..]);
+            }
+            self.served.write().unwrap().lists.as_mut().map(|lists| lists.insert(interval, list.into()));
             let published = || statements.iter().filter(|it| it.wh().is_some());
             let count = Count {
                 counted: published().map(|it| it.counted).sum(),
@@ -353,7 +373,23 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
         }
         served.adoptions.get(index).map(|it| wire::encode_versioned(&**it)).ok_or(StatusCode::NOT_FOUND)
     };
+    let list = async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, Interval)>| {
+        served
+            .read()
+            .unwrap()
+            .lists
+            .as_ref()
+            .and_then(|lists| lists.get(&interval).cloned())
+            .ok_or(StatusCode::GONE)
+    };
+    let stubs = async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, Interval)>| {
+        if interval < served.read().unwrap().stubs_from { StatusCode::GONE } else { StatusCode::OK }
+    };
+    let evidence = async |served: Shared| Json(served.read().unwrap().evidence.clone());
     Router::new()
+        .route("/{operator}/v1/intervals/{interval}/entries", get(list))
+        .route("/{operator}/v1/intervals/{interval}/stubs", get(stubs))
+        .route("/{operator}/v1/evidence", get(evidence))
         .route("/{operator}/v1/adoptions/{index}", get(adoption))
         .route("/{operator}/v1/rosters/{digest}", get(roster))
         .route("/{operator}/v1/intervals/{interval}", get(totals))

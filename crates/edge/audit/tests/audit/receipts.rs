@@ -9,7 +9,7 @@ use gridsum_protocol::receipt::{Placement, Receipt, ReceiptError, SignedVerdict}
 use gridsum_protocol::report::Stub;
 use gridsum_protocol::totals::Summary;
 
-fn receipt(world: &World, stub: &Stub, verdict: Verdict, operators: u8) -> Receipt {
+pub fn receipt(world: &World, stub: &Stub, verdict: Verdict, operators: u8) -> Receipt {
     let (meter, interval, report) = (stub.meter, stub.interval, stub.id());
     let group = Group::new(interval, &[Group::leaf(meter, &report)]);
     let digest = group.digest(&world.committee.fingerprint(), verdict, 1);

@@ -26,6 +26,8 @@ pub enum Conduct {
     Honest,
     /// Answers 404.
     Lacking,
+    /// Is honest, but no longer keeps the stubs.
+    Pruned,
     /// Never answers.
     Hanging,
     /// Is honest, but takes 4 s over the stubs.
@@ -92,7 +94,8 @@ async fn answer(
         Conduct::Crowded if seen.paths.lock().unwrap().insert((slice, path.clone())) => {
             return Body::from_stream(futures::stream::iter([Ok(vec![0]), Err("cut")])).into_response();
         }
-        Conduct::Honest | Conduct::Dawdling | Conduct::Lagging | Conduct::Crowded => {}
+        Conduct::Pruned if path.ends_with("stubs") => return StatusCode::GONE.into_response(),
+        Conduct::Honest | Conduct::Pruned | Conduct::Dawdling | Conduct::Lagging | Conduct::Crowded => {}
         Conduct::Lacking => return StatusCode::NOT_FOUND.into_response(),
         Conduct::Hanging => std::future::pending().await,
         Conduct::Flooding => {
@@ -122,7 +125,7 @@ async fn answer(
         [.., "total"] => Json(publication.total(position)).into_response(),
         [.., "list"] => Json(Page::of(&lists[position], query["page"].parse().unwrap())).into_response(),
         [.., "entries"] => in_pieces(lists.iter().flatten().flat_map(wire::encode).collect()),
-        [.., "stubs"] => in_pieces(stubs.iter().flat_map(wire::encode).collect()),
+        [.., "stubs"] => in_pieces(gridsum_protocol::stub::encode_run(&stubs)),
         _ => StatusCode::NOT_FOUND.into_response(),
     }
 }

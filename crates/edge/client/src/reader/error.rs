@@ -96,6 +96,11 @@ impl Unanswered {
         self.is_witnessed(self.denials())
     }
 
+    /// Whether more operators than can be lying said that they no longer keep it.
+    pub fn is_pruned(&self) -> bool {
+        self.is_witnessed(self.count(|failure| matches!(failure, Failure::Refused(410, _))))
+    }
+
     /// Whether more operators than can be lying gave a wrong answer.
     pub fn is_wrong(&self) -> bool {
         self.is_witnessed(self.count(|failure| matches!(failure, Failure::Wrong(_))))

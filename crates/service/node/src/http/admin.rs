@@ -111,6 +111,9 @@ impl Snapshot {
         self.gauge("districts_exposed", help, findings.roster.exposed.len() as f64);
         let help = "Enrolled meters that the register lacks, or gives only in part.";
         self.gauge("meters_unregistered", help, findings.roster.unregistered as f64);
+        let help =
+            "Whether an epoch's secrets have come or gone since `gridsum backup` last ran, or it never has.";
+        self.gauge("backup_outdated", help, (!node.keys.is_backed_up()).into());
         let help = "Adopted epochs, present or coming, that have this worker as a member and whose secrets it lacks.";
         self.gauge("epochs_without_secrets", help, membership.epochs_without_seat(status.next) as f64);
     }

@@ -47,6 +47,19 @@ async fn the_record_outlives_the_process_and_a_finished_interval_cannot_be_rejoi
 }
 
 #[tokio::test]
+async fn a_restore_brings_doubt_and_ends_a_rejoin_though_the_machine_has_stayed_up() {
+    let machine = Machine::new();
+    let standings = || [2, 3].map(|interval| machine.start().standing(interval));
+    machine.start().note(4, 10, 0).await.unwrap();
+    machine.start().confirm(2, Standing::Sure).await.unwrap();
+    machine.start().waive(&[], &[3], 0..0).await.unwrap();
+    fs::write(Participation::restored_mark(&machine.record()), "").unwrap();
+    assert_eq!((standings(), machine.start().entries_needed(4)), ([Standing::InDoubt; 2], 10));
+    machine.start().confirm(2, Standing::Sure).await.unwrap();
+    assert_eq!(standings(), [Standing::Sure, Standing::InDoubt], "the mark counts once");
+}
+
+#[tokio::test]
 async fn what_peers_confirmed_or_the_operator_waived_outlives_the_process_and_not_the_boot() {
     use Standing::{InDoubt, Rejoined, Sure};
     let machine = Machine::new();

@@ -15,6 +15,7 @@ mod meters;
 mod notices;
 mod periods;
 mod schema_2;
+mod silences;
 mod statements;
 mod totals;
 mod upgrade;
@@ -28,6 +29,8 @@ pub(crate) use journal::Entry;
 pub(crate) use keys::lacking_key;
 pub use location::Location;
 pub use periods::{Period, Progress};
+pub use silences::Silent;
+pub(crate) use silences::without;
 pub(crate) use statements::Stated;
 pub(crate) use writer::Writer;
 
@@ -83,6 +86,7 @@ impl Location {
             let schema = include_str!("schema.sql").replace("BYTEA", store.engine.blob());
             writer.sql().execute(AssertSqlSafe(schema)).await.context("cannot create the office's tables")?;
             writer.sql().execute(crate::displays::TABLE).await?;
+            writer.sql().execute(silences::SCHEMA).await?;
             writer.set("schema", upgrade::SCHEMA_VERSION).await?;
         }
         writer.sql().execute(AssertSqlSafe(SUPERSEDED.replace("BYTEA", store.engine.blob()))).await?;

@@ -4,7 +4,7 @@ use super::Store;
 use super::writer::Writer;
 use anyhow::{Context, bail};
 
-pub(super) const SCHEMA_VERSION: &str = "6";
+pub(super) const SCHEMA_VERSION: &str = "7";
 
 impl Store {
     /// All steps are one transaction, so an upgrade that is cut short has changed nothing.
@@ -27,6 +27,7 @@ impl Writer {
     /// Takes one step, and returns the version that it has reached.
     async fn upgrade_from(&mut self, version: &str) -> anyhow::Result<&'static str> {
         match version {
+            "6" => Ok(sqlx::raw_sql(super::silences::SCHEMA).execute(self.sql()).await.map(|_| "7")?),
             "5" => self.upgrade_from_5().await.map(|()| "6"),
             "2" => self.upgrade_from_2().await.map(|()| "5"),
             _ => bail!("the database has schema {version}, which this version of gridsum does not know"),

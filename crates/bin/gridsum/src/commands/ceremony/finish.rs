@@ -56,7 +56,8 @@ pub fn conclude(exchange: &Exchange, folder: Option<&Folder>, output: &Output) -
     };
     text.extend(configs.iter().map(check));
     if plan.epoch > 0 {
-        text += "\nNodes that are running need no restart. They sign for the handover, and `gridsum epoch wait` shows it adopted.";
+        text += "\nNodes that are running need no restart. They sign for the handover, and `gridsum epoch wait` shows it adopted.\n";
+        text += crate::commands::backup::ADVICE;
     }
     let json = json!({ "epoch": plan.epoch, "fingerprint": fingerprint, "file": path, "configs": configs });
     output.print(json, text);

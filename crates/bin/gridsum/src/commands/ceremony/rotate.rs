@@ -3,6 +3,7 @@
 use super::own_workers::check_kept;
 use super::patience::{Passing, Patience};
 use super::{Folder, Output};
+use crate::commands::backup::ADVICE;
 use gridsum_ceremony::{CeremonyError, Rotation, RotationFile, decode};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Failure, Reader};
@@ -64,7 +65,7 @@ impl Rotating {
             json!({ "epoch": epoch, "fingerprint": fingerprint, "file": file }),
             format!(
                 "Epoch {epoch} has new keys, and the fingerprint {fingerprint}.\nYour node signs for the handover \
-                 once each of its workers has its pads, and `gridsum epoch wait {}` shows it adopted.",
+                 once each of its workers has its pads, and `gridsum epoch wait {}` shows it adopted.\n{ADVICE}",
                 file.display()
             ),
         );

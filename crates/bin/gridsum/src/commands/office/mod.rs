@@ -4,6 +4,7 @@ mod database;
 mod invoices;
 mod run;
 mod series;
+mod silent;
 mod table;
 mod view;
 
@@ -39,6 +40,8 @@ enum Command {
     View(view::Args),
     /// List the periods, with how many totals and statements are in.
     Status(Format),
+    /// List the meters that are not being counted, since when, and why. It shows who may be away, so guard it as you do bills.
+    Silent(silent::Args),
     /// Record the days on which homes changed hands.
     Moves {
         /// CSV with the columns meter and day, which is the new household's first
@@ -119,6 +122,7 @@ pub fn run(Args { command, database, journal }: Args) -> anyhow::Result<ExitCode
             Command::Run(args) => run::run(*args, &database).await,
             Command::View(args) => view::run(args, &database).await,
             Command::Invoices(args) => invoices::run(args, &database).await,
+            Command::Silent(args) => silent::run(args, &database).await,
             Command::Series(args) => series::run(args, &database).await,
             Command::Export { period, green_button } => {
                 let (settlement, out) = (period.open(&database).await?, BufWriter::new(io::stdout()));

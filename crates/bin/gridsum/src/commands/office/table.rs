@@ -2,7 +2,7 @@
 
 use anstream::{print, println};
 use gridsum_office::settlement::{Balance, Loss, Verdict};
-use gridsum_office::store::Progress;
+use gridsum_office::store::{Progress, Silent};
 use serde::Serialize;
 
 /// One row's cells, each with the title of its column.
@@ -59,6 +59,21 @@ pub fn progress(it: &Progress) -> Cells {
         ("totals", format!("{} of {}", it.stored_intervals, it.intervals)),
         ("meters heard", format!("{} of {}", it.stating_meters, it.meters)),
         ("bands", it.bands.clone()),
+    ]
+}
+
+pub fn silent(it: &Silent) -> Cells {
+    let unread = if it.unread_intervals > 0 {
+        format!(" ({} lists unread)", it.unread_intervals)
+    } else {
+        String::new()
+    };
+    vec![
+        ("district", it.district.clone()),
+        ("meter", it.meter.clone()),
+        ("silent since", it.since_utc.clone().unwrap_or("-".into())),
+        ("days", format!("{:.1}", it.silent_seconds as f64 / 86_400.0)),
+        ("reason", it.reason.replace('_', " ") + &unread),
     ]
 }
 

@@ -62,7 +62,9 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let key = read_secrets(&args.utility_key)?.signing;
-    args.stamp()?;
+    if let megabytes @ 10.. = args.stamp()?.1 / 1_000_000 {
+        eprintln!("Fetching the roster, and reading {megabytes} MB of {}.", args.file.display());
+    }
     let (reader, history, first) = super::fetch(&args.waiting.connection.reader()?).await?;
     let mut sync = Sync { args: &args, key, reader, history, first, wanted: None };
     if args.follow {
@@ -168,6 +170,9 @@ impl Sync<'_> {
         };
         let mut outcome = Outcome::default();
         if !args.dry_run && !due.is_empty() {
+            if !args.follow {
+                eprintln!("Applying for {} row(s), which takes an interval or so.", plan.due.len());
+            }
             let Some(pursued) = applicant.pursue(&due, |_, _| ()).await? else { return Ok(None) };
             outcome = pursued;
         } else if !args.dry_run {

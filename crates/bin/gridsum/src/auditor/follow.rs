@@ -1,0 +1,187 @@
+//! `gridsum audit --follow`.
+
+use super::metrics::Metrics;
+use super::{Options, PUBLIC_KEY};
+use crate::remote::{self, Connection};
+use anstream::println;
+use anyhow::Context;
+use gridsum_audit::Claims;
+use gridsum_audit::online::{self, Downloads, FetchError};
+use gridsum_audit::record::{Entry, Outcome, Record};
+use gridsum_ceremony::files::establish_key;
+use gridsum_cli::printable;
+use gridsum_client::now_ms;
+use gridsum_client::reader::{Reader, WAIT_MAX, Which};
+use gridsum_files::{Draft, create_folder};
+use gridsum_protocol::Interval;
+use gridsum_protocol::keys::SigningKey;
+use gridsum_protocol::totals::Publication;
+use std::fs::File;
+use std::io::BufWriter;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::thread::sleep;
+use std::time::Duration;
+use tokio::runtime::{Handle, Runtime};
+
+/// An interval that cannot be audited is given up after so many tries, once so many later ones have closed. Nodes keep
+/// the reports of eight by default, so it costs no other its audit.
+const TRIES: u64 = 4;
+
+pub fn run(
+    options: &Options,
+    folder: &Path,
+    connection: &Connection,
+    json: bool,
+) -> anyhow::Result<ExitCode> {
+    options.log.start()?;
+    let (reader, runtime) = (connection.reader()?, Runtime::new()?);
+    let open =
+        || create_folder(folder, 0o755).and_then(|()| Ok((File::open(folder)?, folder.canonicalize()?)));
+    let (lock, folder) = open().with_context(|| format!("cannot use the folder {}", folder.display()))?;
+    lock.try_lock()
+        .with_context(|| format!("another auditor writes to {}; stop it first", folder.display()))?;
+    let key_file = options.auditor_key.clone().unwrap_or_else(|| folder.with_added_extension("key"));
+    let key = establish_key(&key_file, &mut rand::rng())?;
+    let (record, auditor) =
+        (Record::new(&folder, reader.committee(), key.public()), hex::encode(key.public().0));
+    let (recent, metrics) = (record.resume()?, Metrics::new(now_ms())?);
+    Draft::with(&folder.join(PUBLIC_KEY), 0o644, format!("{auditor}\n").as_bytes())?.replace()?;
+    recent.iter().for_each(|entry| metrics.note(entry, reader.committee().schedule()));
+
+    let (router, handle, downloads) = (metrics.router(), runtime.handle().clone(), Downloads::default());
+    let follower = Follower { runtime: handle, reader, downloads, folder, record, key, metrics, json };
+    let outcome = runtime.block_on(async {
+        let admin = gridsum_http::Server::bind(options.admin_listen, Default::default());
+        let admin = admin
+            .context("cannot serve metrics; check --admin-listen")?
+            .with_threads(std::num::NonZeroUsize::MIN);
+        tracing::info!(auditor, admin = admin.url()?, "auditing every interval");
+        tokio::select! {
+            served = admin.serve(router, gridsum_http::stop_signal()?) => served?,
+            ended = tokio::task::spawn_blocking(move || follower.run(recent.last().cloned())) => ended?,
+        }
+        anyhow::Ok(ExitCode::SUCCESS)
+    });
+    // An audit that is under way still uses it, and is done again at the next start.
+    std::mem::forget(runtime);
+    outcome
+}
+
+struct Follower {
+    runtime: Handle,
+    reader: Reader,
+    downloads: Downloads,
+    folder: PathBuf,
+    record: Record,
+    key: SigningKey,
+    metrics: Metrics,
+    json: bool,
+}
+
+impl Follower {
+    fn run(mut self, mut last: Option<Entry>) {
+        let schedule = *self.reader.committee().schedule();
+        let pause = Duration::from_millis((schedule.interval_ms / 8).max(500));
+        let first = schedule.last_closed(now_ms()).unwrap_or(0).saturating_sub(TRIES);
+        let (mut tries, mut said) = (0, String::new());
+        loop {
+            let interval = last.as_ref().map_or(first, |last| last.interval + 1);
+            let has_proof = last.as_ref().is_some_and(|last| last.outcome == Outcome::Failed);
+            match self.step(interval, &mut tries, has_proof) {
+                Ok(None) => {}
+                Ok(Some(entry)) => {
+                    self.metrics.note(&entry, &schedule);
+                    self.print(&entry);
+                    (last, tries) = (Some(entry), 0);
+                }
+                Err(error) => {
+                    if std::mem::replace(&mut said, format!("{interval}: {error}")) != said {
+                        tracing::warn!(interval, "{}; trying again", printable(&error));
+                    }
+                    sleep(pause);
+                }
+            }
+        }
+    }
+
+    /// Adds an interval to the record, unless its totals are not due yet.
+    fn step(
+        &mut self,
+        interval: Interval,
+        tries: &mut u64,
+        has_proof: bool,
+    ) -> anyhow::Result<Option<Entry>> {
+        let due_ms = *self.reader.committee_chain().freshness(interval.saturating_sub(1)).end();
+        let fetch = remote::wait_for(&mut self.reader, Which::Interval(interval), WAIT_MAX);
+        let publication = match self.runtime.block_on(fetch) {
+            Err(_) if now_ms() <= due_ms => return Ok(None),
+            fetched => fetched.context("cannot fetch the totals")?,
+        };
+        let behind =
+            self.reader.committee().schedule().last_closed(now_ms()).unwrap_or(0).saturating_sub(interval);
+        let missed = |why: String| Entry {
+            interval,
+            outcome: Outcome::Missed,
+            audited_ms: now_ms(),
+            summary: publication.signed.summary.digest(),
+            reports: 0,
+            findings: vec![why],
+            offences: Vec::new(),
+        };
+        *tries += 1;
+        // After a long absence, the list of each pruned interval would be fetched in vain.
+        let entry = if behind > TRIES
+            && self.runtime.block_on(online::are_reports_pruned(&self.reader, &publication))
+        {
+            missed("the operators no longer keep its reports".into())
+        } else {
+            match self.downloads.audit(&self.runtime, &self.reader, &publication, Claims::default(), None) {
+                Ok(fetched) => Entry::of(&fetched.audit.conclude(), now_ms()),
+                Err(error @ FetchError::Unanswered(..)) if behind.min(*tries) >= TRIES => {
+                    missed(error.to_string())
+                }
+                Err(error) => return Err(error.into()),
+            }
+        };
+        self.record.append(&entry, &self.key)?;
+        // A bundle can take half a gigabyte, so a run of failures gets one.
+        if entry.outcome == Outcome::Failed && !has_proof {
+            self.metrics.note(&entry, self.reader.committee().schedule());
+            let path = self.folder.join(format!("{interval}.bundle"));
+            match self.export(&publication, &path) {
+                Ok(()) => tracing::error!(interval, "the audit has failed; {} is the proof", path.display()),
+                Err(why) => tracing::error!(
+                    interval,
+                    "the audit has failed; run `gridsum export`: {}",
+                    printable(&why)
+                ),
+            }
+        }
+        Ok(Some(entry))
+    }
+
+    fn export(&mut self, publication: &Publication, path: &Path) -> anyhow::Result<()> {
+        let mut file = Draft::new(path, 0o644)?;
+        let (runtime, reader) = (&self.runtime, &self.reader);
+        self.downloads.audit(
+            runtime,
+            reader,
+            publication,
+            Claims::default(),
+            Some(&mut BufWriter::new(&mut file)),
+        )?;
+        Ok(file.replace()?)
+    }
+
+    fn print(&self, entry: &Entry) {
+        let (Entry { interval, reports, .. }, findings) = (entry, entry.findings.join("; "));
+        match entry.outcome {
+            _ if self.json => return println!("{}", serde_json::json!(entry)),
+            Outcome::Passed => println!("Interval {interval} passed the audit, with {reports} reports."),
+            Outcome::Failed => println!("Interval {interval} FAILED the audit: {findings}."),
+            Outcome::Missed => println!("Interval {interval} was NOT AUDITED: {findings}."),
+        }
+        entry.offences.iter().for_each(|offence| println!("  Evidence against {offence}."));
+    }
+}

@@ -1,0 +1,134 @@
+//! What a backup holds.
+//!
+//! It has no data folder, since peers have that and an old one is worse than none. Nor has it the anchor's store, which
+//! must never go back in time with the node.
+
+use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_ceremony::{KeyFolder, files};
+use gridsum_files::folder_of;
+use gridsum_node::{Config, Participation};
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
+use zeroize::Zeroize;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub kind: Kind,
+    /// From the root.
+    pub path: String,
+    pub mode: u32,
+    /// Whether its user is the node's, and whether its group is. Their numbers differ between machines.
+    pub is_nodes: [bool; 2],
+    pub bytes: Vec<u8>,
+}
+
+/// In the order in which they are restored.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    Folder,
+    /// Tells a worker that it has been restored.
+    Doubt,
+    /// A worker's participation record. One that is there already is newer.
+    Participation,
+    File,
+    /// It may confirm keys that have since been stolen, so it is not put back in use.
+    Register,
+    /// The file that the node is started with.
+    Settings,
+    /// The operator's key. No node starts without it, so none starts from half a restore.
+    Identity,
+}
+
+/// `held` is the note that says which secrets are backed up.
+pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Vec<Entry>> {
+    let (folder, keys) = (folder_of(&config.key_file), KeyFolder::around(&config.key_file));
+    let mut found = files_in(folder, |name| !is_passing(name))?;
+    for within in [folder.join("approved-rows"), keys.signed_calendars()].iter().filter(|it| it.exists()) {
+        found.extend(files_in(within, |name| !is_passing(name))?);
+    }
+    let is_setting = |name: &str| [".toml", ".env", ".pem"].iter().any(|end| name.ends_with(end));
+    found.extend(files_in(folder_of(settings), is_setting)?);
+    found.extend(std::iter::successors(inherited(settings), |file| inherited(file)));
+    if let Some(tls) = &config.tls {
+        found.extend(files_in(folder_of(&tls.key), |name| ["ca.pem", "ca-key.pem"].contains(&name))?);
+        found.extend([tls.certificate.clone(), tls.key.clone()]);
+    }
+    found.extend([config.committee.clone(), config.roster.clone()]);
+    found.extend(config.anchor.iter().filter_map(|anchor| anchor.key_file.clone()));
+    found.extend(config.spot_prices.clone().filter(|file| file.exists()));
+
+    let first = files::read_committee(&config.committee)?;
+    let own = Participation::path(&config.key_file, &first, config.worker);
+    let records = files_in(folder_of(&own), |name| name.ends_with(".participation"))?;
+    let register = config.register.iter().map(PathBuf::from).filter(|file| file.exists());
+    // A later kind replaces an earlier one.
+    let kinds = (found.into_iter().map(|file| (file, Kind::File)))
+        .chain(records.iter().chain([&own]).map(|record| (Participation::restored_mark(record), Kind::Doubt)))
+        .chain(records.iter().map(|record| (record.clone(), Kind::Participation)))
+        .chain(register.map(|file| (file, Kind::Register)))
+        .chain([(keys.backup_note(), Kind::File), (settings.into(), Kind::Settings)])
+        .chain([(config.key_file.clone(), Kind::Identity)]);
+    let mut all = BTreeMap::new();
+    for (file, kind) in kinds {
+        let file = from_the_root(&file)?;
+        all.extend(file.ancestors().skip(1).map(|folder| (folder.to_owned(), Kind::Folder)));
+        all.insert(file, kind);
+    }
+
+    let (node, note) = (config.key_file.metadata()?, from_the_root(&keys.backup_note())?);
+    let read = |path: &Path, kind| {
+        let (about, bytes) = match kind {
+            Kind::Folder => (path.metadata()?, Vec::new()),
+            Kind::Doubt => (node.clone(), Vec::new()),
+            _ if path == note => (node.clone(), held.into()),
+            _ => (path.metadata()?, std::fs::read(path)?),
+        };
+        let is_nodes =
+            [(about.uid(), node.uid()), (about.gid(), node.gid())].map(|(it, node)| it == node && it != 0);
+        let path = path.to_str().context("its name is not UTF-8")?.into();
+        anyhow::Ok(Entry { kind, path, mode: about.mode() & 0o1777, is_nodes, bytes })
+    };
+    let cannot_read = |path: &Path| format!("cannot read {}; run this as root", path.display());
+    let entries = all.iter().map(|(path, kind)| read(path, *kind).with_context(|| cannot_read(path)));
+    let mut entries = entries.collect::<anyhow::Result<Vec<_>>>()?;
+    entries.sort_by_key(|entry| entry.kind);
+    Ok(entries)
+}
+
+/// Whether a file of the key folder must not come back: an operator's word that nothing was restored, or a key of an open
+/// ceremony, which would forget the plan that it had answered.
+fn is_passing(name: &str) -> bool {
+    ["not-restored", "ceremony.key"].contains(&name)
+        || [".draft", ".opener", "-rotation.key"].iter().any(|end| name.ends_with(end))
+}
+
+fn files_in(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> anyhow::Result<Vec<PathBuf>> {
+    let listed = folder.read_dir().and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
+    let mut files: Vec<_> =
+        listed.with_context(|| format!("cannot read {}; run this as root", folder.display()))?;
+    files.retain(|it| it.is_file() && it.file_name().is_some_and(|name| is_wanted(&name.to_string_lossy())));
+    Ok(files)
+}
+
+/// The settings have been loaded, so these files can be read, and go in no circle.
+fn inherited(settings: &Path) -> Option<PathBuf> {
+    let table: toml::Table = std::fs::read_to_string(settings).ok()?.parse().ok()?;
+    Some(settings.with_file_name("").join(table.get("inherit")?.as_str()?)).filter(|base| base != settings)
+}
+
+/// A link is kept as the file that it leads to, under the name by which the settings know it.
+fn from_the_root(file: &Path) -> anyhow::Result<PathBuf> {
+    let file = std::path::absolute(file)?;
+    match file.file_name().filter(|_| file.components().any(|it| it == Component::ParentDir)) {
+        Some(name) => Ok(folder_of(&file).canonicalize()?.join(name)),
+        None => Ok(file),
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.bytes.zeroize();
+    }
+}

@@ -1,0 +1,75 @@
+//! An encrypted backup of all that a node cannot get from its peers, and its restore. `docs/operating.md` has the steps.
+//!
+//! A backup is sealed to a public key, so the node's machine cannot open its own old backups. Those hold the secrets
+//! of past epochs, which it has erased.
+
+mod contents;
+mod restore;
+mod sealing;
+
+pub use restore::{Restored, restore};
+
+use anyhow::{Context, ensure};
+use gridsum_ceremony::KeyFolder;
+use gridsum_files::{Draft, folder_of};
+use gridsum_node::Config;
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::{Path, PathBuf};
+
+/// In the key folder: what backups are sealed to.
+const RECIPIENT: &str = "backup.recipient";
+
+/// Makes the key that opens a node's backups from now on.
+pub fn new_key(settings: &Path, key_file: &Path) -> anyhow::Result<()> {
+    let (config, (key, recipient)) = (Config::load(settings)?, sealing::new_key()?);
+    keep_outside(&config, key_file)?;
+    Draft::with(key_file, 0o600, key.as_bytes()).and_then(Draft::create).with_context(|| {
+        format!("cannot create {}; leave --new-key out to keep the present key", key_file.display())
+    })?;
+    write_beside_keys(&folder_of(&config.key_file).join(RECIPIENT), &recipient)
+}
+
+/// Writes a backup of the node with these settings to a new file. Returns the files that it holds.
+pub fn back_up(settings: &Path, out: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let config = Config::load(settings)?;
+    let (keys, recipient) =
+        (KeyFolder::around(&config.key_file), folder_of(&config.key_file).join(RECIPIENT));
+    keys.identity()?;
+    ensure!(
+        recipient.exists(),
+        "this node has no key for backups yet; add --new-key FILE, and keep that file elsewhere"
+    );
+    keep_outside(&config, out)?;
+    let held = keys.secrets_held();
+    let entries = contents::gather(settings, &config, &held)?;
+    ensure!(keys.secrets_held() == held, "the keys changed while they were read; run this again");
+    let write = || {
+        let mut draft = Draft::new(out, 0o600)?;
+        sealing::seal(&recipient, &entries, &mut draft)?;
+        anyhow::Ok(draft.create()?)
+    };
+    write().with_context(|| format!("cannot create {}", out.display()))?;
+    write_beside_keys(&keys.backup_note(), &held)?;
+    Ok(entries
+        .iter()
+        .filter(|it| it.kind != contents::Kind::Folder)
+        .map(|it| it.path.as_str().into())
+        .collect())
+}
+
+/// Otherwise each backup would hold the one before it, or its own key.
+fn keep_outside(config: &Config, file: &Path) -> anyhow::Result<()> {
+    let [folder, keys] = [file, &config.key_file].map(|file| folder_of(file).canonicalize().ok());
+    ensure!(folder.is_none() || folder != keys, "{} must not be in the node's key folder", file.display());
+    Ok(())
+}
+
+/// The file belongs to the folder's owner, even if root writes it.
+fn write_beside_keys(path: &Path, text: &str) -> anyhow::Result<()> {
+    let write = || {
+        let (draft, folder) = (Draft::with(path, 0o600, text.as_bytes())?, folder_of(path).metadata()?);
+        fchown(draft.file(), Some(folder.uid()), None)?;
+        draft.replace()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

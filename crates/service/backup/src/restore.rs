@@ -1,0 +1,89 @@
+//! Puts a backup's files back. It destroys none that it finds, and can be run again if it is cut short.
+
+use crate::contents::{Entry, Kind};
+use crate::sealing;
+use anyhow::{Context, ensure};
+use gridsum_files::{Draft, create_folder};
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Component, Path, PathBuf};
+
+/// What a restore has done.
+#[derive(Debug, Default)]
+pub struct Restored {
+    /// The node's settings.
+    pub settings: PathBuf,
+    /// The backup's files, as they now lie.
+    pub files: Vec<PathBuf>,
+    /// Where other files of those names were moved to.
+    pub moved_aside: Vec<PathBuf>,
+    /// The old register, which is not in use.
+    pub old_register: Option<PathBuf>,
+}
+
+/// Restores a backup to where its files were, or to the same places below `root`.
+pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result<Restored> {
+    let open = || sealing::open(key, &fs::read(backup)?);
+    let entries = open().with_context(|| format!("cannot use {}", backup.display()))?;
+    let place = |entry: &Entry| {
+        let names = Path::new(&entry.path).components().filter(|it| matches!(it, Component::Normal(_)));
+        root.unwrap_or(Path::new("/")).join(PathBuf::from_iter(names))
+    };
+    let identity = entries.last().filter(|it| it.kind == Kind::Identity).context("the backup has no key")?;
+    let key_file = place(identity);
+    ensure!(
+        !key_file.exists(),
+        "{} exists, and may be newer than the backup. To go back all the same, stop the node and move that file away. To \
+         look into the backup, add --root FOLDER",
+        key_file.display()
+    );
+    // The node's user is whoever owns its folder here.
+    let node = key_file.ancestors().find_map(|folder| folder.metadata().ok()).map(|it| [it.uid(), it.gid()]);
+    let node = node.filter(|_| rustix::process::geteuid().is_root());
+    ensure!(
+        root.is_some() || !identity.is_nodes[0] || node.is_none_or(|[user, _]| user != 0),
+        "no folder above {} belongs to the node's user; install the package first, which makes both",
+        key_file.display()
+    );
+    let mut restored = Restored::default();
+    for entry in &entries {
+        let path = place(entry);
+        restored
+            .put(entry, path.clone(), node)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok(restored)
+}
+
+impl Restored {
+    fn put(&mut self, entry: &Entry, mut path: PathBuf, node: Option<[u32; 2]>) -> io::Result<()> {
+        let own = |file: &File| {
+            let [user, group] = [0, 1].map(|at| node.map(|ids| ids[at]).filter(|_| entry.is_nodes[at]));
+            fchown(file, user, group)?;
+            file.set_permissions(Permissions::from_mode(entry.mode))
+        };
+        match entry.kind {
+            Kind::Folder | Kind::Participation if path.exists() => return Ok(()),
+            Kind::Folder => return create_folder(&path, 0o700).and_then(|()| own(&File::open(&path)?)),
+            Kind::Register => path = self.old_register.insert(path.with_added_extension("old")).clone(),
+            Kind::Settings => self.settings = path.clone(),
+            _ => {}
+        }
+        self.files.push(path.clone());
+        if fs::read(&path).is_ok_and(|bytes| bytes == entry.bytes) {
+            return Ok(());
+        }
+        if path.symlink_metadata().is_ok() {
+            let mut aside = path.clone();
+            while aside.symlink_metadata().is_ok() {
+                aside.add_extension("before-restore");
+            }
+            fs::rename(&path, &aside)?;
+            self.moved_aside.push(aside);
+        }
+        let draft = Draft::with(&path, 0o600, &entry.bytes)?;
+        own(draft.file())?;
+        draft.create()
+    }
+}
