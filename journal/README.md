@@ -33,6 +33,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The anchor](anchor.md): a second machine that may only say no. [Its service](anchor-service.md): cells, their store, and what an answer proves.
 - [Announced handovers](announced-handovers.md), and rows that overlap, so that a stall loses no reading.
 - [Keeping the roster from one file](roster-sync.md): swaps with a date, and a register that plans.
+- [Silent meters](silent-meters.md), [a node's backup](backups.md) and [an auditor's record](audit-record.md): the daily work around the totals.
 - [Mass disowning](mass-disowning.md): telling a depot from a bad register by its size.
 - [A limit on open rounds](round-limit.md), whatever the notice.
 - [The office's journal](office-journal.md): a receipt that stands for two copies. [Settling by the display](displays.md).
@@ -101,6 +102,8 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Real inputs](real-inputs.md): real meters' telegrams, and real people's files.
 - [Inherited settings](inherited-settings.md): one place for an operator's tokens and certificate.
 - [Rows that wait](waiting-rows.md), and how the next change keeps them.
+- [Totals into a control room](the-feed.md): fresh and complete as two streams, Modbus, and a page for 34,000 districts.
+- [Districts from the network](districts-from-the-network.md): why 63 meters, and what a second plan would show.
 - [What a page does not know](what-a-page-does-not-know.md): a failed fetch, a missing total and an old one.
 - [Opening what an early build stored](opening-early-files.md).
 - [A shorter loop](the-loop.md): the release build, and CI side by side.
