@@ -59,8 +59,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Envelope::Engine(0, EngineChannel::Votes, vote.encode()),
         Envelope::Engine(0, EngineChannel::Certificates, Bytes::from(vec![1; 300])),
         Envelope::Archive(ArchiveMessage::Totals(TotalsPiece::of(node.totals.as_ref().unwrap(), 0))),
-        Envelope::Archive(ArchiveMessage::ListPiece { interval: 0, after: 0, entries }),
+        Envelope::Archive(ArchiveMessage::ListPiece { interval: 0, after: 0, counts: vec![1], entries }),
         Envelope::Archive(ArchiveMessage::Holdings {
+            lacks_lists: vec![0],
             below: 1,
             others: vec![3],
             now_ms: 5,

@@ -109,6 +109,11 @@ impl History {
         &self.adoptions
     }
 
+    /// What an interval adopted, if anything.
+    pub fn adoption_in(&self, interval: Interval) -> Option<&Arc<Adoption>> {
+        self.adoptions.get(self.adoptions.binary_search_by_key(&interval, |it| it.interval()).ok()?)
+    }
+
     /// The amendments, oldest first.
     pub fn amendments(&self) -> impl DoubleEndedIterator<Item = &Arc<Amendment>> {
         self.adoptions.iter().flat_map(|adoption| &adoption.amendments)

@@ -1,7 +1,8 @@
 //! What an anchor remembers, and the rules by which that changes.
 
-use crate::Key;
-use crate::message::{About, Answer, Outcome, Request, Write};
+use crate::message::{About, Answer, Call, Outcome, Request, Write, seal_answer};
+use crate::shelf::{Memory, Reply, Shelf};
+use crate::{Key, SHELF_MIB};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::{Hash, Interval, Slice, UnixMs, wire};
@@ -24,6 +25,8 @@ pub struct Cells {
     pub(crate) was_damaged: bool,
     workers: BTreeMap<Owner, Worker>,
     bytes: usize,
+    /// Only for [`Self::answer`]. A server has its shelf in a folder.
+    shelf: Shelf<Memory>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -36,15 +39,23 @@ struct Worker {
 impl Cells {
     /// A blank anchor.
     pub fn new(id: StoreId) -> Self {
-        Self { id, was_damaged: false, workers: BTreeMap::new(), bytes: 0 }
+        let shelf = Shelf::new(Memory::default(), SHELF_MIB << 20);
+        Self { id, was_damaged: false, workers: BTreeMap::new(), bytes: 0, shelf }
     }
 
     /// Answers a request as it came from the network, unless it is not authentic. `up_ms` is the age of the process.
     ///
     /// The answer must not leave before these cells are on disk.
     pub fn answer(&mut self, key: &Key, request: &[u8], up_ms: u64, now_ms: UnixMs) -> Option<Vec<u8>> {
-        let (outcome, _) = self.obey(Request::open(key, request)?);
-        Some(Answer { outcome, about: self.about(up_ms, now_ms) }.seal(key, request))
+        Some(match Call::open(key, request)? {
+            Call::Cell(call) => {
+                let (outcome, _) = self.obey(call);
+                seal_answer(&Answer { outcome, about: self.about(up_ms, now_ms) }, key, request)
+            }
+            Call::Shelf { owner, order, .. } => {
+                seal_answer(&self.shelf.obey(owner, order).unwrap_or(Reply::Nothing), key, request)
+            }
+        })
     }
 
     /// A cell, if it has been written and its floor has not passed it.

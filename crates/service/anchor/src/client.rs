@@ -1,8 +1,10 @@
 //! A worker's side of its anchor.
 
-use crate::message::{Answer, Outcome, Request, Write};
+use crate::message::{Answer, Call, Outcome, Request, Write, open_answer};
 use crate::metrics::ClientMetrics;
+use crate::shelf::{Content, Item, Order, PIECE_BYTES, Reply};
 use crate::{About, CONTENT_BYTES_MAX, Cell, Key, Owner, Refusal, Stamp, Topic};
+use borsh::BorshDeserialize;
 use futures::future::BoxFuture;
 use gridsum_protocol::Interval;
 use parking_lot::Mutex;
@@ -117,6 +119,45 @@ impl Client {
         written
     }
 
+    /// What the worker has on the shelf.
+    pub async fn shelved(&self) -> Vec<Item> {
+        if let Reply::Index(items) = self.order(Order::Index).await { items } else { Vec::new() }
+    }
+
+    /// Puts an item on the shelf. Returns `false` if there is no room for it, or the anchor cannot write it.
+    pub async fn shelve(&self, item: Item, bytes: &[u8]) -> bool {
+        let (content, mut offset) = (Content::of(bytes), 0);
+        while let Some(piece) = bytes.get(offset as usize..).and_then(|rest| rest.chunks(PIECE_BYTES).next())
+        {
+            let order = Order::Put { item, content, offset, bytes: piece.into() };
+            let Reply::Filled(filled) = self.order(order).await else { return false };
+            offset = filled;
+        }
+        true
+    }
+
+    /// An item from the shelf. One that is damaged is removed instead.
+    pub async fn fetch(&self, item: Item) -> Option<Vec<u8>> {
+        let (mut bytes, mut first) = (Vec::new(), None);
+        loop {
+            let order = Order::Get { item, offset: bytes.len() as u64 };
+            let Reply::Piece(content, piece) = self.order(order).await else { return None };
+            if *first.get_or_insert(content) != content || piece.is_empty() {
+                return None;
+            }
+            bytes.extend(piece);
+            if bytes.len() as u64 >= content.length {
+                if Content::of(&bytes) == content {
+                    return Some(bytes);
+                }
+                tracing::warn!(?item, "a copy at the anchor is damaged; check its disk");
+                self.0.metrics.fills.inc();
+                self.order(Order::Discard { item, content }).await;
+                return None;
+            }
+        }
+    }
+
     /// Raises the alert for an anchor that is blank or behind. A write does so by itself.
     pub fn note_behind(&self) {
         self.0.metrics.fills.inc();
@@ -139,12 +180,23 @@ impl Client {
     }
 
     async fn ask<T>(&self, topic: Topic, write: Option<Write>, take: impl Fn(Answer) -> Option<T>) -> T {
+        self.call(|nonce, owner| Call::Cell(Request { nonce, owner, topic, write }), take).await
+    }
+
+    async fn order(&self, order: Order) -> Reply {
+        self.call(|nonce, owner| Call::Shelf { nonce, owner, order }, Some).await
+    }
+
+    async fn call<A: BorshDeserialize, T>(
+        &self,
+        call: impl FnOnce(u64, Owner) -> Call,
+        take: impl Fn(A) -> Option<T>,
+    ) -> T {
         let Shared { transport, key, owner, nonce, trouble, metrics } = &*self.0;
-        let nonce = nonce.fetch_add(1, Ordering::Relaxed);
-        let (request, mut failures) = (Request { nonce, owner: *owner, topic, write }.seal(key), 0);
+        let (request, mut failures) = (call(nonce.fetch_add(1, Ordering::Relaxed), *owner).seal(key), 0);
         loop {
             let answer = transport.exchange(request.clone(), failures).await;
-            let why = match answer.map(|bytes| Answer::open(key, &request, &bytes).and_then(&take)) {
+            let why = match answer.map(|bytes| open_answer(key, &request, &bytes).and_then(&take)) {
                 Ok(Some(taken)) => {
                     *trouble.lock() = None;
                     return taken;

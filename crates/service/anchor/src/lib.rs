@@ -11,7 +11,8 @@
 //! | [`Cells`] | The rules, without I/O. |
 //! | `message`, [`Key`] | Requests and answers, and how they are authenticated. |
 //! | [`Client`] | The node's side, over a [`Transport`]: [`Tcp`], or [`InMemory`] in tests. |
-//! | `store` | The anchor's disk. |
+//! | `store` | The cells' file. |
+//! | `shelf` | Copies of totals and lists, each an [`Item`], which a restored node takes back. |
 //! | [`Server`] | The process. |
 //!
 //! ```
@@ -34,6 +35,7 @@ mod key;
 mod message;
 mod metrics;
 mod server;
+mod shelf;
 mod store;
 mod tcp;
 
@@ -42,5 +44,6 @@ pub use client::{Client, Read, Transport, Written};
 pub use in_memory::InMemory;
 pub use key::Key;
 pub use message::{About, Start};
-pub use server::{ADMIN_PORT, PORT, Server};
+pub use server::{ADMIN_PORT, PORT, SHELF_MIB, Server};
+pub use shelf::Item;
 pub use tcp::Tcp;

@@ -5,12 +5,19 @@
 //! this content at this version. Replayed, it lets a resumed copy say only what the original has said.
 
 use crate::key::{Key, MAC_BYTES, Purpose};
-use crate::{CONTENT_BYTES_MAX, Cell, Owner, Refusal, Stamp, StoreId, Topic};
+use crate::shelf::{Order, PIECE_BYTES};
+use crate::{Cell, Owner, Refusal, Stamp, StoreId, Topic};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::{Interval, UnixMs, wire};
 
 /// No request or answer is longer.
-pub(crate) const MESSAGE_BYTES_MAX: usize = CONTENT_BYTES_MAX + 256;
+pub(crate) const MESSAGE_BYTES_MAX: usize = PIECE_BYTES + 256;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Call {
+    Cell(Request),
+    Shelf { nonce: u64, owner: Owner, order: Order },
+}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Request {
@@ -28,7 +35,7 @@ pub(crate) struct Write {
     pub floor: Interval,
 }
 
-impl Request {
+impl Call {
     pub fn seal(&self, key: &Key) -> Vec<u8> {
         seal(self, key, Purpose::Request, &[])
     }
@@ -51,15 +58,13 @@ pub(crate) enum Outcome {
     Refused(Refusal),
 }
 
-impl Answer {
-    /// `request` is as it was sent.
-    pub fn seal(&self, key: &Key, request: &[u8]) -> Vec<u8> {
-        seal(self, key, Purpose::Answer, subject(request))
-    }
+/// `request` is as it was sent.
+pub(crate) fn seal_answer(answer: &impl BorshSerialize, key: &Key, request: &[u8]) -> Vec<u8> {
+    seal(answer, key, Purpose::Answer, subject(request))
+}
 
-    pub fn open(key: &Key, request: &[u8], bytes: &[u8]) -> Option<Self> {
-        open(bytes, key, Purpose::Answer, subject(request))
-    }
+pub(crate) fn open_answer<T: BorshDeserialize>(key: &Key, request: &[u8], bytes: &[u8]) -> Option<T> {
+    open(bytes, key, Purpose::Answer, subject(request))
 }
 
 /// What an answer is bound to: the request's own MAC, which stands for all of it.

@@ -1,10 +1,11 @@
-//! The anchor's process: one thread for its connections, and one for its cells and its disk.
+//! The anchor's process: one thread for its connections, one for its cells, and one for its shelf.
 
-use crate::message::{Answer, Outcome, Request};
+use crate::message::{Answer, Call, Outcome, Request, seal_answer};
 use crate::metrics::ServerMetrics;
+use crate::shelf::{Folder, Order, Reply, Shelf};
 use crate::store::Store;
 use crate::tcp::{Connection, PATIENCE};
-use crate::{Cells, Key};
+use crate::{Cells, Key, Owner};
 use anyhow::Context;
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
@@ -25,6 +26,8 @@ use tokio::task::{AbortHandle, JoinSet};
 pub const PORT: u16 = 7600;
 /// Where it serves its metrics, on loopback.
 pub const ADMIN_PORT: u16 = 7690;
+/// The most that its shelf holds, unless it is told otherwise.
+pub const SHELF_MIB: u64 = 4096;
 /// Connections that have not shown the key. A node shows it within one round trip, so strangers would have to open this
 /// many in that time to push it out.
 const STRANGERS_MAX: usize = 256;
@@ -32,13 +35,14 @@ const STRANGERS_MAX: usize = 256;
 const NODES_MAX: usize = 512;
 
 /// A request as it was sent, what it says, and the way back.
-type Job = (Vec<u8>, Request, oneshot::Sender<Vec<u8>>);
+type Job<T = Request> = (Vec<u8>, T, oneshot::Sender<Vec<u8>>);
 
 /// An anchor that has its store and its sockets.
 pub struct Server {
     listener: std::net::TcpListener,
     admin: QuotaServer,
     keeper: Keeper,
+    shelf: Shelf<Folder>,
 }
 
 impl Server {
@@ -48,6 +52,7 @@ impl Server {
         key: Key,
         listen: SocketAddr,
         admin_listen: Option<SocketAddr>,
+        shelf_bytes: u64,
     ) -> anyhow::Result<Self> {
         let (store, cells) = Store::open(data_dir)
             .with_context(|| format!("cannot use the anchor's folder {}", data_dir.display()))?;
@@ -63,7 +68,8 @@ impl Server {
         let (metrics, began) = (Arc::new(ServerMetrics::new()), Instant::now());
         let mut keeper = Keeper { key, store, cells, metrics, began };
         keeper.take_stock();
-        Ok(Self { listener, admin: admin.context("cannot serve the metrics")?, keeper })
+        let shelf = Shelf::new(Folder::at(data_dir.join("shelf")), shelf_bytes);
+        Ok(Self { listener, admin: admin.context("cannot serve the metrics")?, keeper, shelf })
     }
 
     /// Where it listens for nodes.
@@ -79,9 +85,16 @@ impl Server {
     /// Serves until `stop`, or until its disk fails. When it returns, the store is closed.
     pub async fn serve(self, stop: impl Future<Output = ()>) -> anyhow::Result<()> {
         tracing::info!(listen = %self.address()?, admin = self.admin_url(), "serving");
-        let Self { listener, admin, keeper } = self;
+        let Self { listener, admin, keeper, shelf } = self;
+        let ((orders, shelf_queue), key) = (mpsc::channel(NODES_MAX), keeper.key.clone());
+        let shelving = tokio::task::spawn_blocking(move || keep_shelf(shelf, &key, shelf_queue));
         let (jobs, queue) = mpsc::channel(NODES_MAX);
-        let door = Door { key: keeper.key.clone(), metrics: keeper.metrics.clone(), jobs: jobs.downgrade() };
+        let door = Door {
+            key: keeper.key.clone(),
+            metrics: keeper.metrics.clone(),
+            jobs: jobs.downgrade(),
+            orders: orders.downgrade(),
+        };
         let (listener, application) = (TcpListener::from_std(listener)?, application(keeper.metrics.clone()));
         let keeping = tokio::task::spawn_blocking(move || keeper.run(queue));
         tokio::select! {
@@ -90,7 +103,8 @@ impl Server {
             never = door.accept(listener) => never,
             served = admin.serve(application, std::future::pending()) => served.context("cannot serve the metrics")?,
         }
-        drop(jobs);
+        drop((jobs, orders));
+        shelving.await?;
         keeping.await?.context("cannot write to the anchor's folder; repair it, and start the anchor again")
     }
 }
@@ -105,7 +119,16 @@ fn application(metrics: Arc<ServerMetrics>) -> Application {
     Application { router, name: "anchor".into(), is_utility: Box::new(|_| false) }
 }
 
-/// Owns the cells and the disk.
+/// No failure here stops the anchor, since no promise of a cell rests on the shelf.
+fn keep_shelf(mut shelf: Shelf<Folder>, key: &Key, mut queue: mpsc::Receiver<Job<(Owner, Order)>>) {
+    while let Some((sealed, (owner, order), back)) = queue.blocking_recv() {
+        let reply =
+            shelf.obey(owner, order).inspect_err(|error| tracing::error!("cannot use the shelf: {error}"));
+        let _ = back.send(seal_answer(&reply.unwrap_or(Reply::Nothing), key, &sealed));
+    }
+}
+
+/// Owns the cells and their file.
 struct Keeper {
     key: Key,
     store: Store,
@@ -136,7 +159,7 @@ impl Keeper {
             let about = self.cells.about(up_ms, gridsum_clock::wall_ms());
             for (sealed, outcome, back) in answers {
                 self.metrics.requests.with_label_values(&[label(&outcome)]).inc();
-                let _ = back.send(Answer { outcome, about }.seal(&self.key, &sealed));
+                let _ = back.send(seal_answer(&Answer { outcome, about }, &self.key, &sealed));
             }
         }
         Ok(())
@@ -164,6 +187,7 @@ struct Door {
     key: Key,
     metrics: Arc<ServerMetrics>,
     jobs: mpsc::WeakSender<Job>,
+    orders: mpsc::WeakSender<Job<(Owner, Order)>>,
 }
 
 impl Door {
@@ -199,8 +223,13 @@ impl Door {
     async fn converse(self, mut connection: Connection) -> Option<()> {
         loop {
             let sealed = connection.receive().await.ok()?;
-            let (request, (back, answer)) = (Request::open(&self.key, &sealed)?, oneshot::channel());
-            self.jobs.upgrade()?.send((sealed, request, back)).await.ok()?;
+            let (back, answer) = oneshot::channel();
+            match Call::open(&self.key, &sealed)? {
+                Call::Cell(request) => self.jobs.upgrade()?.send((sealed, request, back)).await.ok()?,
+                Call::Shelf { owner, order, .. } => {
+                    self.orders.upgrade()?.send((sealed, (owner, order), back)).await.ok()?
+                }
+            }
             connection.send(&answer.await.ok()?).await.ok()?;
         }
     }

@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
-use gridsum_anchor::{Client, Key, Owner, Refusal, Server, Stamp, Tcp, Topic};
+use gridsum_anchor::{Client, Item, Key, Owner, Refusal, Server, Stamp, Tcp, Topic};
 use gridsum_protocol::Hash;
 use gridsum_protocol::keys::PublicKey;
 use std::net::SocketAddr;
@@ -20,7 +20,7 @@ const ANY_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4
 
 /// Returns its address, and what stops it.
 fn start(folder: &Path, listen: SocketAddr) -> (SocketAddr, impl Future<Output = ()> + use<>) {
-    let server = Server::open(folder, Key::from_bytes([7; 32]), listen, Some(ANY_PORT)).unwrap();
+    let server = Server::open(folder, Key::from_bytes([7; 32]), listen, Some(ANY_PORT), 16 << 20).unwrap();
     let (address, (stop, stopped)) = (server.address().unwrap(), oneshot::channel::<()>());
     let serving = tokio::spawn(server.serve(async { _ = stopped.await }));
     (address, async move {
@@ -155,4 +155,28 @@ fn a_key_file_may_be_saved_by_any_editor_and_a_wrong_one_is_named() {
     assert!(refusal().contains("chmod 600"));
     std::fs::write(&path, &text[..70]).unwrap();
     assert!(refusal().contains("is not an anchor's key") && !refusal().contains(&text[15..40]));
+}
+
+#[tokio::test]
+async fn the_shelf_outlasts_a_restart_and_drops_what_is_damaged_or_too_large_with_no_harm_to_the_cells() {
+    let folder = tempfile::tempdir().unwrap();
+    let (address, stop) = start(folder.path(), ANY_PORT);
+    let (node, list) = (client(address, 7), Vec::from_iter((0..1_000_000u32).map(|it| (it % 251) as u8)));
+    assert!(node.shelve(Item::List(5), &list).await);
+    assert!(!node.shelve(Item::List(6), &vec![0; 13 << 20]).await);
+    stop.await;
+    let (_, _stop) = start(folder.path(), address);
+    assert_eq!(node.shelved().await, [Item::List(5)]);
+    assert!(node.fetch(Item::List(5)).await.as_ref() == Some(&list));
+
+    let shelf = folder.path().join("shelf");
+    std::fs::write(shelf.read_dir().unwrap().next().unwrap().unwrap().path(), vec![0; list.len()]).unwrap();
+    assert_eq!((node.fetch(Item::List(5)).await, node.shelved().await), (None, vec![]));
+
+    std::fs::remove_dir(&shelf).unwrap();
+    std::fs::write(&shelf, "no folder").unwrap();
+    assert!(!node.shelve(Item::List(5), &list).await);
+    node.write(CELL, Stamp::NONE, vec![1], 4).await.unwrap();
+    std::fs::remove_file(&shelf).unwrap();
+    assert!(node.shelve(Item::List(5), &list).await && node.fetch(Item::List(5)).await == Some(list));
 }

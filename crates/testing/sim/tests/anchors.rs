@@ -58,12 +58,10 @@ fn three_operators_that_are_restored_together_help_to_no_second_total() {
 
 /// The liars keep their copies to themselves, and the other two operators never had one.
 #[test]
-#[should_panic(expected = "known issue: restored-signers-forget-totals")]
 fn and_still_serve_the_totals_that_they_had_signed() {
-    let plan = plans("plan.restored_together", 1).remove(0).with_later_cuts_for_good();
-    let broken = broken_rule(plan, Anchors::Kept);
-    assert!(matches!(broken, None | Some(Rule::Liveness)), "{broken:?}");
-    assert!(broken.is_none(), "known issue: restored-signers-forget-totals");
+    plans("plan.restored_together", 4).into_par_iter().map(Plan::with_later_cuts_for_good).for_each(|plan| {
+        assert_eq!(run(&plan.clone().with_anchors(Anchors::Kept), false).violation, None, "{plan}");
+    });
 }
 
 #[test]

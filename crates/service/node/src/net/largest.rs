@@ -140,6 +140,7 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         ArchiveMessage::Holdings { below, now_ms, committee, .. } => ArchiveMessage::Holdings {
             below,
             others: vec![0; HOLDINGS_MAX],
+            lacks_lists: vec![0; LACKED_LISTS_MAX],
             now_ms,
             trusted_ms: Some(0),
             committee,
@@ -148,7 +149,7 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         ArchiveMessage::Totals(_) => ArchiveMessage::Totals(TotalsPiece::of(&totals(WORKERS_MAX), 0)),
         ArchiveMessage::ListPiece { interval, after, .. } => {
             let entries = vec![Listed { meter: 0, report: ReportId::default() }; PIECE_ENTRIES];
-            ArchiveMessage::ListPiece { interval, after, entries }
+            ArchiveMessage::ListPiece { interval, after, counts: vec![0; DISTRICTS_MAX], entries }
         }
         fixed @ (ArchiveMessage::WantTotals { .. }
         | ArchiveMessage::WantList { .. }

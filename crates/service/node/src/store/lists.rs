@@ -107,6 +107,16 @@ impl<E: Runtime> Lists<E> {
         }
     }
 
+    /// How many entries each district has.
+    pub fn counts(&self, interval: Interval) -> Result<Vec<u32>, NoList> {
+        Ok(match self.get(interval)? {
+            KeptList::Memory(list) => {
+                list.districts().iter().map(|(_, entries)| entries.len() as u32).collect()
+            }
+            KeptList::Disk(file) => file.counts().to_vec(),
+        })
+    }
+
     /// All of a list: 80 MB at two million meters. It is for simulations, and no request leads here.
     pub async fn whole(&self, interval: Interval) -> Result<Arc<List>, NoList> {
         let file = match self.get(interval)? {

@@ -8,7 +8,9 @@ use super::heartbeats::Heartbeat;
 use super::partial_totals::{PartialTotals, TOTALS_WINDOW};
 use super::{Heartbeats, Ingress, Membership, Services};
 use crate::Runtime;
-use crate::net::{ArchiveMessage, DropReason, Envelope, HOLDINGS_MAX, PIECE_ENTRIES, TotalsPiece};
+use crate::net::{
+    ArchiveMessage, DropReason, Envelope, HOLDINGS_MAX, LACKED_LISTS_MAX, PIECE_ENTRIES, TotalsPiece,
+};
 use crate::store::Held;
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::list::{List, Listed};
@@ -54,6 +56,8 @@ struct ListDownload {
     totals: Arc<Publication>,
     slice: Slice,
     from: PublicKey,
+    /// How many entries each district has, as the first piece says.
+    counts: Vec<u32>,
     entries: Vec<Listed>,
     asked_ms: MonotonicMs,
 }
@@ -108,7 +112,10 @@ impl<E: Runtime> CatchUp<E> {
     /// Sends every peer a heartbeat: which totals this worker has, its clocks, and its first committee's fingerprint.
     fn announce(&self) {
         let held = self.services.archive.held().borrow().clone();
+        let newest = held.others.iter().rev().copied().chain((0..held.below).rev()).take(LACKED_LISTS_MAX);
+        let is_lacked = |it: &Interval| !self.services.archive.has_list(*it) && !self.services.is_pruned(*it);
         let holdings = ArchiveMessage::Holdings {
+            lacks_lists: newest.filter(is_lacked).collect(),
             below: held.below,
             others: held.others.into_iter().rev().take(HOLDINGS_MAX).collect(),
             now_ms: self.services.clock.read().wall_ms,
@@ -134,12 +141,28 @@ impl<E: Runtime> CatchUp<E> {
 
     async fn receive(&mut self, from: PublicKey, message: ArchiveMessage) -> Result<(), DropReason> {
         match message {
-            ArchiveMessage::Holdings { below, others, now_ms, trusted_ms, committee, time } => {
+            ArchiveMessage::Holdings {
+                below,
+                others,
+                mut lacks_lists,
+                now_ms,
+                trusted_ms,
+                committee,
+                time,
+            } => {
+                lacks_lists.truncate(LACKED_LISTS_MAX);
+                lacks_lists.shrink_to_fit();
                 let held = Held { below, others: others.into_iter().take(HOLDINGS_MAX).collect() };
                 self.ask_for_totals(from, &held);
                 let clock = PeerClock { wall_ms: now_ms, trusted_ms };
-                let heartbeat =
-                    Heartbeat { heard_ms: self.services.monotonic_ms(), clock, held, committee, time };
+                let heartbeat = Heartbeat {
+                    heard_ms: self.services.monotonic_ms(),
+                    clock,
+                    held,
+                    lacks_lists,
+                    committee,
+                    time,
+                };
                 self.heard.send_modify(|heard| drop(heard.insert(from, heartbeat)));
             }
             // The router serves requests itself, and lives have their own task.
@@ -149,17 +172,14 @@ impl<E: Runtime> CatchUp<E> {
                 return Err(DropReason::Misdirected);
             }
             ArchiveMessage::Totals(piece) => self.receive_totals(from, piece)?,
-            ArchiveMessage::ListPiece { interval, after, entries } => {
+            ArchiveMessage::ListPiece { interval, after, counts, entries } => {
                 let expected = |download: &mut ListDownload| {
-                    let length = (download.length() - download.entries.len()).min(PIECE_ENTRIES);
                     download.from == from
                         && download.totals.interval() == interval
                         && download.entries.len() == after as usize
-                        && entries.len() == length
                 };
                 let mut download = self.download.take_if(expected).ok_or(DropReason::Unneeded)?;
-                download.entries.extend(entries);
-                let outcome = self.continue_download(download);
+                let outcome = download.add(counts, entries).and_then(|()| self.continue_download(download));
                 self.ask_for_list().await;
                 outcome?;
             }
@@ -253,46 +273,33 @@ impl<E: Runtime> CatchUp<E> {
         // These are the peers in the interval's committee that sent a heartbeat lately. Each comes as its place in
         // the committee, its link key and that heartbeat.
         let mut holders = self.heartbeats.recent(interval, now);
-        holders.retain(|(peer, _, heartbeat)| {
-            peer.slice == membership.slice() && heartbeat.held.contains(interval)
-        });
+        holders
+            .retain(|(peer, _, heartbeat)| peer.slice == membership.slice() && heartbeat.has_list(interval));
         self.attempts += 1;
         let holder = self.attempts.checked_rem(holders.len()).map(|index| holders[index].1);
         if let (Some(from), Some(totals)) = (holder, services.archive.totals(interval).await) {
-            // This can finish at once only if the list is empty. An error would then be no peer's fault, so it is not
-            // counted.
-            let _ = self.continue_download(ListDownload {
-                totals,
-                slice: membership.slice(),
-                from,
-                entries: Vec::new(),
-                asked_ms: now,
-            });
+            let (slice, (counts, entries)) = (membership.slice(), Default::default());
+            self.ask_for_entries(ListDownload { totals, slice, from, counts, entries, asked_ms: now });
         }
     }
 
     /// Asks for the next piece of a list. If the list is complete, this checks it against the totals and stores it.
-    fn continue_download(&mut self, mut download: ListDownload) -> Result<(), DropReason> {
-        let interval = download.totals.interval();
+    fn continue_download(&mut self, download: ListDownload) -> Result<(), DropReason> {
         if download.entries.len() < download.length() {
-            self.send(
-                download.from,
-                ArchiveMessage::WantList { interval, after: download.entries.len() as u32 },
-            );
-            download.asked_ms = self.services.monotonic_ms();
-            self.download = Some(download);
+            self.ask_for_entries(download);
             return Ok(());
         }
-        let (mut list, mut rest) = (List::default(), &download.entries[..]);
-        for count in download.counts() {
-            list.push(rest.split_off(..count).unwrap_or_default().to_vec());
-        }
-        if !list.matches(&download.totals, download.slice) {
-            return Err(DropReason::WrongList);
-        }
-        tracing::info!(interval, "took the list from a peer");
-        self.services.archive.add_list(interval, Arc::new(list));
+        let ListDownload { totals, slice, counts, entries, .. } = download;
+        let list = assemble_list(&counts, &entries, &totals, slice).ok_or(DropReason::WrongList)?;
+        tracing::info!(interval = totals.interval(), "took the list from a peer");
+        self.services.archive.add_list(totals.interval(), list);
         Ok(())
+    }
+
+    fn ask_for_entries(&mut self, download: ListDownload) {
+        let (interval, after) = (download.totals.interval(), download.entries.len() as u32);
+        self.send(download.from, ArchiveMessage::WantList { interval, after });
+        self.download = Some(ListDownload { asked_ms: self.services.monotonic_ms(), ..download });
     }
 
     fn send(&self, to: PublicKey, message: ArchiveMessage) {
@@ -301,14 +308,33 @@ impl<E: Runtime> CatchUp<E> {
 }
 
 impl ListDownload {
-    /// How many entries each district has in this worker's slice.
-    fn counts(&self) -> impl Iterator<Item = usize> {
-        let parts =
-            self.totals.districts().iter().map(|statement| statement.list.get(usize::from(self.slice)));
-        parts.map(|part| part.map_or(0, |part| part.count as usize))
+    /// Takes the next piece. The totals bound the list, and a short piece would let a liar draw it out.
+    fn add(&mut self, counts: Vec<u32>, entries: Vec<Listed>) -> Result<(), DropReason> {
+        if self.entries.is_empty() {
+            self.counts = counts;
+        }
+        let parts = self.totals.statements.iter().filter_map(|it| it.list.get(usize::from(self.slice)));
+        let fits = self.counts.len() == self.totals.districts().len()
+            && self.length() <= parts.map(|part| part.count as usize).sum()
+            && entries.len() == (self.length() - self.entries.len()).min(PIECE_ENTRIES);
+        fits.then(|| self.entries.extend(entries)).ok_or(DropReason::WrongList)
     }
 
     fn length(&self) -> usize {
-        self.counts().sum()
+        self.counts.iter().map(|count| *count as usize).sum()
     }
+}
+
+/// The list that has so many of these entries in each district, if it is the one that the totals name for the slice.
+pub(super) fn assemble_list(
+    counts: &[u32],
+    mut entries: &[Listed],
+    totals: &Publication,
+    slice: Slice,
+) -> Option<Arc<List>> {
+    let mut list = List::default();
+    for count in counts {
+        list.push(entries.split_off(..*count as usize)?.to_vec());
+    }
+    list.matches(totals, slice).then(|| Arc::new(list))
 }

@@ -33,10 +33,18 @@ pub(super) struct Heartbeat {
     pub clock: PeerClock,
     /// The totals that it claims to have.
     pub held: Held,
+    /// The newest of those whose lists it has yet to get.
+    pub lacks_lists: Vec<Interval>,
     /// The fingerprint of its first committee file.
     pub committee: Hash,
     /// Its word on the time, which has not been verified.
     pub time: Option<SignedTime>,
+}
+
+impl Heartbeat {
+    pub fn has_list(&self, interval: Interval) -> bool {
+        self.held.contains(interval) && !self.lacks_lists.contains(&interval)
+    }
 }
 
 /// A peer's last message in another version of the protocol. Only its first byte, the version, can be read.
@@ -66,6 +74,12 @@ impl Heartbeats {
         neighbours(&committee, me)
             .filter_map(|(peer, worker)| Some((peer, worker.link_key, recent(worker.link_key)?)))
             .collect()
+    }
+
+    /// Whether `f + 1` peers claim an interval's totals, so that an honest one can supply them.
+    pub fn is_published_elsewhere(&self, interval: Interval, now: MonotonicMs) -> bool {
+        let claims = self.recent(interval, now).iter().filter(|(.., it)| it.held.contains(interval)).count();
+        claims >= self.membership.committee_at(interval).threshold().witnesses()
     }
 
     /// The protocol that a peer has lately spoken, if it is not this worker's.

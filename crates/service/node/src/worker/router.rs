@@ -148,7 +148,9 @@ impl<E: Runtime> Router<E> {
         let (services, positions) = (self.services.clone(), after as usize..after as usize + PIECE_ENTRIES);
         let reply = async move {
             let entries = services.archive.lists().entries(interval, positions).await.ok()?;
-            Some(Envelope::Archive(ArchiveMessage::ListPiece { interval, after, entries }))
+            let counts =
+                if after == 0 { services.archive.lists().counts(interval).ok()? } else { Vec::new() };
+            Some(Envelope::Archive(ArchiveMessage::ListPiece { interval, after, counts, entries }))
         };
         self.serve(to, reply).await.ok_or(DropReason::Unanswerable)
     }

@@ -271,6 +271,7 @@ impl Prober {
         for _ in 0..4 {
             let (now_ms, committee) = (self.worker.now(), Hash::default());
             self.send(Envelope::Archive(ArchiveMessage::Holdings {
+                lacks_lists: Vec::new(),
                 below: 1,
                 others: Vec::new(),
                 now_ms,
@@ -300,7 +301,7 @@ pub(crate) fn proof_against(operator: u8) -> Evidence {
 
 fn list_piece(meter: u64) -> Envelope {
     let entries = vec![Listed { meter, report: ReportId::default() }];
-    Envelope::Archive(ArchiveMessage::ListPiece { interval: 0, after: 0, entries })
+    Envelope::Archive(ArchiveMessage::ListPiece { interval: 0, after: 0, counts: vec![1], entries })
 }
 
 /// Interval 0's, whose list is meter 1.

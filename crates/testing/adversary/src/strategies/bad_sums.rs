@@ -46,12 +46,13 @@ impl Attack for BadSums {
                 }
                 Fate::Swap(Envelope::Archive(ArchiveMessage::Totals(totals)))
             }
-            Envelope::Archive(ArchiveMessage::ListPiece { interval, after, entries }) => {
+            Envelope::Archive(ArchiveMessage::ListPiece { interval, after, counts, entries }) => {
                 let mut entries = entries.clone();
                 entries.iter_mut().take(1).for_each(|listed| listed.report = ReportId(plot.rng.random()));
                 Fate::Swap(Envelope::Archive(ArchiveMessage::ListPiece {
                     interval: *interval,
                     after: *after,
+                    counts: counts.clone(),
                     entries,
                 }))
             }

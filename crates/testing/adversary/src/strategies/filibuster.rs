@@ -100,6 +100,7 @@ impl Attack for Filibuster {
                 ..
             }) => {
                 let boast = ArchiveMessage::Holdings {
+                    lacks_lists: Vec::new(),
                     below: below + 100,
                     others: Vec::new(),
                     now_ms: *now_ms,

@@ -136,6 +136,7 @@ fn large(plot: &mut Plot, interval: Interval) -> Vec<Bytes> {
     let others = [
         Envelope::Engine(interval, EngineChannel::Certificates, noise(plot, bytes)),
         Envelope::Archive(ArchiveMessage::Holdings {
+            lacks_lists: Vec::new(),
             below: 0,
             others: (0..bytes as u64 / 8).collect(),
             now_ms: 0,

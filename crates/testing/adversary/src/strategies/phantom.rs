@@ -80,6 +80,7 @@ impl Attack for Phantom {
         match envelope {
             Envelope::Archive(ArchiveMessage::Holdings { committee, time, .. }) => {
                 let everything = ArchiveMessage::Holdings {
+                    lacks_lists: Vec::new(),
                     below: Interval::MAX,
                     others: vec![Interval::MAX],
                     now_ms: u64::MAX,

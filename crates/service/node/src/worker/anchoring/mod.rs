@@ -4,8 +4,10 @@
 //! out. Then it can stand in for a fifth peer, and give a worker that has lost its log the heads to follow again.
 
 pub(super) mod permit;
+mod shelver;
 mod voucher;
 
+pub(super) use shelver::Shelver;
 pub(super) use voucher::Voucher;
 
 use super::{Membership, Services};

@@ -198,6 +198,7 @@ impl Site {
         let (now_ms, committee) = (self.worker.now(), self.worker.membership.first_fingerprint());
         for key in self.worker.membership.peer_keys() {
             let holdings = ArchiveMessage::Holdings {
+                lacks_lists: Vec::new(),
                 below: 0,
                 others: Vec::new(),
                 now_ms,
@@ -922,6 +923,7 @@ fn a_worker_passes_on_enough_of_its_peers_times_for_a_meter_that_hears_nobody_el
         for lie in [SignedTime { time_ms: u64::MAX, ..sign(1, 0) }, sign(3, now_ms + 1)] {
             for (member, time) in committee.terms().members[1..].iter().zip([lie, behind, true_time]) {
                 let holdings = ArchiveMessage::Holdings {
+                    lacks_lists: Vec::new(),
                     below: 0,
                     others: Vec::new(),
                     now_ms,
