@@ -112,7 +112,7 @@ impl Node {
 
     /// Where the committee that it serves in, or will, tells others to find it.
     pub fn card(&self) -> Option<Card> {
-        let next = self.worker.archive().held().borrow().below;
+        let next = self.worker.archive().front();
         let (committee, me) = self.worker.membership.current_or_next_committee(next)?;
         Card::of(&committee, me.operator, me.slice)
     }

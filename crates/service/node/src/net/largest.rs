@@ -183,7 +183,22 @@ fn largest_of_amendment(kind: AmendmentMessage) -> Vec<AmendmentMessage> {
             let warrant = Warrant::Utility(Signature([0; 64]));
             AmendmentMessage::Amendment(Amendment::new(small.place(), Change::Roster(change), warrant).into())
         }
-        fixed @ (AmendmentMessage::Want(_) | AmendmentMessage::WantCertificate(_)) => fixed,
+        AmendmentMessage::Outline(small) => {
+            let signatures =
+                threshold().operators().map(|operator| Endorsement { operator, signature }).collect();
+            let last = SignedSummary { summary: summary(&[]), signatures };
+            let rows = super::outline::OUTLINE_AMENDMENT_BYTES / 8 / OUTLINE_ADOPTIONS_MAX;
+            let change = Change::Roster(RosterChange { remove: vec![0; rows], enrol: Vec::new() });
+            let amendments = vec![Amendment::new(head, change, Warrant::Utility(signature)).into()];
+            let adoption =
+                gridsum_protocol::history::Adoption { proof: last.clone(), certificate, amendments };
+            AmendmentMessage::Outline(
+                Outline { adoptions: vec![adoption; OUTLINE_ADOPTIONS_MAX], last, ..*small }.into(),
+            )
+        }
+        fixed @ (AmendmentMessage::Want(_)
+        | AmendmentMessage::WantCertificate(_)
+        | AmendmentMessage::WantOutline(_)) => fixed,
     }]
 }
 

@@ -22,6 +22,8 @@ pub(crate) struct AmendmentStore<E> {
     /// One file that says how far the totals have been read, so that a start need not read all those since the last
     /// adoption.
     bookmark: IntervalStore<E>,
+    /// While totals that were skipped have yet to be read, an empty file with the number of the first.
+    unread: IntervalStore<E>,
 }
 
 impl<E: Runtime> AmendmentStore<E> {
@@ -31,6 +33,7 @@ impl<E: Runtime> AmendmentStore<E> {
             adoptions: store("adoptions").await?,
             waiting: store("amendments").await?,
             bookmark: store("bookmark").await?,
+            unread: store("unread").await?,
             files: BTreeMap::new(),
         })
     }
@@ -81,6 +84,21 @@ impl<E: Runtime> AmendmentStore<E> {
 
     pub async fn adopt(&self, adoption: &Adoption) -> Result<(), StoreError> {
         self.adoptions.put(adoption.interval(), adoption).await
+    }
+
+    /// The first interval that was skipped, and whose totals have not been read since.
+    pub fn unread(&self) -> Option<Interval> {
+        self.unread.index(|files| files.first().copied())
+    }
+
+    pub async fn mark_unread(&self, first: Option<Interval>) -> Result<(), StoreError> {
+        if let Some(first) = first.filter(|first| !self.unread.has(*first)) {
+            self.unread.put(first, &()).await?;
+        }
+        for old in self.unread.index(Clone::clone).into_iter().filter(|old| Some(*old) != first) {
+            self.unread.remove(old).await?;
+        }
+        Ok(())
     }
 
     /// Notes that `history` has every adoption before `settled`.

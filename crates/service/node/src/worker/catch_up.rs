@@ -128,11 +128,11 @@ impl<E: Runtime> CatchUp<E> {
 
     /// Logs the peers that speak another protocol or have another committee file.
     fn name_mismatches(&mut self) {
-        let (below, now) = (self.services.archive.held().borrow().below, self.services.monotonic_ms());
+        let (below, now) = (self.services.archive.front(), self.services.monotonic_ms());
         if self.complained_ms.is_some_and(|last| now.abs_diff(last) < COMPLAINT_MS) {
             return;
         }
-        // `below` is the first interval whose totals this worker lacks. It picks the committee that is checked.
+        // `below` picks the committee that is checked.
         for mismatch in self.heartbeats.mismatches(below, now) {
             self.complained_ms = Some(now);
             tracing::error!("{mismatch}");
@@ -198,7 +198,9 @@ impl<E: Runtime> CatchUp<E> {
             if self.partial.is_empty() { (TOTALS_WINDOW, RETRY_MS) } else { (1, PIECE_RETRY_MS) };
         self.asked
             .retain(|(interval, _), (asked, _)| !mine.contains(*interval) && now.abs_diff(*asked) < retry_ms);
-        let claimed = (mine.below..theirs.below).chain(theirs.others.iter().copied());
+        // Those before are the backfill's.
+        let front = self.services.archive.front();
+        let claimed = (front..theirs.below).chain(theirs.others.range(front..).copied());
         for interval in claimed.filter(|interval| !mine.contains(*interval)).take(window) {
             let askees = self.asked.keys().filter(|(asked, _)| *asked == interval).count();
             let busy = self.asked.keys().filter(|(_, peer)| *peer == from).count() >= TOTALS_WINDOW;

@@ -82,6 +82,12 @@ impl Heartbeats {
         claims >= self.membership.committee_at(interval).threshold().witnesses()
     }
 
+    /// The peers that last claimed the totals of some interval after this one.
+    pub fn with_totals_after(&self, interval: Interval) -> Vec<PublicKey> {
+        let latest = self.latest.borrow();
+        latest.iter().filter(|(_, it)| it.held.latest() > Some(interval)).map(|(key, _)| *key).collect()
+    }
+
     /// The protocol that a peer has lately spoken, if it is not this worker's.
     pub fn other_protocol(&self, peer: &PublicKey, now: MonotonicMs) -> Option<u8> {
         self.version_mismatches

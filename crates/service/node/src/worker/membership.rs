@@ -275,6 +275,11 @@ impl Membership {
         self.key.link_key(self.slice()).public()
     }
 
+    /// That of its operator's lead worker, unless it is the lead.
+    pub(super) fn lead_link_key(&self) -> Option<PublicKey> {
+        (self.slice > 0).then(|| self.key.link_key(0).public())
+    }
+
     pub(super) fn is_peer(&self, key: &PublicKey) -> bool {
         self.peers.borrow().contains_key(key)
     }

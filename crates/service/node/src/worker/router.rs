@@ -13,7 +13,9 @@ use crate::Runtime;
 use crate::background::BackgroundWork;
 use crate::engine::EngineCommand;
 use crate::metrics::Metrics;
-use crate::net::{AmendmentMessage, ArchiveMessage, DropReason, Envelope, LivesMessage, TotalsPiece};
+use crate::net::{
+    AmendmentMessage, ArchiveMessage, DropReason, Envelope, LivesMessage, Outline, TotalsPiece,
+};
 use crate::net::{ENGINE_MESSAGE_BYTES_MAX, PIECE_ENTRIES, PIECE_STATEMENTS};
 use crate::worker::CalendarMessage;
 use bytes::Bytes;
@@ -32,6 +34,7 @@ pub struct Router<E: Runtime> {
     pub(super) rounds: Rounds,
     pub(super) ingress: Arc<Ingress<E>>,
     pub(super) to_catch_up: mpsc::Sender<(PublicKey, ArchiveMessage)>,
+    pub(super) to_backfill: mpsc::Sender<(PublicKey, TotalsPiece)>,
     pub(super) to_lives: mpsc::Sender<(PublicKey, LivesMessage)>,
     pub(super) to_reconfiguration: mpsc::Sender<(PublicKey, AmendmentMessage)>,
     pub(super) to_calendars: mpsc::Sender<(PublicKey, Bytes)>,
@@ -83,6 +86,17 @@ impl<E: Runtime> Router<E> {
             }
             Envelope::Amendment(AmendmentMessage::Want(digest)) => {
                 return self.serve_amendment(from, digest).await;
+            }
+            Envelope::Amendment(AmendmentMessage::WantOutline(interval)) => {
+                return self.serve_outline(from, interval).await;
+            }
+            Envelope::Archive(ArchiveMessage::Totals(piece))
+                if piece.interval() < self.membership.configuration().settled =>
+            {
+                if self.services.archive.is_published(piece.interval()) {
+                    return Err(DropReason::Unneeded);
+                }
+                self.to_backfill.send((from, piece)).await.is_ok()
             }
             Envelope::Relay(message) => return self.ingress.receive_relayed(from, message).await.map(|()| 0),
             Envelope::Amendment(message) => self.to_reconfiguration.send((from, message)).await.is_ok(),
@@ -163,6 +177,17 @@ impl<E: Runtime> Router<E> {
         let reply = async move {
             let adopted = || history.amendments().rfind(|amendment| amendment.digest() == digest).cloned();
             Some(Envelope::Amendment(AmendmentMessage::Amendment(waiting.or_else(adopted)?)))
+        };
+        self.serve(to, reply).await.ok_or(DropReason::Unanswerable)
+    }
+
+    async fn serve_outline(&self, to: PublicKey, from: Interval) -> Routed {
+        let (services, configuration) = (self.services.clone(), self.membership.configuration());
+        let reply = async move {
+            let last = services.archive.totals(configuration.settled.checked_sub(1)?).await?.signed.clone();
+            Some(Envelope::Amendment(AmendmentMessage::Outline(
+                Outline::of(&configuration.history, last, from).into(),
+            )))
         };
         self.serve(to, reply).await.ok_or(DropReason::Unanswerable)
     }

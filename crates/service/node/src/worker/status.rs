@@ -15,7 +15,7 @@ impl<E: Runtime> Worker<E> {
     /// certificate's expiry.
     pub fn status(&self) -> Status {
         let next = self.archive().held().borrow().below;
-        let serving = self.membership.current_or_next_committee(next);
+        let serving = self.membership.current_or_next_committee(self.archive().front());
         Status {
             operator: serving.as_ref().map_or(Operator(0), |(_, me)| me.operator),
             worker: self.membership.slice(),
@@ -46,7 +46,7 @@ impl<E: Runtime> Worker<E> {
         {
             return Err(trouble);
         }
-        let below = self.membership.configuration().settled.min(self.archive().held().borrow().below);
+        let below = self.membership.configuration().settled;
         let Some((committee, _)) = self.membership.current_or_next_committee(below) else {
             return Err(
                 "retired: the committee no longer has this worker, which now only serves its archive".into(),
@@ -73,9 +73,10 @@ impl<E: Runtime> Worker<E> {
         }
         // A lag of one interval does not count, since two workers never learn of the same totals at quite the same
         // moment.
-        if heartbeats.iter().filter(|(.., heartbeat)| heartbeat.held.below > below + 1).count()
-            >= threshold.witnesses()
-        {
+        let is_behind = |next| {
+            heartbeats.iter().filter(|(.., it)| it.held.below > next + 1).count() >= threshold.witnesses()
+        };
+        if is_behind(below) {
             return Err(format!("catching up from interval {below}"));
         }
         if self.membership.place_in(&self.membership.committee_at(below)).is_some()
@@ -83,7 +84,13 @@ impl<E: Runtime> Worker<E> {
         {
             return Err(format!("it lacks its keys or its roster for interval {below}; see the log"));
         }
-        self.has_its_rounds()
+        self.has_its_rounds()?;
+        match self.archive().held().borrow().below {
+            lacked if is_behind(lacked) => {
+                Err(format!("catching up from interval {lacked}, and taking part meanwhile"))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The totals that this worker has, if `2f` peers claim no others and it has every change that they adopted. A liar

@@ -42,10 +42,11 @@ impl<E: Runtime> Timekeeper<E> {
     fn review(&mut self) {
         let now = self.services.clock.read();
         let held = self.services.archive.held().borrow().clone();
-        let committee = self.membership.current_or_next_committee(held.below).map(|(committee, _)| committee);
-        let committee = committee.unwrap_or_else(|| self.membership.committee_at(held.below));
+        let front = self.services.archive.front();
+        let committee = self.membership.current_or_next_committee(front).map(|(committee, _)| committee);
+        let committee = committee.unwrap_or_else(|| self.membership.committee_at(front));
         // Only this slice's peers are counted, so that each operator counts once, however many workers it runs.
-        let mut heartbeats = self.heartbeats.recent(held.below, now.monotonic_ms);
+        let mut heartbeats = self.heartbeats.recent(front, now.monotonic_ms);
         heartbeats.retain(|(peer, ..)| peer.slice == self.membership.slice());
         let evidence = ClockEvidence {
             peers: heartbeats.iter().map(|(.., heartbeat)| (heartbeat.clock, heartbeat.heard_ms)).collect(),

@@ -1,5 +1,6 @@
 //! What one worker makes of changes, with the test in the place of the utility and of the other operators.
 
+mod skipping;
 mod spares;
 
 use super::{parts, unsigned_totals};
@@ -283,15 +284,21 @@ struct Signed {
     backed: Mutex<Vec<Motion>>,
     /// The change in each of its proposals.
     proposed: Mutex<Vec<Option<Hash>>>,
+    /// Its requests for outlines and totals, and whom each is for.
+    asked: Mutex<Vec<(PublicKey, Envelope)>>,
 }
 
 impl Transport for Signed {
-    fn send(&self, _: &[PublicKey], bytes: Bytes, _: bool) {
+    fn send(&self, to: &[PublicKey], bytes: Bytes, _: bool) {
         match Envelope::decode(&bytes) {
             Ok(Envelope::Amendment(AmendmentMessage::Waiting(waiting))) => {
                 self.backed.lock().extend(waiting.backings.iter().map(|(motion, _)| *motion));
             }
             Ok(Envelope::Round(_, Message::Proposal(it))) => self.proposed.lock().push(it.amendment),
+            Ok(
+                request @ (Envelope::Archive(ArchiveMessage::WantTotals { .. })
+                | Envelope::Amendment(AmendmentMessage::WantOutline(_) | AmendmentMessage::Want(_))),
+            ) => self.asked.lock().push((to[0], request)),
             _ => {}
         }
     }
@@ -313,9 +320,13 @@ impl Scene {
     }
 
     async fn start_of(context: Context, all: Rehearsal, participation: Participation) -> Self {
+        Self::start_with(context, all, |parts| Parts { participation, ..parts }).await
+    }
+
+    async fn start_with(context: Context, all: Rehearsal, change: impl FnOnce(Parts) -> Parts) -> Self {
         let (committee, signed) = (Arc::new(all.sign().unwrap()), Arc::new(Signed::default()));
         let seat = Seat::new(Committee::clone(&committee), &empty_roster(), all.operators[0].clone(), 0);
-        let parts = Parts { participation, ..parts(Arc::new(seat.unwrap()).into(), signed.clone()) };
+        let parts = change(parts(Arc::new(seat.unwrap()).into(), signed.clone()));
         let (worker, grounds, tasks) = Worker::start(context.child("worker"), parts).await.unwrap();
         let inbox = Inbox::new(context.child("inbox"), worker.router.clone());
         let peer = all.terms.members[1].workers[0].link_key;
@@ -347,6 +358,11 @@ impl Scene {
     }
 
     async fn publish(&self, interval: Interval, amendment: Option<Hash>) {
+        self.worker.archive().add_totals(self.totals(interval, amendment));
+        self.wait(500).await;
+    }
+
+    fn totals(&self, interval: Interval, amendment: Option<Hash>) -> gridsum_protocol::totals::Publication {
         let mut totals = unsigned_totals();
         let summary = &mut totals.signed.summary;
         (summary.committee, summary.interval, summary.amendment) =
@@ -356,8 +372,7 @@ impl Scene {
         let signatures =
             signers.map(|(operator, it)| Endorsement { operator, signature: it.signing.sign(&digest) });
         totals.signed.signatures = signatures.collect();
-        self.worker.archive().add_totals(totals);
-        self.wait(500).await;
+        totals
     }
 
     async fn send(&mut self, message: AmendmentMessage) {
