@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Seven operators who share no secret set up a committee. With no code typed and no folder passed after that, it then
-# enrols more meters, restarts, rotates its keys twice, and bills three weeks. Meanwhile it replaces an operator and a
+# enrols more meters, rotates its keys twice, restarts, and bills four weeks. Meanwhile it replaces an operator and a
 # lost utility key. No total is missed. It follows docs/ceremony.md, docs/epochs.md, docs/billing.md and docs/office.md.
 #
 # Each party has a folder of its own here, where it would have a machine. An interval lasts a second, and stands for
@@ -9,7 +9,7 @@
 #
 #   examples/seven-operators.sh [FOLDER]    FOLDER must be new, and is kept. By default a temporary one is used.
 #   PORTS     27 free ports on 127.0.0.1 (default: 7400 to 7426)
-#   WEEKS     how many billing periods to play (default: 3)
+#   WEEKS     how many billing periods to play after the meters' first (default: 3)
 #   HOMES     an empty folder for the meters' own files (default: with the rest). A meter sends nothing while it waits for
 #             its disk, and here it has under two seconds to spare. So if this disk is busy, name a folder in memory
 set -euo pipefail
@@ -23,9 +23,6 @@ WEEK=56 # Intervals in a week.
 UNIT=20 # Meter m uses m times this many Wh in every interval.
 EARLY=5 # An interval opens this many seconds before its close.
 FEEDING=10 # The meters are given their registers within this many seconds.
-# Billing begins so many intervals after the meters. A new meter's bill is marked until the operators have confirmed its
-# clock, which takes up to 32 times the age of the gateway's signed times: two intervals in production, and here many.
-SETTLING=56
 METERS=52
 
 HOMES=${HOMES:+$(realpath "$HOMES")}
@@ -161,11 +158,12 @@ fit_and_start() {
 }
 
 # Whether each meter that was there from the start, and stayed, is billed for a week by its own statement, to the kWh.
+# $2 is a pattern for the columns `estimated` and `basis`.
 is_billed() {
     local invoices=utility/invoices-$1.csv m
     gridsum office invoices --tariff utility/tariff.toml --period "$1" >"$invoices" || return
     for m in $(seq 2 $METERS); do
-        grep -q "^$m,Harbour,$1,[^,]*,false,statement,import,flat,$(((m * UNIT * WEEK + 500) / 1000))," "$invoices" || return
+        grep -Eq "^$m,Harbour,$1,[^,]*,($2),import,flat,$(((m * UNIT * WEEK + 500) / 1000))," "$invoices" || return
     done
 }
 
@@ -211,7 +209,7 @@ say "Each operator approves the standing file once, and the nodes sign each week
 cat >>utility/weeks.toml <<END
 time_zone = "UTC"
 first_day = 2027-03-01
-first_interval = $((first + SETTLING))
+first_interval = $first
 interval_hours = 3
 every = "7 days"
 band = [{ name = "flat" }]
@@ -221,7 +219,11 @@ for i in {1..7}; do gridsum calendar approve utility/weeks.toml --dir "operator$
 propose_calendars() { gridsum calendar propose utility/weeks.toml --ahead 14 "${as_utility[@]}" >/dev/null && gridsum calendar list; }
 propose_calendars
 
-say "A rolling restart"
+say "A rotation"
+rotate 1
+
+say "A rolling restart, in weeks whose bills must be exact"
+gridsum totals --interval $((first + WEEK)) --wait 120 >/dev/null
 for i in {1..7}; do
     stop "operator$i"
     stop "operator$i-mirror"
@@ -230,9 +232,10 @@ for i in {1..7}; do
     eventually is_ready "$i"
     echo "Operator $i is back."
 done
+restarted=$((($(date +%s) - first_close) / INTERVAL))
+((restarted < first + WEEK * (WEEKS + 1))) || fail "the restart went on until interval $restarted, which is in no bill"
 
-say "Two rotations"
-rotate 1
+say "A second rotation"
 rotate 2
 
 say "The utility has lost its key. Operator 1 hosts a ceremony for a new one, in which operator 8 replaces operator 7"
@@ -267,10 +270,13 @@ stop operator7-anchor
 
 say "Each week ends, the meters send their statements, and the office writes the invoices"
 printf 'currency = "EUR"\nimport = { flat = 0.30 }\nexport = { "*" = 0 }\n' >utility/tariff.toml
-for ((week = 0; week < WEEKS; week++)); do
+for ((week = 0; week <= WEEKS; week++)); do
     day=2027-03-$(printf %02d $((1 + 7 * week)))
-    gridsum totals --interval $((first + SETTLING + WEEK * (week + 1))) --wait 120 >/dev/null
-    eventually is_billed "$day"
+    gridsum totals --interval $((first + WEEK * (week + 1))) --wait 120 >/dev/null
+    # A new meter's bill is marked until the operators have confirmed its clock, which takes up to 32 times the age of the
+    # gateway's signed times: two intervals in production, and here many. Its energy must be right all the same.
+    if ((week == 0)); then basis='true,spread|false,statement'; else basis=false,statement; fi
+    eventually is_billed "$day" "$basis"
     grep -E '^(meter|52),' "utility/invoices-$day.csv"
 done
 gridsum office status
@@ -290,4 +296,4 @@ for k in $(seq "$first" $((last < last_roster ? last_roster : last + 1))); do
     grep -h "interval $k: " logs/meter*.log | grep -v ': saved' >&2 || true
     fail "it should be $expected Wh"
 done
-echo "$WEEKS week(s) were billed. No interval was missed."
+echo "The first week and $WEEKS more were billed. No interval was missed."

@@ -48,7 +48,7 @@ fn the_example_takes_seven_operators_through_a_roll_out_rotations_and_a_lost_key
     // A real meter has its own disk. This one is shared with every other test, and stalls for longer than the cutoff.
     let homes = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
     example.env("HOMES", homes.path());
-    assert!(support::expect(0, &mut example).contains("2 week(s) were billed. No interval was missed."));
+    assert!(support::expect(0, &mut example).contains("and 2 more were billed. No interval was missed."));
 }
 
 /// It plays the measured homes if they are at hand, and otherwise generated ones.

@@ -72,6 +72,24 @@ fn samples_keep_the_pace_of_the_polls_however_often_the_sensors_change() {
     }
 }
 
+/// Who reported is public, so a meter that fell silent whenever its home used little would show that nobody is in.
+#[test]
+fn a_low_and_wavering_load_is_sampled_every_second_with_no_clock() {
+    let (truth, signs) = (home(|second| if second < 20 { 500.0 } else { 2.0 }), sensors().load_sensors());
+    let (used, faults) = play(|second| {
+        let SensorValues { import_wh, export_wh, power_w, .. } = &truth[second];
+        let state = |sensor: &String| match sensor.as_str() {
+            "sensor.day" => import_wh[0].to_string(),
+            "sensor.night" => import_wh[1].to_string(),
+            "sensor.export" => export_wh[0].to_string(),
+            "sensor.power" => power_w.to_string(),
+            other => panic!("the home has no {other}"),
+        };
+        SensorValues { alive: signs.iter().map(state).collect(), ..truth[second].clone() }
+    });
+    assert_eq!((used, faults), (Vec::from_iter(1..3600), vec![]));
+}
+
 #[test]
 fn a_device_that_hangs_gives_no_sample_beyond_the_tolerance_until_it_is_back() {
     let (truth, hung) = (home(|_| 1234.0), 1000..2000);
