@@ -31,6 +31,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Breaking up the round](breaking-up-the-round.md): one owner for each piece of state, and how we knew that nothing changed.
 - [Owners in the round](owners-in-the-round.md): the synchronizer in parts, one writer for each field, and types for ids.
 - [The anchor](anchor.md): a second machine that may only say no. [Its service](anchor-service.md): cells, their store, and what an answer proves.
+- [Skipping the history](skipping-history.md), so that a wiped node takes part at once.
 - [Announced handovers](announced-handovers.md), and rows that overlap, so that a stall loses no reading.
 - [Keeping the roster from one file](roster-sync.md): swaps with a date, and a register that plans.
 - [Silent meters](silent-meters.md), [a node's backup](backups.md) and [an auditor's record](audit-record.md): the daily work around the totals.

@@ -277,9 +277,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
 - [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
+- [restored-before-shelved](bug-restored-before-shelved.md) (a limit): an anchor gives back only what is on its shelf.
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md) (a limit): a meter that is restored across a boot can sign twice.
 - [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
-- [restored-signers-forget-totals](bug-restored-signers-forget-totals.md) (open): totals that only liars and restored machines held are served by nobody.
+- [restored-signers-forget-totals](bug-restored-signers-forget-totals.md): totals that only liars and restored machines held are served by nobody.
 - [restored-together](bug-restored-together.md): two restored machines vouch for each other.
 - [resumed-anchor-vouches](bug-resumed-anchor-vouches.md): an anchor that had gone back could still vouch.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
@@ -416,6 +417,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [waiting-reports-lost-at-restart](bug-waiting-reports-lost-at-restart.md): a node without its roster loses what waits when it restarts.
 - [waiting-rows-dropped](bug-waiting-rows-dropped.md): the next change drops the rows that wait.
 - [who-stays](bug-who-stays.md): the utility chose who stayed behind in an approved merger.
+- [wiped-node-waits-for-history](bug-wiped-node-waits-for-history.md): a wiped node was in no round until it had every total.
 - [wiped-records](bug-wiped-records.md): a meter whose records were gone signed twice.
 - [withdrawn-rows-return](bug-withdrawn-rows-return.md): one liar brings back rows that the utility withdrew.
 - [witness-wait-never-ends](bug-witness-wait-never-ends.md): a clock that is corrected each day keeps a meter from its last honest operator.

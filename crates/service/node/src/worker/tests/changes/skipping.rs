@@ -144,8 +144,6 @@ fn a_change_that_too_many_liars_have_hidden_is_found_in_the_totals() {
         serve(&mut it, &histories, [Hiding, Hiding, Deaf], 10_000).await;
         assert_eq!(settled(&it), (NEXT, 2));
         serve(&mut it, &histories, [Deaf, Deaf, Honest], 20_000).await;
-        assert_eq!(settled(&it), (ADOPTING[2], 2));
-        it.certify(histories[0].adoptions()[2].certificate.motion).await;
         assert_eq!(settled(&it), (NEXT, 3));
     });
 }
