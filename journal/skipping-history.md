@@ -33,3 +33,5 @@ Each peer is asked for up to eight other intervals, and for more with each reply
 Those totals go straight to the disk: in the archive's queue they would have had no bound, and the oldest are written first there, ahead of a new interval's.
 
 Retention counted back from the first missing totals. It would have pruned nothing meanwhile, and had the node ask for lists that are a year old. It now counts from the first unsettled interval.
+
+Lists were asked for in the order in which they were found missing. In the first run of `wiped-long-history` the peers had no old ones, and the one list that mattered waited minutes behind those. The newest now goes first, until three peers have failed it.

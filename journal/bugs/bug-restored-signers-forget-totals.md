@@ -22,6 +22,12 @@ A worker takes back what it lacks, and verifies it like a peer's copy. Heartbeat
 
 The first plan had only totals and lists. But if those totals adopt a change, the restored three have lost its amendments and its certificate too, and the other two never had them. All five would then wait for good, with no command to end it. So an adoption is a third kind of item.
 
+**What real processes then showed.** The simulator passed, and `restored-three` still did not.
+
+- It broke R3: the totals were back, but nobody had the stubs to audit them. Before, the rule was never applied, since the stuck run outlasted their retention. So stubs follow a list to the shelf, straight from their file.
+- The next interval had no totals, though no rule said so. The three had gone back to empty folders. Once they learned of totals beyond their records, they took themselves for rebuilt, and sat out the interval that had just opened.
+  An anchor that has missed nothing, and has no cell for that interval, now ends this suspicion. The round still needs its peers' confirmation, as after any boot.
+
 **Tests.** `and_still_serve_the_totals_that_they_had_signed` was the expected failure, and now plays four plans. `tests/promises/run restored-three` is unchanged. `a_worker_with_no_peers_takes_its_totals_their_change_and_their_list_back_from_its_anchor` has the change.
 
-**Cost.** On a calm day, one message with the totals after they are out, and a question every 10 s. Nothing waits for either. [Three narrower cases are a limit](bug-restored-before-shelved.md).
+**Cost.** On a calm day, one message with the totals after they are out, and a question every 10 s. Nothing waits for either. While an operator is away, each interval's list and stubs go to the anchor too, after its totals. [Three narrower cases are a limit](bug-restored-before-shelved.md).

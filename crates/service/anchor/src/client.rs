@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use gridsum_protocol::Interval;
 use parking_lot::Mutex;
 use prometheus::proto::MetricFamily;
-use std::io;
+use std::io::{self, Read as _, SeekFrom};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -126,34 +126,50 @@ impl Client {
 
     /// Puts an item on the shelf. Returns `false` if there is no room for it, or the anchor cannot write it.
     pub async fn shelve(&self, item: Item, bytes: &[u8]) -> bool {
-        let (content, mut offset) = (Content::of(bytes), 0);
-        while let Some(piece) = bytes.get(offset as usize..).and_then(|rest| rest.chunks(PIECE_BYTES).next())
-        {
-            let order = Order::Put { item, content, offset, bytes: piece.into() };
-            let Reply::Filled(filled) = self.order(order).await else { return false };
+        self.shelve_from(item, io::Cursor::new(bytes)).await.unwrap_or(false)
+    }
+
+    /// The same for all of a file, of which only a piece is in memory at a time.
+    pub async fn shelve_from(&self, item: Item, mut file: impl io::Read + io::Seek) -> io::Result<bool> {
+        let (content, mut offset) = (Content::of(blake3::Hasher::new().update_reader(&mut file)?), 0);
+        while offset < content.length {
+            let mut bytes = Vec::with_capacity(PIECE_BYTES.min(content.length as usize));
+            file.seek(SeekFrom::Start(offset))?;
+            if file.by_ref().take(PIECE_BYTES as u64).read_to_end(&mut bytes)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            let Reply::Filled(filled) = self.order(Order::Put { item, content, offset, bytes }).await else {
+                return Ok(false);
+            };
             offset = filled;
         }
-        true
+        Ok(true)
     }
 
     /// An item from the shelf. One that is damaged is removed instead.
     pub async fn fetch(&self, item: Item) -> Option<Vec<u8>> {
-        let (mut bytes, mut first) = (Vec::new(), None);
+        let mut bytes = Vec::new();
+        self.fetch_into(item, &mut bytes).await.ok()?.then_some(bytes)
+    }
+
+    /// The same, piece by piece. What has been written is of no use unless this returns `true`.
+    pub async fn fetch_into(&self, item: Item, file: &mut impl io::Write) -> io::Result<bool> {
+        let (mut hashed, mut first) = (blake3::Hasher::new(), None);
         loop {
-            let order = Order::Get { item, offset: bytes.len() as u64 };
-            let Reply::Piece(content, piece) = self.order(order).await else { return None };
+            let order = Order::Get { item, offset: hashed.count() };
+            let Reply::Piece(content, piece) = self.order(order).await else { return Ok(false) };
             if *first.get_or_insert(content) != content || piece.is_empty() {
-                return None;
+                return Ok(false);
             }
-            bytes.extend(piece);
-            if bytes.len() as u64 >= content.length {
-                if Content::of(&bytes) == content {
-                    return Some(bytes);
+            file.write_all(&piece)?;
+            if hashed.update(&piece).count() >= content.length {
+                if Content::of(&hashed) == content {
+                    return Ok(true);
                 }
                 tracing::warn!(?item, "a copy at the anchor is damaged; check its disk");
                 self.0.metrics.fills.inc();
                 self.order(Order::Discard { item, content }).await;
-                return None;
+                return Ok(false);
             }
         }
     }

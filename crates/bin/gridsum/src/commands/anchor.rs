@@ -21,7 +21,7 @@ pub struct Args {
     /// Where to serve /metrics, with no TLS and no token [default: 127.0.0.1:7690]
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ANCHOR_ADMIN_LISTEN")]
     admin_listen: Option<SocketAddr>,
-    /// The most disk for copies of totals and lists, which restored nodes take back. A list has 40 bytes a meter
+    /// The most disk for copies of totals, lists and stubs, which restored nodes take back
     #[arg(long, value_name = "MIB", env = "GRIDSUM_ANCHOR_SHELF_MIB", default_value_t = SHELF_MIB)]
     shelf_mib: u64,
     #[command(flatten)]

@@ -15,7 +15,7 @@ use std::io;
 
 /// The most of an item that one message carries, and so that a cell's write can find ahead of it on the link or the disk.
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
-/// The most lists, and the most other items.
+/// The most items in one part of the shelf.
 const ITEMS_MAX: usize = 2048;
 
 /// Names one of a worker's items.
@@ -27,11 +27,19 @@ pub enum Item {
     Adoption(Interval),
     /// The worker's part of their inclusion list.
     List(Interval),
+    /// The stubs of the reports on that, for auditors.
+    Stubs(Interval),
 }
 
 impl Item {
-    fn is_list(self) -> bool {
-        matches!(self, Self::List(_))
+    /// Which part of the shelf it lies in, and how many quarters of the room that has. So long items never push out
+    /// totals, without which later intervals wait.
+    fn part(self) -> (u8, u64) {
+        match self {
+            Self::Totals(_) | Self::Adoption(_) => (0, 1),
+            Self::List(_) => (1, 1),
+            Self::Stubs(_) => (2, 2),
+        }
     }
 }
 
@@ -43,10 +51,10 @@ pub(crate) struct Content {
 }
 
 impl Content {
-    pub fn of(bytes: &[u8]) -> Self {
+    pub fn of(hashed: &blake3::Hasher) -> Self {
         let mut checksum = [0; 16];
-        blake3::Hasher::new().update(bytes).finalize_xof().fill(&mut checksum);
-        Self { length: bytes.len() as u64, checksum }
+        hashed.finalize_xof().fill(&mut checksum);
+        Self { length: hashed.count(), checksum }
     }
 }
 
@@ -144,13 +152,12 @@ impl<V: Volume> Shelf<V> {
         Ok(Reply::Filled(*filled))
     }
 
-    /// Lists have three quarters of the room. So they never push out totals, without which later intervals wait.
     fn make_room(&mut self, new: Label) -> bool {
-        let is_alike = |label: &Label| label.item.is_list() == new.item.is_list();
+        let is_alike = |label: &Label| label.item.part() == new.item.part();
         let mut alike = VecDeque::from_iter(self.items.iter().map(|(label, _)| *label).filter(is_alike));
         let mut taken: u64 = alike.iter().map(|label| label.content.length).sum();
         let promised: u64 = self.items.iter().map(|(label, filled)| label.content.length - filled).sum();
-        let share = self.bytes_max / 4 * if new.item.is_list() { 3 } else { 1 };
+        let share = self.bytes_max / 4 * new.item.part().1;
         let room = share.min(taken.saturating_add(self.volume.spare_bytes()).saturating_sub(promised));
         let Some(left) = room.checked_sub(new.content.length) else { return false };
         while (taken > left || alike.len() >= ITEMS_MAX)
@@ -189,7 +196,7 @@ mod tests {
         whole: &[u8],
         piece: std::ops::Range<usize>,
     ) -> Option<u64> {
-        let (content, offset) = (Content::of(whole), piece.start as u64);
+        let (content, offset) = (Content::of(blake3::Hasher::new().update(whole)), piece.start as u64);
         match shelf.obey(OWNER, Order::Put { item, content, offset, bytes: whole[piece].into() }).unwrap() {
             Reply::Filled(filled) => Some(filled),
             _ => None,
@@ -219,7 +226,7 @@ mod tests {
     #[test]
     fn the_oldest_lists_make_room_for_lists_and_never_push_out_totals() {
         let folder = tempfile::tempdir().unwrap();
-        let mut shelf = Shelf::new(Folder::at(folder.path().into()), 400);
+        let mut shelf = Shelf::new(Folder::at(folder.path().into()), 1_200);
         for interval in 0..5 {
             put(&mut shelf, Item::Totals(interval), &[1; 20], 0..20);
             put(&mut shelf, Item::List(interval), &[2; 150], 0..150);

@@ -9,6 +9,7 @@
 mod bulk;
 mod documents;
 mod scrub;
+mod shelved_stubs;
 
 use crate::node::Node;
 use crate::runtime::Context;

@@ -44,11 +44,9 @@ pub(super) struct CatchUp<E: Runtime> {
     /// Who has been asked for which totals: when, and for which piece.
     asked: BTreeMap<(Interval, PublicKey), (MonotonicMs, u32)>,
     partial: PartialTotals,
-    /// Published intervals without a list, and when to ask for it next.
-    missing_lists: BTreeMap<Interval, MonotonicMs>,
+    /// Published intervals without a list, each with when to ask for it next, and how often that has been done.
+    missing_lists: BTreeMap<Interval, (MonotonicMs, usize)>,
     download: Option<ListDownload>,
-    /// Counts downloads, so that each tries another peer.
-    attempts: usize,
     complained_ms: Option<MonotonicMs>,
 }
 
@@ -70,7 +68,7 @@ impl<E: Runtime> CatchUp<E> {
         heartbeats: Heartbeats,
         heard: watch::Sender<BTreeMap<PublicKey, Heartbeat>>,
     ) -> Self {
-        let (asked, partial, missing_lists, download, attempts, complained_ms) = Default::default();
+        let (asked, partial, missing_lists, download, complained_ms) = Default::default();
         Self {
             services,
             membership,
@@ -81,7 +79,6 @@ impl<E: Runtime> CatchUp<E> {
             partial,
             missing_lists,
             download,
-            attempts,
             complained_ms,
         }
     }
@@ -250,35 +247,40 @@ impl<E: Runtime> CatchUp<E> {
         added.map(drop)
     }
 
-    /// Starts to download the missing list that has waited longest, unless another download is making progress.
+    /// Starts to download the newest missing list, unless another download is making progress. One that `f + 1` peers have
+    /// failed to supply goes behind the others.
     async fn ask_for_list(&mut self) {
         let (services, membership, now) = (&self.services, &self.membership, self.services.monotonic_ms());
         self.download.take_if(|download| now.abs_diff(download.asked_ms) >= 2 * RETRY_MS);
         let kept = services.archive.lists_to_keep(&services.retention);
         let served = |interval| membership.place_in(&membership.committee_at(interval)).is_some();
-        let due =
-            |interval| (interval, self.missing_lists.get(&interval).copied().unwrap_or(now + OWN_LIST_MS));
+        let due = |interval| {
+            (interval, self.missing_lists.get(&interval).copied().unwrap_or((now + OWN_LIST_MS, 0)))
+        };
         self.missing_lists = kept
             .filter(|interval| !services.archive.has_list(*interval) && served(*interval))
             .map(due)
             .collect();
         // A list that cannot be written stays in memory, so no more are fetched while the disk refuses writes.
         let can_store = services.archive_alarm.failure().is_none();
+        let witnesses = membership.committee_at(services.archive.front()).threshold().witnesses();
         let next = self
             .missing_lists
             .iter_mut()
-            .filter(|(_, due)| **due <= now)
-            .min_by_key(|(interval, due)| (**due, std::cmp::Reverse(**interval)));
-        let Some((&interval, due)) = next.filter(|_| self.download.is_none() && can_store) else { return };
-        *due = now + RETRY_MS;
+            .filter(|(_, (due, _))| *due <= now)
+            .min_by_key(|(interval, (_, tries))| (*tries / witnesses, std::cmp::Reverse(**interval)));
+        let Some((&interval, (due, tries))) = next.filter(|_| self.download.is_none() && can_store) else {
+            return;
+        };
+        (*due, *tries) = (now + RETRY_MS, *tries + 1);
+        let turn = tries.wrapping_add(interval as usize);
 
         // These are the peers in the interval's committee that sent a heartbeat lately. Each comes as its place in
         // the committee, its link key and that heartbeat.
         let mut holders = self.heartbeats.recent(interval, now);
         holders
             .retain(|(peer, _, heartbeat)| peer.slice == membership.slice() && heartbeat.has_list(interval));
-        self.attempts += 1;
-        let holder = self.attempts.checked_rem(holders.len()).map(|index| holders[index].1);
+        let holder = turn.checked_rem(holders.len()).map(|index| holders[index].1);
         if let (Some(from), Some(totals)) = (holder, services.archive.totals(interval).await) {
             let (slice, (counts, entries)) = (membership.slice(), Default::default());
             self.ask_for_entries(ListDownload { totals, slice, from, counts, entries, asked_ms: now });

@@ -51,7 +51,7 @@ impl SittingOut {
     }
 
     /// Whether the worker must sit an interval out. `has_log` says that the disk has a write-ahead log for it, and
-    /// `was_open` that it had already opened when the worker started.
+    /// `was_open` that it had already opened when the worker started, and is not known to have been left alone.
     pub fn applies(&self, interval: Interval, has_log: bool, was_open: bool) -> bool {
         match self.participation.entries_needed(interval) {
             0 => {

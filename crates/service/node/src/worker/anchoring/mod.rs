@@ -14,11 +14,11 @@ use super::{Membership, Services};
 use crate::Runtime;
 use crate::store::StoreError;
 use gridsum_aggregator::Anchored;
-use gridsum_anchor::{Client, Stamp, Start, Topic};
+use gridsum_anchor::{Client, Item, Stamp, Start, Topic};
 use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Interval, UnixMs, wire};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use voucher::Whole;
 
@@ -37,6 +37,10 @@ pub(super) struct Anchoring {
     /// Whether this process has drawn the consequences of a permit that an earlier one gave.
     is_reviewed: AtomicBool,
     lapses: Mutex<BTreeMap<Interval, Lapse>>,
+    /// For intervals that are sat out on suspicion, whether the anchor has vouched that the worker said nothing in them.
+    silences: Mutex<BTreeMap<Interval, bool>>,
+    /// The lists and stubs that are known to be on the shelf.
+    pub long_items: Mutex<Vec<Item>>,
 }
 
 /// What becomes of an interval whose cell the disk does not account for.
@@ -95,6 +99,16 @@ impl Anchoring {
 
     pub fn forget_before(&self, oldest_live: Interval) {
         self.lapses.lock().retain(|interval, _| *interval >= oldest_live);
+        self.silences.lock().retain(|interval, _| *interval >= oldest_live);
+    }
+
+    /// Whether an anchor that has missed nothing has no cell for an interval, so that there is nothing to have forgotten.
+    pub fn was_silent_in(&self, interval: Interval) -> bool {
+        self.silences.lock().get(&interval) == Some(&true)
+    }
+
+    fn note_long_items(&self, shelved: &BTreeSet<Item>) {
+        *self.long_items.lock() = shelved.range(Item::List(0)..).copied().collect();
     }
 
     /// Whether the anchor can be expected to vouch for an interval. Only [`Self::vouches`] lets a worker act.

@@ -2,6 +2,8 @@
 //!
 //! If every honest signer of an interval is restored, the anchors stop a second run. Only their shelves can then supply
 //! the first. All that is taken back is verified like a peer's copy. Nothing waits for this task.
+//!
+//! Stubs are only in the public folder, so the publisher sees to those.
 
 use crate::Runtime;
 use crate::net::{AmendmentMessage, LACKED_LISTS_MAX, PIECE_ENTRIES};
@@ -59,6 +61,7 @@ impl<E: Runtime> Shelver<E> {
                     None => drop(shelved.remove(&item)),
                 }
             }
+            self.services.anchor.note_long_items(&shelved);
             let due = |item| Some(now + if matches!(item, Item::List(_)) { PEERS_MS } else { 0 });
             recent =
                 self.recent().map(|item| (item, recent.get(&item).copied().unwrap_or(due(item)))).collect();
@@ -102,6 +105,7 @@ impl<E: Runtime> Shelver<E> {
             Item::Adoption(interval) => Some(wire::encode_versioned(
                 &**self.membership.configuration().history.adoption_in(interval)?,
             )),
+            Item::Stubs(_) => None,
             Item::List(interval) if self.have_all_peers_the_list(interval) => None,
             Item::List(interval) => {
                 let counts = archive.lists().counts(interval).ok()?;
@@ -134,6 +138,7 @@ impl<E: Runtime> Shelver<E> {
                     && interval < self.membership.configuration().horizon()
                     && !self.heartbeats.is_published_elsewhere(interval, self.services.monotonic_ms())
             }
+            Item::Stubs(_) => false,
             Item::Adoption(interval) => {
                 interval == self.membership.configuration().settled && archive.is_published(interval)
             }
@@ -155,6 +160,7 @@ impl<E: Runtime> Shelver<E> {
                 totals.verify(&self.membership.committee_at(interval)).ok()?;
                 archive.add_totals(totals);
             }
+            Item::Stubs(_) => {}
             Item::Adoption(_) => {
                 let Adoption { certificate, amendments, .. } = wire::decode_versioned(&bytes).ok()?;
                 let amendments = amendments.into_iter().rev().map(AmendmentMessage::Amendment);

@@ -84,7 +84,25 @@ impl<E: Runtime> Voucher<E> {
                 last = Some((machine, now));
                 recovering = self.recover(recovering).await;
             }
+            self.look_for_silences(&client).await;
             context.sleep(PERIOD).await;
+        }
+    }
+
+    /// A machine that seems rebuilt sits out the open intervals, in case its record has forgotten them. If three do, those
+    /// have no totals, and no cell to be recovered from.
+    async fn look_for_silences(&self, client: &Client) {
+        let (anchor, sat_out) = (&self.services.anchor, self.withheld.borrow().sitting_out.clone());
+        for interval in sat_out {
+            let opening = self.membership.opening(interval);
+            if anchor.has_missed_nothing_since(opening) && !anchor.silences.lock().contains_key(&interval) {
+                let read = client.read(Topic::Interval(interval)).await;
+                let is_vouched = anchor.vouches(opening, read.about.start(self.services.now()));
+                anchor
+                    .silences
+                    .lock()
+                    .insert(interval, is_vouched && read.cell.version == 0 && read.floor <= interval);
+            }
         }
     }
 
