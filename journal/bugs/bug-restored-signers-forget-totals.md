@@ -28,6 +28,6 @@ The first plan had only totals and lists. But if those totals adopt a change, th
 - The next interval had no totals, though no rule said so. The three had gone back to empty folders. Once they learned of totals beyond their records, they took themselves for rebuilt, and sat out the interval that had just opened.
   An anchor that has missed nothing, and has no cell for that interval, now ends this suspicion. The round still needs its peers' confirmation, as after any boot.
 
-**Tests.** `and_still_serve_the_totals_that_they_had_signed` was the expected failure, and now plays four plans. `tests/promises/run restored-three` is unchanged. `a_worker_with_no_peers_takes_its_totals_their_change_and_their_list_back_from_its_anchor` has the change.
+**Tests.** `and_still_serve_the_totals_that_they_had_signed` was the expected failure, and now plays four plans. `tests/promises/run restored-three` is unchanged, and `restored-three-go-on` also demands the next interval's totals. `a_worker_with_no_peers_takes_its_totals_their_change_and_their_list_back_from_its_anchor` has the change.
 
 **Cost.** On a calm day, one message with the totals after they are out, and a question every 10 s. Nothing waits for either. While an operator is away, each interval's list and stubs go to the anchor too, after its totals. [Three narrower cases are a limit](bug-restored-before-shelved.md).
