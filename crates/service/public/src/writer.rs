@@ -77,7 +77,8 @@ impl Folder {
             fs::set_permissions(&folder, Permissions::from_mode(FOLDER_MODE))?;
             for entry in folder.read_dir()? {
                 let entry = entry?;
-                if entry.file_name().as_encoded_bytes().starts_with(b".") {
+                let name = entry.file_name().into_encoded_bytes();
+                if name.starts_with(b".") || name.ends_with(b".draft") {
                     fs::remove_file(entry.path())?;
                 }
             }
