@@ -18,6 +18,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The roll call](roll-call.md): one command for each operator, and how short a code read aloud can be.
 - [A false predecessor](false-predecessor.md): how a ceremony approved two committees, and where the next one now starts.
 - [Rotation without a meeting](rotation.md), and [standing calendars](standing-calendars.md): routine approvals that need no person.
+- [Intervals of one and five minutes](short-intervals.md): a month's bill in a meter's flash, and defaults in time.
 - [Clocks](clocks.md): one monotonic runtime, and when to believe a jump.
 - [Amendments](amendments.md): changing the roster and the committee without stopping.
 - [Certified changes](certified-changes.md): five signatures before any proposal, and what a node signs by itself.

@@ -11,6 +11,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
+- [band-of-one-evening](bug-band-of-one-evening.md): with five-minute intervals, a bill could show a single evening.
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
 - [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.
 - [bench-time-takes-share](bug-bench-time-takes-share.md): days on a test bench take a share of a new meter's first whole period.
@@ -132,6 +133,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md): a stay that lay in a gap was marked exact.
 - [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
 - [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
+- [gaps-fill-profile](bug-gaps-fill-profile.md) (a limit): with short intervals, frequent gaps shorten what a meter remembers.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
 - [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.

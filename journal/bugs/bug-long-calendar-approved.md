@@ -10,4 +10,4 @@
 
 **Test.** `a_calendar_that_no_meter_can_hold_is_neither_passed_nor_approved`.
 
-**Cost.** None that was noticed. Five-minute intervals still cannot be billed by the month: 19 days fit.
+**Cost.** None that was noticed. One and five minutes [now fit any period](../short-intervals.md), so the test uses two.

@@ -5,6 +5,19 @@ use alloc::string::String;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+/// The usual length of an interval, for which floors and defaults are chosen.
+pub const QUARTER_HOUR_MS: u64 = 900_000;
+/// Shorter intervals are a rehearsal's, and each stands for a quarter hour or more.
+pub const REAL_INTERVAL_MS_MIN: u64 = 60_000;
+
+/// How many intervals of this length last for so many quarter hours, rounded up. It is never fewer than that number, which
+/// therefore holds for longer intervals, and for a rehearsal's.
+pub fn intervals_in(quarter_hours: u8, interval_ms: u64) -> u64 {
+    let is_short = (REAL_INTERVAL_MS_MIN..QUARTER_HOUR_MS).contains(&interval_ms);
+    let interval_ms = if is_short { interval_ms } else { QUARTER_HOUR_MS };
+    (u32::from(quarter_hours) * QUARTER_HOUR_MS as u32).div_ceil(interval_ms as u32).into()
+}
+
 /// The timetable. Intervals close at the same times in every epoch, but each committee has its own cutoff and window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -3,7 +3,7 @@
 //! The utility writes it, and each operator approves it once. `docs/billing.md` has examples of each kind.
 
 use crate::spot::Prices;
-use gridsum_protocol::billing::{BAND_INTERVALS_MIN, BAND_NAME_MAX, BANDS_MAX, PERIOD_DAYS};
+use gridsum_protocol::billing::{BAND_NAME_MAX, BANDS_MAX, PERIOD_DAYS};
 use gridsum_protocol::billing::{Calendar, CalendarError, OfficeKeys};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Interval, wire};
@@ -106,11 +106,11 @@ impl Standing {
         let (file, place) = (&self.file, |mistake| self.place(mistake));
         let (mut calendar, starts) = file.period(number, committee).map_err(place)?;
         let (bands, mean_prices) = match &file.spot {
-            None => (file.bands_by_rule(&starts).map_err(place)?, None),
+            None => (file.bands_by_rule(&calendar, &starts).map_err(place)?, None),
             Some(spot) => {
-                let count = spot.band_count(file, starts.len()).map_err(place)?;
+                let count = spot.band_count(file, &calendar).map_err(place)?;
                 let unpriced = || place(at(&spot.bands, "these bands need spot prices, and none are named"));
-                let length = SignedDuration::from_millis(calendar.interval_ms as i64);
+                let length = SignedDuration::from_millis(block_ms(&calendar) as i64);
                 let (bands, means) =
                     Prices::read(prices.ok_or_else(unpriced)?)?.bands(&starts, length, count)?;
                 (bands, Some(means))
@@ -127,18 +127,22 @@ impl Standing {
         let file = &self.file;
         // A year has the longest month, and the day on which the clocks go back.
         for number in 0..if self.repeats() { PERIODS_IN_A_YEAR_MAX } else { 1 } {
-            let (mut calendar, starts) = file.period(number, committee).map_err(|it| self.place(it))?;
-            let spot = file.spot.as_ref().map(|spot| spot.band_count(file, starts.len()));
+            let (mut calendar, _) = file.period(number, committee).map_err(|it| self.place(it))?;
+            let spot = file.spot.as_ref().map(|spot| spot.band_count(file, &calendar));
             calendar.names = file.band_names(spot.transpose().map_err(|it| self.place(it))?);
             let fits = |days: &usize| {
-                let bands = (calendar.first..calendar.midnight(*days)).map(|_| 0).collect();
+                let block = Calendar::block(calendar.interval_ms) as usize;
+                let bands = (calendar.first..calendar.midnight(*days)).step_by(block).map(|_| 0).collect();
                 Calendar { days: calendar.days[..*days].into(), bands, ..calendar.clone() }.fits_a_meter()
             };
             let (days, most) = (calendar.days.len(), (1..=calendar.days.len()).rev().find(fits).unwrap_or(0));
             if most < days {
                 let remedy = match PERIOD_DAYS.contains(&most) {
                     true => "shorten the period".into(),
-                    false => format!("{}, so intervals this short cannot be billed", CalendarError::Period),
+                    false => format!(
+                        "{}, so intervals this short must divide a quarter hour",
+                        CalendarError::Period
+                    ),
                 };
                 let span =
                     file.every.as_ref().map(Spanned::span).or(file.last_day.as_ref().map(Spanned::span));
@@ -219,7 +223,7 @@ impl File {
         keys.ok_or_else(|| at(&self.office, "this is no office's key; `gridsum key office` prints the line"))
     }
 
-    /// A period's calendar without its bands, and when each interval starts.
+    /// A period's calendar without its bands, and when each block starts.
     fn period(&self, number: u32, committee: &Committee) -> Result<(Calendar, Vec<ZonedDateTime>), Mistake> {
         let zone = TimeZone::get(self.time_zone.get_ref()).map_err(|_| {
             at(&self.time_zone, "no such time zone; give its IANA name, like Europe/Brussels")
@@ -251,10 +255,10 @@ impl File {
         let calendar =
             Calendar { deployment, office, first, start_ms, interval_ms, time_zone, days, names, bands };
         let start = |position| {
-            let since = SignedDuration::from_millis((start_ms + position * interval_ms) as i64);
+            let since = SignedDuration::from_millis((start_ms + position * block_ms(&calendar)) as i64);
             (Timestamp::UNIX_EPOCH + since).to_zoned_datetime(zone.clone())
         };
-        let starts = (0..(midnights[day_count] - start_ms) / interval_ms).map(start).collect();
+        let starts = (0..(midnights[day_count] - start_ms) / block_ms(&calendar)).map(start).collect();
         Ok((calendar, starts))
     }
 
@@ -294,14 +298,14 @@ impl File {
         self.band.iter().enumerate().filter(is_first).map(|(_, rule)| &rule.name).collect()
     }
 
-    /// An interval is in the band of the first rule that fits its start.
-    fn bands_by_rule(&self, starts: &[ZonedDateTime]) -> Result<Vec<usize>, Mistake> {
+    /// A block is in the band of the first rule that fits its start.
+    fn bands_by_rule(&self, calendar: &Calendar, starts: &[ZonedDateTime]) -> Result<Vec<usize>, Mistake> {
         let names = self.names();
         if let Some(extra) = names.get(BANDS_MAX) {
             return Err(at(extra, format!("a calendar has {BANDS_MAX} bands at most")));
         }
         let last = self.band.last().ok_or(Mistake(None, "there is no [[band]], and no [spot]".into()))?;
-        let windows = self.band.iter().map(Rule::window).collect::<Result<Vec<_>, _>>()?;
+        let windows = self.band.iter().map(|rule| rule.window(calendar)).collect::<Result<Vec<_>, _>>()?;
         let band = |start: &ZonedDateTime| {
             let rule = self.band.iter().zip(&windows).find(|(_, window)| window.contains(start));
             rule.and_then(|(rule, _)| names.iter().position(|name| **name == rule.name)).ok_or_else(|| {
@@ -314,9 +318,9 @@ impl File {
 
     fn explain(&self, error: CalendarError, calendar: &Calendar) -> Mistake {
         let CalendarError::NarrowBand(band) = error else { return Mistake(None, error.to_string()) };
-        let size = calendar.bands.iter().filter(|other| *other == usize::from(band)).count();
+        let (size, size_min) = (calendar.band_intervals(band.into()), calendar.band_intervals_min());
         let what = format!(
-            "the band has {size} intervals, and with fewer than {BAND_INTERVALS_MIN} it would show readings; \
+            "the band has {size} intervals, and with fewer than {size_min} it would show readings; \
              widen it, or lengthen the period"
         );
         Mistake(self.names().get(usize::from(band)).map(|name| name.span()), what)
@@ -334,7 +338,7 @@ struct Rule {
 }
 
 impl Rule {
-    fn window(&self) -> Result<Window, Mistake> {
+    fn window(&self, calendar: &Calendar) -> Result<Window, Mistake> {
         let name = self.name.get_ref();
         let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
         if !(1..=BAND_NAME_MAX).contains(&name.len()) || !name.chars().all(is_plain) {
@@ -349,7 +353,7 @@ impl Rule {
             let (from, until) = item.split_once('-')?;
             Some(minute(from.trim())?..minute(until.trim())?).filter(|range| range.start != range.end)
         };
-        Ok(Window {
+        let window = Window {
             weekdays: ranges(&self.days, days, "days are written like \"mon-fri\" or \"sat, sun\"")?,
             minutes: ranges(
                 &self.hours,
@@ -357,7 +361,17 @@ impl Rule {
                 "hours are written like \"22:00-07:00\" or \"07:00-09:00, 17:00-21:00\"",
             )?,
             dates: self.dates.as_ref().map(|dates| dates.iter().map(date).collect()).transpose()?,
-        })
+        };
+        let splits_a_block = |range: &Range<usize>| {
+            Calendar::block(calendar.interval_ms) > 1 && (range.start % 15, range.end % 15) != (0, 0)
+        };
+        match &self.hours {
+            Some(hours) if window.minutes.iter().any(splits_a_block) => Err(at(
+                hours,
+                "meters bill by the quarter hour, so these times must end in :00, :15, :30 or :45",
+            )),
+            _ => Ok(window),
+        }
     }
 }
 
@@ -394,6 +408,10 @@ fn minute(text: &str) -> Option<usize> {
     Some(hour * 60 + minute).filter(|total| minute < 60 && *total <= 24 * 60)
 }
 
+fn block_ms(calendar: &Calendar) -> u64 {
+    calendar.interval_ms * u64::from(Calendar::block(calendar.interval_ms))
+}
+
 fn day_count(days: &Range<Date>) -> usize {
     usize::try_from(days.start.duration_until(days.end).as_hours() / 24).unwrap_or(0)
 }
@@ -411,11 +429,12 @@ struct Spot {
 }
 
 impl Spot {
-    fn band_count(&self, file: &File, intervals: usize) -> Result<usize, Mistake> {
+    fn band_count(&self, file: &File, calendar: &Calendar) -> Result<usize, Mistake> {
         if let Some(rule) = file.band.first() {
             return Err(at(&rule.name, "a calendar has [[band]] or [spot], and not both"));
         }
-        let (count, most) = (*self.bands.get_ref(), BANDS_MAX.min(intervals / BAND_INTERVALS_MIN));
+        let (count, most) =
+            (*self.bands.get_ref(), BANDS_MAX.min(calendar.period().count() / calendar.band_intervals_min()));
         let wrong = || at(&self.bands, format!("this period has room for 1 to {most} bands"));
         (1..=most).contains(&count).then_some(count).ok_or_else(wrong)
     }

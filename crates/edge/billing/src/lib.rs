@@ -27,7 +27,7 @@
 //! std::fs::write(&path, Standing::office_line(&office) + text)?;
 //! let calendar = Standing::read(&path)?.compile(0, &committee, None)?.calendar;
 //! assert_eq!(calendar.names, ["night", "day"]);
-//! assert_eq!(calendar.bands.iter().filter(|&band| band == 0).count(), 7 * 9 * 4);
+//! assert_eq!(calendar.band_intervals(0), 7 * 9 * 4);
 //!
 //! let price: Decimal = "0.185".parse()?;
 //! assert_eq!(Flow::Import.amount(62, price), Some("11.47".parse()?));

@@ -52,7 +52,7 @@ impl Prices {
         Ok(Self { path: path.into(), rows })
     }
 
-    /// Sorts intervals by price into equally large bands, cheapest first. Returns each one's band, and each band's mean.
+    /// Sorts blocks by price into equally large bands, cheapest first. Returns each one's band, and each band's mean.
     pub fn bands(
         &self,
         starts: &[ZonedDateTime],
@@ -73,7 +73,7 @@ impl Prices {
         Ok((bands, means))
     }
 
-    /// An interval's price is the mean over its time, since the market may quote more finely.
+    /// A block's price is the mean over its time, since the market may quote more finely.
     fn mean(&self, start: &ZonedDateTime, length: SignedDuration) -> Result<Decimal, FileError> {
         let (mut moment, end) = (start.timestamp(), start.timestamp() + length);
         let mut sum = Decimal::ZERO;

@@ -240,3 +240,31 @@ fn a_home_finds_whatever_is_wrong_with_an_invoice() {
     let no_credit = NoLine { flow: Flow::Export, bands: "night+day".into(), kwh: 9 };
     assert_eq!(check(|it| it.lines.truncate(2)), [no_credit, Total]);
 }
+
+#[test]
+fn short_intervals_get_the_bands_of_their_quarter_hours() {
+    let month = "time_zone = 'Europe/Brussels'\nfirst_day = 2027-10-01\nevery = 'month'\n";
+    for text in [format!("{month}{DAY_AND_NIGHT}"), format!("{WEEK}{SPOT}")] {
+        let compiled = |minutes: u64| compiled(minutes * 60_000, &text, &prices().join("\n")).unwrap();
+        let quarters = compiled(15);
+        for (Compiled { calendar, mean_prices }, block) in [(compiled(1), 15), (compiled(5), 3)] {
+            let expected = quarters.calendar.bands.iter().flat_map(|band| vec![Some(band); block]);
+            assert!(calendar.period().map(|it| calendar.band(it)).eq(expected));
+            assert_eq!((calendar.band(calendar.period().end), &mean_prices), (None, &quarters.mean_prices));
+            assert!(calendar.fits_a_meter() && civil::has_true_midnights(&calendar));
+        }
+    }
+}
+
+#[test]
+fn a_band_of_short_intervals_needs_whole_quarter_hours_and_fifty_of_them() {
+    let peak = |minutes: u64, hours| {
+        let text = format!("{WEEK}[[band]]\nname = 'peak'\nhours = '{hours}'\n{FLAT}");
+        compiled(minutes * 60_000, &text, "").err().unwrap_or_default()
+    };
+    assert!(peak(1, "17:00-18:45").contains("line 6: the band has 735 intervals, and with fewer than 750"));
+    assert!(peak(5, "17:00-18:45").contains("147 intervals, and with fewer than 150"));
+    assert!(peak(10, "17:00-18:40").contains("70 intervals, and with fewer than 75"));
+    assert!(peak(5, "17:05-21:00").contains("line 7: meters bill by the quarter hour"));
+    assert_eq!([peak(1, "17:00-19:00"), peak(10, "17:00-18:50"), peak(15, "17:05-21:00")], [""; 3]);
+}

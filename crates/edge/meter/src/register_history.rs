@@ -336,7 +336,7 @@ impl RegisterHistory {
             // A gap's true energy may be as large as a dip, so there only what the class rules out is a leap.
             let length = to.interval.saturating_sub(from.interval);
             let is_leap = to_wh.saturating_sub(from_wh) >= fall.depth_wh
-                && (length <= 1 || fall.depth_wh / length > class.shift() as u64);
+                && (length <= to.span() || fall.depth_wh / length > class.shift() as u64);
             if is_leap && from_wh <= bottom_wh && bottom_wh < to_wh && to_wh <= fall.level_wh {
                 *if fall.is_export { &mut to.export_wh } else { &mut to.import_wh } -= fall.depth_wh;
                 to.doubted = to.doubted.max(1);

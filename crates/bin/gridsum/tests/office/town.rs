@@ -71,6 +71,15 @@ pub struct Served {
 impl Town {
     /// The database is a URL, or by default SQLite in a new folder under `parent`.
     pub fn new(parent: &Path, database: Option<String>, meters: &[(&str, MeterId)]) -> Self {
+        Self::with_interval(900_000, parent, database, meters)
+    }
+
+    pub fn with_interval(
+        interval_ms: u64,
+        parent: &Path,
+        database: Option<String>,
+        meters: &[(&str, MeterId)],
+    ) -> Self {
         let (runtime, folder) = (Runtime::new().unwrap(), tempfile::tempdir_in(parent).unwrap());
         let enrolments: Vec<_> =
             meters.par_iter().map(|&(district, meter)| (district, enrolment(meter))).collect();
@@ -83,7 +92,8 @@ impl Town {
         let addresses = |operator, _| (format!("127.0.0.1:{operator}"), format!("{url}/{operator}"));
         let threshold = Threshold::new(4).unwrap();
         let mut rehearsal = Rehearsal::new(threshold, 1, roster.digest(), addresses, &mut rand::rng());
-        rehearsal.terms.schedule.first_close_ms = START_MS + 900_000;
+        rehearsal.terms.schedule.first_close_ms = START_MS + interval_ms;
+        rehearsal.terms.schedule.interval_ms = interval_ms;
         let committee = rehearsal.sign().unwrap();
         std::fs::write(folder.path().join("committee.toml"), committee.to_toml()).unwrap();
         let key = gridsum_ceremony::files::establish_key(&folder.path().join("office.key"), &mut rand::rng());

@@ -1,10 +1,10 @@
 //! A calendar: which band each interval of a period is in. It holds no prices, and needs no time zone database to verify.
 
-use super::{BAND_INTERVALS_MIN, BAND_NAME_MAX, BANDS_MAX, CALENDAR_BYTES_MAX, OfficeKeys};
+use super::{BAND_NAME_MAX, BAND_SIZE_MIN, BANDS_MAX, CALENDAR_BYTES_MAX, OfficeKeys};
 use super::{PERIOD_DAYS, STAY_DAYS_MIN};
 use crate::committee::Committee;
 use crate::keys::{PublicKey, Signature, SigningKey};
-use crate::schedule::Schedule;
+use crate::schedule::{QUARTER_HOUR_MS, REAL_INTERVAL_MS_MIN, Schedule, intervals_in};
 use crate::{Hash, Interval, UnixMs, wire};
 use alloc::{string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +12,7 @@ use core::ops::Range;
 use serde::{Deserialize, Serialize};
 
 const HOUR_MS: u64 = 3_600_000;
+const QUARTER_HOURS_IN_A_DAY_MAX: usize = 100;
 
 /// What the utility proposes, and operators consent to.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,7 +36,7 @@ pub struct Calendar {
     /// The bands' names. Everything else refers to a band by its position here.
     #[borsh(deserialize_with = "read_names")]
     pub names: Vec<String>,
-    /// The band of each interval.
+    /// The band of each block: see [`Self::block`].
     pub bands: Bands,
 }
 
@@ -51,7 +52,20 @@ impl Calendar {
     /// Whether a schedule is a rehearsal's, with intervals under a minute. Each of them then stands for a quarter hour
     /// or more, on a day of the calendar's choosing. Otherwise a calendar's times must be the schedule's own.
     pub fn is_time_lapse(schedule: &Schedule) -> bool {
-        schedule.interval_ms < 60_000
+        schedule.interval_ms < REAL_INTERVAL_MS_MIN
+    }
+
+    /// How many intervals of this length are billed as one *block*: a quarter hour's, if they fill one exactly, and else 1.
+    /// A meter has room neither for a month of minutes' bands, nor for their registers.
+    pub fn block(interval_ms: u64) -> u32 {
+        let intervals = intervals_in(1, interval_ms);
+        if intervals * interval_ms == QUARTER_HOUR_MS { intervals as u32 } else { 1 }
+    }
+
+    /// The fewest intervals in a band, and the fewest in which a register must move for a figure of its own. They are 50
+    /// or more, and last for 12.5 hours or more.
+    pub fn band_intervals_min(&self) -> usize {
+        intervals_in(BAND_SIZE_MIN, self.interval_ms) as usize
     }
 
     /// The intervals of the period.
@@ -76,7 +90,20 @@ impl Calendar {
 
     /// The band of an interval of the period.
     pub fn band(&self, interval: Interval) -> Option<usize> {
-        self.bands.get(usize::try_from(interval.checked_sub(self.first)?).ok()?)
+        let position = u32::try_from(interval.checked_sub(self.first)?).ok()?;
+        self.bands.get(position.checked_div(self.intervals_per_entry())? as usize)
+    }
+
+    /// How many intervals a band has.
+    pub fn band_intervals(&self, band: usize) -> usize {
+        self.bands.iter().filter(|&other| other == band).count() * self.intervals_per_entry() as usize
+    }
+
+    /// How many intervals each entry of [`Self::bands`] is for. That is a block's, or 1 if there are more entries than quarter
+    /// hours.
+    pub fn intervals_per_entry(&self) -> u32 {
+        let is_by_block = self.bands.count as usize <= self.days.len() * QUARTER_HOURS_IN_A_DAY_MAX;
+        if is_by_block { Self::block(self.interval_ms) } else { 1 }
     }
 
     /// Cuts the period at the start of each of these days. `None` unless every stay is long enough.
@@ -96,6 +123,15 @@ impl Calendar {
 
     /// Checks every rule but the signatures, as an operator does before it signs.
     pub fn check(&self, committee: &Committee) -> Result<(), CalendarError> {
+        self.check_form(committee)?;
+        let narrow =
+            (0..self.names.len()).find(|&band| self.band_intervals(band) < self.band_intervals_min());
+        narrow.map_or(Ok(()), |band| Err(CalendarError::NarrowBand(band as u8)))
+    }
+
+    /// This asks only for 50 entries of each band, which may be intervals. A published calendar cannot be replaced, so to
+    /// refuse it would stop all later bills. A meter gives a band of under 12.5 hours no figure of its own in any case.
+    fn check_form(&self, committee: &Committee) -> Result<(), CalendarError> {
         let schedule = committee.schedule();
         let is_on_schedule = match Self::is_time_lapse(schedule) {
             true => self.interval_ms >= Self::TIME_LAPSE_INTERVAL_MS,
@@ -117,13 +153,14 @@ impl Calendar {
         let mut sizes = [0; BANDS_MAX];
         self.bands.iter().for_each(|band| sizes[band] += 1);
         let (named, unnamed) = sizes.split_at(self.names.len());
-        if named.iter().sum::<usize>() as u64 != self.period().end - self.first
+        if named.iter().sum::<usize>() as u64 * u64::from(self.intervals_per_entry())
+            != self.period().end - self.first
             || unnamed.iter().any(|&size| size > 0)
             || !self.bands.is_canonical()
         {
             return Err(CalendarError::Unassigned);
         }
-        match named.iter().position(|&size| size < BAND_INTERVALS_MIN) {
+        match named.iter().position(|&size| size < BAND_SIZE_MIN.into()) {
             Some(band) => Err(CalendarError::NarrowBand(band as u8)),
             None if self.office.sealing.is_usable() => Ok(()),
             None => Err(CalendarError::OfficeKey),
@@ -160,23 +197,23 @@ fn read_names(reader: &mut impl borsh::io::Read) -> borsh::io::Result<Vec<String
     (0..count).map(|_| wire::read_text(reader)).collect()
 }
 
-/// A band for each interval, in four bits. A month of quarter hours takes 1,488 bytes.
+/// A band for each block, in four bits. A month of quarter hours takes 1,488 bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bands {
     count: u32,
-    /// The earlier interval is in the low half.
+    /// The earlier block is in the low half.
     #[borsh(deserialize_with = "crate::wire::read_list")]
     pairs: Vec<u8>,
 }
 
 impl Bands {
-    /// The band of the interval at this position in the period.
+    /// The band of the block at this position in the period.
     pub fn get(&self, position: usize) -> Option<usize> {
         let pair = self.pairs.get(position / 2).filter(|_| position < self.count as usize)?;
         Some(usize::from(pair >> (position % 2 * 4) & 0xf))
     }
 
-    /// Each interval's band in turn.
+    /// Each block's band in turn.
     pub fn iter(&self) -> impl Iterator<Item = usize> {
         (0..).map_while(|position| self.get(position))
     }
@@ -238,7 +275,7 @@ impl SignedCalendar {
 
     /// Checks all but the operators' approvals.
     pub fn verify_proposal(&self, committee: &Committee) -> Result<(), CalendarError> {
-        self.calendar.check(committee)?;
+        self.calendar.check_form(committee)?;
         if !self.calendar.fits_a_meter() {
             return Err(CalendarError::TooLong);
         }
@@ -292,7 +329,7 @@ pub enum CalendarError {
     Names,
     #[error("each interval of the period must be in one of the calendar's bands")]
     Unassigned,
-    #[error("band {0} has fewer than 50 intervals")]
+    #[error("band {0} has fewer than 50 intervals, or lasts for under 12.5 hours")]
     NarrowBand(u8),
     #[error("the office's key is unusable")]
     OfficeKey,

@@ -27,13 +27,14 @@ use core::ops::RangeInclusive;
 
 /// The most bands in a calendar.
 pub const BANDS_MAX: usize = 16;
-/// The fewest intervals in a band, and the fewest in which a register must move for a figure of its own.
-pub const BAND_INTERVALS_MIN: usize = 50;
+/// A band has at least so many intervals, and lasts for as many quarter hours: see [`Calendar::band_intervals_min`].
+const BAND_SIZE_MIN: u8 = 50;
 /// The fewest days in a stay.
 pub const STAY_DAYS_MIN: u8 = 7;
 /// The days in a period. The shortest is one stay, and the longest is what a meter can be expected to remember.
 pub const PERIOD_DAYS: RangeInclusive<usize> = STAY_DAYS_MIN as usize..=35;
-/// No signed calendar's encoding is longer: a meter must hold it twice. Any period of quarter hours fits.
+/// No signed calendar's encoding is longer: a meter must hold it twice. Any period fits, with a band for each
+/// quarter hour.
 pub const CALENDAR_BYTES_MAX: usize = 4 * PIECE_BYTES;
 /// The longest name of a band, in bytes.
 pub const BAND_NAME_MAX: usize = 24;

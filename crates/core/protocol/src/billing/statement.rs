@@ -14,8 +14,10 @@ pub(super) const SEAL_TAG: &str = "gridsum/1 sealed statement";
 /// A signed statement in which every band has figures of its own.
 const SIGNED_BYTES: usize = 8 + 32 + 2 + 2 * (4 + BANDS_MAX * 10) + (4 + BANDS_MAX * 2) + 2 + 4 + 64;
 
-/// [`Statement::over_class`] travels in this bit of [`Statement::unmetered`], which no period is long enough to need.
+/// [`Statement::over_class`] travels in this bit of [`Statement::unmetered`].
 const OVER_CLASS_BIT: u16 = 1 << 15;
+/// That count's own top bit, which only a month of minutes needs, travels in this one of [`Statement::carried`].
+const UNMETERED_BIT: u32 = 1 << 31;
 
 /// What a meter's registers moved during one stay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +84,8 @@ impl Statement {
 impl BorshSerialize for Statement {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried } = self;
-        let last = unmetered | if *over_class { OVER_CLASS_BIT } else { 0 };
+        let last = unmetered & !OVER_CLASS_BIT | if *over_class { OVER_CLASS_BIT } else { 0 };
+        let carried = carried | u32::from(unmetered & OVER_CLASS_BIT) << u16::BITS;
         BorshSerialize::serialize(&(meter, calendar, stay, import, export, spread, last, carried), writer)
     }
 }
@@ -93,7 +96,8 @@ impl BorshDeserialize for Statement {
         let (import, export, spread) =
             (wire::read_list(reader)?, wire::read_list(reader)?, wire::read_list(reader)?);
         let (last, carried) = <(u16, u32)>::deserialize_reader(reader)?;
-        let (unmetered, over_class) = (last & !OVER_CLASS_BIT, last & OVER_CLASS_BIT != 0);
+        let unmetered = last & !OVER_CLASS_BIT | ((carried & UNMETERED_BIT) >> u16::BITS) as u16;
+        let (over_class, carried) = (last & OVER_CLASS_BIT != 0, carried & !UNMETERED_BIT);
         Ok(Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried })
     }
 }

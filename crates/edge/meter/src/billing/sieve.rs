@@ -111,8 +111,9 @@ impl Sieve {
         let is_left_out = is_future
             || left_out_from.is_some_and(|from| point.interval >= from)
             || Some(point.interval) <= pass.passed;
-        pass.doubted +=
-            u32::from(is_left_out || left_out_from.is_some() || ordinal >= self.overflow || point.is_suspect);
+        if is_left_out || left_out_from.is_some() || ordinal >= self.overflow || point.is_suspect {
+            pass.doubted += point.span() as u32;
+        }
         if is_left_out {
             return None;
         }
@@ -146,7 +147,7 @@ impl Sieve {
                 return;
             }
             match &mut run {
-                Some(run) if interval.checked_sub(run.last) == Some(1) => {
+                Some(run) if interval.checked_sub(run.last) == Some(point.span()) => {
                     (run.ordinals.end, run.last) = (ordinal + 1, interval);
                 }
                 _ => {
@@ -231,8 +232,8 @@ impl Steps {
             let usual_wh = &mut self.usual_wh[register];
             let leap_wh = rise_wh.saturating_sub(usual_wh.saturating_mul(skipped));
             self.largest_wh[register] = self.largest_wh[register].max(leap_wh);
-            if skipped == 0 {
-                *usual_wh = rise_wh.max(*usual_wh);
+            if skipped == u64::from(point.folded) {
+                *usual_wh = (rise_wh / point.span()).max(*usual_wh);
             }
         }
     }

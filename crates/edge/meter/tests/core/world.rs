@@ -47,6 +47,13 @@ impl World {
         Self::from_first(first)
     }
 
+    /// Interval `k` starts at `k * interval_ms`.
+    pub fn with_interval(interval_ms: u64) -> Self {
+        let mut first = rehearsal(0);
+        first.terms.schedule = gridsum_protocol::schedule::Schedule::new(interval_ms, interval_ms, 20_000);
+        Self::from_first(first)
+    }
+
     fn from_first(first: Rehearsal) -> Self {
         Self { committee_chain: CommitteeChain::new(Arc::new(first.sign().unwrap())), epochs: vec![first] }
     }

@@ -11,11 +11,12 @@ use super::{ByBand, Settlement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::billing::Statement;
 use gridsum_protocol::cover::METERS_MIN;
+use gridsum_protocol::schedule::intervals_in;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A hacked meter can state anything, and would set its neighbours' bills. So one that averages more than this part of
-/// its class's largest reading is nobody's peer. For a household's quarter hours that is 16 kW, day and night.
-pub(super) const PEER_LOAD_MAX: f64 = 1.0 / 8.0;
+/// its class's largest reading in a quarter hour is nobody's peer. For a household that is 16 kW, day and night.
+const PEER_LOAD_MAX: f64 = 1.0 / 8.0;
 /// Peers' use is believed to rise or fall by this factor at most.
 const GROWTH_MAX: f64 = 4.0;
 
@@ -58,12 +59,20 @@ struct Sum {
     largest: [f64; 2],
 }
 
+impl Settlement {
+    /// The most that a peer of this meter's class moves in an interval, on average.
+    pub(super) fn peer_wh_max(&self, account: &Account) -> f64 {
+        let hourly_wh = 4.0 * account.class().shift() as f64 * PEER_LOAD_MAX;
+        hourly_wh / intervals_in(4, self.period.calendar.interval_ms) as f64
+    }
+}
+
 impl Peers {
     pub fn add(&mut self, settlement: &Settlement, account: &Account, statement: &Statement) {
         let (kwh, intervals) = (settlement.kwh_by_band(statement), settlement.intervals(statement.stay));
         let rates = settlement.rates(statement);
         let mut all_rates = account.past.iter().flatten().chain([&rates]).flatten();
-        if all_rates.any(|rate| rate * 1000.0 > account.class().shift() as f64 * PEER_LOAD_MAX) {
+        if all_rates.any(|rate| rate * 1000.0 > settlement.peer_wh_max(account)) {
             return;
         }
         let share =

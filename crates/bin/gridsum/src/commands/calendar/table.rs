@@ -13,7 +13,7 @@ const MARKS: &[u8; 16] = b"0123456789abcdef";
 pub fn print(calendar: &Calendar, mean_prices: Option<&[Decimal]>, json: bool) -> anyhow::Result<()> {
     let (dates, period) = (civil::dates(calendar, civil::whole(calendar))?, calendar.period());
     let (fingerprint, office) = (calendar.digest(), hex::encode(wire::encode(&calendar.office)));
-    let size = |band| calendar.bands.iter().filter(|other| *other == band).count();
+    let size = |band| calendar.band_intervals(band);
     let price = |band: usize| mean_prices.and_then(|prices| prices.get(band));
     let bands = calendar.names.iter().enumerate();
     if json {
@@ -29,7 +29,8 @@ pub fn print(calendar: &Calendar, mean_prices: Option<&[Decimal]>, json: bool) -
     }
 
     println!("{}\n", days(calendar)?);
-    let day = |number| calendar.midnight(number)..calendar.midnight(number + 1);
+    let step = calendar.intervals_per_entry() as usize;
+    let day = |number| (calendar.midnight(number)..calendar.midnight(number + 1)).step_by(step);
     let marks = |number| day(number).filter_map(|interval| calendar.band(interval)).map(|band| MARKS[band]);
     println!(
         "   {:<24} {:>9} {:>7}{}",
@@ -61,7 +62,7 @@ pub fn days(calendar: &Calendar) -> anyhow::Result<String> {
 
 pub fn print_intervals(calendar: &Calendar) -> anyhow::Result<()> {
     println!("\ninterval,start,band");
-    for (interval, band) in calendar.period().zip(calendar.bands.iter()) {
+    for (interval, band) in calendar.period().filter_map(|it| Some((it, calendar.band(it)?))) {
         println!(
             "{interval},{},{}",
             civil::start(calendar, interval)?.strftime("%FT%R%:z"),

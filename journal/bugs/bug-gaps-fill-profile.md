@@ -1,0 +1,18 @@
+# gaps-fill-profile: with short intervals, frequent gaps shorten what a meter remembers
+
+**A limit.** A quarter hour takes one point of the load profile, and each gap inside it takes two more.
+
+| at one minute, a boundary is missed | the profile holds |
+|---|--:|
+| never | 69 days |
+| once an hour | 38 days |
+| twice an hour | 26 days |
+| three times an hour | 21 days |
+
+What is overwritten becomes one gap. Its energy is billed, spread evenly over the bands, and the invoice is marked.
+
+**Remedy.** Repair the source of samples, or bill by the fortnight.
+
+**Why it stays.** To fold a gap into its quarter hour would hide it from the sieve, which finds a clock's steps by their gaps. See [the design](../short-intervals.md).
+
+**Tests.** `a_missed_sample_every_hour_marks_only_its_two_intervals` and `a_missed_minute_in_every_twenty_overwrites_the_start_of_a_month_and_marks_it`.
