@@ -23,6 +23,7 @@ tests:
     input_series:
       - {series: 'gridsum_overdue_seconds{instance="a"}', values: 0+900x9}
       - {series: 'gridsum_intervals_left{instance="a"}', values: 11-1x9}
+      - {series: 'gridsum_interval_seconds{instance="a"}', values: 900x9}
     alert_rule_test:
       - {alertname: GridsumIntakeWillStop, eval_time: 90m}
       - alertname: GridsumIntakeWillStop
@@ -31,6 +32,22 @@ tests:
           - exp_labels: {instance: a, severity: page}
             exp_annotations:
               summary: "One interval has no total, and after 4 more no readings will be taken."
+              runbook: An interval stays overdue
+
+  - name: at one minute that page leaves an hour too
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_overdue_seconds{instance="a"}', values: 0+60x9}
+      - {series: 'gridsum_intervals_left{instance="a"}', values: 63-1x9}
+      - {series: 'gridsum_interval_seconds{instance="a"}', values: 60x9}
+    alert_rule_test:
+      - {alertname: GridsumIntakeWillStop, eval_time: 5m}
+      - alertname: GridsumIntakeWillStop
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "One interval has no total, and after 57 more no readings will be taken."
               runbook: An interval stays overdue
 
   - name: sitting out pages only if the others do not publish
@@ -358,7 +375,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'gridsum_disk_available_bytes{instance="a"}', values: 38000000000x9 20000000000x10}
-      - {series: 'gridsum_enrolled_meters{instance="a"}', values: 2000000x20}
+      - {series: 'gridsum_stall_bytes{instance="a"}', values: 28800000000x20}
     alert_rule_test:
       - {alertname: GridsumDiskLow, eval_time: 9m}
       - alertname: GridsumDiskLow
@@ -389,6 +406,23 @@ tests:
     input_series:
       - {series: 'gridsum_answers_total{instance="a",answer="late"}', values: 0 5 5 900}
       - {series: 'gridsum_enrolled_meters{instance="a"}', values: 10000x3}
+      - {series: 'gridsum_interval_seconds{instance="a"}', values: 900x3}
+    alert_rule_test:
+      - {alertname: GridsumManyLate, eval_time: 2m}
+      - alertname: GridsumManyLate
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "More than one reading in a hundred is arriving after the cutoff."
+              runbook: A flood
+
+  - name: at one minute the same share of them is
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_answers_total{instance="a",answer="late"}', values: 0 5 900 13500}
+      - {series: 'gridsum_enrolled_meters{instance="a"}', values: 10000x3}
+      - {series: 'gridsum_interval_seconds{instance="a"}', values: 60x3}
     alert_rule_test:
       - {alertname: GridsumManyLate, eval_time: 2m}
       - alertname: GridsumManyLate

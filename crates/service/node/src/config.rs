@@ -1,6 +1,7 @@
 //! A node's configuration file.
 
 use crate::AnchorSettings;
+use crate::retention::RetentionSettings;
 use gridsum_ceremony::KeyFolder;
 use gridsum_http::{Client, Limits, QuotaServer, Tls};
 use gridsum_protocol::Slice;
@@ -63,7 +64,7 @@ pub struct Config {
     pub anchor: Option<AnchorSettings>,
     /// How long data is kept.
     #[serde(default)]
-    pub retention: Retention,
+    pub retention: RetentionSettings,
     /// The certificate for `listen` and `upload_listen`. Without one, it speaks plain HTTP.
     pub tls: Option<Tls>,
     /// Who may upload and read.
@@ -142,21 +143,5 @@ pub struct AccessSettings {
 impl Default for AccessSettings {
     fn default() -> Self {
         Self { anonymous_reads: true, clients: BTreeMap::new() }
-    }
-}
-
-/// How many of the newest published intervals keep each kind of data. Totals are kept for good.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Retention {
-    /// The stubs of reports, which an audit needs: 160 bytes for each meter and interval.
-    pub reports: u64,
-    /// Inclusion lists, which answer meters that ask late: 52 bytes for each meter and interval.
-    pub lists: u64,
-}
-
-impl Default for Retention {
-    fn default() -> Self {
-        Self { reports: 8, lists: 192 }
     }
 }

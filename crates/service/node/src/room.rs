@@ -4,13 +4,17 @@
 //! oldest could not finish when the stall ended, and then nothing would ever make room again.
 
 use crate::store::RoundFolder;
+use crate::worker::round_limit::rounds_max;
 use gridsum_protocol::Interval;
+use gridsum_protocol::committee::{Terms, default_notice};
 use std::path::PathBuf;
 
 /// What an open interval takes for each meter: its report, its pass in every lane, and its place on the list.
 const ROUND_BYTES_PER_METER: u64 = 1_200;
 /// What it takes besides, whatever the number of meters: the files' headers, the votes and the totals.
 const ROUND_BYTES_FIXED: u64 = 256 << 10;
+/// What a report takes while its interval has no round.
+const WAITING_BYTES_PER_METER: u64 = 740;
 
 /// Measures the disk that the data folder is on.
 pub trait DiskGauge: Send + Sync + 'static {
@@ -38,6 +42,14 @@ pub(crate) fn suffices(gauge: &dyn DiskGauge, rounds: &[(Interval, usize)]) -> b
     };
     rounds.iter().map(|(_, meters)| whole(*meters)).sum::<u64>() <= available
         || rounds.iter().map(rest).sum::<u64>() <= available
+}
+
+/// The room that a stall takes if it lasts for the notice. Of a long notice, that counts only the rounds and three hours.
+pub(crate) fn stall_bytes(terms: &Terms, meters: usize) -> u64 {
+    let rounds = rounds_max(terms, meters);
+    let waiting =
+        terms.notice_intervals.min(default_notice(terms.schedule.interval_ms)).saturating_sub(rounds);
+    (rounds * ROUND_BYTES_PER_METER + waiting * WAITING_BYTES_PER_METER) * meters as u64
 }
 
 impl DiskGauge for Unmeasured {

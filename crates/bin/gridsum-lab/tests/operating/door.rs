@@ -86,7 +86,7 @@ fn the_sample_settings_are_valid_and_show_the_true_defaults() {
     let sample = include_str!("../../../../../deploy/node.toml");
     let read = |text: &str| {
         let config: gridsum_node::Config = toml::from_str(text).unwrap();
-        format!("{:?}", (config.limits, config.retention))
+        format!("{:?}", (config.limits, config.retention.resolve(900_000)))
     };
     let (head, tables) = sample.split_once("[limits]").unwrap();
     assert_eq!(read(sample), read(&format!("{head}[limits]{}", tables.replace("\n# ", "\n"))));

@@ -40,3 +40,12 @@ fn totals_and_an_exported_bundle_outlast_the_reports_and_the_list() {
     site.nodes.iter_mut().for_each(|node| node.kill());
     expect(0, gridsum("audit --committee committee.toml --bundle bundle").current_dir(site.folder.path()));
 }
+
+#[test]
+fn a_node_says_at_its_start_that_its_disk_cannot_hold_its_retention() {
+    let mut site = Site::prepare("http");
+    site.nodes[0].configure("[retention]\nlists = 1_000_000_000_000");
+    site.start_all();
+    until("it warns", || site.nodes[0].log().find("for retention.lists = 1000000000000"));
+    assert!(!site.nodes[1].log().contains("the disk is too small"));
+}

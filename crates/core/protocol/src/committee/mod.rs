@@ -6,7 +6,7 @@ mod early;
 mod prepared;
 mod terms;
 
-pub use terms::{Member, OPEN_INTERVALS_MAX, Terms, WORKERS_MAX, Worker, authority_hash};
+pub use terms::{Member, OPEN_INTERVALS_MAX, Terms, WORKERS_MAX, Worker, authority_hash, default_notice};
 
 use crate::keys::{Endorsement, OperatorSecrets, PublicKey, Signature};
 use crate::schedule::Schedule;

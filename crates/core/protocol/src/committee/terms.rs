@@ -18,6 +18,11 @@ pub const WORKERS_MAX: usize = 64;
 /// The most unpublished intervals that operators work on at once, however long the notice is.
 pub const OPEN_INTERVALS_MAX: Interval = 64;
 
+/// The usual [`Terms::notice_intervals`]: those of three hours, and 12 at least.
+pub fn default_notice(interval_ms: u64) -> Interval {
+    crate::schedule::intervals_in(12, interval_ms)
+}
+
 /// What the members of a committee agree to for one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

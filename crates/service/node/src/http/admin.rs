@@ -3,6 +3,7 @@
 use super::{Node, Problem};
 use crate::anchor::Anchor;
 use crate::metrics::{about, register};
+use crate::worker::round_limit::rounds_max;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -10,7 +11,6 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use gridsum_http::Refusal;
-use gridsum_protocol::committee::OPEN_INTERVALS_MAX;
 use gridsum_protocol::outage::Coverage;
 use gridsum_protocol::status::Status;
 use gridsum_protocol::totals::Publication;
@@ -69,9 +69,16 @@ impl Snapshot {
         self.gauge("sat_out_intervals", help, status.sitting_out.len() as f64);
         let opened = node.worker.membership.last_opened(status.now_ms).map_or(0, |last| last + 1);
         let left = node.worker.membership.configuration().horizon().saturating_sub(opened);
-        let left = left.min(OPEN_INTERVALS_MAX.saturating_sub(undecided as u64));
+        let left = left.min(rounds_max(committee.terms(), meters).saturating_sub(undecided as u64));
         let help = "How many more intervals can open before the oldest unpublished one holds up all others.";
         self.gauge("intervals_left", help, left as f64);
+        let help = "The room on the disk that a stall takes, if it lasts for the notice.";
+        self.gauge("stall_bytes", help, crate::room::stall_bytes(committee.terms(), meters) as f64);
+        self.gauge(
+            "interval_seconds",
+            "The length of an interval.",
+            committee.schedule().interval_ms as f64 / 1e3,
+        );
         self.gauge("backlog_reports", "Reports that have arrived and are not yet judged.", backlog as f64);
         self.gauge("enrolled_meters", "Meters that this worker serves.", meters as f64);
         self.gauge(

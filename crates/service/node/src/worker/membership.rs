@@ -196,6 +196,11 @@ impl Membership {
         self.seats.borrow().get(&term).cloned()
     }
 
+    /// Waits until the worker has a seat, and returns the newest.
+    pub(super) async fn any_seat(&self) -> Option<Arc<Seat>> {
+        self.seats.clone().wait_for(|seats| !seats.is_empty()).await.ok()?.values().next_back().cloned()
+    }
+
     /// The seat for an interval by the newest terms that are known. Beyond the horizon others may come to hold.
     pub(super) fn likely_seat(&self, interval: Interval) -> Option<Arc<Seat>> {
         let term = self.configuration.borrow().history.term_of(interval);

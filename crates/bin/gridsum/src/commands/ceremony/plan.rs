@@ -5,7 +5,7 @@ use crate::exposure;
 use anyhow::{Context, ensure};
 use gridsum_ceremony::{Card, CeremonyError, Exchange, Flaw, Plan, files};
 use gridsum_client::now_ms;
-use gridsum_protocol::committee::{Committee, Member};
+use gridsum_protocol::committee::{Committee, Member, default_notice};
 use gridsum_protocol::cover::{COVERAGE_DEFAULT_PERCENT, METERS_MIN};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::roster::{District, Roster};
@@ -67,9 +67,9 @@ pub struct Terms {
     /// How long after the close meters spread their sends over [default: half of a new cutoff, or as in the epoch before]
     #[arg(long, value_name = "DURATION")]
     window: Option<SignedDuration>,
-    /// How many intervals after its adoption a change takes effect. Also how many may be undecided at once, up to 64
-    #[arg(long, value_name = "INTERVALS", default_value_t = 12)]
-    notice: Interval,
+    /// How many intervals after its adoption a change takes effect. Also how many may be undecided at once, up to 64 [default: those of three hours, and 12 at least]
+    #[arg(long, value_name = "INTERVALS")]
+    notice: Option<Interval>,
     /// The fewest meters that a total may cover [default: 50, or as in the epoch before]
     #[arg(long, value_name = "N")]
     meters_min: Option<u32>,
@@ -127,7 +127,7 @@ impl Terms {
             previous: Hash::default(),
             utility: self.utility()?.context("--utility is needed")?,
             first_roster: roster.digest(),
-            notice_intervals: self.notice,
+            notice_intervals: self.notice.unwrap_or(default_notice(ms(self.interval)?)),
             meters_min: METERS_MIN,
             coverage_min_percent: COVERAGE_DEFAULT_PERCENT,
             schedule: Schedule::new(ms(first_close.as_duration())?, ms(self.interval)?, CUTOFF_MS),
