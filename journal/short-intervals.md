@@ -66,6 +66,12 @@ That is reasoned, and no such stall has been run at full size. Each quarter hour
 
 The disk is the price: 738 GB for 2.4 million meters at one minute, where quarter hours take 62. A node warns at its start and does not refuse, since one that is down is a fault, and a short disk sheds stubs and goes on. It counts what is still to be stored, or a node with its retention full would always warn.
 
+## What was run
+
+- Meters' real cores sampled 31 days, with a change of the clocks, and a real office invoiced each to the cent: 3 homes at one minute, and 50 at five, whose bills also closed against their totals. The operators were played, since a month cannot be hurried.
+- Four real nodes with one-minute intervals published a month's calendar.
+- Four nodes of c17f7cf5 published a fortnight of five minutes, with a band of 84 intervals. Upgraded, they served it with the same fingerprint, and published the month after it.
+
 ## What is left
 
 - Five-minute spot prices are averaged over each quarter hour. Before, a period of up to 19 days could be banded by them.
