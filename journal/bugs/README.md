@@ -125,7 +125,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [forked-and-recovering](bug-forked-and-recovering.md): a node that has forked its lane never catches up after a restart.
 - [format-taken-back](bug-format-taken-back.md) (a limit): a replayed time can undo what formatting gave up.
 - [formatted-ahead](bug-formatted-ahead.md): a meter that was formatted under a fast clock was silent until that date.
+- [former-key-buys-tries](bug-former-key-buys-tries.md): a former row's key gave free tries at a short ticket.
 - [former-office-key-stops-bills](bug-former-office-key-stops-bills.md): no calls after a change of the office's key.
+- [former-row-gives-cover](bug-former-row-gives-cover.md): a disowned meter counted as cover under its former row.
 - [former-row-takes-place](bug-former-row-takes-place.md): liars choose the replaced device's reading.
 - [fractional-steps](bug-fractional-steps.md): a coarse register whose step is no whole number of Wh passed as cover.
 - [frozen-across-downtime](bug-frozen-across-downtime.md): a thaw just after a missed boundary leaves the earlier week unmarked.
@@ -182,6 +184,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [logs-name-meters](bug-logs-name-meters.md) (a limit): a few errors name single meters.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
 - [long-calendar-approved](bug-long-calendar-approved.md): operators approve a calendar that no meter can hold.
+- [long-lane-spoils-proposals](bug-long-lane-spoils-proposals.md): in an overlap, one liar's long lane made honest proposals malformed.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md) (a limit): datagrams that outgrow a paused node's socket are lost.
 - [long-tolerance-shows-load](bug-long-tolerance-shows-load.md): under a long tolerance, an old time still shows when the last sample came.
 - [losses-hide-cut-down](bug-losses-hide-cut-down.md): a share of a statement passed for exact in the losses.

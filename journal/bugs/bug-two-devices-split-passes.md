@@ -15,7 +15,7 @@
 | A second pass for each meter, with the row in the entry. | Sound, but every rule about a meter's one place, one pass, one fail and conflicts needs a case for it, and the usual entry grows. |
 | **A slot of its own for each former row.** | Chosen. Those rules, the lanes' format and the model stay as they are, and both patches go. |
 
-**Fix.** Former rows have the slots after the roster's. An arrival's ticket and class say which slot it is for, and a fetched report's signature does. Only two places know that two slots are one meter:
+**Fix.** Former rows have the slots after the roster's. An arrival's ticket and class say which slot it is for, and a fetched report's signature does. Besides [the discount](bug-former-row-gives-cover.md), two places know that two slots are one meter:
 
 - The list takes a former row's report only if the present row has none, so a meter counts once.
 - Before the list, such a meter gets no verdict but an ack under its present row. From the list it is `saved` if either slot lists that id.

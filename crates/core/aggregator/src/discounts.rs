@@ -55,7 +55,10 @@ pub(crate) fn listed(
     cx: &Context,
 ) -> Vec<u32> {
     let all = || list.districts().iter().map(|(part, _)| part.count).collect();
-    let is_listed = |slot: &Slot| table.keys_of(*slot).any(|key| table.inclusion(key).listed);
+    let is_listed = |&slot: &Slot| {
+        let slots = [slot].into_iter().chain(table.twin(slot));
+        slots.flat_map(|slot| table.keys_of(slot)).any(|key| table.inclusion(key).listed)
+    };
     let of_sealer = |seal: &Batch| {
         let mut counts = vec![0; roster.districts().len()];
         let bitmap = match declared(seal, lanes) {

@@ -41,10 +41,7 @@ impl ForcedSeal {
     ) -> Handled {
         ensure(!self.taken.contains(from), Misbehaviour::Unneeded)?;
         let is_own_seal = seal.author == from && !seal.sealed_heads().is_empty();
-        ensure(
-            is_own_seal && seal.is_well_formed(cx.threshold, table.meters()),
-            Misbehaviour::MalformedBatch,
-        )?;
+        ensure(is_own_seal && table.fits(seal, cx.threshold), Misbehaviour::MalformedBatch)?;
         let head = seal.head(&cx.scope);
         ensure(committee.signed_by(seal.author, &head.digest, &seal.signature), Misbehaviour::ForgedBatch)?;
         self.taken.insert(from);

@@ -181,10 +181,6 @@ impl Table {
         batch.is_well_formed_for(threshold, self.meters, self.slots)
     }
 
-    pub fn meters(&self) -> usize {
-        self.meters
-    }
-
     /// How many reports have been stored.
     pub fn stored(&self) -> usize {
         self.stored

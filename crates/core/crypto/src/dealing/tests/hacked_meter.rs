@@ -160,3 +160,38 @@ fn other_lengths_and_numbers_that_are_too_large_are_not_read() {
         }
     }
 }
+
+/// Every third report is just outside its range, and aimed. There are enough of each width to fill the lanes, and some over.
+#[test]
+fn in_one_batch_cheats_fit_only_their_targets_and_their_neighbours_open_to_their_values() {
+    for committee in [4, 7, 10].map(Committee::new) {
+        let (size, faults) = (committee.threshold.size(), committee.threshold.faults());
+        let targets = |k: usize| Vec::from_iter((k..k + faults).map(|it| (it % size + 1) as u8));
+        let value = |k: usize| [0, u32::MAX, 65_536, 65_535, 1][k % 5] >> (16 * (1 - k % 2));
+        let make = |k: usize| {
+            let mut witnesses = vec![witness(65_535); 1 + k % 2];
+            witnesses[k % 2 * (k / 6 % 2)] = witness([-1, 65_536][k / 12 % 2]);
+            match k % 3 {
+                0 => committee.aim(&committee.deal(&witnesses).0, &targets(k)),
+                _ => committee.honest(WIDTHS[k % 2], value(k)),
+            }
+        };
+        let reports = Vec::from_iter((0..38).map(make));
+        let check = |who: Operator| {
+            let (keys, pads) = (committee.row, &committee.held[who.index()]);
+            let batch = reports.iter().map(|it| Submission { dealing: it.dealing(), keys, pads });
+            Verifier::new(committee.threshold, KEYSET, who).check_all(&Vec::from_iter(batch), &mut rng())
+        };
+        let dealt = Vec::from_iter(committee.threshold.operators().map(|who| (who, check(who))));
+        for k in 0..reports.len() {
+            let shares =
+                Vec::from_iter(dealt.iter().filter_map(|(who, it)| Some((*who, &it[k].as_ref()?.0))));
+            if k % 3 == 0 {
+                assert!(shares.len() == faults && shares.iter().all(|(who, _)| targets(k).contains(&who.0)));
+            } else {
+                assert_eq!(shares.len(), size);
+                assert!(shares.windows(faults + 1).all(|some| crate::open(some).value == value(k).into()));
+            }
+        }
+    }
+}

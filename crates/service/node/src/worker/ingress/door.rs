@@ -71,8 +71,18 @@ impl<'a> Incoming<'a> {
     }
 
     /// Checks the ticket, and returns the key that it was made with.
+    ///
+    /// A short ticket that is good under a former row is no wrong try, so whoever has that row's key can guess freely at the
+    /// present row's. Beside a former row, a forwarded report therefore needs its signature too.
     pub fn key(&self, seat: &Seat, slot: Slot) -> Result<TicketKey, Notice> {
-        self.ticketed.ticket.check(seat, slot, &self.subject.id)
+        let key = self.ticketed.ticket.check(seat, slot, &self.subject.id)?;
+        let may_be_guessed = matches!(self.ticketed.ticket, ShownTicket::Forwarded(..))
+            && seat
+                .former_row(slot)
+                .is_some_and(|(former, slot)| former.keyring.ticket_key(slot) != Some(key));
+        let is_signed =
+            |it: &Report| it.claim(seat.roster.meter(slot).signing_key).verify(&seat.committee.keyset());
+        (!may_be_guessed || self.report.is_none_or(is_signed)).then_some(key).ok_or(Notice::BadTicket)
     }
 }
 
@@ -133,5 +143,38 @@ impl AdmissionQueue {
             Source::Waiting => on_time,
         };
         is_admitted.then_some(it)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_meter::{Dealer, MeterSecret, Recipient};
+    use gridsum_protocol::Threshold;
+    use gridsum_protocol::rehearsal::Rehearsal;
+    use gridsum_protocol::roster::{Class, Roster};
+    use gridsum_protocol::slice_roster::SliceRoster;
+    use rand::SeedableRng;
+
+    /// The old device's report with the new one's ticket stands for the try at which the two tickets are the same.
+    #[test]
+    fn a_peer_with_a_former_key_gains_nothing_by_its_free_tries_at_the_present_rows_short_ticket() {
+        let (old, new, secret) = (0, 1, |device: usize| MeterSecret::from_bytes([device as u8; 32]));
+        let roster = |device| Roster::new([("A", secret(device).enrolment(7, Class::Household))]).unwrap();
+        let (threshold, rng) = (Threshold::new(4).unwrap(), &mut rand::rngs::StdRng::seed_from_u64(1));
+        let all = Rehearsal::new(threshold, 1, roster(new).digest(), |_, _| Default::default(), rng);
+        let seat = Seat::new(all.sign().unwrap(), &roster(new), all.operators[0].clone(), 0).unwrap();
+        let seat = seat.with_former(SliceRoster::new(&roster(old), |_| true)).unwrap();
+        seat.warm(0);
+        let (queue, recipient) = (AdmissionQueue::new(seat.into(), 0), Recipient::new(&all.terms).unwrap());
+        let dealers = [old, new].map(|device| Dealer::new(7, Class::Household, secret(device), &recipient));
+        let slot = |(signer, ticketer): (usize, usize)| {
+            let report = dealers[signer].report(0, 1).unwrap();
+            let ticket = dealers[ticketer].ticket_keys()[0].short_ticket(&report.id());
+            let ticketed =
+                TicketedArrival { arrived_ms: 0, ticket: ShownTicket::Forwarded(Operator(2), ticket) };
+            queue.check(Incoming::report(0, &report, ticketed)).map(|(it, _)| it.entry.slot)
+        };
+        assert_eq!([(old, old), (new, new), (old, new)].map(slot), [Ok(1), Ok(0), Err(Notice::BadTicket)]);
     }
 }
