@@ -13,6 +13,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Lanes, ids and acks](lanes.md): four changes to the design that we started from.
 - [Agreement](agreement.md): one Simplex instance for each interval.
 - [Workers](workers.md): a committee for each slice, and one opening.
+- [Many districts](many-districts.md): sums in pieces, totals in 70 bytes, and one district's own proof. [Countersigning](countersigning.md), so that dead workers stop no totals.
 - [Slices](slices.md): a worker and an audit that hold only one slice of the roster, and the lab at twenty million.
 - [The ceremony](ceremony.md): making 21 keys among seven operators who trust nobody.
 - [The roll call](roll-call.md): one command for each operator, and how short a code read aloud can be.

@@ -228,6 +228,7 @@ impl Play {
                     decided,
                     sums: heard,
                     endorsements: heard,
+                    piece: 0,
                     booted: false,
                     checking: !decided,
                 })
@@ -264,12 +265,12 @@ impl Play {
             }
             Lie::Sums { damage } => {
                 let theirs = self.stage.overheard.iter().find_map(|message| match message {
-                    Message::Sums(sums) => Some(sums.clone()),
+                    Message::Sums(_, sums) => Some(sums.clone()),
                     _ => None,
                 });
                 let (basis, mut shares) = theirs.map(|sums| (sums.basis, sums.shares)).unwrap_or_default();
                 shares.resize(usize::from(damage % 3), [[damage; 32]; 2]);
-                Message::Sums(PartialSums::sign(liar, basis, shares, key))
+                Message::Sums(0, PartialSums::sign(liar, basis, shares, key))
             }
             Lie::Endorse { root } => {
                 let mut summary = self.stage.overheard.iter().find_map(|message| match message {

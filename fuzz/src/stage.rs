@@ -153,7 +153,7 @@ impl Stage {
                     Action::Record(record) => node.ledger.push(record),
                     Action::Send(peers, message) => {
                         let decided = node.ledger.iter().any(|record| matches!(record, Record::Decided(_)));
-                        assert!(decided || !matches!(message, Message::Sums(_)), "sums before the decision");
+                        assert!(decided || !matches!(message, Message::Sums(..)), "sums before the decision");
                         let (present, absent): (Vec<Peer>, _) =
                             peers.into_iter().partition(|to| to.operator.index() < honest);
                         self.in_flight

@@ -148,7 +148,8 @@ def test_the_history_ends_only_where_a_quorum_says_so():
         audit(4)
 
 
-def test_a_history_cannot_make_more_districts_than_the_limit():
-    junk = [(f"J{number}", ROWS[1]._replace(meter=1000 + number)) for number in range(DISTRICTS_MAX)]
+def test_a_history_cannot_make_more_districts_than_the_limit(monkeypatch):
+    monkeypatch.setattr("gridsum.registry.DISTRICTS_MAX", limit := DISTRICTS_MAX // 16)
+    junk = [(f"J{number}", ROWS[1]._replace(meter=1000 + number)) for number in range(limit)]
     districts = districts_of(Amendments(CABAL).change(enrol=junk))
-    assert (len(districts), districts["Harbour"]) == (DISTRICTS_MAX, FIRST.districts[0])
+    assert (len(districts), districts["Harbour"]) == (limit, FIRST.districts[0])

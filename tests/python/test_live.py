@@ -120,6 +120,10 @@ def read_district(client):
     return when_fresh(lambda: client.totals(DISTRICT, end=start_of(client, 2), last=2)).to_csv()
 
 
+def read_system(client):
+    return when_fresh(lambda: client.totals(scope="system", end=start_of(client, 2), last=2)).to_csv()
+
+
 def audit(client):
     return when_fresh(client.audit).passed
 
@@ -128,7 +132,11 @@ def start_of(client, interval):
     return pd.Timestamp(client.committee.terms.schedule.start_ms(interval), unit="ms", tz="UTC")
 
 
-WHOLE, ROWS = (read_interval, "/v1/intervals/1"), (read_district, "/v1/signed-totals")
+WHOLE, ROWS = (read_interval, "/v1/intervals/1"), (read_system, "/v1/signed-totals")
+EXCERPTS = (read_district, "/v1/excerpts")
+# Where the first excerpt has its position, and its district's Wh.
+POSITION = 1 + 8 + 32 + 1 + 4 + 4 + 5 * 65
+WH = POSITION + 8 + 5 + len(DISTRICT) + 1
 UNSIGNED = "that w(as|ere) signed"
 TAMPERINGS = {
     "total": (*WHOLE, in_statement(lambda it: it["outcome"].update(wh=it["outcome"]["wh"] + 1)), UNSIGNED),
@@ -154,8 +162,15 @@ TAMPERINGS = {
     "down": (*WHOLE, unreachable, "unreachable"),
     "proven total": (*ROWS, in_proof(lambda it: it["statement"]["outcome"].update(wh=0)), UNSIGNED),
     "path": (*ROWS, in_proof(lambda it: it["path"].pop()), "too short"),
-    "position": (*ROWS, in_proof(lambda it: it.update(position=1)), UNSIGNED),
-    "other district": (*ROWS, answer_to(DISTRICT, "Hawbury"), "another district's"),
+    "position": (*ROWS, in_proof(lambda it: it.update(position=1)), "Merkle path"),
+    "other district": (*ROWS, answer_to("?", "?district=Hawbury&"), "another district's"),
+    "excerpt's total": (*EXCERPTS, at_byte(WH), "does not verify"),
+    "excerpt's position": (*EXCERPTS, at_byte(POSITION), "does not verify"),
+    "excerpt's interval": (*EXCERPTS, at_byte(1), "does not verify"),
+    "excerpt's district": (*EXCERPTS, answer_to(DISTRICT, "Hawbury"), "another district's"),
+    "excerpt of nobody": (*EXCERPTS, answer_to(DISTRICT, DISTRICT + "x"), "another district's"),
+    "excerpt dropped": (*EXCERPTS, answer_to("first=0", "first=1"), "none has the total of interval 0"),
+    "excerpt cut": (*EXCERPTS, lambda body, _: body[:-1], "cut short"),
     "row dropped": (*ROWS, in_json(lambda it: it["totals"].pop(0)), "none has the total of interval 0"),
     "roster": (audit, "/v1/rosters/", at_byte(40), UNSIGNED),
     "list entry": (audit, "/entries", at_byte(8), UNSIGNED),
@@ -211,7 +226,7 @@ def test_an_old_interval_is_not_taken_for_the_latest(committee, client):
 
 def test_figures_beside_a_proof_are_ignored(committee, client):
     tamper = in_json(lambda rows: rows["totals"][0].update(net_wh=1, interval=7, start_utc="2000-01-01T00:00:00Z"))
-    assert read_district(tampering(committee, ROWS[1], tamper, lambda origin: True)) == read_district(client)
+    assert read_system(tampering(committee, ROWS[1], tamper, lambda origin: True)) == read_system(client)
 
 
 def test_a_liar_is_named(committee, client, caplog):

@@ -92,7 +92,9 @@ class Auditor:
             require(
                 [each.district for each in statements] == names, "they are not one for each district and the system"
             )
-            parts = [self._committee.slices] * len(roster.districts) + [0]
+            slices, districts = self._committee.slices, len(roster.districts)
+            is_under_system = slices > 1 and statements[-1].list
+            parts = [0] * districts + [slices] if is_under_system else [slices] * districts + [0]
             require([len(each.list) for each in statements] == parts, "a list does not have one part for each worker")
         return not self._findings
 

@@ -11,7 +11,8 @@ from .committee import REFUSALS
 from .encoding import VERSION, Reader
 from .errors import Invalid, require
 from .hashing import digests, merkle_root
-from .totals import Row, SignedSummary
+from .roster import DISTRICTS_MAX, NAME_BYTES_MAX
+from .totals import Publication, Row, SignedSummary, Statement
 
 RUN_BYTES = 4 * 2**20
 """A node adds no publication to an answer that is this long."""
@@ -20,6 +21,17 @@ _COUNT = struct.Struct("<I")
 _PUBLISHED = struct.Struct("<xq32x2QI")
 _REFUSED = struct.Struct("<xB2QI")
 _PART_BYTES = 36
+
+
+def run_bytes_max(slices: int) -> int:
+    return RUN_BYTES + 4096 + (DISTRICTS_MAX + 1) * (5 + NAME_BYTES_MAX + _PUBLISHED.size + slices * _PART_BYTES)
+
+
+def publication(body: bytes) -> Publication:
+    """The first of a run with all its fields, for the caller to verify."""
+    reader = Reader(body, "the run of totals")
+    require(reader.number(1) == VERSION, "the run of totals has another version")
+    return Publication.parse({"signed": SignedSummary.read(reader), "statements": reader.sequence(Statement.read)})
 
 
 def publications(body: bytes) -> Iterator[tuple[SignedSummary, list[Row]]]:

@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from functools import cache
 from itertools import chain
 from os import PathLike
@@ -278,24 +277,22 @@ class Client:
         if scope not in (None, "system", "districts") or (scope and district is not None):
             raise ValueError("give a district, or a scope of 'system' or 'districts', but not both")
         names = None if district is None else {district} if isinstance(district, str) else set(district)
-        rows: Iterable[tuple[int, list[Row]]] | None = None
+        rows: Iterable[tuple[int, list[Row]]]
         if scope == "system" or len(names or ()) == 1:
             rows = self._rows_of_one(min(names) if names else None, intervals, allow_gaps)
-        if rows is None:
+        else:
             rows = self._rows_of_many(names, scope, intervals, allow_gaps)
         table = tabulate(self.committee.terms.schedule, rows)
         if intervals and table.empty and names != set():
             raise Unavailable("no operator gave any of these totals; ask without `allow_gaps` to see why")
         return table
 
-    def _rows_of_one(self, name: str | None, intervals: range, allow_gaps: bool) -> list[tuple[int, list[Row]]] | None:
-        """None if the district is missing at an end of the range. Only whole intervals can prove where it is absent."""
-        for end in {*intervals[:1], *intervals[-1:]} if name is not None else ():
-            with suppress(Unavailable):
-                if all(each.district != name for each in self._source.publication(end).statements):
-                    return None
+    def _rows_of_one(self, name: str | None, intervals: range, allow_gaps: bool) -> list[tuple[int, list[Row]]]:
+        """Only if the district is in none of the intervals is one fetched whole, to find the name that was meant."""
         statements = self._source.statements(name, intervals, allow_gaps=allow_gaps)
-        found = [(interval, [statement.row]) for interval, statement in sorted(statements.items())]
+        found = [(interval, [statement.row]) for interval, statement in sorted(statements.items()) if statement]
+        if name is not None and statements and not found:
+            return list(self._rows_of_many({name}, None, range(max(statements), max(statements) + 1), allow_gaps))
         for interval, rows in found:
             self._verify_cover(interval, rows, whole=False)
         return found

@@ -43,11 +43,18 @@ class Fetcher:
         self._adapter = cache(_BoundedAdapter)
 
     def get(
-        self, base: str, path: str, query: Mapping[str, str], token: str | None, limit: "Limit"
+        self,
+        base: str,
+        path: str,
+        query: Mapping[str, str],
+        token: str | None,
+        limit: "Limit",
+        accept: str | None = None,
     ) -> tuple[int, bytes]:
         """The status and the body. Nothing is decompressed, and no redirect is followed."""
         url = base.rstrip("/") + path
         headers = {"Accept-Encoding": "identity"} | ({} if token is None else {"Authorization": f"Bearer {token}"})
+        headers |= {} if accept is None else {"Accept": accept}
         request = self._session.prepare_request(requests.Request("GET", url, headers, params=dict(query)))
         # Left out, the session's `verify` would give way to the environment's REQUESTS_CA_BUNDLE.
         settings: Any = self._session.merge_environment_settings(url, {}, True, self._session.verify, None)

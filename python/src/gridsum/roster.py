@@ -12,7 +12,7 @@ from .errors import Invalid, require
 from .group import IDENTITY
 from .hashing import digest
 
-DISTRICTS_MAX = 8192
+DISTRICTS_MAX = 2**17
 METERS_MAX = 2**27
 NAME_BYTES_MAX = 100
 

@@ -48,7 +48,7 @@ class Refused(Record):
 
 
 class Part(Record):
-    """One slice of a district's inclusion list."""
+    """One slice of a district's inclusion list, or in the system's statement of all districts' lists."""
 
     count: U32
     root: Bytes32
@@ -65,6 +65,19 @@ class Statement(Record):
     counted: U64
     enrolled: U64
     list: Many[Part]
+
+    @classmethod
+    def read(cls, reader: Reader) -> Self:
+        district = reader.string() if reader.flag() else None
+        outcome: dict[str, object]
+        if reader.flag():
+            outcome = {"status": "refused", "reason": dict(enumerate(REFUSALS)).get(reader.number(1))}
+        else:
+            wh = int.from_bytes(reader.take(8), "little", signed=True)
+            outcome = {"status": "published", "wh": wh, "blinding": reader.hex(32)}
+        figures = {"district": district, "outcome": outcome, "counted": reader.u64(), "enrolled": reader.u64()}
+        parts = reader.sequence(lambda part: {"count": part.number(4), "root": part.hex(32)})
+        return cls.parse({**figures, "list": parts})
 
     @property
     def leaf(self) -> bytes:

@@ -38,6 +38,7 @@ class Request:
     """It takes no token, and is shown none: these are asked before we know who is at an address now."""
     bytes_usual: int | None = None
     """How long a true answer tends to be, if that is far below `bytes_max`."""
+    accept: str | None = None
 
 
 @dataclass(frozen=True)
@@ -143,7 +144,7 @@ class Transport:
     def _deliver(self, url: str, request: Request, limit: Limit, arrivals: SimpleQueue[Answer]) -> None:
         token = None if request.public else self._token_for(url)
         try:
-            status, body = self._fetcher.get(url, request.path, request.query, token, limit)
+            status, body = self._fetcher.get(url, request.path, request.query, token, limit, request.accept)
         except Abandoned as why:
             arrivals.put(Answer(url, trouble=str(why)))
         except requests.exceptions.SSLError:

@@ -171,6 +171,8 @@ pub enum Record {
     Decided(Decision),
     /// What a lead worker tells the worker of this slice, of the meters that its own lane began with.
     Telling(gridsum_protocol::Slice, crate::message::DisownedPiece),
+    /// The totals that a lead worker has signed, if its operator has other workers too.
+    Signed(gridsum_protocol::totals::Summary),
 }
 
 /// What the engine decided.

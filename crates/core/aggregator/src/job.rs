@@ -1,6 +1,6 @@
 //! Jobs: a round's cryptography on reports, packaged with its inputs so that it can run on any thread.
 
-use crate::totals::{Accumulator, Sum};
+use crate::totals::{Accumulator, Step, StepOutcome, Sum};
 use crate::verify::checks::{Checks, Finding, Loaded, authenticate, extract_sums};
 use crate::{Chunk, ChunkId, Key, Located, Seat};
 use bytes::Bytes;
@@ -37,6 +37,8 @@ pub(crate) enum Task {
     ProveConflict(Vec<Located>),
     /// Read reports for a peer.
     Serve { to: Operator, request: u32, reports: Vec<Located> },
+    /// Take a piece of the districts one step towards its totals.
+    Total(Step),
 }
 
 /// The result of a [`Job`].
@@ -48,6 +50,7 @@ pub struct Done {
     pub(crate) unreadable: Vec<Located>,
 }
 
+/// One that has added to the accumulator holds it, so that the sums are not taken before the round knows what is in them.
 #[derive(Debug)]
 pub(crate) enum JobOutcome {
     Received { from: Operator, request: u32, reports: Vec<(Slot, Report)>, signed: Vec<bool> },
@@ -55,6 +58,7 @@ pub(crate) enum JobOutcome {
     Extracted(Vec<(Key, Option<Sum>)>),
     Recounted { summed: Vec<Key>, accumulator: Accumulator },
     ConflictProved(Option<Evidence>),
+    Totalled(Box<StepOutcome>),
     Served { to: Operator, request: u32, reports: Vec<Bytes> },
 }
 
@@ -76,18 +80,18 @@ impl Job {
                 let (reports, signed) = place_fetched(&seat, reports, &mut rng);
                 JobOutcome::Received { from, request, reports, signed }
             }
-            Task::Verify(checks, mut accumulator) => {
+            Task::Verify(checks, accumulator) => {
                 let mut findings: Vec<_> =
                     unreadable.iter().map(|it| (it.key, Finding::Unreadable)).collect();
-                findings.extend(checks.run(loaded, &mut accumulator, &seat, &mut rng));
+                findings.extend(checks.run(loaded, &accumulator, &seat, &mut rng));
                 JobOutcome::Verified { findings, accumulator }
             }
             Task::Extract(_) => JobOutcome::Extracted(extract_sums(&seat, &loaded)),
-            Task::Recount(_, mut accumulator) => {
+            Task::Recount(_, accumulator) => {
                 let mut summed = Vec::with_capacity(loaded.len());
                 for ((key, sum), (located, _)) in extract_sums(&seat, &loaded).into_iter().zip(&loaded) {
                     if let Some(sum) = sum {
-                        accumulator[seat.district_of(located.entry.slot)] += &sum;
+                        accumulator.add(seat.district_of(located.entry.slot), &sum);
                         summed.push(key);
                     }
                 }
@@ -103,6 +107,7 @@ impl Job {
                     .map(|pair| pair.each_ref().map(|(_, report)| report.stub()));
                 JobOutcome::ConflictProved(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
             }
+            Task::Total(step) => JobOutcome::Totalled(Box::new(step.run(&seat, interval, &mut rng))),
             Task::Serve { to, request, .. } => {
                 let reports = loaded.iter().map(|(_, report)| report.bytes().clone()).collect();
                 JobOutcome::Served { to, request, reports }
@@ -121,7 +126,7 @@ impl Task {
             | Self::Recount(reports, _)
             | Self::ProveConflict(reports)
             | Self::Serve { reports, .. } => reports,
-            Self::Receive { .. } => &[],
+            Self::Receive { .. } | Self::Total(_) => &[],
         }
     }
 }

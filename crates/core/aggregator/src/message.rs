@@ -11,8 +11,7 @@ use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::Summary;
 use gridsum_protocol::{Hash, MeterId, Operator, ProposalDigest, ReportId};
 
-/// No honest message is longer. The longest is a tally of the most districts that a roster may have.
-/// The node's `net/largest.rs` tests every kind at its largest.
+/// No honest message is longer. The node's `net/largest.rs` tests every kind at its largest.
 pub const MESSAGE_BYTES_MAX: usize = 2 << 20;
 /// The most batches in one message.
 pub const RUN_BATCHES_MAX: usize = 512;
@@ -28,6 +27,9 @@ pub const WANT_IDS_MAX: usize = 3 * RUN_BYTES_MAX / 2 / size_of::<ReportId>() - 
 pub const FETCH_REPORTS_MAX: usize = 512;
 /// The most such requests that may be open between two workers, each way.
 pub const FETCH_REQUESTS_MAX: usize = 32;
+/// The districts in a piece of a tally, and the sets in a piece of the sums. Wrong sums are kept for good as evidence, which
+/// takes 160 bytes for each set of one piece.
+pub const PIECE_DISTRICTS: usize = 1024;
 /// The most disowned meters that a lead worker names to another in one message.
 pub const DISOWNED_METERS_MAX: usize = 200_000;
 
@@ -80,8 +82,8 @@ pub enum Message {
     Certificate(Bytes),
     /// From a worker to its own operator's lead, and to nobody else.
     Tally(Tally),
-    /// The sender's sums over the decided sets.
-    Sums(PartialSums),
+    /// The sender's sums over the piece of the decided sets that has this number.
+    Sums(u16, PartialSums),
     /// The sender's signature on the totals.
     Endorsed(Summary, Signature),
     /// A new batch of the sender's, without most of its ids.
@@ -113,6 +115,8 @@ pub enum Message {
     Seal(Batch),
     /// From a lead worker to another of its operator's: those of that one's meters that the lead's lane disowns.
     Disowned(DisownedPiece),
+    /// From a lead worker to another of its operator's: asks for its tally again, from this piece on.
+    WantTally(u16),
 }
 
 /// Part of the list of one worker's disowned meters.
@@ -162,9 +166,15 @@ impl Message {
 
 /// As many of these batches, from the first, as go in one message.
 pub fn run(batches: impl Iterator<Item = Form>, order: Order) -> Vec<Form> {
-    let (mut batches, mut run, mut bytes) = (batches.take(RUN_BATCHES_MAX), Vec::new(), 0);
+    next_run(&mut batches.peekable(), order)
+}
+
+/// A declaration about very many districts is the only batch of over half a run, and must begin one.
+fn next_run(batches: &mut std::iter::Peekable<impl Iterator<Item = Form>>, order: Order) -> Vec<Form> {
+    let (mut run, mut bytes) = (Vec::new(), 0);
     while bytes <= RUN_BYTES_MAX.min(order.bytes as usize)
-        && let Some(form) = batches.next()
+        && run.len() < RUN_BATCHES_MAX
+        && let Some(form) = batches.next_if(|form| run.is_empty() || form.bytes() <= RUN_BYTES_MAX / 2)
     {
         bytes += form.bytes();
         run.push(form);
@@ -180,9 +190,9 @@ pub fn runs(batches: impl Iterator<Item = Form>, order: Order) -> Vec<Vec<Form>>
         (bytes, entries) = (bytes + form.bytes(), entries + form.entries());
         has_room
     };
-    let mut batches = batches.take_while(is_ordered).fuse();
-    let mut runs = vec![run(&mut batches, order)];
-    let rest = std::iter::repeat_with(|| run(&mut batches, order)).take_while(|run| !run.is_empty());
+    let mut batches = batches.take_while(is_ordered).fuse().peekable();
+    let mut runs = vec![next_run(&mut batches, order)];
+    let rest = std::iter::repeat_with(|| next_run(&mut batches, order)).take_while(|run| !run.is_empty());
     runs.extend(rest.take(BACKFILL_RUNS_MAX - 1));
     runs
 }
@@ -194,7 +204,9 @@ pub struct Status {
     pub heads: Vec<Head>,
     /// Whether it has the decision.
     pub decided: bool,
-    /// The operators whose sums it has.
+    /// The first piece of the sums that it has not opened, or else the last.
+    pub piece: u16,
+    /// The operators whose sums of that piece it has.
     pub sums: gridsum_protocol::OperatorSet,
     /// The operators whose signatures on the totals it has.
     pub endorsements: gridsum_protocol::OperatorSet,
@@ -204,9 +216,14 @@ pub struct Status {
     pub checking: bool,
 }
 
-/// One worker's sums for each district. They may cover a single home, so they never leave the operator.
+/// One worker's sums for each district of a piece. They may cover a single home, so they never leave the operator.
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Tally(pub(crate) Vec<DistrictTally>);
+pub struct Tally {
+    pub(crate) piece: u16,
+    /// Stands for the worker's whole list.
+    pub(crate) list: Part,
+    pub(crate) districts: Vec<DistrictTally>,
+}
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, zeroize::ZeroizeOnDrop)]
 pub(crate) struct DistrictTally {
@@ -224,7 +241,7 @@ pub(crate) struct DistrictTally {
 impl Tally {
     /// How many districts it covers.
     pub fn districts(&self) -> usize {
-        self.0.len()
+        self.districts.len()
     }
 }
 
@@ -257,7 +274,8 @@ mod tests {
     #[test]
     fn a_tally_tells_how_many_districts_it_has_and_prints_no_share() {
         let (part, share, commitments) = (Part::default(), [[7; 32]; 2], Vec::new());
-        let tally = Tally(vec![DistrictTally { part, shift: 0, disowned: 0, share, commitments }; 2]);
+        let districts = vec![DistrictTally { part, shift: 0, disowned: 0, share, commitments }; 2];
+        let tally = Tally { piece: 0, list: part, districts };
         assert_eq!((tally.districts(), format!("{tally:?}")), (2, "Tally(..)".into()));
     }
 }

@@ -31,9 +31,10 @@ pub(crate) const CONFLICTS_EXPOSED_MAX: usize = 64;
 /// How long a report that this operator has passed, and lacks, has to turn up before it is declared lost. That is ten
 /// retries of a request, and short beside the minute from the cutoff to the deadline.
 pub(crate) const LOSS_REVIEW_MS: u64 = 5_000;
-/// A tally is sent again after one retry period for each this many districts. The largest takes two megabytes, and
-/// repeating that twice a second for every open round would crowd out all else between a worker and its lead.
-pub(crate) const TALLY_RETRY_DISTRICTS: usize = 512;
+/// A worker sends so many pieces of its tally when its lead asks again: seven megabytes, inside one operator's network.
+pub(crate) const TALLY_REPLY_PIECES: usize = 32;
+/// A peer that lacks sums is sent so many pieces in a retry period: half a megabyte, which is all that a liar can draw.
+pub(crate) const SUMS_REMINDER_PIECES: usize = 8;
 /// A lead worker repeats the disowned meters to another after one retry period for each this many. That is 64 KB a second.
 pub(crate) const DISOWNED_RETRY_METERS: usize = 4_096;
 /// But it repeats even the longest list within this many periods, so that a worker that starts late is soon told.

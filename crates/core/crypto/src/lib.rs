@@ -68,6 +68,7 @@ pub mod pad;
 pub mod schnorr;
 pub mod seal;
 mod share;
+pub mod sums;
 mod threshold;
 
 pub use curve25519_dalek::{RistrettoPoint, Scalar};

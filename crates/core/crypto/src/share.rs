@@ -37,7 +37,7 @@ impl Share {
         Some(Self { value: scalar(bytes[0])?, blinding: scalar(bytes[1])? })
     }
 
-    fn add_scaled(&mut self, other: &Self, factor: &Scalar) {
+    pub(crate) fn add_scaled(&mut self, other: &Self, factor: &Scalar) {
         self.value += other.value * factor;
         self.blinding += other.blinding * factor;
     }
@@ -46,14 +46,22 @@ impl Share {
 /// Interpolates at zero. The caller supplies `f + 1` shares of distinct operators that fit the commitments.
 pub fn open(shares: &[(Operator, &Share)]) -> Share {
     let mut opening = Share::default();
-    for (operator, share) in shares {
-        let others =
-            shares.iter().filter(|(other, _)| other != operator).map(|(other, _)| Scalar::from(other.0));
-        let numerator: Scalar = others.clone().product();
-        let denominator: Scalar = others.map(|other| other - Scalar::from(operator.0)).product();
-        opening.add_scaled(share, &(numerator * denominator.invert()));
+    for ((_, share), weight) in shares.iter().zip(lagrange_weights(shares.iter().map(|it| it.0))) {
+        opening.add_scaled(share, &weight);
     }
     opening
+}
+
+/// What each of these operators' shares is multiplied by in an opening. Each takes an inversion.
+pub(crate) fn lagrange_weights(
+    operators: impl Iterator<Item = Operator> + Clone,
+) -> impl Iterator<Item = Scalar> {
+    operators.clone().map(move |operator| {
+        let others = operators.clone().filter(|other| *other != operator).map(|other| Scalar::from(other.0));
+        let numerator: Scalar = others.clone().product();
+        let denominator: Scalar = others.map(|other| other - Scalar::from(operator.0)).product();
+        numerator * denominator.invert()
+    })
 }
 
 /// Commitments to a polynomial's coefficients, constant term first. The default is the empty sum.
@@ -104,10 +112,18 @@ impl Commitments {
 
     /// Encodes the first `count` of them; those that a short sum lacks are the identity.
     pub fn encode(&self, count: usize) -> Vec<Point> {
-        let mut elements = self.elements.clone();
-        elements.resize(count, Element::IDENTITY);
-        elements.iter_mut().take(1).for_each(|first| *first = self.with_offset(*first));
-        Point::encode_all(&elements)
+        Self::encode_all(core::slice::from_ref(self), count).concat()
+    }
+
+    /// Encodes many, which fills the engine's lanes.
+    pub fn encode_all(sums: &[Self], count: usize) -> Vec<Vec<Point>> {
+        let mut elements = Vec::with_capacity(sums.len() * count);
+        for sum in sums {
+            let element = |k: usize| sum.elements.get(k).copied().unwrap_or_default();
+            elements
+                .extend((0..count).map(|k| if k == 0 { sum.with_offset(element(k)) } else { element(k) }));
+        }
+        Point::encode_all(&elements).chunks(count.max(1)).map(Vec::from).collect()
     }
 
     /// The commitment to the secret itself. It costs two square roots, so add first and ask afterwards.

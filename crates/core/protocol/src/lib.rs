@@ -68,6 +68,8 @@ pub mod estimate;
 #[cfg(feature = "std")]
 pub mod evidence;
 #[cfg(feature = "std")]
+pub mod excerpt;
+#[cfg(feature = "std")]
 pub mod history;
 mod ids;
 pub mod keys;

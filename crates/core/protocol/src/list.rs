@@ -1,7 +1,11 @@
 //! Inclusion lists: which reports a total counts.
 //!
-//! A district's list has one [`Part`] for each slice, and each part is sorted by meter and cut into pages.
+//! Each slice's entries of each district are sorted by meter and cut into pages.
 //! Pages, not entries, are the Merkle leaves: hashing is ten times faster, and a page is what readers fetch.
+//!
+//! With one slice, each district's statement has the [`Part`] for its own pages. With more, the system's statement has
+//! one for all the pages of each slice, so that totals do not grow as districts times workers. Readers also accept a
+//! part for each slice in each district, which stored totals may have.
 
 use crate::totals::Publication;
 use crate::{Hash, MeterId, ReportId, Slice, wire};
@@ -31,13 +35,13 @@ impl Listed {
     pub const BYTES: usize = 40;
 }
 
-/// Stands for the entries of one district that one slice counted.
+/// Stands for the entries that one slice counted: those of one district, or in the system's statement all.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct Part {
-    /// How many entries.
+    /// How many entries. In the system's statement it is a full page's worth for each leaf.
     pub count: u32,
     /// The Merkle root of their pages.
     pub root: Hash,
@@ -47,6 +51,17 @@ impl Part {
     /// Summarises entries that are sorted by meter.
     pub fn of(entries: &[Listed]) -> Self {
         Self { count: entries.len() as u32, root: merkle::root(&page_leaves(entries)) }
+    }
+
+    /// Summarises a whole slice, given its [`slice_leaves`].
+    pub fn of_slice(leaves: &[Hash]) -> Self {
+        Self { count: (leaves.len() * PAGE_ENTRIES) as u32, root: merkle::root(leaves) }
+    }
+
+    /// The same, given each district's entries.
+    pub fn of_districts<'a>(districts: impl Iterator<Item = &'a Vec<Listed>> + Clone) -> Self {
+        let counts = Vec::from_iter(districts.clone().map(|entries| entries.len() as u32));
+        Self::of_slice(&slice_leaves(districts.flat_map(|entries| page_leaves(entries)), &counts))
     }
 
     /// How many pages it has.
@@ -59,6 +74,27 @@ impl Part {
         merkle::climb(page_leaf(&page.entries), page.index as usize, self.pages(), &page.path)
             == Some(self.root)
     }
+
+    /// Whether these are the counts of the slice that it stands for.
+    pub fn holds_counts(&self, Counts { counts, path }: &Counts) -> bool {
+        merkle::climb(counts_leaf(counts), self.pages().saturating_sub(1), self.pages(), path)
+            == Some(self.root)
+    }
+}
+
+/// How many entries each district has in one slice's list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Counts {
+    /// In the order of the statements.
+    pub counts: Vec<u32>,
+    /// From their leaf, which is the last, to the root of the slice's part in the system's statement, if that has parts.
+    pub path: Vec<Hash>,
+}
+
+/// How many pages the districts with these counts have.
+pub fn page_count(counts: &[u32]) -> usize {
+    counts.iter().map(|count| (*count as usize).div_ceil(PAGE_ENTRIES)).sum()
 }
 
 /// One page of a part, with its proof. It also proves that each meter on it was counted.
@@ -107,8 +143,16 @@ impl List {
         &self.districts
     }
 
+    /// Each district's entries.
+    pub fn into_entries(self) -> Vec<Vec<Listed>> {
+        self.districts.into_iter().map(|(_, entries)| entries).collect()
+    }
+
     /// Whether this is the list that was published for a slice.
     pub fn matches(&self, publication: &Publication, slice: Slice) -> bool {
+        if let Some(whole) = publication.slice_part(slice) {
+            return whole == Part::of_districts(self.districts.iter().map(|(_, entries)| entries));
+        }
         let published =
             publication.districts().iter().map(|statement| statement.list.get(usize::from(slice)));
         published.eq(self.districts.iter().map(|(part, _)| Some(part)))
@@ -130,6 +174,15 @@ impl List {
 /// The Merkle leaf of each page.
 pub fn page_leaves(entries: &[Listed]) -> Vec<Hash> {
     entries.chunks(PAGE_ENTRIES).map(page_leaf).collect()
+}
+
+/// The leaves of a slice's tree: the pages of district after district, and last one for how many entries each has.
+pub fn slice_leaves(pages: impl IntoIterator<Item = Hash>, counts: &[u32]) -> Vec<Hash> {
+    pages.into_iter().chain([counts_leaf(counts)]).collect()
+}
+
+fn counts_leaf(counts: &[u32]) -> Hash {
+    wire::digest("gridsum/1 counts", counts)
 }
 
 fn page_leaf(entries: &[Listed]) -> Hash {

@@ -14,7 +14,7 @@ use gridsum_crypto::dealing::Width;
 use serde::{Deserialize, Serialize};
 
 /// The most districts in a roster. One message must hold a sum for each.
-pub const DISTRICTS_MAX: usize = 8192;
+pub const DISTRICTS_MAX: usize = 1 << 17;
 /// The longest name of a district, in bytes.
 pub const DISTRICT_NAME_MAX: usize = 100;
 /// The most meters in a roster. It keeps any total far inside a signed 64-bit number.

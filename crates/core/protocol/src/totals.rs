@@ -4,12 +4,15 @@ use crate::committee::Committee;
 use crate::cover::Count;
 use crate::keys::Endorsement;
 use crate::list::Part;
-use crate::{Hash, Interval, OperatorSet, wire};
+use crate::{Hash, Interval, OperatorSet, Slice, wire};
 use alloc::string::String;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::merkle;
 use serde::{Deserialize, Serialize};
+
+/// A reader that accepts this media type is given only the [`SignedSummary`] of totals that are long.
+pub const SUMMARY_MEDIA_TYPE: &str = "application/vnd.gridsum.summary+json";
 
 /// Everything that is published for one interval.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -41,6 +44,20 @@ impl Publication {
     /// The statements of the districts.
     pub fn districts(&self) -> &[Statement] {
         self.statements.split_last().map_or(&[], |(_, districts)| districts)
+    }
+
+    /// What stands for a slice's whole list, unless each district has its own part of that.
+    pub fn slice_part(&self, slice: Slice) -> Option<Part> {
+        self.statements.last()?.list.get(usize::from(slice)).copied()
+    }
+
+    /// How many entries a slice's list has, at most.
+    pub fn listed_max(&self, slice: Slice) -> usize {
+        let parts = self.statements.iter().filter_map(|statement| statement.list.get(usize::from(slice)));
+        let room = parts.map(|part| part.count as usize).sum();
+        let counted =
+            || self.districts().iter().fold(0usize, |sum, it| sum.saturating_add(it.counted as usize));
+        self.slice_part(slice).map_or(room, |_| counted().min(room))
     }
 
     /// The position of a district's statement, or with `None` the system's.
@@ -156,7 +173,7 @@ pub struct Statement {
     pub counted: u64,
     /// How many meters are enrolled.
     pub enrolled: u64,
-    /// The inclusion list, one part for each slice. The system has none of its own.
+    /// The inclusion list, one part for each slice. With several workers only the system's statement has it.
     pub list: Vec<Part>,
 }
 
@@ -190,7 +207,7 @@ impl Statement {
         self.outcome == Outcome::Refused { reason: Refusal::Disowned }
     }
 
-    fn leaf(&self) -> Hash {
+    pub(crate) fn leaf(&self) -> Hash {
         wire::digest("gridsum/1 statement", self)
     }
 }

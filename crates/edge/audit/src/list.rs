@@ -5,7 +5,7 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::slice_roster::SliceRoster;
-use gridsum_protocol::totals::Statement;
+use gridsum_protocol::totals::{Publication, Statement};
 use gridsum_protocol::{MeterId, ReportId, Slice};
 use rayon::prelude::*;
 
@@ -36,7 +36,7 @@ impl List {
     pub fn fill(
         &mut self,
         committee: &Committee,
-        statements: &[Statement],
+        publication: &Publication,
         parts: &[Vec<Listed>],
     ) -> Vec<Findings> {
         let (slice, roster, mut rest) = (self.slice, &self.roster, &mut self.entries[..]);
@@ -44,10 +44,13 @@ impl List {
             roster.districts().iter().map(|it| rest.split_off_mut(..it.slots.len()).unwrap_or_default());
         let check = |(district, (entries, statement)): (usize, (&mut [Option<Entry>], &Statement))| {
             let mut findings = Findings::default();
-            // A statement that lacks this part has been found at fault already.
-            let Some(part) = statement.list.get(usize::from(slice)) else { return findings };
+            let part = statement.list.get(usize::from(slice));
+            // A statement that lacks this part, though the system's does too, has been found at fault already.
+            if part.is_none() && publication.slice_part(slice).is_none() {
+                return findings;
+            }
             let listed = parts.get(district).map_or(&[][..], Vec::as_slice);
-            if Part::of(listed) != *part {
+            if part.is_some_and(|part| Part::of(listed) != *part) {
                 findings.flaw(statement, Flaw::ListRoot { slice });
             }
             if let Some(pair) = listed.windows(2).find(|pair| pair[0].meter > pair[1].meter) {
@@ -69,7 +72,7 @@ impl List {
             }
             findings
         };
-        Vec::from_iter(entries).into_par_iter().zip(statements).enumerate().map(check).collect()
+        Vec::from_iter(entries).into_par_iter().zip(publication.districts()).enumerate().map(check).collect()
     }
 
     /// The meter's slot, if this report of it is listed.

@@ -32,18 +32,23 @@ pub fn check(
     roster: &SliceRoster,
     findings: &mut Findings,
 ) -> Vec<Fate> {
+    let (slices, is_under_system) = (usize::from(committee.slices()), publication.slice_part(0).is_some());
+    let (district_parts, system_parts) =
+        if is_under_system && slices > 1 { (0, slices) } else { (slices, 0) };
     let mut counts = Vec::new();
     for (statement, district) in publication.districts().iter().zip(roster.districts()) {
-        let counted: u64 = statement.list.iter().map(|part| u64::from(part.count)).sum();
+        // Without parts, a district's count is held against the lists once all have been seen.
+        let of_parts = statement.list.iter().map(|part| u64::from(part.count)).sum();
+        let counted = if district_parts == 0 { statement.counted } else { of_parts };
         counts.push(Count { counted, ..district.count });
     }
     let barred = publication.districts().iter().map(Statement::is_barred);
     let ruling = committee.terms().rule().apply_barring(counts.iter().copied().zip(barred));
     for ((statement, count), fate) in publication.districts().iter().zip(counts).zip(&ruling.fates) {
-        check_one(statement, count, committee.slices().into(), fate.refusal(), findings);
+        check_one(statement, count, district_parts, fate.refusal(), findings);
     }
     if let Some(system) = publication.statements.last() {
-        check_one(system, ruling.system_count, 0, ruling.system.err(), findings);
+        check_one(system, ruling.system_count, system_parts, ruling.system.err(), findings);
     }
     ruling.fates
 }

@@ -4,6 +4,7 @@ use crate::finding::{Findings, Flaw};
 use gridsum_crypto::{RistrettoPoint, Scalar, commit, scalar_from_i64};
 use gridsum_protocol::cover::Fate;
 use gridsum_protocol::totals::{Outcome, Publication, Statement};
+use rayon::prelude::*;
 
 /// The sum of some reports' first commitments.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,13 +39,16 @@ impl std::ops::Add for Sum {
 /// Checks every total. A district has no sum if a finding already explains why it cannot be added up.
 pub fn check(publication: &Publication, sums: &[Option<Sum>], fates: &[Fate], findings: &mut Findings) {
     let Some((system, districts)) = publication.statements.split_last() else { return };
-    for (statement, sum) in districts.iter().zip(sums) {
-        if let (Outcome::Published { wh, blinding }, Some(sum)) = (statement.outcome, sum)
-            && !sum.opens_to(wh, blinding)
-        {
-            findings.flaw(statement, Flaw::Sum { wh });
-        }
-    }
+    let wrong =
+        districts.par_iter().zip(sums).filter_map(|(statement, sum)| match (statement.outcome, sum) {
+            (Outcome::Published { wh, blinding }, Some(sum)) if !sum.opens_to(wh, blinding) => {
+                Some((statement, wh))
+            }
+            _ => None,
+        });
+    Vec::from_par_iter(wrong)
+        .into_iter()
+        .for_each(|(statement, wh)| findings.flaw(statement, Flaw::Sum { wh }));
     if let Some(flaw) = system_flaw(system, districts, sums, fates) {
         findings.flaw(system, flaw);
     }

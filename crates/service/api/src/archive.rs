@@ -5,7 +5,7 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::list::Listed;
-use gridsum_protocol::totals::Publication;
+use gridsum_protocol::totals::{Publication, SignedTotal};
 use gridsum_protocol::{Hash, Interval, MeterId, Slice, UnixMs};
 use std::io;
 use std::ops::{Range, RangeInclusive};
@@ -32,6 +32,21 @@ pub trait Archive: Send + Sync + 'static {
 
     /// An interval's totals.
     fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing>;
+
+    /// As [`Publication::around`]. An archive on a disk need not read the other districts.
+    fn around(&self, interval: Interval, district: Option<&str>) -> Result<Vec<SignedTotal>, Missing> {
+        Ok(self.publication(interval)?.around(district))
+    }
+
+    /// The totals of earlier intervals may be [`Missing::AtLead`]. It does not block.
+    fn totals_floor(&self) -> Interval {
+        0
+    }
+
+    /// Where this operator's lead worker is read. It does not block.
+    fn lead_url(&self) -> Option<String> {
+        None
+    }
 
     /// Whether it has an interval's totals. It does not block.
     fn has(&self, interval: Interval) -> bool;
@@ -61,6 +76,16 @@ pub trait Archive: Send + Sync + 'static {
 
     /// The Merkle leaves of this slice's part of the district whose statement has this position.
     fn leaves(&self, interval: Interval, district: usize) -> Result<Vec<Hash>, Missing>;
+
+    /// Those of district after district. It is asked only about totals whose system's statement has the parts.
+    fn all_leaves(&self, _interval: Interval) -> Result<Vec<Hash>, Missing> {
+        Err(Missing::Absent)
+    }
+
+    /// How many entries each district has in this slice's list. It is asked only about such totals too.
+    fn counts(&self, _interval: Interval) -> Result<Vec<u32>, Missing> {
+        Err(Missing::Absent)
+    }
 
     /// A run of the stubs of all reports on this slice's list, in any order.
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing>;
@@ -94,6 +119,8 @@ pub enum Missing {
     Absent,
     /// It was too old to keep.
     Pruned,
+    /// They are totals so old that only this operator's lead worker keeps them.
+    AtLead,
     /// The disk failed.
     Io(io::Error),
 }

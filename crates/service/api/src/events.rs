@@ -1,7 +1,6 @@
 //! Totals as they are published, as server-sent events.
 
-use crate::intervals::signed_total;
-use crate::selection::{find, no_district};
+use crate::selection::{find, found, no_district};
 use crate::service::Service;
 use crate::totals::SignedRow;
 use crate::{Archive, Problem};
@@ -113,15 +112,16 @@ fn read(
 ) -> Result<Option<(Interval, Option<Event>)>, Problem> {
     let district = subscription.district.as_deref();
     for &interval in intervals {
-        let Some(publication) = find(archive, interval)? else { continue };
-        let total = signed_total(&publication, district);
-        if total.is_none() && interval == latest {
+        let Some(row) = found(interval, SignedRow::read(archive, interval, district, |_| classes))? else {
+            continue;
+        };
+        if row.is_none()
+            && interval == latest
+            && let Some(publication) = find(archive, interval)?
+        {
             return Err(no_district(district.unwrap_or_default(), &publication));
         }
-        let event = total.map(|total| {
-            let row = SignedRow::new(archive.committee().schedule(), &publication, total, classes);
-            Event::default().event("total").id(interval.to_string()).json_data(row)
-        });
+        let event = row.map(|row| Event::default().event("total").id(interval.to_string()).json_data(row));
         return Ok(Some((interval, event.transpose().map_err(Problem::internal)?)));
     }
     Ok(None)

@@ -5,13 +5,14 @@ use crate::service::Service;
 use crate::{Archive, LongFile, Missing, Problem};
 use axum::Json;
 use axum::extract::{Path, Query};
-use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{ACCEPT, CONTENT_TYPE, VARY};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
+use gridsum_protocol::excerpt::Excerpt;
 use gridsum_protocol::outage::Coverage;
 use gridsum_protocol::schedule::Which;
-use gridsum_protocol::totals::{Publication, SignedTotal};
+use gridsum_protocol::totals::{Publication, SUMMARY_MEDIA_TYPE, SignedTotal};
 use gridsum_protocol::{Interval, wire};
 use serde::Deserialize;
 use std::sync::Arc;
@@ -22,10 +23,15 @@ use utoipa::IntoParams;
 const WAIT_MS_MAX: u64 = 30_000;
 /// A reader holds an answer whole before it verifies it, so it must know a bound.
 const RUN_BYTES: usize = 4 << 20;
+/// With more statements than this, a reader that accepts only the summary is given that.
+const SHORT_STATEMENTS_MAX: usize = 1024;
+/// So many intervals' excerpts are sent at a time.
+const PIECE_EXCERPTS: usize = 32;
 
 /// An interval's totals
 ///
-/// One statement for each district, then the system's, under one signed root.
+/// One statement for each district, then the system's, under one signed root. With over 1,023 districts, a reader that
+/// accepts `application/vnd.gridsum.summary+json` gets only `signed`, and can fetch the rest from `/v1/publications`.
 #[utoipa::path(
     get, path = "/v1/intervals/{interval}", tag = "signed", params(At, Wait),
     responses((status = OK, description = "The totals.", body = Publication)),
@@ -34,7 +40,16 @@ pub async fn publication(
     service: Service,
     Path(at): Path<At>,
     Query(wait): Query<Wait>,
+    headers: HeaderMap,
 ) -> Result<Response, Problem> {
+    let accepted = headers.get(ACCEPT).and_then(|accepted| accepted.to_str().ok());
+    let takes_summary = accepted.is_some_and(|accepted| accepted.contains(SUMMARY_MEDIA_TYPE));
+    let render = move |found: Arc<Publication>| match takes_summary
+        && found.statements.len() > SHORT_STATEMENTS_MAX
+    {
+        true => ([(VARY, "accept"), (CONTENT_TYPE, SUMMARY_MEDIA_TYPE)], Json(&found.signed)).into_response(),
+        false => ([(VARY, "accept")], Json(&*found)).into_response(),
+    };
     let wait_ms = wait.wait_ms.unwrap_or(0);
     if wait_ms > WAIT_MS_MAX {
         return Err(Problem::bad_request(format!("wait_ms may be at most {WAIT_MS_MAX}")));
@@ -42,9 +57,8 @@ pub async fn publication(
     let deadline = Instant::now() + Duration::from_millis(wait_ms);
     let mut changes = service.archive.changes();
     loop {
-        let answer = move |archive: &dyn Archive| {
-            Ok(at.find(archive)?.map(|found| Json(&*found).into_response()).ok_or(StatusCode::NOT_FOUND))
-        };
+        let answer =
+            move |archive: &dyn Archive| Ok(at.find(archive)?.map(render).ok_or(StatusCode::NOT_FOUND));
         let response = service.respond(1, answer).await?;
         if response.status().is_success() {
             return Ok(response);
@@ -66,15 +80,28 @@ pub async fn total(
     Query(whose): Query<Whose>,
 ) -> Result<Json<SignedTotal>, Problem> {
     let find = move |archive: &dyn Archive| {
-        let (publication, district) = (at.publication(archive)?, whose.district.as_deref());
-        signed_total(&publication, district)
-            .ok_or_else(|| no_district(district.unwrap_or_default(), &publication))
+        let district = whose.district.as_deref();
+        match at
+            .read(archive, |interval| signed_total(archive, interval, district))?
+            .ok_or_else(|| at.unpublished())?
+        {
+            Some(total) => Ok(total),
+            None => Err(no_district(district.unwrap_or_default(), &*at.publication(archive)?)),
+        }
     };
     service.read(find).await.map(Json)
 }
 
-pub fn signed_total(publication: &Publication, district: Option<&str>) -> Option<SignedTotal> {
-    publication.total(publication.position(district)?)
+/// `None` if the interval has no such district.
+pub fn signed_total(
+    archive: &dyn Archive,
+    interval: Interval,
+    district: Option<&str>,
+) -> Result<Option<SignedTotal>, Missing> {
+    Ok(archive
+        .around(interval, district)?
+        .into_iter()
+        .find(|it| it.statement.district.as_deref() == district))
 }
 
 /// Whether readings are going missing
@@ -102,6 +129,9 @@ pub async fn coverage(service: Service, Path(at): Path<At>) -> Result<Response, 
     responses((status = OK, description = "The publications.", content_type = "application/octet-stream")),
 )]
 pub async fn publications(service: Service, Query(run): Query<Run>) -> Response {
+    if run.first < service.archive.totals_floor() {
+        return Missing::AtLead.problem("such old totals").into_response();
+    }
     let (archive, mut sent_bytes) = (service.archive.clone(), 0);
     let piece = move |interval| {
         let found = (sent_bytes < RUN_BYTES).then(|| archive.publication(interval))?;
@@ -110,6 +140,52 @@ pub async fn publications(service: Service, Query(run): Query<Run>) -> Response 
         Some(piece)
     };
     let pieces = (run.first..=run.last).take(PAGE_INTERVALS_MAX).map_while(piece);
+    binary(&service, pieces)
+}
+
+/// One district over many intervals, with proofs, in binary
+///
+/// The version byte, then excerpts back to back, oldest first: each about a kilobyte. An interval without that district has
+/// one that proves it. Intervals that this worker lacks are left out. It ends once it has spanned 3,000.
+#[utoipa::path(
+    get, path = "/v1/excerpts", tag = "signed", params(DistrictRun),
+    responses((status = OK, description = "The excerpts.", content_type = "application/octet-stream")),
+)]
+pub async fn excerpts(
+    service: Service,
+    Query(DistrictRun { district, first, last }): Query<DistrictRun>,
+) -> Response {
+    if first < service.archive.totals_floor() {
+        return Missing::AtLead.problem("such old totals").into_response();
+    }
+    let (archive, chain) = (service.archive.clone(), service.archive.committee_chain());
+    let excerpt = move |interval| {
+        Excerpt::of(
+            archive.around(interval, Some(&district)).ok()?,
+            chain.committee_at(interval).threshold().quorum(),
+        )
+    };
+    let mut intervals = (first..=last).take(PAGE_INTERVALS_MAX).peekable();
+    let piece = move || {
+        intervals.peek()?;
+        Some(wire::encode_each(&Vec::from_iter(intervals.by_ref().take(PIECE_EXCERPTS).filter_map(&excerpt))))
+    };
+    binary(&service, std::iter::from_fn(piece))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct DistrictRun {
+    /// The district's name.
+    district: String,
+    /// The number of the first interval.
+    first: u64,
+    /// That of the last.
+    last: u64,
+}
+
+fn binary(service: &Service, pieces: impl Iterator<Item = Vec<u8>> + Send + 'static) -> Response {
     let pieces = [vec![wire::VERSION]].into_iter().chain(pieces).map(Ok);
     ([(CONTENT_TYPE, "application/octet-stream")], service.stream_intervals(Box::new(pieces))).into_response()
 }
@@ -151,9 +227,17 @@ impl At {
     }
 
     pub fn find(self, archive: &dyn Archive) -> Result<Option<Arc<Publication>>, Problem> {
+        self.read(archive, |interval| archive.publication(interval))
+    }
+
+    fn read<T>(
+        self,
+        archive: &dyn Archive,
+        read: impl FnOnce(Interval) -> Result<T, Missing>,
+    ) -> Result<Option<T>, Problem> {
         let Some(interval) = self.number(archive) else { return Ok(None) };
-        match archive.publication(interval) {
-            Ok(publication) => Ok(Some(publication)),
+        match read(interval) {
+            Ok(found) => Ok(Some(found)),
             Err(Missing::Absent) => Ok(None),
             Err(missing) => Err(missing.problem(format_args!("the totals of interval {interval}"))),
         }

@@ -50,6 +50,8 @@ pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> io::Result<Route
         .routes(routes!(intervals::total))
         .routes(routes!(intervals::coverage))
         .routes(routes!(intervals::publications))
+        .routes(routes!(intervals::excerpts))
+        .routes(routes!(lists::counts))
         .routes(routes!(lists::page))
         .routes(routes!(lists::inclusion))
         .routes(routes!(lists::entries))
@@ -60,7 +62,8 @@ pub fn router(archive: Arc<dyn Archive>, own: OpenApiRouter) -> io::Result<Route
         .routes(routes!(documents::adoption))
         .routes(routes!(documents::roster))
         .routes(routes!(documents::evidence))
-        .with_state(Shared::new(archive)?)
+        .with_state(Shared::new(archive.clone())?)
+        .layer(middleware::map_response_with_state(archive, problem::point_to_lead))
         .layer(any_origin())
         .merge(own)
         .split_for_parts();

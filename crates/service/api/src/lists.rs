@@ -9,10 +9,10 @@ use axum::extract::{Path, Query};
 use axum::response::Response;
 use gridsum_crypto::merkle;
 use gridsum_protocol::label::Label;
-use gridsum_protocol::list::{PAGE_ENTRIES, Page};
+use gridsum_protocol::list::{Counts, PAGE_ENTRIES, Page, page_count, slice_leaves};
 use gridsum_protocol::schedule::Which;
-use gridsum_protocol::totals::{Publication, SignedTotal};
-use gridsum_protocol::{MeterId, ReportId, Slice, wire};
+use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
+use gridsum_protocol::{Hash, MeterId, ReportId, Slice, wire};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,7 +23,8 @@ const PIECE_ENTRIES: usize = 4 * PAGE_ENTRIES;
 
 /// One page of a district's inclusion list
 ///
-/// The district's statement has one part for each worker. This worker's has `ceil(count / 256)` pages.
+/// This worker has `ceil(count / 256)` pages of it. Each leads to this worker's part in the district's statement or, if that
+/// has none, in the system's.
 #[utoipa::path(
     get, path = "/v1/intervals/{interval}/list", tag = "audit", params(At, PageQuery),
     responses((status = OK, description = "Up to 256 entries in order of meter, with their proof.", body = Page)),
@@ -90,15 +91,30 @@ pub struct Inclusion {
     /// The meter's number.
     meter: String,
     /// The id of its report.
-    #[schema(value_type = gridsum_protocol::Hash)]
+    #[schema(value_type = Hash)]
     report: ReportId,
     /// The page that lists it.
     page: Page,
     /// The page's path leads to the root of this part of the statement's list.
     #[schema(value_type = u16)]
     slice: Slice,
-    /// The district's statement, and the signatures on it.
+    /// The statement that has that part, and the signatures on it: the district's, or with several workers the system's.
     total: SignedTotal,
+}
+
+/// How many entries each district has in this worker's list
+#[utoipa::path(
+    get, path = "/v1/intervals/{interval}/counts", tag = "audit", params(At),
+    responses((status = OK, description = "The counts, with their proof.", body = Counts)),
+)]
+pub async fn counts(service: Service, Path(at): Path<At>) -> Result<Response, Problem> {
+    let at = at.written(&service, LongFile::List).await?;
+    let prove = move |archive: &dyn Archive| {
+        let lists = Lists::open(archive, at)?;
+        let path = lists.slice_leaves()?.map_or(Vec::new(), |leaves| merkle::path(&leaves, leaves.len() - 1));
+        Ok(Json(Counts { counts: lists.counts, path }))
+    };
+    service.respond(1, prove).await
 }
 
 /// This worker's whole list
@@ -134,7 +150,7 @@ pub async fn entries(service: Service, Path(at): Path<At>) -> Result<Response, P
 pub async fn stubs(service: Service, Path(at): Path<At>) -> Result<Response, Problem> {
     let at = at.written(&service, LongFile::Stubs).await?;
     let open = move |archive: &dyn Archive| {
-        let interval = at.publication(archive)?.interval();
+        let interval = own_totals(archive, at)?.interval();
         archive
             .stubs(interval)
             .map_err(|missing| missing.problem(format_args!("the reports of interval {interval}")))
@@ -146,11 +162,43 @@ pub async fn stubs(service: Service, Path(at): Path<At>) -> Result<Response, Pro
 struct Lists<'a> {
     archive: &'a dyn Archive,
     publication: Arc<Publication>,
+    /// How many entries each district has.
+    counts: Vec<u32>,
+}
+
+/// The lead worker has another slice's list and reports, so nobody who asks for those is sent there.
+fn own_totals(archive: &dyn Archive, at: At) -> Result<Arc<Publication>, Problem> {
+    match at.interval {
+        Which::Interval(interval)
+            if interval < archive.totals_floor()
+                && matches!(archive.around(interval, None), Err(Missing::AtLead)) =>
+        {
+            Err(Missing::Pruned.problem(format_args!("the list of interval {interval}")))
+        }
+        _ => at.publication(archive),
+    }
 }
 
 impl<'a> Lists<'a> {
     fn open(archive: &'a dyn Archive, at: At) -> Result<Self, Problem> {
-        Ok(Self { archive, publication: at.publication(archive)? })
+        let mut lists = Self { archive, publication: own_totals(archive, at)?, counts: Vec::new() };
+        let count = |it: &Statement| it.list.get(usize::from(archive.slice())).map_or(0, |part| part.count);
+        lists.counts = match lists.is_under_system() {
+            true => archive.counts(lists.publication.interval()).map_err(|missing| lists.problem(missing))?,
+            false => lists.publication.districts().iter().map(count).collect(),
+        };
+        Ok(lists)
+    }
+
+    fn is_under_system(&self) -> bool {
+        self.publication.slice_part(self.archive.slice()).is_some()
+    }
+
+    /// The leaves of this worker's part in the system's statement, if it has one there.
+    fn slice_leaves(&self) -> Result<Option<Vec<Hash>>, Problem> {
+        let pages = self.is_under_system().then(|| self.archive.all_leaves(self.publication.interval()));
+        let pages = pages.transpose().map_err(|missing| self.problem(missing))?;
+        Ok(pages.map(|pages| slice_leaves(pages, &self.counts)))
     }
 
     fn page(&self, district: usize, index: u32) -> Result<Page, Problem> {
@@ -164,6 +212,10 @@ impl<'a> Lists<'a> {
         };
         let entries = self.archive.entries(interval, start..part.end.min(start + PAGE_ENTRIES));
         let entries = entries.map_err(|missing| self.problem(missing))?;
+        let (index, leaves) = match self.slice_leaves()? {
+            Some(all) => (page_count(&self.counts[..district]) as u32 + index, all),
+            None => (index, leaves),
+        };
         Ok(Page { index, entries, path: merkle::path(&leaves, index as usize) })
     }
 
@@ -177,16 +229,16 @@ impl<'a> Lists<'a> {
         let page = self.page(district, ((position - part.start) / PAGE_ENTRIES) as u32)?;
         let report = page.entries.iter().find(|listed| listed.meter == meter).map(|listed| listed.report);
         let (meter, slice) = (meter.to_string(), self.archive.slice());
-        let found = report.zip(self.publication.total(district));
+        let holder = if self.is_under_system() { self.publication.districts().len() } else { district };
+        let found = report.zip(self.publication.total(holder));
         Ok(found.map(|(report, total)| Inclusion { meter, report, page, slice, total }))
     }
 
     /// Where each district's entries are in this worker's list.
     fn parts(&self) -> impl Iterator<Item = Range<usize>> {
-        let slice = usize::from(self.archive.slice());
-        self.publication.districts().iter().scan(0, move |end, statement| {
+        self.counts.iter().scan(0, |end, count| {
             let start = *end;
-            *end += statement.list.get(slice).map_or(0, |part| part.count as usize);
+            *end += *count as usize;
             Some(start..*end)
         })
     }

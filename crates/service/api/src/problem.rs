@@ -1,10 +1,12 @@
 //! Making every error a [`Problem`].
 
-use crate::{Missing, Problem};
-use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
-use axum::http::{HeaderValue, StatusCode};
+use crate::{Archive, Missing, Problem};
+use axum::extract::State;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, LOCATION};
+use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use std::fmt::Display;
+use std::sync::Arc;
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 
 const MEDIA_TYPE: &str = Problem::MEDIA_TYPE;
@@ -19,9 +21,29 @@ impl Missing {
                 "this worker does not have {what}; ask later, or ask another operator"
             )),
             Self::Pruned => Problem::new(StatusCode::GONE, format!("this worker no longer keeps {what}")),
+            Self::AtLead => Problem::new(
+                StatusCode::TEMPORARY_REDIRECT,
+                format!("only this operator's worker 0 keeps {what}; ask there"),
+            ),
             Self::Io(error) => Problem::internal(format_args!("reading {what}: {error}")),
         }
     }
+}
+
+/// Completes the answer for [`Missing::AtLead`] with where to go.
+pub async fn point_to_lead(
+    State(archive): State<Arc<dyn Archive>>,
+    uri: Uri,
+    mut response: Response,
+) -> Response {
+    if response.status() == StatusCode::TEMPORARY_REDIRECT {
+        let there = archive.lead_url().zip(uri.path_and_query());
+        match there.and_then(|(url, rest)| format!("{}{rest}", url.trim_end_matches('/')).parse().ok()) {
+            Some(location) => drop(response.headers_mut().insert(LOCATION, location)),
+            None => *response.status_mut() = StatusCode::GONE,
+        }
+    }
+    response
 }
 
 /// Turns every other error into a problem: the router's own, and those of extractors. Their text is the detail.

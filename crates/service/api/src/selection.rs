@@ -1,6 +1,7 @@
 //! Which totals a reader asks for: whose, and over what time. A long answer comes in pages of whole intervals.
 
 use crate::industry::Mixed;
+use crate::intervals::signed_total;
 use crate::service::Service;
 use crate::{Archive, Missing, Problem};
 use axum::extract::FromRequestParts;
@@ -24,6 +25,8 @@ use utoipa::{IntoParams, ToSchema};
 pub const PAGE_INTERVALS_MAX: usize = 3000;
 /// A page ends with the interval that brings it to this many totals: over a day's for 400 districts.
 const PAGE_TOTALS: usize = 40_000;
+/// So many districts are read one by one. For more, it is cheaper to read all.
+const SINGLY_READ_MAX: usize = 16;
 
 #[derive(Clone, Default, Deserialize, Serialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -91,21 +94,18 @@ impl<S: Sync> FromRequestParts<S> for Selection {
 }
 
 impl Selection {
-    /// The first page of the selection as `path` serves it, with `item` made of each statement's position.
+    /// The first page of the selection as `path` serves it, with the `items` of each interval.
     pub fn page<T>(
         &self,
         archive: &dyn Archive,
         path: &str,
-        item: impl Fn(&Publication, usize) -> Option<T>,
+        items: impl Fn(Interval) -> Result<Vec<T>, Problem>,
     ) -> Result<Totals<T>, Problem> {
         self.refuse_periods()?;
         let (mut rest, mut totals) = (self.intervals(archive)?, Vec::new());
         self.check_districts(archive, &rest)?;
         for interval in rest.by_ref().take(PAGE_INTERVALS_MAX) {
-            let Some(publication) = find(archive, interval)? else { continue };
-            let wanted =
-                publication.statements.iter().enumerate().filter(|(_, statement)| self.covers(statement));
-            totals.extend(wanted.filter_map(|(position, _)| item(&publication, position)));
+            totals.extend(items(interval)?);
             if totals.len() >= PAGE_TOTALS {
                 break;
             }
@@ -140,9 +140,35 @@ impl Selection {
         // Overdue intervals count among the last before a time, or older ones would take their place.
         let due_end = if self.to.is_some() { overdue_end(archive, end..wanted.end) } else { end };
         let start = wanted.start.max(due_end.saturating_sub(last).min(end));
-        let Some(per) = self.per.filter(|_| start < end) else { return Ok(start..end) };
         let schedule = *archive.committee().schedule();
-        Ok(schedule.intervals_in(&per.around(utc(schedule.start(start)), &self.zone()?)).start..end)
+        let start = match self.per.filter(|_| start < end) {
+            Some(per) => schedule.intervals_in(&per.around(utc(schedule.start(start)), &self.zone()?)).start,
+            None => start,
+        };
+        if start < end.min(archive.totals_floor()) {
+            return Err(Missing::AtLead.problem("such old totals"));
+        }
+        Ok(start..end)
+    }
+
+    /// An interval's totals, or `None` if this worker lacks them. They may have only the statements that are selected, so
+    /// they are for [`Self::among`], and prove nothing.
+    pub fn read(
+        &self,
+        archive: &dyn Archive,
+        interval: Interval,
+    ) -> Result<Option<Arc<Publication>>, Problem> {
+        if !(1..=SINGLY_READ_MAX).contains(&self.district.len()) {
+            return find(archive, interval);
+        }
+        let (mut signed, mut statements) = (None, Vec::new());
+        for name in &self.district {
+            for total in found(interval, archive.around(interval, Some(name)))?.into_iter().flatten() {
+                statements.extend(Some(total.statement).filter(|it| it.district.as_ref() == Some(name)));
+                signed = Some(total.signed);
+            }
+        }
+        Ok(signed.map(|signed| Arc::new(Publication { signed, statements })))
     }
 
     pub fn among<'a>(&self, publication: &'a Publication) -> impl Iterator<Item = &'a Statement> {
@@ -213,6 +239,14 @@ impl Selection {
 
     /// A district may be younger than the range, or gone since. One that is at neither end, nor now, is mistyped.
     fn check_districts(&self, archive: &dyn Archive, intervals: &Range<Interval>) -> Result<(), Problem> {
+        let has = |name: &String| {
+            archive
+                .latest()
+                .is_some_and(|latest| matches!(signed_total(archive, latest, Some(name)), Ok(Some(_))))
+        };
+        if self.district.len() <= SINGLY_READ_MAX && self.district.iter().all(has) {
+            return Ok(());
+        }
         let probes =
             archive.latest().into_iter().chain(intervals.clone().next()).chain(intervals.clone().next_back());
         let (mut unknown, mut latest) = (self.district.clone(), None);
@@ -254,8 +288,13 @@ fn overdue_end(archive: &dyn Archive, intervals: Range<Interval>) -> Interval {
 
 /// None if this worker lacks the interval.
 pub fn find(archive: &dyn Archive, interval: Interval) -> Result<Option<Arc<Publication>>, Problem> {
-    match archive.publication(interval) {
-        Ok(publication) => Ok(Some(publication)),
+    found(interval, archive.publication(interval))
+}
+
+/// The same for any read of an interval's totals.
+pub fn found<T>(interval: Interval, read: Result<T, Missing>) -> Result<Option<T>, Problem> {
+    match read {
+        Ok(found) => Ok(Some(found)),
         Err(Missing::Absent | Missing::Pruned) => Ok(None),
         Err(missing) => Err(missing.problem(format_args!("the totals of interval {interval}"))),
     }

@@ -1,18 +1,19 @@
 //! Totals by district and time, in each format.
 
-use crate::selection::{Scope, Selection, Totals};
+use crate::intervals::signed_total;
+use crate::selection::{Scope, Selection, Totals, found};
 use crate::service::Service;
 use crate::whole::{self, Format};
-use crate::{Archive, Problem};
+use crate::{Archive, Missing, Problem};
 use axum::Json;
 use axum::http::Uri;
 use axum::http::header::{CONTENT_TYPE, LINK};
 use axum::response::{IntoResponse, Response};
+use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::estimate::Classes;
 use gridsum_protocol::row::Row;
-use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::totals::{Publication, SignedTotal};
+use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -83,12 +84,12 @@ pub async fn signed(service: Service, uri: Uri, mut selection: Selection) -> Res
     let selection = selection.with_roster(&service).await?;
     let span = selection.span(&*service.archive)?;
     let answer = move |archive: &dyn Archive| {
-        let schedule = *archive.committee().schedule();
-        let item = |publication: &Publication, position| {
-            let classes = selection.classes(publication.statements.get(position)?);
-            Some(SignedRow::new(&schedule, publication, publication.total(position)?, classes))
+        let district = selection.district.first().map(String::as_str);
+        let row = |interval| {
+            let row = SignedRow::read(archive, interval, district, |total| selection.classes(total));
+            Ok(Vec::from_iter(found(interval, row)?.flatten()))
         };
-        let page = selection.page(archive, uri.path(), item)?;
+        let page = selection.page(archive, uri.path(), row)?;
         Ok((link(&page), Json(page)).into_response())
     };
     service.respond(span, answer).await
@@ -103,8 +104,19 @@ pub struct SignedRow {
 }
 
 impl SignedRow {
-    pub fn new(schedule: &Schedule, publication: &Publication, proof: SignedTotal, classes: Classes) -> Self {
-        Self { row: Row::new(schedule, publication, &proof.statement, classes), proof }
+    /// `None` if the interval has no such district.
+    pub fn read(
+        archive: &dyn Archive,
+        interval: Interval,
+        district: Option<&str>,
+        classes: impl Fn(&Statement) -> Classes,
+    ) -> Result<Option<Self>, Missing> {
+        let Some(proof) = signed_total(archive, interval, district)? else { return Ok(None) };
+        // Only the system's estimate rests on other statements.
+        let whole = district.is_none().then(|| archive.publication(interval)).transpose()?;
+        let (parts, classes) = (whole.iter().flat_map(|it| it.districts()), classes(&proof.statement));
+        let row = Row::of_parts(archive.committee().schedule(), interval, &proof.statement, parts, classes);
+        Ok(Some(Self { row, proof }))
     }
 }
 
@@ -118,11 +130,12 @@ async fn table<R: IntoResponse>(
     let span = selection.span(&*service.archive)?;
     let answer = move |archive: &dyn Archive| {
         let committee = archive.committee();
-        let row = |publication: &Publication, position: usize| {
-            let total = publication.statements.get(position)?;
-            Some(Row::new(committee.schedule(), publication, total, selection.classes(total)))
+        let rows = |interval| {
+            let Some(totals) = selection.read(archive, interval)? else { return Ok(Vec::new()) };
+            let row = |total| Row::new(committee.schedule(), &totals, total, selection.classes(total));
+            Ok(selection.among(&totals).map(row).collect())
         };
-        let page = selection.page(archive, uri.path(), row)?;
+        let page = selection.page(archive, uri.path(), rows)?;
         Ok((link(&page), render(page, &committee)?).into_response())
     };
     service.respond(span, answer).await

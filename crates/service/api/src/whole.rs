@@ -3,7 +3,7 @@
 //! They are written as the reader takes them. What can go wrong is ruled out before the first byte; after that, a
 //! failure breaks the connection, which every HTTP client reports.
 
-use crate::selection::{self, Selection};
+use crate::selection::Selection;
 use crate::service::Service;
 use crate::{Archive, Problem};
 use axum::http::header::CONTENT_TYPE;
@@ -65,6 +65,6 @@ fn read(
     interval: Interval,
 ) -> io::Result<Option<Arc<Publication>>> {
     let unreadable = || io::Error::other(format!("cannot read the totals of interval {interval}"));
-    let found = selection::find(archive, interval).map_err(|_: Problem| unreadable())?;
+    let found = selection.read(archive, interval).map_err(|_: Problem| unreadable())?;
     if found.is_some() || selection.allows_gaps() { Ok(found) } else { Err(unreadable()) }
 }

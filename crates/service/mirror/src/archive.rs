@@ -8,25 +8,33 @@ use gridsum_api::{Archive, LongFile, Missing, Pieces};
 use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::list::Listed;
-use gridsum_protocol::totals::Publication;
+use gridsum_protocol::totals::{Publication, SignedTotal};
 use gridsum_protocol::{Hash, Interval, MeterId, Slice};
-use gridsum_public::{Folder, Index, Item, LinkedList, ListFile};
-use parking_lot::Mutex;
-use std::collections::BTreeMap;
+use gridsum_public::{Folder, Index, Item, LinkedFile, ListFile, PublicTotals, RecentTotals};
+use parking_lot::{Mutex, MutexGuard};
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use tokio::sync::watch;
 
-/// How many of the newest totals stay decoded in memory.
-const TOTALS_CACHED: usize = 32;
+/// For how many lists the head stays in memory.
+const LIST_HEADS_CACHED: usize = 8;
 
 pub(crate) struct Mirror {
     pub folder: Folder,
     pub snapshots: watch::Receiver<Snapshot>,
-    /// The newest totals, and the fingerprint of the first committee. That changes only if the folder is given to
-    /// another deployment, whose intervals have the same numbers.
-    cache: Mutex<(Hash, BTreeMap<Interval, Arc<Publication>>)>,
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    /// The fingerprint of the first committee. That changes only if the folder is given to another deployment, whose
+    /// intervals have the same numbers.
+    deployment: Hash,
+    totals: RecentTotals,
+    /// Of the lists that were opened last.
+    list_heads: VecDeque<(Interval, ListFile<()>)>,
 }
 
 impl Mirror {
@@ -38,20 +46,40 @@ impl Mirror {
         self.snapshots.borrow().index.clone()
     }
 
-    fn cached(&self, interval: Interval) -> Option<Arc<Publication>> {
+    fn cache(&self) -> MutexGuard<'_, Cache> {
         let (deployment, mut cache) = (self.committee_chain().trusted().fingerprint(), self.cache.lock());
-        if cache.0 != deployment {
-            *cache = (deployment, BTreeMap::new());
+        if cache.deployment != deployment {
+            *cache = Cache { deployment, ..Cache::default() };
         }
-        cache.1.get(&interval).cloned()
+        cache
+    }
+
+    fn totals(&self, interval: Interval) -> Result<PublicTotals, Missing> {
+        if !self.has(interval) {
+            return Err(Missing::Absent);
+        }
+        // The index has them, so a file that is gone is damage, and no ground to deny them.
+        self.folder.totals(interval)?.ok_or(Missing::AtLead)
+    }
+
+    async fn list(&self, interval: Interval) -> io::Result<ListFile<LinkedFile>> {
+        let (file, size) = self.folder.open_linked(Item::List(interval))?;
+        if let Some((_, head)) = self.cache().list_heads.iter().find(|(of, _)| *of == interval) {
+            return Ok(head.with_file(file));
+        }
+        let list = ListFile::open(file, size).await?;
+        let heads = &mut self.cache().list_heads;
+        heads.push_front((interval, list.with_file(())));
+        heads.truncate(LIST_HEADS_CACHED);
+        Ok(list)
     }
 
     fn ask_list<T>(
         &self,
         interval: Interval,
-        question: impl AsyncFnOnce(ListFile<LinkedList>) -> io::Result<T>,
+        question: impl AsyncFnOnce(ListFile<LinkedFile>) -> io::Result<T>,
     ) -> Result<T, Missing> {
-        let answer = block_on(async { question(self.folder.list(interval).await?).await });
+        let answer = block_on(async { question(self.list(interval).await?).await });
         answer.map_err(|error| missing(error, interval < self.index().lists_floor))
     }
 }
@@ -77,20 +105,28 @@ impl Archive for Mirror {
     }
 
     fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing> {
-        if !self.has(interval) {
-            return Err(Missing::Absent);
-        }
-        if let Some(totals) = self.cached(interval) {
+        if let Some(totals) = self.cache().totals.get(interval).filter(|_| self.has(interval)) {
             return Ok(totals);
         }
-        // The index has them, so a file that is gone is damage, and no ground to deny them.
-        let totals = self.folder.value(Item::Totals(interval))?;
-        let (totals, (_, cache)) = (Arc::<Publication>::new(totals), &mut *self.cache.lock());
-        cache.insert(interval, totals.clone());
-        if cache.len() > TOTALS_CACHED {
-            cache.pop_first();
-        }
+        let totals = Arc::new(self.totals(interval)?.publication()?);
+        self.cache().totals.insert(totals.clone());
         Ok(totals)
+    }
+
+    fn around(&self, interval: Interval, district: Option<&str>) -> Result<Vec<SignedTotal>, Missing> {
+        Ok(self.totals(interval)?.around(district)?)
+    }
+
+    fn lead_url(&self) -> Option<String> {
+        let (chain, link_key) = (self.committee_chain(), self.index().link_key);
+        let mut members = chain.epochs().flat_map(|(_, committee)| &committee.terms().members);
+        let own = members.rfind(|member| member.workers.iter().any(|it| it.link_key.0 == link_key))?;
+        Some(own.workers.first()?.url.clone())
+    }
+
+    fn totals_floor(&self) -> Interval {
+        let index = self.index();
+        if index.slice == 0 { 0 } else { index.lists_floor }
     }
 
     fn has(&self, interval: Interval) -> bool {
@@ -127,7 +163,15 @@ impl Archive for Mirror {
     }
 
     fn leaves(&self, interval: Interval, district: usize) -> Result<Vec<Hash>, Missing> {
-        self.ask_list(interval, async |list| list.leaves(district).await)
+        self.ask_list(interval, async |list| list.leaves(district..district + 1).await)
+    }
+
+    fn all_leaves(&self, interval: Interval) -> Result<Vec<Hash>, Missing> {
+        self.ask_list(interval, async |list| list.leaves(0..list.counts().len()).await)
+    }
+
+    fn counts(&self, interval: Interval) -> Result<Vec<u32>, Missing> {
+        self.ask_list(interval, async |list| Ok(list.counts().to_vec()))
     }
 
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing> {

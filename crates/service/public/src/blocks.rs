@@ -2,6 +2,7 @@
 
 use gridsum_protocol::wire::DecodeError;
 use std::io;
+use std::ops::Range;
 
 /// The size of a block on disk, which is one page of the system's cache.
 pub const BLOCK_BYTES: usize = 4096;
@@ -74,6 +75,32 @@ impl Encoder {
         self.pending.resize(self.pending.len().next_multiple_of(CONTENT_BYTES), 0);
         self.take_full()
     }
+}
+
+/// A file in blocks. A node reads it through its runtime, which a simulation can replace, and a mirror directly.
+pub trait ReadAt: Sync {
+    /// Why a read failed.
+    type Error: From<Damage>;
+
+    /// Reads exactly this many bytes.
+    fn read_at(
+        &self,
+        offset: u64,
+        length: usize,
+    ) -> impl Future<Output = Result<Vec<u8>, Self::Error>> + Send;
+}
+
+/// Reads the blocks that hold this range of the contents of a file of this size, and no others.
+pub async fn read<F: ReadAt>(file: &F, size: u64, range: Range<usize>) -> Result<Vec<u8>, F::Error> {
+    let blocks = range.start / CONTENT_BYTES..range.end.div_ceil(CONTENT_BYTES);
+    if (range.end + blocks.end * CHECKSUM_BYTES) as u64 > size {
+        return Err(Damage::Short.into());
+    }
+    let (start, end) = (blocks.start * BLOCK_BYTES, (blocks.end * BLOCK_BYTES).min(size as usize));
+    let mut contents = decode(blocks.start, &file.read_at(start as u64, end - start).await?)?;
+    contents.drain(..range.start % CONTENT_BYTES);
+    contents.truncate(range.len());
+    Ok(contents)
 }
 
 /// Checks consecutive blocks, of which the first has this number, and returns their contents.

@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 
 /// How much of a long file is read at a time.
 const PIECE_BYTES: usize = 16 * BLOCK_BYTES;
-/// A list is a hard link to the node's own file, which begins with a page that belongs to its storage library.
-const LIST_PREAMBLE_BYTES: u64 = 4096;
+/// Lists, totals and names are hard links to the node's own files, which begin with a page of its storage library's.
+pub(crate) const PREAMBLE_BYTES: u64 = 4096;
 
 /// A public folder. It need not exist yet.
 #[derive(Clone, Debug)]
@@ -32,8 +32,10 @@ pub enum Item {
     CommitteeChain,
     /// The operator's versioned opinion of the application that waits.
     Opinion,
-    /// An interval's versioned totals.
+    /// An interval's totals, which [`Folder::totals`] opens.
     Totals(Interval),
+    /// The districts' names that some totals share, by the digest of this file.
+    Names(Hash),
     /// An interval's inclusion list, which [`Folder::list`] opens.
     List(Interval),
     /// The stubs of the reports on that list, as one run.
@@ -54,8 +56,8 @@ pub enum Item {
 /// neither a descriptor nor the room of a file that has been removed.
 pub type Pieces = Box<dyn Iterator<Item = io::Result<Vec<u8>>> + Send>;
 
-/// The file under a list in a public folder.
-pub struct LinkedList(File);
+/// One of the node's own files, in a public folder.
+pub struct LinkedFile(File);
 
 impl Folder {
     /// The public folder at this path.
@@ -77,6 +79,7 @@ impl Folder {
             Item::CommitteeChain => "charter".into(),
             Item::Opinion => "opinion".into(),
             Item::Totals(interval) => format!("totals/{interval}"),
+            Item::Names(digest) => format!("names/{digest}"),
             Item::List(interval) => format!("lists/{interval}"),
             Item::Stubs(interval) => format!("stubs/{interval}"),
             Item::Evidence(interval) => format!("evidence/{interval}"),
@@ -147,19 +150,25 @@ impl Folder {
     }
 
     /// Opens an interval's list. Its futures block on the disk, and are ready when they are first polled.
-    pub async fn list(&self, interval: Interval) -> io::Result<ListFile<LinkedList>> {
-        let file = File::open(self.path(Item::List(interval)))?;
-        let size = file.metadata()?.len().saturating_sub(LIST_PREAMBLE_BYTES);
-        ListFile::open(LinkedList(file), size).await
+    pub async fn list(&self, interval: Interval) -> io::Result<ListFile<LinkedFile>> {
+        let (file, size) = self.open_linked(Item::List(interval))?;
+        ListFile::open(file, size).await
+    }
+
+    /// Opens a list, totals or names, and gives the size of the blocks.
+    pub fn open_linked(&self, item: Item) -> io::Result<(LinkedFile, u64)> {
+        let file = File::open(self.path(item))?;
+        let size = file.metadata()?.len().saturating_sub(PREAMBLE_BYTES);
+        Ok((LinkedFile(file), size))
     }
 }
 
-impl ReadAt for LinkedList {
+impl ReadAt for LinkedFile {
     type Error = io::Error;
 
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; length];
-        self.0.read_exact_at(&mut bytes, LIST_PREAMBLE_BYTES + offset).map(|()| bytes)
+        self.0.read_exact_at(&mut bytes, PREAMBLE_BYTES + offset).map(|()| bytes)
     }
 }
 

@@ -5,7 +5,7 @@
 //!
 //! - [`Folder`] and [`Item`] say where each file is, and read and write it.
 //! - [`Index`] says which files there are.
-//! - [`ListFile`] answers questions about an inclusion list without reading all of it.
+//! - [`ListFile`] and [`TotalsFile`] answer questions about a list or about totals without reading all of them.
 //! - [`blocks`] is the checksummed encoding under all of them.
 
 pub mod blocks;
@@ -13,13 +13,19 @@ mod folder;
 mod held;
 mod index;
 mod list_file;
+mod public_totals;
+mod recent_totals;
+mod totals_file;
 mod writer;
 
-pub use blocks::Damage;
-pub use folder::{Folder, Item, LinkedList, Pieces};
+pub use blocks::{Damage, ReadAt};
+pub use folder::{Folder, Item, LinkedFile, Pieces};
 pub use held::Held;
 pub use index::{CommitteeChainFile, Index};
-pub use list_file::{ListFile, ListHead, ReadAt, encode_list};
+pub use list_file::{ListFile, ListHead, encode_list};
+pub use public_totals::PublicTotals;
+pub use recent_totals::RecentTotals;
+pub use totals_file::{EncodedTotals, NamesFile, PIECE_STATEMENTS, TotalsFile};
 pub use writer::Writer;
 
 /// Its name in a node's data folder.

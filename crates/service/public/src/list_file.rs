@@ -9,14 +9,15 @@
 //!
 //! Only the head stays in memory. Finding a meter takes one read of the index and one of the entries.
 
-use crate::blocks::{self, BLOCK_BYTES, CONTENT_BYTES, Damage, Encoder};
+use crate::blocks::{self, CONTENT_BYTES, Damage, Encoder, ReadAt};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_protocol::list::{List, Listed, PAGE_ENTRIES, page_leaves};
+use gridsum_protocol::list::{List, Listed, PAGE_ENTRIES, page_count, page_leaves};
 use gridsum_protocol::wire;
 use gridsum_protocol::{Hash, MeterId, ReportId};
 use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::Range;
+use std::sync::Arc;
 
 /// The version, and the length of the rest of the head.
 const PREFIX_BYTES: usize = 5;
@@ -27,25 +28,11 @@ const RUN_POINTERS: usize = 256;
 /// How much is written, or checked, in one go: a megabyte.
 const RUN_BYTES: usize = 256 * CONTENT_BYTES;
 
-/// The file under a list. A node reads it through its runtime, which a simulation can replace, and a mirror directly.
-pub trait ReadAt: Sync {
-    /// Why a read failed.
-    type Error: From<Damage>;
-
-    /// Reads exactly this many bytes.
-    fn read_at(
-        &self,
-        offset: u64,
-        length: usize,
-    ) -> impl Future<Output = Result<Vec<u8>, Self::Error>> + Send;
-}
-
 /// An open list.
 pub struct ListFile<F> {
     file: F,
-    /// How many blocks the file has.
-    block_count: usize,
-    head: ListHead,
+    size: u64,
+    head: Arc<ListHead>,
     /// Where in the contents each section starts, and the last one ends.
     entries_at: usize,
     leaves_at: usize,
@@ -118,6 +105,14 @@ impl ListHead {
     }
 }
 
+impl<F> ListFile<F> {
+    /// The same list under another handle, or under none. With many districts, that saves reading a long head again.
+    pub fn with_file<G>(&self, file: G) -> ListFile<G> {
+        let Self { size, entries_at, leaves_at, index_at, end, .. } = *self;
+        ListFile { file, size, head: self.head.clone(), entries_at, leaves_at, index_at, end }
+    }
+}
+
 impl<F: ReadAt> ListFile<F> {
     /// Reads the head of a file of this size.
     pub async fn open(file: F, size: u64) -> Result<Self, F::Error> {
@@ -133,9 +128,9 @@ impl<F: ReadAt> ListFile<F> {
         let entries: usize = head.counts.iter().map(|count| *count as usize).sum();
         let entries_at = head.encode().len();
         let leaves_at = entries_at + entries * Listed::BYTES;
-        let index_at = leaves_at + pages(&head.counts) * LEAF_BYTES;
-        let (block_count, end) = (size as usize / BLOCK_BYTES, index_at + entries * POINTER_BYTES);
-        Self { file, block_count, head, entries_at, leaves_at, index_at, end }
+        let index_at = leaves_at + page_count(&head.counts) * LEAF_BYTES;
+        let end = index_at + entries * POINTER_BYTES;
+        Self { file, size, head: Arc::new(head), entries_at, leaves_at, index_at, end }
     }
 
     /// Looks for damage from end to end, a little at a time.
@@ -168,10 +163,11 @@ impl<F: ReadAt> ListFile<F> {
         self.read(self.entries_at..self.leaves_at, Listed::BYTES, positions).await
     }
 
-    /// The Merkle leaves of a district's pages.
-    pub async fn leaves(&self, district: usize) -> Result<Vec<Hash>, F::Error> {
-        let before = |end: usize| pages(self.head.counts.get(..end).unwrap_or(&self.head.counts));
-        self.read(self.leaves_at..self.index_at, LEAF_BYTES, before(district)..before(district + 1)).await
+    /// The Merkle leaves of these districts' pages.
+    pub async fn leaves(&self, districts: Range<usize>) -> Result<Vec<Hash>, F::Error> {
+        let before = |end: usize| page_count(self.head.counts.get(..end).unwrap_or(&self.head.counts));
+        self.read(self.leaves_at..self.index_at, LEAF_BYTES, before(districts.start)..before(districts.end))
+            .await
     }
 
     /// Reads items of one size, as far as their section goes.
@@ -186,21 +182,7 @@ impl<F: ReadAt> ListFile<F> {
         Ok(bytes.chunks(item_bytes).map(wire::decode).collect::<Result<_, _>>().map_err(Damage::from)?)
     }
 
-    /// Reads the blocks that hold this range of the contents, and no others.
     async fn read_contents(&self, range: Range<usize>) -> Result<Vec<u8>, F::Error> {
-        let blocks = range.start / CONTENT_BYTES..range.end.div_ceil(CONTENT_BYTES);
-        if blocks.end > self.block_count {
-            return Err(Damage::Short.into());
-        }
-        let bytes =
-            self.file.read_at((blocks.start * BLOCK_BYTES) as u64, blocks.len() * BLOCK_BYTES).await?;
-        let mut contents = blocks::decode(blocks.start, &bytes)?;
-        contents.drain(..range.start % CONTENT_BYTES);
-        contents.truncate(range.len());
-        Ok(contents)
+        blocks::read(&self.file, self.size, range).await
     }
-}
-
-fn pages(counts: &[u32]) -> usize {
-    counts.iter().map(|count| (*count as usize).div_ceil(PAGE_ENTRIES)).sum()
 }

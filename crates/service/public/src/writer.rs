@@ -64,6 +64,7 @@ impl Folder {
         for item in [
             Index,
             Totals(0),
+            Names(Hash::default()),
             List(0),
             Stubs(0),
             Evidence(0),

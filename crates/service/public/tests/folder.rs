@@ -35,7 +35,7 @@ fn contents_of_every_awkward_length_come_back_whole_or_in_pieces() {
 #[test]
 fn a_file_that_is_torn_or_rotten_anywhere_is_not_sound() {
     let (_root, folder) = folder();
-    let (item, path) = (Item::Totals(3), folder.path(Item::Totals(3)));
+    let (item, path) = (Item::Evidence(3), folder.path(Item::Evidence(3)));
     folder.write(item, &[7; 10_000]).unwrap();
     assert!(folder.is_sound(item).unwrap());
     let whole = fs::read(&path).unwrap();

@@ -17,7 +17,7 @@ pub struct Fault {
     pub delay_ms: f64,
     #[serde(default)]
     pub offset_ms: f64,
-    /// Strikes one worker of each aggregator, which makes it faulty but need not silence it.
+    /// Strikes one worker of each aggregator, which need not silence it. The number wraps around.
     pub worker: Option<u32>,
 }
 
@@ -66,32 +66,35 @@ impl Kind {
     }
 }
 
-/// A set of the aggregators 1..=7.
+/// A set of the aggregators 1..=10.
 #[derive(Clone, Copy, Default, Deserialize, PartialEq)]
 #[serde(try_from = "Vec<u32>")]
-pub struct Nodes(u8);
+pub struct Nodes(u16);
 
 impl Nodes {
-    pub const ALL: Self = Self(0b1111_1110);
+    pub const ANY: Self = Self(0b111_1111_1110);
 
-    /// Parses digits, as in `12457`.
+    /// Parses digits, as in `12457`. Aggregator 10 is `a`.
     pub fn parse(digits: &str) -> Result<Self> {
         digits.chars().try_fold(Self::default(), |nodes, digit| {
-            nodes.with(digit.to_digit(10).with_context(|| format!("`{digits}` is not a list like `135`"))?)
+            nodes.with(digit.to_digit(11).with_context(|| format!("`{digits}` is not a list like `135`"))?)
         })
     }
 
     fn with(self, node: u32) -> Result<Self> {
-        ensure!((1..=7).contains(&node), "there is no aggregator {node}: they are numbered 1 to 7");
+        ensure!(
+            (1..=10).contains(&node),
+            "there is no aggregator {node}: they are numbered from 1, to 10 at most"
+        );
         Ok(Self(self.0 | 1 << node))
     }
 
     pub fn contains(self, node: u32) -> bool {
-        (1..=7).contains(&node) && self.0 & 1 << node != 0
+        (1..=10).contains(&node) && self.0 & 1 << node != 0
     }
 
     pub fn iter(self) -> impl Iterator<Item = u32> {
-        (1..=7).filter(move |&node| self.contains(node))
+        (1..=10).filter(move |&node| self.contains(node))
     }
 
     pub fn filter(self, keep: impl Fn(u32) -> bool) -> Self {

@@ -113,7 +113,7 @@ impl IntervalFigures {
             faulty: owed.faulty.iter().collect(),
             deadline_owed: owed.deadline,
             completion_owed: owed.completion,
-            safety_promised: owed.untrusted.count() <= 2,
+            safety_promised: owed.untrusted.count() <= owed.committee.faults(),
             listed: sums.iter().map(|sum| sum.meters).sum(),
             cutoff_to_last_total_ms: totals.last_seen_ms(scenario).map(|ms| ms - scenario.cutoff_ms),
             punctuality,

@@ -4,6 +4,7 @@
 //! are then laid side by side and judged (`readings`), which also yields the sums that the totals must equal
 //! (`totals`). Last, the run must show that its faults really struck (`summary`).
 
+mod committee;
 mod fault;
 mod figures;
 mod owed;
@@ -20,15 +21,13 @@ pub use figures::{Figures, IntervalFigures, Percentiles, Punctuality};
 pub use rule::Rule;
 pub use verdict::{Finding, Verdict};
 
+use committee::Committee;
 use owed::Owed;
 use record::Record;
 use scenario::Scenario;
 use std::path::Path;
 use totals::Totals;
 use verdict::Findings;
-
-/// The signatures that publish a total, and the acks that save a reading.
-const QUORUM: usize = 5;
 
 /// The fewest meters that a total may cover.
 const METERS_MIN: u64 = 50;
@@ -56,7 +55,7 @@ pub enum Links {
 
 /// Judges the record of one run. An error means that a file could not be read, never that a promise broke.
 pub fn check(scenario_dir: &Path, record_dir: &Path, options: Options) -> anyhow::Result<Verdict> {
-    let scenario = Scenario::read(scenario_dir, options)?;
+    let scenario = Scenario::read(scenario_dir, Committee::read(record_dir)?, options)?;
     let record = Record::read(record_dir, &scenario)?;
     let mut findings = Findings::new();
     let mut intervals = Vec::new();

@@ -1,7 +1,6 @@
 //! The rules about single readings: what the scenario sent, what the meter heard, and what was listed.
 
 use crate::Links;
-use crate::QUORUM;
 use crate::figures::Punctuality;
 use crate::owed::{MARGIN_MS, Owed, TRANSIT_MS};
 use crate::record::{Answer, Listing, Outcome, Record};
@@ -9,9 +8,6 @@ use crate::rule::Rule;
 use crate::scenario::{Nature, Reading, Scenario};
 use crate::totals::{Sum, Totals};
 use crate::verdict::Findings;
-
-/// The honest nodes that a reading must reach to be safe from liars.
-const WITNESSES: usize = 3;
 
 /// Judges one interval's readings. Returns what each district's list adds up to in the scenario, and how
 /// sharp the cutoff was.
@@ -116,11 +112,12 @@ impl Judge<'_> {
         let (saved, valid) = (outcome == Outcome::Saved, reading.nature == Nature::Valid);
         let late = sent_ms > self.countable_until_ms;
         let countable = valid && signed_once;
-        let in_good_time = |sent_ms| countable && owed.reached(reading, sent_ms).count() >= WITNESSES;
+        let in_good_time =
+            |sent_ms| countable && owed.reached(reading, sent_ms).count() >= owed.committee.witnesses();
         let must_arrive = |sent_ms| self.scenario.links != Links::Slow && in_good_time(sent_ms);
         // An honest node's ack proves arrival, however late the send or slow the link.
         let witnesses = answer.ackers.filter(|node| !owed.untrusted.contains(node)).count();
-        let on_time = must_arrive(sent_ms) || (countable && witnesses >= WITNESSES);
+        let on_time = must_arrive(sent_ms) || (countable && witnesses >= owed.committee.witnesses());
         let answer_owed = reading.retries && owed.completion;
         let uncounted = has_list && !listed;
 
@@ -140,7 +137,7 @@ impl Judge<'_> {
         };
         rule(Rule::SentOnSchedule, true, sent_ms >= send_ms - TRANSIT_MS && !held_back);
         rule(Rule::DownIsSilent, true, !answer.ackers.iter().any(|node| owed.is_gone(node, sent_ms)));
-        rule(Rule::SavedIsFiveAcks, true, saved == (answer.ackers.count() >= QUORUM));
+        rule(Rule::SavedIsFiveAcks, true, saved == (answer.ackers.count() >= owed.committee.quorum()));
         rule(Rule::SavedIsCounted, saved && has_list, listed);
         rule(Rule::OnTimeIsSaved, on_time && answer_owed, saved);
         rule(Rule::RejectedNotCounted, outcome.is_rejection(), !listed);

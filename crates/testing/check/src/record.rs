@@ -119,7 +119,7 @@ impl Record {
             strays: Strays::default(),
         };
         for part in outcome_parts(dir)? {
-            record.read_answers(&part)?;
+            record.read_answers(&part, scenario)?;
         }
         record.read_listings(&dir.join("included.csv"), scenario)?;
         record.read_totals(&dir.join("totals.jsonl"), scenario)?;
@@ -133,7 +133,7 @@ impl Record {
         (0..self.totals.len()).map(rows).sum::<usize>() as u64
     }
 
-    fn read_answers(&mut self, path: &Path) -> Result<()> {
+    fn read_answers(&mut self, path: &Path, scenario: &Scenario) -> Result<()> {
         let columns = ["meter", "interval", "wh", "report_id", "sent_ms", "outcome", "outcome_ms", "ackers"];
         for_each_row(path, columns, |[meter, interval, wh, id, sent_ms, outcome, outcome_ms, ackers]| {
             let Some(outcome) = Outcome::ALL.into_iter().find(|known| known.name() == outcome) else {
@@ -146,7 +146,7 @@ impl Record {
                 sent_ms: number(sent_ms)?,
                 outcome_ms: number(if outcome == Outcome::None { sent_ms } else { outcome_ms })?,
                 outcome,
-                ackers: Nodes::parse(ackers)?,
+                ackers: scenario.committee.among(Nodes::parse(ackers)?)?,
             };
             let interval: usize = number(interval)?;
             match self.answers.get_mut(interval) {

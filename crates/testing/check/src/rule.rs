@@ -96,7 +96,7 @@ rules! {
     run SentOnSchedule "sent-on-schedule"
         "No reading was sent early, or held back until it could be lost."
     run SummaryAgrees "summary-agrees"
-        "The summary's counts match the outcomes, and it lists seven nodes."
+        "The summary's counts match the outcomes, and it lists every node."
     run FaultsStruck "faults-struck"
         "The summary shows that every fault struck on time."
     run LiarsLied "liars-lied"

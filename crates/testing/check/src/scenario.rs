@@ -1,5 +1,6 @@
 //! A scenario folder: who the meters are, what each sends, and which faults strike.
 
+use crate::committee::Committee;
 use crate::fault::{Fault, Nodes};
 use crate::table::{for_each_row, number, read_text};
 use crate::{Links, Options};
@@ -9,6 +10,7 @@ use serde::Deserialize;
 use std::{collections::HashMap, path::Path};
 
 pub struct Scenario {
+    pub committee: Committee,
     pub interval_ms: f64,
     pub cutoff_ms: f64,
     pub intervals: usize,
@@ -34,7 +36,7 @@ struct Settings {
 }
 
 impl Scenario {
-    pub fn read(dir: &Path, options: Options) -> Result<Self> {
+    pub fn read(dir: &Path, committee: Committee, options: Options) -> Result<Self> {
         let path = dir.join("scenario.toml");
         let settings: Settings =
             toml::from_str(&read_text(&path)?).with_context(|| format!("in {}", path.display()))?;
@@ -43,9 +45,13 @@ impl Scenario {
             "in {}: coverage_min_percent is over 100",
             path.display()
         );
+        for fault in &settings.fault {
+            committee.among(fault.nodes).with_context(|| format!("in {}", path.display()))?;
+        }
         let roster = Roster::read(&dir.join("meters.csv"))?;
         let intervals = usize::from(settings.intervals);
         Ok(Self {
+            committee,
             interval_ms: settings.interval_s * 1000.0,
             cutoff_ms: settings.cutoff_s * 1000.0,
             intervals,
@@ -53,7 +59,7 @@ impl Scenario {
             faults: settings.fault,
             faults_are_timed: !options.external_faults,
             links: options.links,
-            readings: read_readings(&dir.join("readings.csv"), &roster, intervals)?,
+            readings: read_readings(&dir.join("readings.csv"), &roster, committee, intervals)?,
             roster,
         })
     }
@@ -129,7 +135,12 @@ fn milliseconds(text: &str) -> Result<i32> {
     Ok(time.with_context(|| format!("`{text}` is not a time in milliseconds"))? as i32)
 }
 
-fn read_readings(path: &Path, roster: &Roster, intervals: usize) -> Result<Vec<Vec<Reading>>> {
+fn read_readings(
+    path: &Path,
+    roster: &Roster,
+    committee: Committee,
+    intervals: usize,
+) -> Result<Vec<Vec<Reading>>> {
     let mut readings = vec![Vec::new(); intervals];
     let columns = ["meter", "interval", "wh", "send_ms", "behaviour"];
     for_each_row(path, columns, |[meter, interval, wh, send_ms, behaviour]| {
@@ -138,14 +149,18 @@ fn read_readings(path: &Path, roster: &Roster, intervals: usize) -> Result<Vec<V
         let list = readings.get_mut(number::<usize>(interval)?).context("there is no such interval")?;
         let signed = |wh| {
             let nature = if enrolled.allows(wh) { Nature::Valid } else { Nature::OutOfRange };
-            Reading { meter, wh, send_ms, nature, targets: Nodes::ALL, retries: true }
+            Reading { meter, wh, send_ms, nature, targets: committee.all(), retries: true }
         };
         let first = signed(wh);
         let mut parts = behaviour.splitn(3, ':');
         match (parts.next(), parts.next(), parts.next()) {
             (Some("ok"), None, None) | (Some("repeat"), Some(_), None) => list.push(first),
             (Some("partial"), Some(targets), None) => {
-                list.push(Reading { targets: Nodes::parse(targets)?, retries: false, ..first });
+                list.push(Reading {
+                    targets: committee.among(Nodes::parse(targets)?)?,
+                    retries: false,
+                    ..first
+                });
             }
             (Some("conflict"), Some(_), Some(other)) => list.extend([first, signed(number(other)?)]),
             (Some("amend"), Some(after_ms), Some(other)) => {

@@ -30,7 +30,7 @@ pub fn judge(dir: &Path, scenario: &Scenario, figures: &Figures, findings: &mut 
         serde_json::from_str(&read_text(&path)?).with_context(|| format!("in {}", path.display()))?;
 
     let claimed = (readings, saved, aggregators.len());
-    let found = (figures.readings, figures.outcomes["saved"], 7);
+    let found = (figures.readings, figures.outcomes["saved"], scenario.committee.size);
     findings.judge(Rule::SummaryAgrees, claimed == found, || {
         format!("readings, saved and aggregators are {claimed:?} in the summary, but should be {found:?}")
     });

@@ -1,12 +1,12 @@
 //! The rules about one interval's totals.
 
+use crate::METERS_MIN;
 use crate::fault::{Kind, Nodes};
 use crate::owed::{CLOSING_MS, DEADLINE_MS, Owed};
 use crate::record::{Record, Status, Total};
 use crate::rule::Rule;
 use crate::scenario::Scenario;
 use crate::verdict::Findings;
-use crate::{METERS_MIN, QUORUM};
 use std::{collections::HashMap, ops::Add};
 
 /// Every copy of every total that was fetched for one interval, by district. `None` is the system.
@@ -109,7 +109,9 @@ impl<'a> Totals<'a> {
         for total in copies {
             let published = total.status == Status::Published;
             let statement = |total: &Total| (total.status, total.wh, total.meters);
-            let signers = Nodes::try_from(total.signers.clone()).unwrap_or_default();
+            let signers = Nodes::try_from(total.signers.clone())
+                .and_then(|it| owed.committee.among(it))
+                .unwrap_or_default();
             let exact = total.wh.map(i128::from) == Some(sum.wh);
             // A refused system total covers nobody, so it may count its list as empty.
             let counts_nobody = district.is_none() && !published && total.meters == 0;
@@ -120,7 +122,7 @@ impl<'a> Totals<'a> {
             };
             rule(Rule::DownIsSilent, true, !owed.is_gone(total.from, total.seen_ms));
             rule(Rule::SplitDelays, partitioned, !owed.is_split_until(total.seen_ms));
-            rule(Rule::FiveSigners, true, signers.count() >= QUORUM);
+            rule(Rule::FiveSigners, true, signers.count() >= owed.committee.quorum());
             rule(Rule::ExactSum, published, exact);
             rule(Rule::ListLength, true, total.meters == sum.meters || counts_nobody);
             rule(Rule::OneTotal, true, statement(total) == statement(copies[0]));

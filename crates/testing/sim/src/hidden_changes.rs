@@ -314,7 +314,7 @@ impl Transport for Port {
                 Message::Proposal(it) if it.amendment == Some(links.hidden) => {
                     *adopting = Some((interval, false))
                 }
-                Message::Sums(_) | Message::Endorsed(..) if *adopting == Some((interval, false)) => {
+                Message::Sums(..) | Message::Endorsed(..) if *adopting == Some((interval, false)) => {
                     *adopting = Some((interval, true))
                 }
                 _ => {}

@@ -37,8 +37,8 @@ pub use campaign::{Failure, Summary, campaign, campaign_of};
 pub use judge::{Rule, Violation};
 pub use log::Counts;
 pub use plan::{
-    ACCIDENT_SEEDS, AIMED_SEEDS, ANCHOR_SEEDS, Anchors, HANDOVER_SEEDS, Lag, Plan, RELAY_SEEDS,
-    RESTORE_SEEDS, STALL_SEEDS,
+    ACCIDENT_SEEDS, AIMED_SEEDS, ANCHOR_SEEDS, Anchors, DEAD_WORKER_SEEDS, HANDOVER_SEEDS, Lag, Plan,
+    RELAY_SEEDS, RESTORE_SEEDS, STALL_SEEDS,
 };
 
 use commonware_runtime::{Runner as _, deterministic};

@@ -230,7 +230,7 @@ fn cue(envelope: &Envelope) -> Option<(Cue, Interval)> {
                 },
                 Message::Compact(_) => Cue::Pass,
                 Message::Proposal(_) => Cue::Proposal,
-                Message::Sums(_) | Message::Tally(_) => Cue::Sums,
+                Message::Sums(..) | Message::Tally(_) => Cue::Sums,
                 Message::Endorsed(..) => Cue::Endorsement,
                 Message::Status(_) => Cue::Status,
                 Message::Reports { .. } => Cue::Reports,

@@ -3,7 +3,7 @@
 //! The judge's view of all that is written out by hand, so that it shares no mistake with the code that it judges.
 
 use gridsum_protocol::MeterId;
-use gridsum_protocol::roster::{DISTRICT_NAME_MAX, DISTRICTS_MAX};
+use gridsum_protocol::roster::DISTRICT_NAME_MAX;
 use std::ops::Range;
 
 /// One district that can just reach its coverage, two that can be opened only as a pool, and one lone home.
@@ -23,12 +23,14 @@ pub(crate) const SILENT_LEAVERS: Range<MeterId> = 1000..1020;
 /// That change also moves this one to Abbey.
 pub(crate) const MOVER: MeterId = 84;
 
+/// The districts of the largest roster of any run. Its tallies and its totals travel in many pieces.
+const LARGE_DISTRICTS: usize = 8192;
 /// The largest roster has a district for each meter from this number on. None of them reports.
 pub(crate) const FILLERS_FROM: MeterId = 10_000;
 
 /// Those districts and their meters. Their names are the longest that are allowed, and come last in order.
 pub(crate) fn fillers() -> impl Iterator<Item = (String, MeterId)> {
-    let meters = (FILLERS_FROM..).take(DISTRICTS_MAX - DISTRICTS.len());
+    let meters = (FILLERS_FROM..).take(LARGE_DISTRICTS - DISTRICTS.len());
     meters.map(|meter| (format!("{meter:z>DISTRICT_NAME_MAX$}"), meter))
 }
 

@@ -125,6 +125,15 @@ fn seeds_keep_every_promise_with_compact_batches_across_the_cutoff() {
 }
 
 #[test]
+fn totals_come_though_only_three_operators_of_seven_have_all_their_workers() {
+    let first = gridsum_sim::DEAD_WORKER_SEEDS.start;
+    play(
+        first..first + 16,
+        &["totals.countersigned", "totals.districts_opened", "plan.operators_7", "meter.saved"],
+    );
+}
+
+#[test]
 fn handovers_keep_every_promise_and_come_to_pass() {
     play(HANDOVERS, HANDOVER_PATHS);
 }

@@ -88,7 +88,8 @@ pub fn cross(it: &Deployment, boundary: Interval, committees: [&Arc<Committee>; 
         totals.verify(committee).unwrap();
         let district = &totals.districts()[0];
         assert_eq!((district.counted, district.wh()), (METERS, Some((1..=METERS as i64).sum())));
-        assert_eq!(district.list.len(), usize::from(committee.slices()));
+        let expected = if committee.slices() == 1 { [1, 0] } else { [0, usize::from(committee.slices())] };
+        assert_eq!([district.list.len(), totals.statements.last().unwrap().list.len()], expected);
         deliveries[0].receipt().unwrap()
     };
     std::thread::scope(|scope| {

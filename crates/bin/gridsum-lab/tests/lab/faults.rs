@@ -49,3 +49,13 @@ fn the_lab_makes_wiped_nodes_rejoin_when_too_few_others_are_left() {
     played.run("--batched").check().assert_exact();
     assert!(played.summary()["publish_ms"][0].as_u64().unwrap() >= 7000, "they did not sit out");
 }
+
+#[test]
+fn a_dead_worker_at_each_of_more_operators_than_may_fail_stops_no_totals() {
+    let played = Played::generate("--meters 200 --operators 4").with_faults(&[
+        "kind = 'kill'; nodes = [1]; worker = 1; at_s = 0.5",
+        "kind = 'kill'; nodes = [2]; worker = 2; at_s = 0.5",
+    ]);
+    played.run("--operators 4 --workers 3 --batched").check().assert_exact();
+    assert_eq!(played.servers(0), [1, 2, 3, 4]);
+}

@@ -58,7 +58,7 @@ impl Played {
         self
     }
 
-    /// Has the checker judge the record. It knows committees of seven only.
+    /// Has the checker judge the record.
     #[track_caller]
     pub fn check(&self) -> &Self {
         expect(0, &mut self.gridsum("check scenario record --local-links"));

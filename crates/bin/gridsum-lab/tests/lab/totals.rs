@@ -87,14 +87,14 @@ fn real_homes_give_exact_totals() {
 #[test]
 fn four_operators_are_a_committee() {
     let played = Played::generate("--meters 200 --all-behaviours --operators 4");
-    played.run("--operators 4 --direct").assert_exact();
+    played.run("--operators 4 --direct").check().assert_exact();
     assert_eq!(played.servers(0), [1, 2, 3, 4]);
 }
 
 #[test]
 fn so_are_ten() {
     let played = Played::generate("--meters 170 --all-behaviours --operators 10");
-    played.run("--operators 10 --batched").assert_exact();
+    played.run("--operators 10 --batched").check().assert_exact();
     assert_eq!(played.servers(0).len(), 10);
 }
 

@@ -193,11 +193,12 @@ fn data_from_a_newer_program_is_refused_and_left_alone() {
     let mut site = Site::running();
     let data = site.nodes[0].folder.data();
     let totals = data.join("store/totals");
-    // A sound file: the storage library's page, a checksum, then the version and the rest.
+    // A sound file: the storage library's page, and one block, which has the version and the rest, and then a checksum.
+    let checksum_of = |value: &[u8]| blake3::hash(&[value, &[0; 8]].concat()).as_bytes()[..16].to_vec();
     let sound = |interval: u64| {
         let bytes = fs::read(totals.join(format!("{interval:016x}"))).ok()?;
-        let (checksum, value) = bytes.get(4096..)?.split_first_chunk::<32>()?;
-        (blake3::hash(value) == *checksum).then_some(bytes)
+        let (value, checksum) = bytes.get(4096..)?.split_last_chunk::<16>()?;
+        (checksum_of(value) == checksum).then_some(bytes)
     };
     // Intervals can be published in any order.
     let mut bytes = until("totals are on disk", || sound(1).and(sound(0)));
@@ -215,9 +216,9 @@ fn data_from_a_newer_program_is_refused_and_left_alone() {
     refused("format 99");
     fs::write(data.join("FORMAT"), label).unwrap();
 
-    let (checksum, value) = bytes[4096..].split_at_mut(32);
+    let (value, checksum) = bytes[4096..].split_last_chunk_mut::<16>().unwrap();
     value[0] = 200;
-    checksum.copy_from_slice(blake3::hash(value).as_bytes());
+    checksum.copy_from_slice(&checksum_of(value));
     fs::write(totals.join(format!("{:016x}", 1000)), bytes).unwrap();
     refused("version 200");
 }

@@ -2,6 +2,7 @@
 
 use gridsum_crypto::{Commitments, Share};
 use std::ops::{AddAssign, SubAssign};
+use std::sync::{Arc, Mutex};
 
 /// This operator's share of some readings' total, and the commitments that every operator's share must fit.
 #[derive(Clone, Debug, Default)]
@@ -24,39 +25,23 @@ impl SubAssign<&Sum> for Sum {
     }
 }
 
-/// A sum for each district.
-pub(crate) type Accumulator = Vec<Sum>;
+/// The running sum of each district. Every job of verifying has a clone, and all add to the same sums: with one set for each
+/// job, 82,000 districts would take 45 MB a job, and be added up on the way to the totals.
+#[derive(Clone, Debug)]
+pub(crate) struct Accumulator(Arc<Vec<Mutex<Sum>>>);
 
-/// The running sums, spread over several accumulators so that each job of verifying can add to one of its own.
-pub(crate) struct Accumulators {
-    districts: usize,
-    at_hand: Vec<Accumulator>,
-    lent: usize,
-}
-
-impl Accumulators {
+impl Accumulator {
     pub fn new(districts: usize) -> Self {
-        Self { districts, at_hand: Vec::new(), lent: 0 }
+        Self(Arc::new(std::iter::repeat_with(Mutex::default).take(districts).collect()))
     }
 
-    pub fn lend(&mut self) -> Accumulator {
-        self.lent += 1;
-        self.at_hand.pop().unwrap_or_else(|| vec![Sum::default(); self.districts])
+    pub fn add(&self, district: usize, sum: &Sum) {
+        *self.0[district].lock().expect("adding does not panic") += sum;
     }
 
-    pub fn take_back(&mut self, accumulator: Accumulator) {
-        self.lent -= 1;
-        self.at_hand.push(accumulator);
-    }
-
-    /// Adds them all up, unless a job still has one.
-    pub fn gather(&mut self) -> Option<Accumulator> {
-        (self.lent == 0).then(|| {
-            let mut total = self.at_hand.pop().unwrap_or_else(|| vec![Sum::default(); self.districts]);
-            for accumulator in self.at_hand.drain(..) {
-                total.iter_mut().zip(&accumulator).for_each(|(total, sum)| *total += sum);
-            }
-            total
-        })
+    /// Takes the sums out, unless a job or its result still has a clone.
+    pub fn take(&mut self) -> Option<Vec<Sum>> {
+        let take = |sum: &mut Mutex<Sum>| std::mem::take(sum.get_mut().expect("adding does not panic"));
+        Some(Arc::get_mut(&mut self.0)?.iter_mut().map(take).collect())
     }
 }

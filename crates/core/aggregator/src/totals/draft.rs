@@ -7,8 +7,9 @@
 use super::OWNER;
 use crate::params::DRAFT_STEP_METERS;
 use crate::{Key, ServedRoster, Table};
+use gridsum_crypto::{Hash, merkle};
 use gridsum_protocol::lane::Slot;
-use gridsum_protocol::list::{List, Listed, Part};
+use gridsum_protocol::list::{List, Listed, Part, page_leaves, slice_leaves};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -23,8 +24,19 @@ pub(crate) struct Draft {
 struct DistrictDraft {
     part: Part,
     entries: Vec<Listed>,
+    leaves: Vec<Hash>,
     /// The sum of the listed meters' class shifts.
     shift: i64,
+}
+
+/// The decided list.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) struct Finished {
+    pub list: Arc<List>,
+    /// Stands for all of it.
+    pub whole: Part,
+    /// By district, the sum of the listed meters' class shifts.
+    pub shifts: Vec<i64>,
 }
 
 impl Draft {
@@ -52,16 +64,19 @@ impl Draft {
         }
     }
 
-    /// The list of exactly the `certified` reports, and each district's sum of class shifts.
-    pub fn finish(&mut self, table: &mut Table, certified: impl Fn(Key) -> bool) -> (List, Vec<i64>) {
+    /// The list of exactly the `certified` reports.
+    pub fn finish(&mut self, table: &mut Table, certified: impl Fn(Key) -> bool) -> Finished {
         let wrong = table.keys().filter(|&key| table.inclusion(key).listed != certified(key));
         for index in
             wrong.map(|key| self.roster.district_of(table.enrolled(table[key].slot))).collect::<BTreeSet<_>>()
         {
             self.draw(index, table, |_, key| certified(key));
         }
+        let counts = Vec::from_iter(self.districts.iter().map(|district| district.part.count));
+        let pages = self.districts.iter().flat_map(|district| district.leaves.iter().copied());
+        let whole = Part::of_slice(&slice_leaves(pages, &counts));
         let (districts, shifts) = self.districts.drain(..).map(|d| ((d.part, d.entries), d.shift)).unzip();
-        (List::from_districts(districts), shifts)
+        Finished { list: Arc::new(List::from_districts(districts)), whole, shifts }
     }
 
     /// Lists one district afresh, and records in the table which of its reports are listed.
@@ -87,6 +102,7 @@ impl Draft {
                 district.shift += roster.meter(slot).class.shift();
             }
         }
-        district.part = Part::of(&district.entries);
+        district.leaves = page_leaves(&district.entries);
+        district.part = Part { count: district.entries.len() as u32, root: merkle::root(&district.leaves) };
     }
 }

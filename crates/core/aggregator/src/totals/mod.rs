@@ -10,22 +10,24 @@ mod reconciliation;
 mod recount;
 
 pub(crate) use accumulator::{Accumulator, Sum};
+pub(crate) use opening::{Heard, Step, StepOutcome};
 
 use crate::lanes::Lanes;
-use crate::message::{Message, Status, Tally};
-use crate::params::{DRAFT_LEAD_MS, TALLY_RETRY_DISTRICTS};
+use crate::message::{Message, PIECE_DISTRICTS, Status, Tally};
+use crate::params::{DRAFT_LEAD_MS, TALLY_REPLY_PIECES};
 use crate::reports::{Key, ReportIndex, Table};
 use crate::{
-    Action, Context, Counted, Misbehaviour, Peer, Phase, Seat, ServedRoster, Task, Uptime, discounts,
+    Action, Context, Counted, Handled, Misbehaviour, Peer, Phase, Seat, Task, Uptime, discounts, ensure,
 };
-use accumulator::Accumulators;
 use draft::Draft;
+use gridsum_protocol::OperatorSet;
 use gridsum_protocol::lane::{Batch, Proposal};
-use gridsum_protocol::{Hash, OperatorSet};
 use opening::Opening;
 use rand_chacha::ChaCha20Rng;
 use reconciliation::Reconciliation;
 use recount::Recount;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Lets this module, and no other, write whether a report is summed and listed in the [`Table`].
@@ -33,20 +35,23 @@ pub(crate) struct Owner(());
 
 const OWNER: Owner = Owner(());
 
-/// The steps come in this order: `accumulators` hold the running sums, `draft` becomes the list, `reconciliation` makes
+/// The steps come in this order: `accumulator` holds the running sums, `draft` becomes the list, `reconciliation` makes
 /// the sums match it, the `tally` goes to the lead worker, and its `opening` makes the totals.
 pub(crate) struct Totals {
-    pub accumulators: Accumulators,
+    pub accumulator: Accumulator,
     recount: Recount,
-    roster: Arc<ServedRoster>,
+    seat: Arc<Seat>,
     pub draft: Draft,
     /// From the decision on.
     reconciliation: Option<Reconciliation>,
-    amendment: Option<Hash>,
     /// By district, how many of the listed meters may be disowned.
     disowned: Vec<u32>,
-    /// This worker's tally, and when to send it to the lead worker again.
-    tally: Option<(Tally, Uptime)>,
+    /// Once the sums match the list, the pieces of the tally that are yet to be made.
+    untallied: Option<Range<usize>>,
+    /// Those that have been sent to the lead worker, which may ask for them again.
+    tally: BTreeMap<u16, Tally>,
+    /// When to send one of them again unasked, and how often that has been done.
+    repeats: Option<(Uptime, usize)>,
     /// Only the lead worker has one.
     opening: Option<Opening>,
 }
@@ -54,26 +59,28 @@ pub(crate) struct Totals {
 impl Totals {
     pub fn new(seat: &Arc<Seat>) -> Self {
         Self {
-            accumulators: Accumulators::new(seat.roster.districts().len()),
+            accumulator: Accumulator::new(seat.roster.districts().len()),
             recount: Recount::default(),
-            roster: seat.roster.clone(),
+            seat: seat.clone(),
             draft: Draft::new(seat.roster.clone()),
             reconciliation: None,
-            amendment: None,
             disowned: Vec::new(),
-            tally: None,
+            untallied: None,
+            tally: BTreeMap::new(),
+            repeats: None,
             opening: (seat.me.slice == 0).then(|| Opening::new(seat.clone())),
         }
     }
 
     /// The operators whose sums, and whose endorsements, have come. Only a lead worker is sent any.
-    pub fn heard(&self) -> (OperatorSet, OperatorSet) {
+    pub fn heard(&self) -> Heard {
         self.opening.as_ref().map(Opening::heard).unwrap_or_default()
     }
 
     /// This operator's sums and its endorsement, as far as a peer's status shows that it lacks them.
-    pub fn missed_by(&self, status: &Status) -> impl Iterator<Item = Message> {
-        self.opening.iter().flat_map(|opening| opening.reminders(status.sums, status.endorsements))
+    pub fn missed_by(&self, status: &Status, now: Uptime) -> impl Iterator<Item = Message> {
+        let theirs = Heard { piece: status.piece, sums: status.sums, endorsements: status.endorsements };
+        self.opening.iter().flat_map(move |opening| opening.reminders(theirs, now))
     }
 
     /// The opening, for a message that is only ever sent to a lead worker. Any other worker drops that message.
@@ -96,12 +103,11 @@ impl Totals {
     /// A job that puts such reports back into the running sums. Those left at the decision are reconciled instead.
     pub fn next_recount(&mut self, table: &Table, cx: &Context) -> Option<Task> {
         let keys = self.recount.take(!cx.clock.is_running())?;
-        Some(Task::Recount(table.locate(keys), self.accumulators.lend()))
+        Some(Task::Recount(table.locate(keys), self.accumulator.clone()))
     }
 
     /// Takes the result of such a job.
-    pub fn take_recount(&mut self, summed: Vec<Key>, accumulator: Accumulator, table: &mut Table) {
-        self.accumulators.take_back(accumulator);
+    pub fn take_recount(summed: Vec<Key>, table: &mut Table) {
         for key in summed {
             assert!(
                 !std::mem::replace(&mut table.inclusion_mut(OWNER, key).summed, true),
@@ -129,18 +135,18 @@ impl Totals {
         cx: &Context,
     ) -> Option<Vec<(Key, OperatorSet)>> {
         assert!(self.reconciliation.is_none(), "an interval has one list");
-        let sums = self.accumulators.gather()?;
+        let sums = self.accumulator.take()?;
         self.recount = Recount::default();
         let passers =
             lanes.passers_for_list(decided.seals.iter().flat_map(Batch::sealed_heads).copied(), table);
         let certified = |key: Key| passers[key.0 as usize].len() >= cx.threshold.quorum();
-        let (list, shifts) = self.draft.finish(table, certified);
-        self.disowned = discounts::listed(decided, lanes, &list, table, &self.roster, cx);
+        let finished = self.draft.finish(table, certified);
+        self.disowned = discounts::listed(decided, lanes, &finished.list, table, &self.seat.roster, cx);
         let mismatched = table.mismatched().map(|key| (key, passers[key.0 as usize])).collect();
-        self.reconciliation = Some(Reconciliation::new(list, shifts, sums, table));
-        self.amendment = decided.amendment;
+        self.reconciliation = Some(Reconciliation::new(finished, sums, table));
         if let Some(opening) = &mut self.opening {
-            opening.set_disowned(discounts::counts(decided, lanes, self.roster.districts().len(), cx));
+            let disowned = discounts::counts(decided, lanes, self.seat.roster.districts().len(), cx);
+            opening.note_decision(disowned, decided.amendment);
         }
         Some(mismatched)
     }
@@ -167,43 +173,91 @@ impl Totals {
     /// Takes the result of such a task.
     pub fn correct(&mut self, weights: Vec<(Key, Option<Sum>)>, table: &mut Table, cx: &mut Context) {
         if let Some(reconciliation) = &mut self.reconciliation {
-            cx.counters.corrections += reconciliation.correct(weights, &self.roster, table);
+            cx.counters.corrections += reconciliation.correct(weights, &self.seat.roster, table);
         }
     }
 
     /// Takes every step that has become possible.
     pub fn advance(&mut self, table: &Table, log: &ReportIndex, rng: &mut ChaCha20Rng, cx: &mut Context) {
-        if self.tally.is_none()
+        if self.untallied.is_none()
             && let Some(reconciled) = self.reconciliation.as_ref().filter(|it| it.is_complete())
         {
-            // The list is filed first, so whoever sees the totals can at once fetch it from any honest signer.
+            // The list is filed first, so whoever sees the totals can at once fetch it from an operator that opened them.
             cx.act(Action::Counted(Counted { list: reconciled.list(), listed: log.listed(table) }));
-            let tally = reconciled.tally(&self.disowned, cx.threshold);
-            if let Some(opening) = &mut self.opening {
-                opening.add_own_tally(tally.clone(), self.amendment);
-            }
-            self.tally = Some((tally, cx.now()));
+            self.untallied = Some(0..piece_count(self.seat.roster.districts().len()));
         }
-        match (&mut self.opening, &mut self.tally) {
-            (Some(opening), _) => opening.advance(rng, cx),
-            // The lead may restart and forget, so it is reminded for as long as this round lives.
-            (None, Some((tally, due))) if cx.now() >= *due => {
-                *due = cx.now()
-                    + cx.tuning.retry_ms * tally.districts().div_ceil(TALLY_RETRY_DISTRICTS).max(1) as u64;
-                cx.act(Action::Send(vec![Peer { operator: cx.me, slice: 0 }], Message::Tally(tally.clone())));
-            }
-            (None, _) => {}
+        // A lone piece has nothing to run beside, so it would only lose time in the queue for a core.
+        let is_small = self.seat.roster.districts().len() <= PIECE_DISTRICTS;
+        loop {
+            self.opening.iter_mut().for_each(|opening| opening.advance(cx));
+            let Some(step) = is_small.then(|| self.next_step(cx)).flatten() else {
+                return self.repeat_tally(cx);
+            };
+            self.finish_step(step.run(&self.seat, cx.scope.interval, rng), cx);
         }
+    }
+
+    /// The lead may restart and forget, and its requests may not get through. So it is sent one piece after another, for as
+    /// long as this round lives.
+    fn repeat_tally(&mut self, cx: &mut Context) {
+        if self.tally.is_empty() {
+            return;
+        }
+        let (due, count) = self.repeats.get_or_insert((cx.now() + cx.tuning.retry_ms, 0));
+        if cx.now() >= *due {
+            self.tally
+                .values()
+                .nth(*count % self.tally.len())
+                .into_iter()
+                .for_each(|piece| send_to_lead(piece, cx));
+            (*due, *count) = (cx.now() + cx.tuning.retry_ms, *count + 1);
+        }
+    }
+
+    /// The next arithmetic on the way from the sums to the totals.
+    pub fn next_step(&mut self, cx: &mut Context) -> Option<Step> {
+        match self.untallied.as_mut()?.next() {
+            Some(piece) => Some(self.reconciliation.as_ref()?.tally(piece, &self.disowned)),
+            None => self.opening.as_mut()?.next_step(cx),
+        }
+    }
+
+    /// Takes the result of a step.
+    pub fn finish_step(&mut self, outcome: StepOutcome, cx: &mut Context) {
+        match (&mut self.opening, outcome) {
+            (Some(opening), outcome) => opening.finish_step(outcome, cx),
+            (None, StepOutcome::Tallied(piece)) => {
+                send_to_lead(&piece, cx);
+                self.tally.insert(piece.piece, piece);
+            }
+            (None, _) => unreachable!("only a lead worker opens sums"),
+        }
+    }
+
+    /// Answers the lead worker, which lacks the tally from this piece on.
+    pub fn resend_tally(&self, from: Peer, first: u16, cx: &mut Context) -> Handled {
+        ensure(from.slice == 0 && self.opening.is_none(), Misbehaviour::Misdirected)?;
+        self.tally.range(first..).take(TALLY_REPLY_PIECES).for_each(|(_, piece)| send_to_lead(piece, cx));
+        Ok(())
     }
 
     /// The step that it is on once there is a list, and the operators that have done their part in it.
     pub fn phase(&self, cx: &Context) -> (Phase, OperatorSet) {
-        match (&self.tally, &self.opening) {
+        match (&self.untallied, &self.opening) {
             (None, _) => (Phase::Counting, cx.others().collect()),
             (Some(_), Some(opening)) => opening.phase(cx),
             (Some(_), None) => (Phase::Done, cx.threshold.operators().collect()),
         }
     }
+}
+
+fn send_to_lead(piece: &Tally, cx: &mut Context) {
+    cx.act(Action::Send(vec![Peer { operator: cx.me, slice: 0 }], Message::Tally(piece.clone())));
+}
+
+/// How many pieces so many districts or sets make. Even none make one, which tells peers that there are none.
+fn piece_count(items: usize) -> usize {
+    items.div_ceil(PIECE_DISTRICTS).max(1)
 }
 
 #[cfg(test)]

@@ -1,19 +1,17 @@
 //! Correcting the running sums until they cover exactly the inclusion list.
 
-use super::{Accumulator, OWNER, Sum};
-use crate::message::{DistrictTally, Tally};
+use super::draft::Finished;
+use super::{OWNER, Step, Sum};
+use crate::message::{DistrictTally, PIECE_DISTRICTS, Tally};
 use crate::params::JOB_REPORTS;
 use crate::reports::{Inclusion, Key, Table};
 use crate::{ServedRoster, Task};
-use gridsum_protocol::Threshold;
 use gridsum_protocol::list::List;
 use std::sync::Arc;
 
 pub(super) struct Reconciliation {
-    list: Arc<List>,
-    /// By district, the sum of the listed meters' class shifts.
-    shifts: Vec<i64>,
-    sums: Accumulator,
+    decided: Finished,
+    sums: Vec<Sum>,
     /// How many candidates are listed but not summed, or summed but not listed.
     mismatched: usize,
     /// Those of them that are stored, and not yet in a job.
@@ -21,14 +19,14 @@ pub(super) struct Reconciliation {
 }
 
 impl Reconciliation {
-    pub fn new(list: List, shifts: Vec<i64>, sums: Accumulator, table: &mut Table) -> Self {
-        let mut this = Self { list: Arc::new(list), shifts, sums, mismatched: 0, queue: Vec::new() };
+    pub fn new(decided: Finished, sums: Vec<Sum>, table: &mut Table) -> Self {
+        let mut this = Self { decided, sums, mismatched: 0, queue: Vec::new() };
         this.plan(table);
         this
     }
 
     pub fn list(&self) -> Arc<List> {
-        self.list.clone()
+        self.decided.list.clone()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -80,17 +78,19 @@ impl Reconciliation {
         }
     }
 
-    pub fn tally(&self, disowned: &[u32], threshold: Threshold) -> Tally {
+    /// The step that makes one piece of the tally.
+    pub fn tally(&self, piece: usize, disowned: &[u32]) -> Step {
         assert!(self.is_complete(), "sums over any other set than the list must never be opened");
-        let districts = self.list.districts().iter().zip(&self.shifts).zip(&self.sums);
-        let districts = districts.zip(disowned).map(|((((part, _), shift), sum), disowned)| DistrictTally {
-            part: *part,
-            shift: *shift,
-            disowned: *disowned,
-            share: sum.share.to_bytes(),
-            commitments: sum.commitments.encode(threshold.witnesses()),
+        let range = piece * PIECE_DISTRICTS..self.sums.len().min((piece + 1) * PIECE_DISTRICTS);
+        let districts = range.clone().map(|index| DistrictTally {
+            part: self.decided.list.districts()[index].0,
+            shift: self.decided.shifts[index],
+            disowned: disowned[index],
+            share: self.sums[index].share.to_bytes(),
+            commitments: Vec::new(),
         });
-        Tally(districts.collect())
+        let tally = Tally { piece: piece as u16, list: self.decided.whole, districts: districts.collect() };
+        Step::Tally(tally, self.sums[range].iter().map(|sum| sum.commitments.clone()).collect())
     }
 
     fn plan(&mut self, table: &mut Table) {

@@ -1,6 +1,6 @@
 use super::*;
-use crate::Origin;
-use crate::testing::{METERS, context, entry, store};
+use crate::testing::{METERS, entry, store};
+use crate::{Origin, ServedRoster};
 use gridsum_crypto::{Point, Scalar, Share};
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_protocol::slice_roster::SliceRoster;
@@ -27,9 +27,9 @@ fn reconciled_sum(lost: Option<Key>) -> [[u8; 32]; 2] {
         let key = store(&mut table, entry(slot, 1), Origin::Meter);
         table.inclusion_for_test(key).summed = slot < 2;
     }
-    let (list, shifts) = Draft::new(roster.clone()).finish(&mut table, |key| matches!(key.0, 1 | 2));
+    let finished = Draft::new(roster.clone()).finish(&mut table, |key| matches!(key.0, 1 | 2));
     lost.into_iter().for_each(|key| table[key].location = None);
-    let mut reconciliation = Reconciliation::new(list, shifts, vec![sum(11), sum(0)], &mut table);
+    let mut reconciliation = Reconciliation::new(finished, vec![sum(11), sum(0)], &mut table);
     assert!(!reconciliation.is_complete());
     assert_eq!(reconciliation.list().districts()[0].0.count, 2);
     while let Some(Task::Extract(reports)) = reconciliation.next_task(&table) {
@@ -37,7 +37,8 @@ fn reconciled_sum(lost: Option<Key>) -> [[u8; 32]; 2] {
         // A report that was fetched again can be weighed twice.
         reconciliation.correct([weights.clone(), weights].concat(), &roster, &mut table);
     }
-    reconciliation.tally(&[0], context().threshold).0[0].share
+    let Step::Tally(tally, _) = reconciliation.tally(0, &[0, 0]) else { panic!("it is another step") };
+    tally.districts[0].share
 }
 
 #[test]
@@ -61,18 +62,17 @@ fn the_list_is_the_decided_one_whatever_was_drafted() {
         draft.finish(&mut table, |key| key.0 < 40)
     };
     let undrafted = list(|_, _| false);
-    assert_eq!(undrafted.0.districts().iter().map(|(part, _)| part.count).collect::<Vec<_>>(), [35, 5]);
+    assert_eq!(undrafted.list.districts().iter().map(|(part, _)| part.count).collect::<Vec<_>>(), [35, 5]);
     assert_eq!(list(|_, _| true), undrafted);
     assert_eq!(list(|_, key| key.0 % 2 == 0), undrafted);
 }
 
 #[test]
 fn the_sums_are_not_gathered_while_a_job_is_adding_to_them() {
-    let mut accumulators = Accumulators::new(1);
-    for mut accumulator in [accumulators.lend(), accumulators.lend()] {
-        assert!(accumulators.gather().is_none());
-        accumulator[0] += &sum(2);
-        accumulators.take_back(accumulator);
+    let mut accumulator = Accumulator::new(1);
+    for lent in [accumulator.clone(), accumulator.clone()] {
+        assert!(accumulator.take().is_none());
+        lent.add(0, &sum(2));
     }
-    assert_eq!(accumulators.gather().unwrap()[0].share.value, Scalar::from(4u8));
+    assert_eq!(accumulator.take().unwrap()[0].share.value, Scalar::from(4u8));
 }

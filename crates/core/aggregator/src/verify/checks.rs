@@ -39,7 +39,7 @@ impl Checks {
     pub fn run(
         &self,
         loaded: Vec<Loaded>,
-        accumulator: &mut Accumulator,
+        accumulator: &Accumulator,
         seat: &Seat,
         rng: &mut ChaCha20Rng,
     ) -> Vec<(Key, Finding)> {
@@ -51,7 +51,7 @@ impl Checks {
         for ((key, sum), (located, _)) in sums.iter().zip(&signed) {
             findings.push((*key, if sum.is_some() { Finding::Good } else { Finding::Bad }));
             if let Some(sum) = sum {
-                accumulator[seat.district_of(located.entry.slot)] += sum;
+                accumulator.add(seat.district_of(located.entry.slot), sum);
             }
         }
         findings

@@ -39,7 +39,10 @@ fn a_home_among_meters_that_were_taken_away_is_in_no_total_and_no_share_of_it_is
     // Operators 1 and 2 side with the utility.
     disown(&mut bench, [0, 0, 49, 49, 49, 49, 49]);
     bench.link = |_, _, message| {
-        assert!(!matches!(message, Message::Sums(sums) if sums.shares.len() != 1), "the district was opened");
+        assert!(
+            !matches!(message, Message::Sums(0, sums) if sums.shares.len() != 1),
+            "the district was opened"
+        );
         true
     };
     bench.send_own_numbers(0..50);
@@ -134,7 +137,12 @@ fn counts_are_well_formed_only_in_order_and_at_the_start_of_a_lane() {
     let (start, later) = (Default::default(), sign(Default::default(), Body::End).1);
     assert!(is_well_formed(start, &[(0, 1), (8191, 1)]));
     assert!(!is_well_formed(later, &[(0, 1)]));
-    for counts in [&[][..], &[(0, 1), (0, 1)], &[(1, 1), (0, 1)], &[(8192, 1)]] {
+    for counts in [
+        &[][..],
+        &[(0, 1), (0, 1)],
+        &[(1, 1), (0, 1)],
+        &[(gridsum_protocol::roster::DISTRICTS_MAX as u32, 1)],
+    ] {
         assert!(!is_well_formed(start, counts), "{counts:?}");
     }
 }
@@ -283,7 +291,7 @@ fn a_second_worker_tells_its_lead_that_any_listed_meter_may_be_disowned() {
             if let Some((.., Message::Tally(tally))) =
                 bench.in_flight.iter().find(|it| matches!(it.2, Message::Tally(_)))
             {
-                let (_, part, _, disowned): (u32, Part, i64, u32) =
+                let (_, part, _, disowned): ((u16, Part, u32), Part, i64, u32) =
                     borsh::BorshDeserialize::deserialize(&mut &wire::encode(tally)[..]).unwrap();
                 return (part.count, disowned);
             }

@@ -121,6 +121,7 @@ fn a_link_that_is_too_full_for_three_lanes_gets_a_trickle_of_reports_while_meter
             decided: false,
             sums: OperatorSet::default(),
             endorsements: OperatorSet::default(),
+            piece: 0,
             booted: false,
             checking: false,
         };

@@ -62,7 +62,15 @@ fn offence(reason: Misbehaviour, bench: &mut Bench) -> (Peer, Vec<Message>) {
         Misbehaviour::Misdirected => return (Peer { slice: 1, ..LIAR }, vec![fetch(1)]),
         Misbehaviour::MalformedStatus => {
             let (heads, decided, sums, endorsements) = Default::default();
-            Message::Status(Status { heads, decided, sums, endorsements, booted: false, checking: false })
+            Message::Status(Status {
+                heads,
+                decided,
+                piece: 0,
+                sums,
+                endorsements,
+                booted: false,
+                checking: false,
+            })
         }
         Misbehaviour::MalformedRequest => fetch(FETCH_REPORTS_MAX + 1),
         Misbehaviour::ForgedReport => {
@@ -85,18 +93,18 @@ fn offence(reason: Misbehaviour, bench: &mut Bench) -> (Peer, Vec<Message>) {
             Message::Proposal(Proposal { seals: (3..=7).map(seal).collect(), amendment: None })
         }
         Misbehaviour::MalformedTally => {
-            let of_no_districts = wire::decode(&wire::encode(&Vec::<u8>::new())).expect("an empty list");
+            let of_no_districts = wire::take(&mut &[0; 64][..]).expect("an empty list");
             return (Peer { operator: Operator(1), slice: 1 }, vec![Message::Tally(of_no_districts)]);
         }
-        Misbehaviour::MalformedSums => Message::Sums(sums(Hash::default(), 3)),
+        Misbehaviour::MalformedSums => Message::Sums(0, sums(Hash::default(), 3)),
         Misbehaviour::ForgedSums => {
-            Message::Sums(PartialSums { signature: UNSIGNED, ..sums(Hash::default(), 1) })
+            Message::Sums(0, PartialSums { signature: UNSIGNED, ..sums(Hash::default(), 1) })
         }
         Misbehaviour::ForeignSums => {
             finish_and_overhear_basis(bench);
-            Message::Sums(sums(Hash::default(), 1))
+            Message::Sums(0, sums(Hash::default(), 1))
         }
-        Misbehaviour::WrongSums => Message::Sums(sums(finish_and_overhear_basis(bench), 1)),
+        Misbehaviour::WrongSums => Message::Sums(0, sums(finish_and_overhear_basis(bench), 1)),
         Misbehaviour::ForeignEndorsement => endorsed(Summary { interval: 1, ..summary }),
         Misbehaviour::ForgedEndorsement => Message::Endorsed(summary, UNSIGNED),
         Misbehaviour::SecondEndorsement => {
@@ -114,7 +122,7 @@ fn finish_and_overhear_basis(bench: &mut Bench) -> Hash {
         bench
             .in_flight
             .iter()
-            .find_map(|(.., sent)| if let Message::Sums(it) = sent { Some(it.basis) } else { None })
+            .find_map(|(.., sent)| if let Message::Sums(_, it) = sent { Some(it.basis) } else { None })
     });
     bench.finish();
     basis.expect("sums were sent")

@@ -127,8 +127,15 @@ fn a_slow_clock_does_not_keep_an_operator_from_tracing_what_honest_seals_reach()
         (2..=3).for_each(|to| say(&mut bench, LIAR, to, Message::Batches(vec![batch.clone()])));
     }
     let (sums, endorsements) = Default::default();
-    let status =
-        Status { heads: vec![head; 7], decided: false, sums, endorsements, booted: false, checking: false };
+    let status = Status {
+        heads: vec![head; 7],
+        decided: false,
+        piece: 0,
+        sums,
+        endorsements,
+        booted: false,
+        checking: false,
+    };
     for (from, to) in [(6, 2), (6, 3), (LIAR, 2), (LIAR, 3)] {
         say(&mut bench, from, to, Message::Status(status.clone()));
     }

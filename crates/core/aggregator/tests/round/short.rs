@@ -154,6 +154,7 @@ fn wrong_tags_parities_and_ids_never_change_what_is_followed() {
                 decided: false,
                 sums,
                 endorsements,
+                piece: 0,
                 booted: false,
                 checking: false,
             }),

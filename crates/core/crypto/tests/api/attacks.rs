@@ -3,7 +3,9 @@
 use crate::world::{KEYSET, rng};
 use gridsum_crypto::check::{self, Item};
 use gridsum_crypto::schnorr::{self, Claim, SigningKey};
-use gridsum_crypto::{Commitments, Hash, Operator, Point, RistrettoPoint, Scalar, Share, scalar_from_i64};
+use gridsum_crypto::{
+    Commitments, Hash, Operator, Point, RistrettoPoint, Scalar, Share, scalar_from_i64, sums,
+};
 
 /// But for the weights, the first would pass for one error at the honest middle, and the others for none.
 const ERRORS: [&[i64]; 4] = [&[1, 0, 1], &[1, 0, -1], &[1, -2, 1], &[1, -3, 3, -1]];
@@ -45,6 +47,20 @@ fn planned_errors_in_shares_neither_hide_nor_frame_a_neighbour() {
         let items: Vec<_> = shares.iter().map(|share| Item { share, commitments }).collect();
         assert_eq!(check::shares(Operator(3), &items, &mut rng(1)), honest(&errors));
     }
+}
+
+#[test]
+fn planned_errors_in_many_sums_never_cancel_out() {
+    let share = |error: &i64| Share { value: scalar_from_i64(7 + error), blinding: 9u8.into() };
+    let sum = Commitments::decode(&[share(&-5).commitment().into()]).unwrap().plus(5);
+    for errors in plots(70).chain([vec![0; 70], Vec::new()]) {
+        let (shares, sums) = (Vec::from_iter(errors.iter().map(share)), vec![sum.clone(); errors.len()]);
+        let is_honest = !honest(&errors).contains(&false);
+        assert_eq!(sums::all_fit(Operator(3), &shares, &sums, &mut rng(1)), is_honest);
+        let two = [(Operator(2), vec![share(&0); errors.len()]), (Operator(3), shares.clone())];
+        assert_eq!(sums::open_all(&two, &sums, &mut rng(1)), is_honest.then_some(shares));
+    }
+    assert!(!sums::all_fit(Operator(3), &[share(&0), share(&0)], &[sum], &mut rng(1)));
 }
 
 /// The single check is dalek's and the batch is ours, so this is where they could part.

@@ -248,10 +248,11 @@ fn an_announcement_fixes_the_next_committee_and_its_utility_but_starts_no_term()
 #[test]
 fn a_bulk_change_is_split_to_fit_and_cannot_overfill_a_roster() {
     let (world, one) = (World::new(4), enrolment(1));
-    let names: Vec<_> = (0..10_000).map(|district| format!("{district:0100}")).collect();
-    let rows = (0..50_000).map(|meter| (names[meter / 5].as_str(), Enrolment { meter: meter as u64, ..one }));
+    let names: Vec<_> = (0..140_000).map(|district| format!("{district:0100}")).collect();
+    let rows =
+        (0..280_000).map(|meter| (names[meter / 2].as_str(), Enrolment { meter: meter as u64, ..one }));
     let pieces = RosterChange::split(&Vec::from_iter(0..250_000), rows);
-    assert_eq!(pieces.iter().map(|piece| piece.enrolments().count()).sum::<usize>(), 50_000);
+    assert_eq!(pieces.iter().map(|piece| piece.enrolments().count()).sum::<usize>(), 280_000);
     for piece in pieces.iter().cloned().map(Change::Roster) {
         let amendment = Amendment::sign(world.history().next_place(), piece, &world.rehearsal.utility);
         let bytes = wire::encode_versioned(&amendment);

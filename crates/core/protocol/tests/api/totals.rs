@@ -1,6 +1,7 @@
 //! Signed totals and inclusion lists.
 
 use crate::world::{World, some_hash};
+use gridsum_protocol::excerpt::Excerpt;
 use gridsum_protocol::list::{Listed, PAGE_ENTRIES, Page, Part};
 use gridsum_protocol::totals::{Outcome, Publication, SignedTotal, Statement, TotalsError};
 use gridsum_protocol::wire;
@@ -88,4 +89,57 @@ fn a_page_proves_exactly_its_entries() {
             assert!(!part.holds(&page));
         }
     }
+}
+
+/// Districts 00001, 00003 and so on.
+fn streets(count: usize) -> Vec<Statement> {
+    let (names, any) = ((0..count).map(|index| Some(street(2 * index + 1))), statements(1).remove(0));
+    names.chain([None]).map(|district| Statement { district, ..any.clone() }).collect()
+}
+
+fn street(number: usize) -> String {
+    format!("Feeder {number:05}")
+}
+
+#[test]
+fn an_excerpt_proves_a_district_or_that_there_is_none_and_nothing_about_any_other() {
+    for world in World::each() {
+        let totals = world.publish(streets(5));
+        for asked in 0..=10 {
+            let excerpt =
+                Excerpt::of(totals.around(Some(&street(asked))), world.threshold().quorum()).unwrap();
+            for claimed in 0..=10 {
+                let truth = (
+                    totals.signed.clone(),
+                    (claimed % 2 == 1).then(|| totals.statements[claimed / 2].clone()),
+                );
+                // The first district alone shows that there is none before it.
+                let expected = (claimed == asked || asked.max(claimed) == 1)
+                    .then_some(truth)
+                    .ok_or(TotalsError::NotCovered);
+                assert_eq!(excerpt.clone().verify(&world.committee, &street(claimed)), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_excerpt_cannot_hide_a_district_between_statements_that_are_not_neighbours_or_change_one() {
+    let world = World::new(7);
+    let totals = world.publish(streets(5));
+    let of = |positions: &[usize]| {
+        Excerpt::of(positions.iter().map(|at| totals.total(*at).unwrap()).collect(), 5).unwrap()
+    };
+    let mut changed = of(&[2]);
+    changed.shown[0].0.counted += 1;
+    let moved = [Excerpt { position: 0, ..of(&[3]) }, Excerpt { interval: 0, ..of(&[2]) }];
+    for lie in [of(&[1, 3]), of(&[3]), of(&[1]), of(&[5]), changed].into_iter().chain(moved) {
+        assert!(lie.verify(&world.committee, &street(5)).is_err());
+    }
+}
+
+#[test]
+fn thirty_days_of_one_district_among_34_000_take_under_three_megabytes() {
+    let excerpt = Excerpt::of(World::new(7).publish(streets(34_000)).around(Some(&street(7))), 5).unwrap();
+    assert!(30 * 96 * wire::encode(&excerpt).len() < 3_000_000);
 }

@@ -172,6 +172,28 @@ fn slice_left_out() {
 }
 
 #[test]
+fn lists_that_the_systems_statement_stands_for() {
+    let findings = |before: fn(&mut World), after: fn(&mut World)| {
+        let mut world = World::new(LARGE_POOL);
+        before(&mut world);
+        world.sign_under_system();
+        after(&mut world);
+        world.findings()
+    };
+    assert_eq!(findings(|_| (), |_| ()), []);
+    assert!(matches!(
+        findings(|it| _ = add_one_wh(it, 0), |_| ())[..],
+        [Finding::Statement(_, Flaw::Sum { .. })]
+    ));
+    let unsigned = [in_system(Flaw::ListRoot { slice: 1 })];
+    assert_eq!(findings(|_| (), |it| _ = it.published.lists[1][0].pop()), unsigned);
+    let miscount = |it: &mut World| (it.statement(2).counted, it.statement(3).counted) = (21, 29);
+    let flaws = [(2, 21, 20), (3, 29, 30)]
+        .map(|(at, stated, actual)| in_district(at, Flaw::Counted { stated, actual }));
+    assert_eq!(findings(miscount, |_| ()), flaws);
+}
+
+#[test]
 fn another_roster() {
     let mut world = World::new(SMALL_POOL);
     world.published.roster = World::new(LARGE_POOL).published.roster;

@@ -183,6 +183,15 @@ impl World {
         self.sign_statements();
     }
 
+    /// The same, with the parts in the system's statement.
+    pub fn sign_under_system(&mut self) {
+        let Published { publication, lists, .. } = &mut self.published;
+        publication.statements.iter_mut().for_each(|statement| statement.list.clear());
+        publication.statements.last_mut().unwrap().list =
+            lists.iter().map(|it| Part::of_districts(it.iter())).collect();
+        self.sign_statements();
+    }
+
     /// As [`Self::sign`], without bringing the statements' list roots up to date.
     pub fn sign_statements(&mut self) {
         let Publication { signed, statements } = &self.published.publication;

@@ -41,6 +41,10 @@ impl Body {
         })
     }
 
+    pub fn is_of_type(&self, media_type: &str) -> bool {
+        self.response.headers().get(reqwest::header::CONTENT_TYPE).is_some_and(|given| given == media_type)
+    }
+
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, Failure> {
         let start = Instant::now();
         let next = timeout(self.time_left.min(PATIENCE), self.response.chunk());

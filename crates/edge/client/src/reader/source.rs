@@ -4,11 +4,12 @@ use super::body::Body;
 use super::{Failure, ReadError, Reader, Which};
 use crate::server_text::printable;
 use borsh::BorshDeserialize;
+use futures::TryFutureExt;
 use gridsum_protocol::committee::{Member, Worker};
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::keys::SigningKey;
-use gridsum_protocol::list::{Listed, Page, Part};
-use gridsum_protocol::roster::{DISTRICTS_MAX, Enrolment, Roster};
+use gridsum_protocol::list::{Counts, List, Listed, Page, Part, page_count};
+use gridsum_protocol::roster::{DISTRICT_NAME_MAX, DISTRICTS_MAX, Enrolment, Roster};
 use gridsum_protocol::slice_roster::{ScanError, check_file};
 use gridsum_protocol::status::Status;
 use gridsum_protocol::stub::{RUN_MARK, RunReader, Stub};
@@ -26,7 +27,8 @@ pub const WAIT_MAX: Duration = Duration::from_secs(30);
 const SMALL_BYTES_MAX: usize = 256 << 10;
 const EVIDENCE_BYTES_MAX: usize = 64 << 20;
 /// What the districts' names and sizes take in a roster, at most.
-const NAMES_BYTES_MAX: usize = 1 << 20;
+const NAMES_BYTES_MAX: usize = (DISTRICTS_MAX + 1) * (DISTRICT_NAME_MAX + 8);
+const COUNTS_BYTES_MAX: usize = 12 * DISTRICTS_MAX;
 
 /// One worker of one operator.
 #[derive(Clone, Debug)]
@@ -40,24 +42,6 @@ impl WorkerSource {
     /// Whose worker this is.
     pub fn operator(&self) -> Operator {
         self.operator
-    }
-
-    /// An interval's totals, waiting up to `wait` (at most [`WAIT_MAX`]) for them to be published.
-    pub async fn publication(&self, which: Which, wait: Duration) -> Result<Publication, ReadError> {
-        self.blame(async {
-            let committee_chain = self.reader.committee_chain();
-            let slices = committee_chain.epochs().map(|(_, committee)| committee.slices()).max().unwrap_or(1);
-            let wait = wait.min(WAIT_MAX);
-            let request = self.get(&format!("intervals/{which}?wait_ms={}", wait.as_millis()))?;
-            let bytes_max = (DISTRICTS_MAX + 1) * (1024 + 128 * usize::from(slices));
-            let publication: Publication = Body::open(request, wait, bytes_max).await?.json().await?;
-            publication
-                .verify(committee_chain.committee_at(publication.interval()))
-                .map_err(Failure::wrong)?;
-            check_interval(which, publication.interval())?;
-            Ok(publication)
-        })
-        .await
     }
 
     /// What the worker says of its own state. Nothing in it can be verified.
@@ -96,17 +80,29 @@ impl WorkerSource {
     /// This worker's part of each district's list, in the order of a verified publication's statements.
     pub async fn list(&self, publication: &Publication) -> Result<Vec<Vec<Listed>>, ReadError> {
         self.blame(async {
+            let counts = match publication.slice_part(self.slice) {
+                Some(whole) => self.counts(publication.interval(), whole).await?,
+                None => publication.districts().iter().map(|statement| self.part(statement).count).collect(),
+            };
             let request = self.get(&format!("intervals/{}/entries", publication.interval()))?;
             let length = self.listed(publication) * Listed::BYTES;
             let bytes = Body::open(request, Duration::ZERO, length).await?.all().await?;
-            let mut rest = &bytes[..];
-            let district = |statement: &Statement| {
-                let part = self.part(statement);
-                let entries: Result<Vec<_>, _> =
-                    (0..part.count).map(|_| Listed::deserialize(&mut rest)).collect();
-                entries.ok().filter(|entries| Part::of(entries) == part).ok_or_else(|| not_signed(statement))
-            };
-            publication.districts().iter().map(district).collect()
+            let (mut rest, mut list) = (&bytes[..], List::default());
+            for count in counts {
+                list.push((0..count).map_while(|_| Listed::deserialize(&mut rest).ok()).collect());
+            }
+            if list.matches(publication, self.slice) {
+                return Ok(list.into_entries());
+            }
+            let mut districts = publication.districts().iter().zip(list.districts());
+            match districts.find(|(statement, (part, _))| self.part(statement) != *part) {
+                _ if publication.slice_part(self.slice).is_some() => {
+                    Err(Failure::wrong("the list is not the one that was signed"))
+                }
+                Some((statement, _)) => Err(not_signed(statement)),
+                // A statement lacks its part, which is for the audit to find, and no fault of this worker's.
+                None => Ok(list.into_entries()),
+            }
         })
         .await
     }
@@ -122,7 +118,11 @@ impl WorkerSource {
             let request = self.get(&format!("intervals/{interval}/list?page={index}"))?;
             let request = request.query(&[("district", &statement.district)]);
             let page: Page = Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
-            let signed = page.index == index && self.part(statement).holds(&page);
+            let (part, first) = match statement.list.is_empty() {
+                true => self.place_in_slice(interval, statement, index).await?,
+                false => (self.part(statement), 0),
+            };
+            let signed = page.index as usize == first + index as usize && part.holds(&page);
             if signed { Ok(page) } else { Err(not_signed(statement)) }
         })
         .await
@@ -234,11 +234,39 @@ impl WorkerSource {
     }
 
     fn listed(&self, publication: &Publication) -> usize {
-        publication.districts().iter().map(|statement| self.part(statement).count as usize).sum()
+        publication.listed_max(self.slice)
+    }
+
+    /// How many entries each district has in the list that `whole` stands for.
+    async fn counts(&self, interval: Interval, whole: Part) -> Result<Vec<u32>, Failure> {
+        let request = self.get(&format!("intervals/{interval}/counts"))?;
+        let counts: Counts = Body::open(request, Duration::ZERO, COUNTS_BYTES_MAX).await?.json().await?;
+        let is_signed = whole.holds_counts(&counts);
+        is_signed
+            .then_some(counts.counts)
+            .ok_or_else(|| Failure::wrong("the counts are not the ones that were signed"))
+    }
+
+    /// This slice's part in the system's statement, and how many of its pages precede a district that has page `index`.
+    async fn place_in_slice(
+        &self,
+        interval: Interval,
+        statement: &Statement,
+        index: u32,
+    ) -> Result<(Part, usize), Failure> {
+        let total = |district| self.total(Which::Interval(interval), district).map_err(|error| error.failure);
+        let (system, own) = futures::try_join!(total(None), total(statement.district.as_deref()))?;
+        let whole = self.part(&system.statement);
+        match self.counts(interval, whole).await?.split_at_checked(own.position as usize) {
+            Some((before, [count, ..])) if (index as usize) < page_count(&[*count]) => {
+                Ok((whole, page_count(before)))
+            }
+            _ => Err(not_signed(statement)),
+        }
     }
 }
 
-fn check_interval(which: Which, given: Interval) -> Result<(), Failure> {
+pub(super) fn check_interval(which: Which, given: Interval) -> Result<(), Failure> {
     match which {
         Which::Interval(wanted) if wanted != given => {
             Err(Failure::Wrong(format!("it is for interval {given}, not {wanted}")))

@@ -18,6 +18,7 @@ use serde_json::Value;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Barrier, Mutex};
 use tokio::sync::watch;
 use tower::ServiceExt;
@@ -44,6 +45,9 @@ pub struct Fixture {
     pub rehearsal: Rehearsal,
     /// The next read of totals waits here twice: to say that it has begun, and to go on.
     pub pause: Mutex<Option<Arc<Barrier>>>,
+    pub are_lists_under_system: AtomicBool,
+    /// Only the lead worker has the totals before this interval.
+    pub totals_floor: AtomicU64,
     publications: Mutex<BTreeMap<Interval, Arc<Publication>>>,
     latest: watch::Sender<Option<Interval>>,
 }
@@ -69,6 +73,8 @@ impl Fixture {
             history: Mutex::default(),
             rehearsal,
             pause: Mutex::default(),
+            are_lists_under_system: AtomicBool::default(),
+            totals_floor: AtomicU64::default(),
             publications: Mutex::default(),
             latest: watch::Sender::default(),
         });
@@ -111,13 +117,18 @@ impl Fixture {
         let system = Statement { district: None, outcome: published, counted: 1200, enrolled, list: vec![] };
         let more =
             (0..more).map(|number| Statement { district: Some(format!("Z{number:04}")), ..system.clone() });
-        let statements: Vec<_> = DISTRICTS
+        let mut statements: Vec<_> = DISTRICTS
             .into_iter()
             .zip(&self.lists)
             .map(district)
             .chain(more)
             .chain([system.clone()])
             .collect();
+        if self.are_lists_under_system.load(Ordering::Relaxed) {
+            statements.iter_mut().for_each(|statement| statement.list.clear());
+            statements.last_mut().unwrap().list =
+                vec![Part::default(), Part::of_districts(self.lists.iter())];
+        }
         let summary = Summary {
             committee: self.committee.fingerprint(),
             epoch: 0,
@@ -144,6 +155,14 @@ impl Archive for Fixture {
         Arc::new(CommitteeChain::new(self.committee.clone()))
     }
 
+    fn totals_floor(&self) -> Interval {
+        self.totals_floor.load(Ordering::Relaxed)
+    }
+
+    fn lead_url(&self) -> Option<String> {
+        Some("https://lead.example/".into())
+    }
+
     fn slice(&self) -> Slice {
         SLICE
     }
@@ -159,6 +178,9 @@ impl Archive for Fixture {
     }
 
     fn publication(&self, interval: Interval) -> Result<Arc<Publication>, Missing> {
+        if interval < self.totals_floor() {
+            return Err(Missing::AtLead);
+        }
         let pause = self.pause.lock().unwrap().take();
         pause.inspect(|pause| _ = (pause.wait(), pause.wait()));
         let found = self.publications.lock().unwrap().get(&interval).cloned();
@@ -198,6 +220,14 @@ impl Archive for Fixture {
 
     fn leaves(&self, interval: Interval, district: usize) -> Result<Vec<Hash>, Missing> {
         Ok(self.list(interval)?.get(district).map_or(Vec::new(), |entries| page_leaves(entries)))
+    }
+
+    fn all_leaves(&self, interval: Interval) -> Result<Vec<Hash>, Missing> {
+        Ok(self.list(interval)?.iter().flat_map(|entries| page_leaves(entries)).collect())
+    }
+
+    fn counts(&self, interval: Interval) -> Result<Vec<u32>, Missing> {
+        Ok(self.list(interval)?.iter().map(|entries| entries.len() as u32).collect())
     }
 
     fn stubs(&self, interval: Interval) -> Result<Pieces, Missing> {

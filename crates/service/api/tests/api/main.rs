@@ -9,3 +9,4 @@ mod live;
 mod margins;
 mod memory;
 mod tables;
+mod workers;

@@ -84,8 +84,10 @@ fn round_cost_us(message: &Message) -> u64 {
         }
         Message::Seal(seal) => SIGNATURE + as_entries(seal.body.bytes()) / 8,
         Message::Certificate(_) => 10 * SIGNATURE,
-        Message::Sums(sums) => SIGNATURE + 20 * sums.shares.len(),
-        Message::Tally(tally) => 20 * tally.districts(),
+        // Checking and adding up are jobs, and happen once for each piece.
+        Message::Sums(_, sums) => SIGNATURE + sums.shares.len() / 4,
+        Message::Tally(tally) => tally.districts() / 4,
+        Message::WantTally(_) => 10_000,
         Message::Disowned(piece) => piece.meters.len() / 64,
         Message::Fork(_) | Message::Endorsed(..) => 2 * SIGNATURE,
         Message::Status(_) | Message::WantProposal(_) => 0,

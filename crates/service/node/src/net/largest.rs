@@ -7,8 +7,8 @@
 use super::*;
 use crate::worker::CalendarMessage;
 use gridsum_aggregator::message::{
-    DISOWNED_METERS_MAX, DisownedPiece, FETCH_REPORTS_MAX, Order, RUN_BATCHES_MAX, RUN_BYTES_MAX, Status,
-    WANT_IDS_MAX, run,
+    DISOWNED_METERS_MAX, DisownedPiece, FETCH_REPORTS_MAX, Order, PIECE_DISTRICTS, RUN_BATCHES_MAX,
+    RUN_BYTES_MAX, Status, WANT_IDS_MAX, run,
 };
 use gridsum_aggregator::relay::message::{
     FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, SIGNATURES_MAX,
@@ -43,7 +43,7 @@ fn every_kind_of_message_fits_at_the_largest_size_that_the_limits_allow() {
 
 #[test]
 fn the_largest_totals_would_not_fit_whole() {
-    assert!(wire::encode(&totals(WORKERS_MAX)).len() > 9 * MESSAGE_BYTES_MAX);
+    assert!(wire::encode(&totals(DISTRICTS_MAX, 1)).len() > 9 * MESSAGE_BYTES_MAX);
 }
 
 fn largest(kind: Envelope) -> Vec<Envelope> {
@@ -107,15 +107,19 @@ fn largest_of_round(kind: Message) -> Vec<Message> {
             // A tally's fields are private. If they change, this no longer decodes.
             let commitments = vec![Point::default(); threshold().witnesses()];
             let district = (Part::default(), 0i64, 0u32, [[0u8; 32]; 2], commitments);
-            Message::Tally(wire::decode(&wire::encode(&vec![district; DISTRICTS_MAX])).unwrap())
+            Message::Tally(
+                wire::decode(&wire::encode(&(0u16, Part::default(), vec![district; PIECE_DISTRICTS])))
+                    .unwrap(),
+            )
         }
-        Message::Sums(sums) => {
-            Message::Sums(PartialSums { shares: vec![[[0; 32]; 2]; DISTRICTS_MAX + 1], ..sums })
+        Message::Sums(_, sums) => {
+            Message::Sums(0, PartialSums { shares: vec![[[0; 32]; 2]; PIECE_DISTRICTS], ..sums })
         }
         Message::Endorsed(_, signature) => Message::Endorsed(summary(&[]), signature),
         fixed @ (Message::Pull { .. }
         | Message::Backfill { .. }
         | Message::Fork(_)
+        | Message::WantTally(_)
         | Message::WantProposal(_)) => fixed,
     }]
 }
@@ -146,7 +150,7 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
             committee,
             time: Some(gridsum_protocol::wire::decode(&[0; SignedTime::BYTES]).unwrap()),
         },
-        ArchiveMessage::Totals(_) => ArchiveMessage::Totals(TotalsPiece::of(&totals(WORKERS_MAX), 0)),
+        ArchiveMessage::Totals(_) => ArchiveMessage::Totals(TotalsPiece::of(&totals(8192, WORKERS_MAX), 0)),
         ArchiveMessage::ListPiece { interval, after, .. } => {
             let entries = vec![Listed { meter: 0, report: ReportId::default() }; PIECE_ENTRIES];
             ArchiveMessage::ListPiece { interval, after, counts: vec![0; DISTRICTS_MAX], entries }
@@ -227,25 +231,30 @@ fn kinds<T: BorshDeserialize>() -> Vec<T> {
 /// not count, such as headers and parities, depends on the batches' size and form, so many are tried.
 fn runs() -> impl Iterator<Item = Vec<Form>> {
     let sizes = (0..=BATCH_ENTRIES_MAX.ilog2()).map(|bits| 1 << bits);
-    sizes.flat_map(|passes| [true, false].map(|is_known| (passes, is_known))).map(|(passes, is_known)| {
-        let form = Form::new(batch(attested(passes, 0)), |_| is_known);
-        let count = (RUN_BYTES_MAX / form.bytes()).min(RUN_BATCHES_MAX - 1);
-        let last = Form::Whole(batch(Body::Disowned(declaration())));
-        let forms = std::iter::repeat_n(form, count).chain(std::iter::repeat(last));
-        run(forms, Order { request: 0, bytes: u32::MAX, whole: false })
-    })
+    sizes.flat_map(|passes| [true, false].map(|is_known| (passes, is_known))).flat_map(
+        |(passes, is_known)| {
+            let form = Form::new(batch(attested(passes, 0)), |_| is_known);
+            let count = (RUN_BYTES_MAX / form.bytes()).min(RUN_BATCHES_MAX - 1);
+            let half = Declaration { counts: vec![(0, 0); RUN_BYTES_MAX / 16 - 64], bitmap: Vec::new() };
+            [(count, half), (count, declaration()), (0, declaration())].map(|(count, last)| {
+                let last = Form::Whole(batch(Body::Disowned(last)));
+                let forms = std::iter::repeat_n(form.clone(), count).chain(std::iter::repeat(last));
+                run(forms, Order { request: 0, bytes: u32::MAX, whole: false })
+            })
+        },
+    )
 }
 
-/// Totals of the most districts, with the longest names. The signatures are as many as there can be, and are not real.
-pub(crate) fn totals(workers: usize) -> Publication {
+/// Totals of so many districts, with the longest names. The signatures are as many as there can be, and are not real.
+pub(crate) fn totals(districts: usize, workers: usize) -> Publication {
     let statement = |index: usize| Statement {
-        district: (index < DISTRICTS_MAX).then(|| format!("{index:0DISTRICT_NAME_MAX$}")),
+        district: (index < districts).then(|| format!("{index:0DISTRICT_NAME_MAX$}")),
         outcome: Outcome::Published { wh: 0, blinding: [0; 32] },
         counted: 0,
         enrolled: 0,
-        list: vec![Part::default(); if index < DISTRICTS_MAX { workers } else { 0 }],
+        list: vec![Part::default(); if index < districts { workers } else { 0 }],
     };
-    let statements: Vec<_> = (0..=DISTRICTS_MAX).map(statement).collect();
+    let statements: Vec<_> = (0..=districts).map(statement).collect();
     let signatures =
         threshold().operators().map(|operator| Endorsement { operator, signature: Signature([0; 64]) });
     let signed = SignedSummary { summary: summary(&statements), signatures: signatures.collect() };

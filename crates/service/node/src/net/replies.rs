@@ -129,11 +129,11 @@ impl Envelope {
     /// forwards have congestion windows of their own. The answers to a forward are bounded by its sender's budget in
     /// the inbox. A tally and the disowned meters go only to this operator's own workers.
     pub(super) fn is_reply(&self) -> bool {
-        use Message::{Backfill, Disowned, Fetch, Pull, Tally, WantIds};
+        use Message::{Backfill, Disowned, Fetch, Pull, Tally, WantIds, WantTally};
         !matches!(
             self,
             Self::Round(_, Pull { .. } | Backfill { .. } | Fetch { .. } | WantIds { .. } | Tally(_))
-                | Self::Round(_, Disowned(_))
+                | Self::Round(_, Disowned(_) | WantTally(_))
                 | Self::Relay(_)
         )
     }

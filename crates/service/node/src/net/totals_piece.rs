@@ -5,12 +5,7 @@ use gridsum_crypto::merkle;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::totals::{Publication, SignedSummary, Statement};
 use gridsum_protocol::{Hash, Interval};
-
-/// The statements in every piece but the last. It is a power of two, which makes each piece a subtree of the signed
-/// Merkle tree. Up to 511 districts travel in one piece.
-pub(crate) const PIECE_STATEMENTS: usize = 512;
-
-const _: () = assert!(PIECE_STATEMENTS.is_power_of_two());
+pub(crate) use gridsum_public::PIECE_STATEMENTS;
 
 /// Some of an interval's statements. Each piece proves itself, so a worker keeps nothing on a peer's word, and can
 /// take each from whichever peer is first.

@@ -1,6 +1,6 @@
 //! Keeps the public folder in step with what the worker holds, so that a mirror can serve it.
 //!
-//! The folder is a copy. A round never reads it, and a failure to write it never holds one up. Two tasks share the
+//! The folder holds copies and links. A round never reads it, and a failure to write it never holds one up. Two tasks share the
 //! work, each on a thread of its own, where they may block on the disk:
 //!
 //! - [`Publisher`] writes what is short, and totals first, the moment that the archive has them.
@@ -10,6 +10,7 @@ mod bulk;
 mod documents;
 mod scrub;
 mod shelved_stubs;
+mod totals;
 
 use crate::node::Node;
 use crate::runtime::Context;
@@ -28,8 +29,6 @@ use tokio::sync::Notify;
 
 /// How often the status is rewritten, and everything else is looked over.
 const PERIOD: Duration = Duration::from_millis(250);
-/// A worker that has caught up on many totals writes only so many at a time, so that new ones never wait long.
-const TOTALS_PER_PASS: usize = 64;
 
 /// What the two tasks share.
 struct Shared {
@@ -44,6 +43,8 @@ struct Shared {
 #[derive(Default)]
 struct Written {
     totals: Held,
+    /// The totals that may not be links to the archive's present files.
+    unlinked: BTreeSet<Interval>,
     stubs: BTreeSet<Interval>,
     adoptions: u32,
     lists: BTreeSet<Interval>,
@@ -131,10 +132,10 @@ impl Publisher {
         let pruned = self.remove_old_lists();
         let to_catch_up_with =
             if self.index.has_caught_up { None } else { shared.node.worker.level_with_peers() };
-        let totals = self.write_totals().await;
+        let totals = totals::write(&shared).await;
         let committee_chain = self.write_committee_chain();
         let first_index = self.write_index();
-        let lists = self.link_lists();
+        let lists = self.link_lists().and(totals::relink(&shared).await);
         let documents = self.documents.write(&shared.node, &shared.folder, &mut self.index).await;
         pruned
             .and(totals)
@@ -149,19 +150,6 @@ impl Publisher {
         }
         shared.node.has_caught_up.store(self.index.has_caught_up, Ordering::Relaxed);
         shared.folder.write_plain(Item::Status, &serde_json::to_vec(&shared.node.status())?[..])
-    }
-
-    async fn write_totals(&self) -> io::Result<()> {
-        let Shared { node, folder, written, .. } = &*self.shared;
-        let (archive, present) = (node.worker.archive(), written.lock().totals.clone());
-        let missing = Vec::from_iter(archive.held().borrow().missing_from(&present).take(TOTALS_PER_PASS));
-        for interval in missing {
-            if let Some(totals) = archive.totals(interval).await {
-                folder.write_value(Item::Totals(interval), &*totals)?;
-                written.lock().totals.insert(interval);
-            }
-        }
-        Ok(())
     }
 
     fn write_committee_chain(&mut self) -> io::Result<()> {

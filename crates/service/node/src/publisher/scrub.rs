@@ -5,17 +5,19 @@ use gridsum_protocol::{Hash, Interval, slice_roster};
 use gridsum_public::Item;
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
-/// How many files of totals are checked in one pass after a start. A year of them takes nine minutes.
+/// How many files of totals are checked in one pass after a start. A year of 400 districts takes nine minutes.
 const TOTALS_PER_FIRST_PASS: usize = 16;
-/// How fast the other files are read, on average. Two days' lists of two million meters take under six hours.
+/// How fast files are read, on average. Two days' lists of two million meters take under six hours.
 const BYTES_PER_MS: u64 = 1_000;
 
 pub(super) struct Scrub {
     /// The totals before this interval are yet to be checked, this time round.
     unchecked_below: Interval,
     totals_per_pass: usize,
+    next_totals: Instant,
     /// The other files that are, and when the next may be.
     others: Vec<Item>,
     next_other: Instant,
@@ -27,27 +29,40 @@ impl Scrub {
         Self {
             unchecked_below: end_of_totals(shared),
             totals_per_pass: TOTALS_PER_FIRST_PASS,
+            next_totals: Instant::now(),
             others: Vec::new(),
             next_other: Instant::now(),
         }
     }
 
     pub async fn pass(&mut self, shared: &Shared) -> io::Result<()> {
-        let totals = self.check_totals(shared);
+        let totals = self.check_totals(shared).await;
         totals.and(self.check_another(shared).await)
     }
 
     /// The publisher writes again those that are taken out of `written`.
-    fn check_totals(&mut self, shared: &Shared) -> io::Result<()> {
+    async fn check_totals(&mut self, shared: &Shared) -> io::Result<()> {
+        if Instant::now() < self.next_totals {
+            return Ok(());
+        }
         if self.unchecked_below == 0 {
             (self.unchecked_below, self.totals_per_pass) = (end_of_totals(shared), 1);
         }
         for interval in (0..self.unchecked_below).rev().take(self.totals_per_pass) {
             self.unchecked_below = interval;
-            let is_written = shared.written.lock().totals.contains(interval);
-            if is_written && !shared.folder.is_sound(Item::Totals(interval))? {
+            if !shared.written.lock().totals.contains(interval) {
+                continue;
+            }
+            let about = shared.folder.path(Item::Totals(interval)).metadata().ok();
+            self.next_totals = Instant::now()
+                + Duration::from_millis(about.as_ref().map_or(0, |it| it.len()) / BYTES_PER_MS);
+            if !shared.folder.are_totals_sound(interval)? {
                 note_damage(Item::Totals(interval));
+                // If the file is a link, the archive's own is damaged too.
+                shared.node.worker.archive().check_totals(interval).await.map_err(io::Error::other)?;
                 shared.written.lock().totals.remove(interval);
+            } else if about.is_some_and(|about| about.nlink() == 1) {
+                shared.written.lock().unlinked.insert(interval);
             }
         }
         Ok(())

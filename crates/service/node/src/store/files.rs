@@ -1,10 +1,10 @@
 //! Folders that hold one file for each interval, named by its number.
 
 use super::{StoreError, is_file_damage};
-use commonware_runtime::{Error, Storage};
+use commonware_runtime::{Blob, Error, ReadOptions, Storage};
 use gridsum_protocol::Interval;
 use gridsum_protocol::wire::DecodeError;
-use gridsum_public::Damage;
+use gridsum_public::{Damage, ReadAt};
 use std::collections::BTreeSet;
 
 /// Why a file could not be read.
@@ -30,6 +30,17 @@ impl FileReadError {
     /// Whether the system refused the read, so that the file may well be sound.
     pub fn is_refusal(&self) -> bool {
         matches!(self, Self::Disk(error) if !is_file_damage(error))
+    }
+}
+
+/// A file in blocks.
+pub(super) struct BlobFile<B>(pub B);
+
+impl<B: Blob> ReadAt for BlobFile<B> {
+    type Error = FileReadError;
+
+    async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, FileReadError> {
+        Ok(self.0.read_at(offset, length, ReadOptions::default()).await?.coalesce().as_ref().to_vec())
     }
 }
 

@@ -9,7 +9,7 @@ use commonware_runtime::{Blob, Error, ReadOptions, WriteOptions};
 use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Interval, wire};
 use std::collections::{BTreeMap, BTreeSet};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 
 /// A checksummed file for each interval. Each starts with the hash of the rest, so one that is torn or damaged reads as
 /// absent.
@@ -26,19 +26,23 @@ impl<E: Runtime> IntervalStore<E> {
     /// Opens the folder, and checks its newest file. That is the one which a crash would have torn, or which a newer
     /// program would have written.
     pub async fn open(storage: E, name: &'static str) -> Result<Self, StoreError> {
-        let intervals = files::scan(&storage, name).await?;
-        let newest = intervals.last().copied();
-        let store = Self {
-            storage: Mutex::new(storage),
-            name,
-            intervals: intervals.into(),
-            foreign: Default::default(),
-        };
-        if let Some(newest) = newest {
+        let store = Self::open_unchecked(storage, name).await?;
+        if let Some(newest) = store.index(|intervals| intervals.last().copied()) {
             store.read(newest, |_| Ok(())).await?;
             store.refuse_foreign(newest)?;
         }
         Ok(store)
+    }
+
+    /// Opens a folder whose files have a format of the caller's own.
+    pub(super) async fn open_unchecked(storage: E, name: &'static str) -> Result<Self, StoreError> {
+        let intervals = files::scan(&storage, name).await?.into();
+        Ok(Self { storage: Mutex::new(storage), name, intervals, foreign: Default::default() })
+    }
+
+    /// Whoever opens a file must hold this meanwhile.
+    pub(super) async fn lock(&self) -> MutexGuard<'_, E> {
+        self.storage.lock().await
     }
 
     pub fn has(&self, interval: Interval) -> bool {
@@ -60,14 +64,27 @@ impl<E: Runtime> IntervalStore<E> {
         interval: Interval,
         value: &(impl BorshSerialize + Sync),
     ) -> Result<(), StoreError> {
-        self.refuse_foreign(interval)?;
         let bytes = Bytes::from(wire::encode_versioned(value));
         let checksum = Bytes::copy_from_slice(blake3::hash(&bytes).as_bytes());
+        self.put_bytes(interval, [checksum, bytes]).await
+    }
+
+    /// Writes a file that consists of these parts.
+    pub(super) async fn put_bytes<const N: usize>(
+        &self,
+        interval: Interval,
+        parts: [Bytes; N],
+    ) -> Result<(), StoreError> {
+        self.refuse_foreign(interval)?;
         let storage = self.storage.lock().await;
         self.delete(&storage, interval).await?;
         let (file, _) = storage.open(self.name, &interval.to_be_bytes()).await?;
-        file.write_at(0, checksum, WriteOptions::default()).await?;
-        file.write_at(blake3::OUT_LEN as u64, bytes, WriteOptions::default()).await?;
+        let mut size = 0;
+        for part in parts {
+            let length = part.len() as u64;
+            file.write_at(size, part, WriteOptions::default()).await?;
+            size += length;
+        }
         file.sync().await?;
         self.intervals.lock().insert(interval);
         Ok(())
@@ -85,19 +102,18 @@ impl<E: Runtime> IntervalStore<E> {
         decode: fn(&[u8]) -> Result<T, DecodeError>,
     ) -> Result<Option<T>, StoreError> {
         let storage = self.storage.lock().await;
+        self.try_read(interval, read_checksummed(&*storage, self.name, interval, decode)).await
+    }
+
+    /// Runs a read of an interval's file, if there is one, and treats a failure as [`Self::get`] does.
+    pub(super) async fn try_read<T>(
+        &self,
+        interval: Interval,
+        read: impl Future<Output = Result<T, FileReadError>>,
+    ) -> Result<Option<T>, StoreError> {
         if !self.has(interval) {
             return Ok(None);
         }
-        let read = async {
-            let (file, size) = storage.open(self.name, &interval.to_be_bytes()).await?;
-            let bytes = file.read_at(0, size as usize, ReadOptions::default()).await?.coalesce();
-            match bytes.as_ref().split_first_chunk::<{ blake3::OUT_LEN }>() {
-                Some((checksum, value)) if blake3::hash(value) == *checksum => {
-                    Ok(decode(wire::after_version(value)?)?)
-                }
-                _ => Err(FileReadError::Disk(Error::InvalidChecksum)),
-            }
-        };
         match read.await {
             Ok(value) => return Ok(Some(value)),
             Err(error) if error.is_refusal() => return Err(StoreError::unreadable(error)),
@@ -110,7 +126,7 @@ impl<E: Runtime> IntervalStore<E> {
         Ok(None)
     }
 
-    fn refuse_foreign(&self, interval: Interval) -> Result<(), StoreError> {
+    pub(super) fn refuse_foreign(&self, interval: Interval) -> Result<(), StoreError> {
         let Some(version) = self.foreign.lock().get(&interval).copied() else { return Ok(()) };
         Err(files::foreign(self.name, interval, version))
     }
@@ -129,5 +145,22 @@ impl<E: Runtime> IntervalStore<E> {
     async fn delete(&self, storage: &E, interval: Interval) -> Result<(), StoreError> {
         self.intervals.lock().remove(&interval);
         files::remove(storage, self.name, interval).await
+    }
+}
+
+/// Reads a file that [`IntervalStore::put`] wrote.
+pub(super) async fn read_checksummed<T>(
+    storage: &impl Runtime,
+    folder: &str,
+    interval: Interval,
+    decode: fn(&[u8]) -> Result<T, DecodeError>,
+) -> Result<T, FileReadError> {
+    let (file, size) = storage.open(folder, &interval.to_be_bytes()).await?;
+    let bytes = file.read_at(0, size as usize, ReadOptions::default()).await?.coalesce();
+    match bytes.as_ref().split_first_chunk::<{ blake3::OUT_LEN }>() {
+        Some((checksum, value)) if blake3::hash(value) == *checksum => {
+            Ok(decode(wire::after_version(value)?)?)
+        }
+        _ => Err(FileReadError::Disk(Error::InvalidChecksum)),
     }
 }

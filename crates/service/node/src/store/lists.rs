@@ -4,14 +4,14 @@
 //! its answer, and waits for nobody.
 
 use super::StoreError;
-use super::files::{self, FileReadError};
+use super::files::{self, BlobFile, FileReadError};
 use crate::Runtime;
 use bytes::Bytes;
-use commonware_runtime::{Blob, Error, ReadOptions, WriteOptions};
+use commonware_runtime::{Blob, Error, WriteOptions};
 use gridsum_protocol::list::{List, Listed, page_leaves};
 use gridsum_protocol::wire::DecodeError;
 use gridsum_protocol::{Hash, Interval, MeterId, ReportId};
-use gridsum_public::{ListFile, ReadAt, encode_list};
+use gridsum_public::{ListFile, encode_list};
 use parking_lot::RwLock;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -35,7 +35,7 @@ pub struct NoList;
 enum KeptList<E: Runtime> {
     /// Until it is written.
     Memory(Arc<List>),
-    Disk(Arc<ListFile<ListBlob<E::Blob>>>),
+    Disk(Arc<ListFile<BlobFile<E::Blob>>>),
 }
 
 impl<E: Runtime> Lists<E> {
@@ -46,7 +46,7 @@ impl<E: Runtime> Lists<E> {
         for &interval in &intervals {
             let open = async {
                 let (blob, size) = lists.storage.open(FOLDER, &interval.to_be_bytes()).await?;
-                ListFile::open(ListBlob(blob), size).await
+                ListFile::open(BlobFile(blob), size).await
             };
             match open.await {
                 Ok(file) => drop(lists.kept.get_mut().insert(interval, KeptList::Disk(Arc::new(file)))),
@@ -103,7 +103,9 @@ impl<E: Runtime> Lists<E> {
             KeptList::Memory(list) => {
                 Ok(list.districts().get(district).map_or(Vec::new(), |(_, entries)| page_leaves(entries)))
             }
-            KeptList::Disk(file) => self.or_forget(interval, &file, file.leaves(district).await),
+            KeptList::Disk(file) => {
+                self.or_forget(interval, &file, file.leaves(district..district + 1).await)
+            }
         }
     }
 
@@ -204,7 +206,7 @@ impl<E: Runtime> Lists<E> {
     fn or_forget<T>(
         &self,
         interval: Interval,
-        file: &Arc<ListFile<ListBlob<E::Blob>>>,
+        file: &Arc<ListFile<BlobFile<E::Blob>>>,
         read: Result<T, FileReadError>,
     ) -> Result<T, NoList> {
         read.map_err(|error| {
@@ -233,7 +235,7 @@ pub(crate) fn list_path(data_dir: &Path, interval: Interval) -> PathBuf {
 }
 
 /// Fills an empty file, and syncs it.
-async fn write<B: Blob>(blob: B, list: &List) -> Result<ListFile<ListBlob<B>>, Error> {
+async fn write<B: Blob>(blob: B, list: &List) -> Result<ListFile<BlobFile<B>>, Error> {
     let ((head, runs), mut size) = (encode_list(list), 0);
     for run in runs {
         let offset = size;
@@ -241,17 +243,7 @@ async fn write<B: Blob>(blob: B, list: &List) -> Result<ListFile<ListBlob<B>>, E
         blob.write_at(offset, Bytes::from(run), WriteOptions::default()).await?;
     }
     blob.sync().await?;
-    Ok(ListFile::with_head(ListBlob(blob), size, head))
-}
-
-struct ListBlob<B>(B);
-
-impl<B: Blob> ReadAt for ListBlob<B> {
-    type Error = FileReadError;
-
-    async fn read_at(&self, offset: u64, length: usize) -> Result<Vec<u8>, FileReadError> {
-        Ok(self.0.read_at(offset, length, ReadOptions::default()).await?.coalesce().as_ref().to_vec())
-    }
+    Ok(ListFile::with_head(BlobFile(blob), size, head))
 }
 
 #[cfg(test)]

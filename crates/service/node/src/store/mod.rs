@@ -16,6 +16,7 @@ mod late;
 mod lists;
 mod report_log;
 mod reports;
+mod totals;
 pub(crate) mod votes;
 mod wal;
 
@@ -26,6 +27,7 @@ pub(crate) use interval_store::IntervalStore;
 pub(crate) use lists::list_path;
 pub use lists::{Lists, NoList};
 pub(crate) use report_log::{Extent, ReportLog};
+pub(crate) use totals::{names_path, totals_path};
 pub use votes::id as vote_id;
 pub use wal::records;
 pub(crate) use wal::{WalEntry, WriteAheadLog};

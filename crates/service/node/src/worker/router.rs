@@ -148,11 +148,12 @@ impl<E: Runtime> Router<E> {
     async fn serve_totals(&self, to: PublicKey, interval: Interval, piece: u32) -> Routed {
         let services = self.services.clone();
         let reply = async move {
-            let totals = services.archive.totals(interval).await?;
-            Some(Envelope::Archive(ArchiveMessage::Totals(TotalsPiece::of(&totals, piece))))
+            Some(Envelope::Archive(ArchiveMessage::Totals(
+                services.archive.totals_piece(interval, piece).await?,
+            )))
         };
         let sent = self.serve(to, reply).await.ok_or(DropReason::Unanswerable)?;
-        // To serve any piece, all the totals must be read and hashed. So a short last piece is charged as much as the
+        // Totals of format 3 are read and hashed whole for any piece. So a short last piece is charged as much as the
         // list parts of a full one, or a liar could ask for it again and again at little cost.
         let slices = usize::from(self.membership.committee_at(interval).slices());
         Ok(if piece > 0 { sent.max(PIECE_STATEMENTS * slices * size_of::<Part>()) } else { sent })
@@ -184,7 +185,7 @@ impl<E: Runtime> Router<E> {
     async fn serve_outline(&self, to: PublicKey, from: Interval) -> Routed {
         let (services, configuration) = (self.services.clone(), self.membership.configuration());
         let reply = async move {
-            let last = services.archive.totals(configuration.settled.checked_sub(1)?).await?.signed.clone();
+            let last = services.archive.summary(configuration.settled.checked_sub(1)?).await?;
             Some(Envelope::Amendment(AmendmentMessage::Outline(
                 Outline::of(&configuration.history, last, from).into(),
             )))

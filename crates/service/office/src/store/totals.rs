@@ -9,7 +9,8 @@ use std::ops::Range;
 
 const NEXT: &str = "SELECT COALESCE(MAX(interval_number) + 1, 0) FROM publications";
 const COLUMNS: &str = "interval_number, district, net_wh, refusal, counted_meters, enrolled_meters";
-const CHECKED_AT_ONCE: usize = 32;
+/// About so many totals are held against their publications at a time.
+const CHECKED_AT_ONCE: u64 = 16_000;
 
 /// The values of [`COLUMNS`].
 type Row = (i64, String, Option<i64>, Option<String>, i64, i64);
@@ -47,8 +48,9 @@ impl Store {
     /// Fails unless the totals that are stored of these intervals are those of their publications.
     pub(crate) async fn check_totals(&self, intervals: Range<Interval>) -> anyhow::Result<()> {
         let end = self.next_interval().await?.min(intervals.end);
-        for from in (intervals.start..end).step_by(CHECKED_AT_ONCE) {
-            let until = end.min(from + CHECKED_AT_ONCE as u64);
+        let (mut next, mut step) = (intervals.start, 1);
+        while next < end {
+            let (from, until) = (next, end.min(next + step));
             let damaged = || {
                 format!("a stored total of intervals {from} to {} is damaged; restore a backup", until - 1)
             };
@@ -67,6 +69,7 @@ impl Store {
             let mut stored = query.fetch_all(&self.pool).await?;
             stored.sort_unstable();
             ensure!(publications.len() as u64 == until - from && stored == signed, damaged());
+            (next, step) = (until, (CHECKED_AT_ONCE * step / signed.len().max(1) as u64).clamp(1, 32));
         }
         Ok(())
     }

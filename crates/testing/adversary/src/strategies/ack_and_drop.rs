@@ -40,7 +40,7 @@ impl Attack for AckAndDrop {
                 let nothing = Message::Reports { request: *request, reports: Vec::new() };
                 Fate::Swap(Envelope::Round(*interval, nothing))
             }
-            Envelope::Round(_, Message::Sums(_)) => Fate::Drop,
+            Envelope::Round(_, Message::Sums(..)) => Fate::Drop,
             _ => Fate::Pass,
         }
     }

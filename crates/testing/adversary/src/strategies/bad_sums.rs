@@ -20,10 +20,10 @@ impl Attack for BadSums {
         let audience = plot.rank(to) % 3;
         match envelope {
             _ if plot.is_liar(to) => Fate::Pass,
-            Envelope::Round(interval, Message::Sums(sums)) => {
+            Envelope::Round(interval, Message::Sums(piece, sums)) => {
                 let basis = if audience == 0 { sums.basis } else { Hash(plot.rng.random()) };
                 let sums = PartialSums::sign(plot.me, basis, skewed(plot, &sums.shares), plot.key());
-                Fate::Swap(Envelope::Round(*interval, Message::Sums(sums)))
+                Fate::Swap(Envelope::Round(*interval, Message::Sums(*piece, sums)))
             }
             Envelope::Round(_, Message::Endorsed(..)) if audience == 0 => Fate::Drop,
             Envelope::Round(interval, Message::Endorsed(summary, _)) => {
@@ -68,14 +68,16 @@ impl Attack for BadSums {
     }
 }
 
-/// Moves energy from the last set to the first, which a check of the plain sum of all sets would miss.
+/// Moves energy from every other set to the first, which spoils each, and which a check of the plain sum of all sets would miss.
 fn skewed(plot: &mut Plot, shares: &[[[u8; 32]; 2]]) -> Vec<[[u8; 32]; 2]> {
     let mut shares: Vec<_> = shares.iter().filter_map(Share::from_bytes).collect();
     let wh = Scalar::from(plot.rng.random_range(1..1000u64));
     match &mut shares[..] {
         [] => shares.push(Share::default()),
         [only] => only.value += wh,
-        [first, .., last] => (first.value, last.value) = (first.value + wh, last.value - wh),
+        [first, others @ ..] => others
+            .iter_mut()
+            .for_each(|other| (first.value, other.value) = (first.value + wh, other.value - wh)),
     }
     shares.iter().map(Share::to_bytes).collect()
 }

@@ -48,7 +48,7 @@ impl Attack for Burn {
             _ if plot.is_liar(to) => Fate::Pass,
             (_, Some((interval, vote))) => help_or_hold(plot, interval, &vote, self.first_view_held),
             (Envelope::Engine(_, EngineChannel::Certificates | EngineChannel::Repair, _), _) => Fate::Drop,
-            (Envelope::Round(_, Message::Certificate(_) | Message::Sums(_) | Message::Endorsed(..)), _) => {
+            (Envelope::Round(_, Message::Certificate(_) | Message::Sums(..) | Message::Endorsed(..)), _) => {
                 Fate::Drop
             }
             _ => Fate::Pass,

@@ -78,6 +78,7 @@ fn small(plot: &mut Plot, interval: Interval) -> Option<Envelope> {
             decided: true,
             sums: everyone,
             endorsements: everyone,
+            piece: 0,
             booted: false,
             checking: false,
         }),
@@ -125,13 +126,14 @@ fn large(plot: &mut Plot, interval: Interval) -> Vec<Bytes> {
             decided: false,
             sums: everyone,
             endorsements: everyone,
+            piece: 0,
             booted: false,
             checking: false,
         }),
         Message::Fetch { request: 0, entries: vec![plot.phantom(0, 0); bytes / 36] },
         Message::Reports { request: 1, reports: vec![noise(plot, 700); bytes / 704] },
         Message::Certificate(noise(plot, bytes)),
-        Message::Sums(PartialSums::sign(plot.me, junk, vec![[[0; 32]; 2]; bytes / 64], plot.key())),
+        Message::Sums(0, PartialSums::sign(plot.me, junk, vec![[[0; 32]; 2]; bytes / 64], plot.key())),
     ];
     let others = [
         Envelope::Engine(interval, EngineChannel::Certificates, noise(plot, bytes)),

@@ -65,6 +65,7 @@ fn request(plot: &mut Plot, interval: Interval, turn: u32) -> Option<Envelope> {
                 decided: true,
                 sums: nobody,
                 endorsements: nobody,
+                piece: 0,
                 booted: false,
                 checking: false,
             })
@@ -78,10 +79,11 @@ fn request(plot: &mut Plot, interval: Interval, turn: u32) -> Option<Envelope> {
             };
             Message::Certificate(vote.slice(1..))
         }
-        3 => {
-            Message::Sums(PartialSums::sign(plot.me, Hash(plot.rng.random()), vec![[[0; 32]; 2]], plot.key()))
-        }
-        4 => Message::Tally(wire::decode(&[0; 4]).ok()?),
+        3 => Message::Sums(
+            0,
+            PartialSums::sign(plot.me, Hash(plot.rng.random()), vec![[[0; 32]; 2]], plot.key()),
+        ),
+        4 => Message::Tally(wire::take(&mut &[0; 64][..]).ok()?),
         5 => Message::Pull { author: *plot.honest().choose(&mut plot.rng)?, after: 0, order: MOST },
         6 => Message::Backfill {
             head: *plot.scene(interval).heads.clone().choose(&mut plot.rng)?,

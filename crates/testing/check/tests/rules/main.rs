@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod committees;
 mod coverage;
 mod cutoff;
 mod run;

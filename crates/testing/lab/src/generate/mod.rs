@@ -24,6 +24,9 @@ pub struct Recipe {
     /// [default: one for 250 meters, from 4 to 400].
     #[arg(long)]
     pub districts: Option<usize>,
+    /// Makes all districts equally large, as a network's transformers nearly are.
+    #[arg(long)]
+    pub even: bool,
     /// Picks the meters, their readings and their behaviour.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -124,7 +127,8 @@ impl Recipe {
         };
         let count = self.meters.unwrap_or(loads.homes().unwrap_or(10_000));
         let district_count = self.districts.unwrap_or((count / 250).clamp(4, 400).min(count));
-        let (districts, meters) = population::make(count, district_count, &loads, self.intervals, rng)?;
+        let (districts, meters) =
+            population::make(count, district_count, self.even, &loads, self.intervals, rng)?;
 
         let mut rows = Vec::new();
         for interval in intervals {

@@ -9,10 +9,11 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-/// Returns the districts' names, largest first, and the meters.
+/// Returns the districts' names and the meters.
 pub(super) fn make(
     count: usize,
     districts: usize,
+    are_even: bool,
     loads: &Loads,
     intervals: Interval,
     rng: &mut ChaCha8Rng,
@@ -20,7 +21,11 @@ pub(super) fn make(
     ensure!((1..=METERS_MAX).contains(&count), "--meters must be 1 to {METERS_MAX}");
     let most = count.min(DISTRICTS_MAX);
     ensure!((1..=most).contains(&districts), "--districts must be 1 to {most}");
-    let sizes = sizes(count, districts, rng);
+    let sizes = if are_even {
+        (0..districts).map(|it| (count + it) / districts).collect()
+    } else {
+        sizes(count, districts, rng)
+    };
     let mut places: Vec<_> =
         sizes.iter().enumerate().flat_map(|(district, &size)| std::iter::repeat_n(district, size)).collect();
     places.shuffle(rng);

@@ -76,7 +76,7 @@ impl Event {
             },
             Record::Decided(decision) => Self::Decided { proposal: decision.proposal },
             // The model has no cover.
-            Record::Telling(..) => return None,
+            Record::Telling(..) | Record::Signed(_) => return None,
         })
     }
 

@@ -62,8 +62,14 @@ impl Judge {
             return self.fail(Rule::Agreement, format!("interval {interval} has two sets of signed totals"));
         }
         let Some(list) = list else { return };
-        let published = served.districts().iter().map(|statement| statement.list[usize::from(slice)]);
-        if !published.eq(list.districts().iter().map(|(_, entries)| Part::of(entries))) {
+        let published =
+            served.statements.iter().filter_map(|statement| statement.list.get(usize::from(slice)));
+        let entries = list.districts().iter().map(|(_, entries)| entries);
+        let expected = match self.plan.workers {
+            1 => entries.map(|entries| Part::of(entries)).collect(),
+            _ => vec![Part::of_districts(entries)],
+        };
+        if !published.eq(&expected) {
             return self
                 .fail(Rule::List, format!("host {host} serves a list for {interval} that was not signed"));
         }

@@ -34,8 +34,8 @@ pub(super) struct Wire {
     released: HashSet<Bytes, FixedState>,
     /// The partial sums that each operator released.
     sums: BTreeSet<(Interval, Operator, Shares)>,
-    /// The hosts and intervals whose decisions have been found on disk.
-    inspected: BTreeSet<(usize, Interval)>,
+    /// What has been looked for on disk, by host and interval.
+    inspected: BTreeSet<(usize, Interval, &'static str)>,
     decisions: BTreeMap<(Interval, Slice), ProposalDigest>,
     summaries: BTreeMap<Interval, Summary>,
     /// Each honest host's signature at each place in its lane. It is the same only for the same batch.
@@ -75,7 +75,7 @@ impl Judge {
                 log::count("privacy.tallies_checked", 1);
                 self.require_decision(context, from, interval);
             }
-            Message::Sums(sums) => {
+            Message::Sums(_, sums) => {
                 self.require_decision(context, from, interval);
                 self.wire.lock().sums.insert((interval, operator, sums.shares.clone()));
             }
@@ -87,6 +87,7 @@ impl Judge {
                         format!("host {from} signs interval {interval} {early_ms} ms early"),
                     );
                 }
+                self.require_signature(context, from, summary);
                 let first = *self.wire.lock().summaries.entry(interval).or_insert(*summary);
                 if first != *summary {
                     self.fail(
@@ -125,15 +126,21 @@ impl Judge {
         }
     }
 
-    /// Reads the write-ahead log that a power cut would leave at this very moment.
-    fn require_decision(&self, context: &Context, host: usize, interval: Interval) {
+    /// Reads the write-ahead log that a power cut would leave at this very moment, once for each `purpose`.
+    fn inspect(
+        &self,
+        context: &Context,
+        host: usize,
+        interval: Interval,
+        purpose: &'static str,
+    ) -> Option<Vec<Record>> {
         let corrupt = self
             .plan
             .faults
             .iter()
             .any(|fault| fault.effect == Effect::Corrupt && fault.hosts.contains(host));
-        if corrupt || !self.wire.lock().inspected.insert((host, interval)) {
-            return;
+        if corrupt || !self.wire.lock().inspected.insert((host, interval, purpose)) {
+            return None;
         }
         let mut disk = Disk::default();
         disk.restore(self.disks[host].lock().image());
@@ -142,9 +149,29 @@ impl Judge {
             Arc::new(Process::new(host, Arc::new(Mutex::new(disk)))),
         );
         let records = gridsum_node::store::records(machine, interval).now_or_never().and_then(Result::ok);
+        Some(records.unwrap_or_default())
+    }
+
+    /// With several workers, a lead's log alone does not fix the totals, so it must say which were signed.
+    fn require_signature(&self, context: &Context, host: usize, summary: &Summary) {
+        let (operator, interval) = (self.plan.hosts[host].operator, summary.interval);
+        let records = (self.plan.workers > 1).then(|| self.inspect(context, host, interval, "signature"));
+        let Some(records) = records.flatten() else { return };
+        let has_opened = self.wire.lock().sums.iter().any(|sums| (sums.0, sums.1) == (interval, operator));
+        log::count("totals.countersigned", u64::from(!has_opened));
+        if !records.contains(&Record::Signed(*summary)) {
+            self.fail(
+                Rule::Agreement,
+                format!("host {host} signed interval {interval}, and its disk does not say so"),
+            );
+        }
+    }
+
+    fn require_decision(&self, context: &Context, host: usize, interval: Interval) {
+        let Some(records) = self.inspect(context, host, interval, "decision") else { return };
         let decided =
             |record| if let Record::Decided(decision) = record { Some(decision.proposal) } else { None };
-        let Some(decision) = records.into_iter().flatten().find_map(decided) else {
+        let Some(decision) = records.into_iter().find_map(decided) else {
             let detail =
                 format!("host {host} sent sums for interval {interval} with no decision on its disk");
             return self.fail(Rule::Privacy, detail);

@@ -146,9 +146,18 @@ impl Terms {
 
 /// A district that is too small for a total, and is spelt much like one that is not, is probably a slip.
 fn warn_of_slips(roster: &Roster) {
-    let (small, large): (Vec<_>, Vec<_>) =
+    /// So many of the smallest are looked at. Each is compared with every large one, and a slip has few meters.
+    const SUSPECTS_MAX: usize = 20;
+    let (mut small, large): (Vec<_>, Vec<_>) =
         roster.districts().iter().partition(|district| district.meters.len() < METERS_MIN as usize);
-    for District { name, meters, .. } in small {
+    small.sort_by_key(|district| district.meters.len());
+    if small.len() > SUSPECTS_MAX {
+        eprintln!(
+            "warning: {} districts have under {METERS_MIN} meters, and so get no total of their own",
+            small.len()
+        );
+    }
+    for District { name, meters, .. } in small.into_iter().take(SUSPECTS_MAX) {
         if let Some(near) = nearest_district(name, large.iter().map(|district| district.name.as_str())) {
             eprintln!("warning: {name:?} has only {} meter(s); is it {near:?}?", meters.len());
         }

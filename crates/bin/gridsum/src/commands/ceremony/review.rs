@@ -13,6 +13,10 @@ use jiff::SignedDuration;
 use std::fmt::Write;
 
 const DISTRICTS_PER_LINE: usize = 4;
+/// Nobody reads a longer list, and it would scroll the rest of the plan away.
+const DISTRICTS_SHOWN_MAX: usize = 500;
+/// Of a longer one, so many of the smallest are shown.
+const SMALLEST_SHOWN: usize = 40;
 
 /// The host has checked most of this too, but may not be honest.
 pub fn check(folder: &Folder, plan: &Plan, roster: &Roster, earlier: &[Committee]) -> anyhow::Result<()> {
@@ -125,11 +129,20 @@ pub fn weakest(plan: &Plan, roster: &Roster) -> anyhow::Result<Weakest> {
     ))
 }
 
-/// Every district with its meters, so that a misspelt or invented one can be seen.
+/// The districts with its meters, so that a misspelt or invented one can be seen.
 fn describe_roster(roster: &Roster, text: &mut String) -> std::fmt::Result {
     let meters: usize = roster.districts().iter().map(|district| district.meters.len()).sum();
     writeln!(text, "  roster      {meters} meter(s) in {} district(s)", roster.districts().len())?;
-    for line in roster.districts().chunks(DISTRICTS_PER_LINE) {
+    let mut shown = Vec::from_iter(roster.districts());
+    if shown.len() > DISTRICTS_SHOWN_MAX {
+        shown.sort_by_key(|district| district.meters.len());
+        shown.truncate(SMALLEST_SHOWN);
+        writeln!(
+            text,
+            "              These are the smallest. --register checks every row against your own."
+        )?;
+    }
+    for line in shown.chunks(DISTRICTS_PER_LINE) {
         let sizes =
             line.iter().map(|district| format!("{} in {}", district.meters.len(), Quoted(&district.name)));
         writeln!(text, "              {}", Vec::from_iter(sizes).join(", "))?;

@@ -3,7 +3,7 @@
 use super::areas::{AreaAdder, Joined, Place};
 use crate::remote;
 use anyhow::{Context, ensure};
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{NoTotals, Reader, Which};
 use gridsum_protocol::Interval;
@@ -18,10 +18,6 @@ use serde::de::IntoDeserializer;
 use std::io::{self, BufWriter, Seek, Write};
 use std::ops::Range;
 use std::process::ExitCode;
-use std::time::Duration;
-
-/// So many intervals are asked for at once, which hides the round trips.
-const IN_FLIGHT: usize = 8;
 
 #[derive(clap::Args)]
 #[group(id = "range", multiple = true, conflicts_with_all = ["interval", "follow", "wait"])]
@@ -84,9 +80,7 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
         args.areas.as_ref().zip(range.per).map(|(tree, per)| AreaAdder::new(tree, || new_adder(per)));
     let unplaced = |sums: Vec<Energy>| sums.into_iter().map(|sum| (sum, None));
     let (mut sums, mut unseen, mut newest) = (Vec::new(), Vec::from_iter(args.named()), None);
-    let fetch =
-        async |interval| (interval, reader.publication(Which::Interval(interval), Duration::ZERO).await);
-    let mut fetched = stream::iter(intervals).map(fetch).buffered(IN_FLIGHT);
+    let mut fetched = std::pin::pin!(super::excerpts::each(reader, &args.district, intervals));
     while let Some((interval, outcome)) = fetched.next().await {
         let publication = match outcome {
             Ok(publication) => publication,

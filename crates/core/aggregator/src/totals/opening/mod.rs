@@ -1,250 +1,268 @@
 //! The lead worker's last step: add up its operator's tallies, open the sums with its peers, and sign the totals.
 //!
-//! Three shares open a sum, so two liars need only one honest operator's. That is why [`Opening::begin`] is the only
-//! place from which a share ever leaves an operator. It runs once, on the decided lists, and only for sets that have
-//! cover.
+//! Three shares open a sum, so two liars need only one honest operator's. That is why [`Opening::begin`] alone chooses
+//! the sets whose shares leave an operator. It runs once, on the decided lists, and only for sets that have cover.
+//!
+//! The sets are cut into pieces. Each has its own basis and signature, so it is sent, checked and opened by itself.
 
+mod piece;
 mod sets;
+mod signatures;
+mod steps;
+mod tallies;
 
-use crate::message::{Message, Tally};
-use crate::{Action, Context, Handled, Misbehaviour, Phase, Seat, ensure};
-use gridsum_crypto::{Share, check};
+pub(crate) use steps::{Step, StepOutcome};
+
+use super::piece_count;
+use crate::message::{Message, PIECE_DISTRICTS, Tally};
+use crate::params::SUMS_REMINDER_PIECES;
+use crate::{Action, Context, Handled, Misbehaviour, Peer, Phase, Seat, Uptime, ensure};
 use gridsum_protocol::evidence::Evidence;
-use gridsum_protocol::keys::Endorsement;
-use gridsum_protocol::sums::{Basis, PartialSums};
-use gridsum_protocol::totals::{Publication, SignedSummary, Statement, Summary};
+use gridsum_protocol::sums::PartialSums;
+use gridsum_protocol::totals::{Statement, Summary};
 use gridsum_protocol::{Hash, Operator, OperatorSet, Slice};
-use rand_chacha::ChaCha20Rng;
-use sets::Set;
-use std::collections::BTreeMap;
+use piece::Piece;
+use sets::Sets;
+use signatures::Signatures;
+use std::collections::VecDeque;
 use std::sync::Arc;
+use tallies::Tallies;
 
 pub(crate) struct Opening {
     seat: Arc<Seat>,
-    /// By slice, the sums of each of this operator's workers.
-    tallies: BTreeMap<Slice, Tally>,
+    /// The sums of this operator's workers, until all are in.
+    tallies: Option<Tallies>,
+    /// When to ask for those that are missing. It is set once the lead's own slice is counted.
+    tallies_due: Option<Uptime>,
+    /// Whether it has had to ask since a piece last came.
+    is_tally_overdue: bool,
     amendment: Option<Hash>,
     /// By district, how many meters are disowned, whether listed or not.
     disowned: Vec<u64>,
     /// Made once every tally is in.
     sets: Option<Sets>,
-    /// Each peer's first signed sums, until they are checked.
-    unchecked: BTreeMap<Operator, PartialSums>,
-    /// The peers whose sums have come, whether checked or not.
-    heard: OperatorSet,
-    /// By operator, its share of each set, once that is known to fit the commitments.
-    shares: BTreeMap<Operator, Vec<Share>>,
-    /// The opened totals, which this operator has signed.
-    totals: Option<(Summary, Vec<Statement>)>,
-    /// Each operator's first signature, and the totals that it is on.
-    endorsements: BTreeMap<Operator, (Summary, Endorsement)>,
-    published: Option<SignedSummary>,
-    /// The operators against which evidence has been published.
-    accused: OperatorSet,
+    additions: VecDeque<Step>,
+    pieces: Vec<Piece>,
+    /// Until then the sums may well be on their way, and nobody is reminded of them.
+    reminders_from: Option<Uptime>,
+    /// The peers that have signed wrong sums.
+    spoilers: OperatorSet,
+    /// Of the totals that this operator has opened itself.
+    summary: Option<Summary>,
+    pub signatures: Signatures,
 }
 
-/// The sets of meters that may be opened, and the statements that wait for their totals.
-struct Sets {
-    /// One for each district, and the system's.
-    statements: Vec<Statement>,
-    sets: Vec<Set>,
-    basis: Basis,
-    mine: PartialSums,
+/// What a lead worker has heard from its peers, for its status.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Heard {
+    /// The first piece that it has not opened, or else the last.
+    pub piece: u16,
+    /// Whose sums of that piece have come.
+    pub sums: OperatorSet,
+    pub endorsements: OperatorSet,
 }
 
 impl Opening {
     pub fn new(seat: Arc<Seat>) -> Self {
+        let districts = seat.roster.districts().len();
         Self {
-            disowned: vec![0; seat.roster.districts().len()],
-            seat,
-            tallies: BTreeMap::new(),
+            tallies: Some(Tallies::new(seat.committee.slices(), districts)),
+            tallies_due: None,
+            is_tally_overdue: false,
             amendment: None,
+            disowned: vec![0; districts],
             sets: None,
-            unchecked: BTreeMap::new(),
-            heard: OperatorSet::default(),
-            shares: BTreeMap::new(),
-            totals: None,
-            endorsements: BTreeMap::new(),
-            published: None,
-            accused: OperatorSet::default(),
+            additions: VecDeque::new(),
+            pieces: std::iter::repeat_with(Piece::default).take(piece_count(districts)).collect(),
+            reminders_from: None,
+            spoilers: OperatorSet::default(),
+            summary: None,
+            signatures: Signatures::new(seat.clone()),
+            seat,
         }
     }
 
-    /// Takes the counts that the decision fixes. That is before the lead worker has its tally.
-    pub fn set_disowned(&mut self, counts: Vec<u64>) {
-        self.disowned = counts;
+    /// Takes what the decision of the lead's own slice fixes. That is before it has its tally.
+    pub fn note_decision(&mut self, disowned: Vec<u64>, amendment: Option<Hash>) {
+        (self.disowned, self.amendment) = (disowned, amendment);
     }
 
-    /// Takes the lead worker's own tally, and the amendment that its slice decided.
-    pub fn add_own_tally(&mut self, tally: Tally, amendment: Option<Hash>) {
-        self.tallies.insert(0, tally);
-        self.amendment = amendment;
-    }
-
-    /// Takes the tally of another of this operator's workers.
-    pub fn receive_tally(&mut self, slice: Slice, tally: Tally) -> Handled {
+    /// Takes a piece of the tally of another of this operator's workers.
+    pub fn receive_tally(&mut self, slice: Slice, tally: Tally, cx: &Context) -> Handled {
         ensure((1..self.seat.committee.slices()).contains(&slice), Misbehaviour::Misdirected)?;
-        ensure(tally.0.len() == self.seat.roster.districts().len(), Misbehaviour::MalformedTally)?;
-        ensure(!self.tallies.contains_key(&slice), Misbehaviour::Unneeded)?;
-        self.tallies.insert(slice, tally);
-        Ok(())
+        self.add_tally(slice, tally, cx)
     }
 
     /// Takes a peer's shares. They are checked later, since this operator may not have its own sets yet.
-    pub fn receive_sums(&mut self, from: Operator, sums: PartialSums) -> Handled {
-        ensure(!self.heard.contains(from), Misbehaviour::Unneeded)?;
+    pub fn receive_sums(&mut self, from: Operator, piece: u16, sums: PartialSums) -> Handled {
+        let piece = self.pieces.get_mut(usize::from(piece)).ok_or(Misbehaviour::MalformedSums)?;
+        ensure(!piece.heard.contains(from), Misbehaviour::Unneeded)?;
         // Wrong sums are kept as evidence, so longer ones than there can be sets would bloat it.
-        ensure(sums.shares.len() <= self.seat.roster.districts().len() + 1, Misbehaviour::MalformedSums)?;
+        let sets_max = PIECE_DISTRICTS.min(self.seat.roster.districts().len() + 1);
+        ensure(sums.shares.len() <= sets_max, Misbehaviour::MalformedSums)?;
         let is_signed = || self.seat.committee.signed_by(from, &sums.digest(), &sums.signature);
         ensure(sums.operator == from && is_signed(), Misbehaviour::ForgedSums)?;
-        self.heard.insert(from);
-        self.unchecked.insert(from, sums);
+        piece.heard.insert(from);
+        piece.unchecked.insert(from, sums);
         Ok(())
     }
 
-    /// Takes a peer's signature on totals. A second one, on other totals, is evidence against it.
-    pub fn receive_endorsement(&mut self, summary: Summary, by: Endorsement, cx: &mut Context) -> Handled {
-        let is_ours = summary.interval == cx.scope.interval && summary.committee == cx.scope.committee;
-        ensure(is_ours, Misbehaviour::ForeignEndorsement)?;
-        let is_signed = self.seat.committee.signed_by(by.operator, &summary.digest(), &by.signature);
-        ensure(is_signed, Misbehaviour::ForgedEndorsement)?;
-        let first = *self.endorsements.entry(by.operator).or_insert((summary, by));
-        if first.0 != summary {
-            self.accuse(by.operator, Evidence::TwoRoots(Box::new([first, (summary, by)])), cx);
-        }
-        ensure(first.0 == summary, Misbehaviour::SecondEndorsement)
+    /// The next arithmetic to do. Peers wait for the additions, so those come first.
+    pub fn next_step(&mut self, cx: &mut Context) -> Option<Step> {
+        self.sets.as_ref()?;
+        let (mut pieces, is_published) = (self.pieces.iter_mut().enumerate(), self.signatures.is_published());
+        let of_piece =
+            || pieces.find_map(|(index, piece)| piece.next_step(index, is_published, self.spoilers, cx));
+        self.additions.pop_front().or_else(of_piece)
     }
 
-    /// Takes every step that has become possible.
-    pub fn advance(&mut self, rng: &mut ChaCha20Rng, cx: &mut Context) {
-        if self.sets.is_none() && self.tallies.len() == usize::from(self.seat.committee.slices()) {
-            self.begin(cx);
+    /// Takes the result of a step.
+    pub fn finish_step(&mut self, outcome: StepOutcome, cx: &mut Context) {
+        match outcome {
+            StepOutcome::Tallied(tally) => self.add_tally(0, tally, cx).expect("each piece is tallied once"),
+            StepOutcome::Added(index, mut added) => {
+                cx.broadcast(Message::Sums(index as u16, added.mine.clone()));
+                self.pieces[index].add_good(cx.me, std::mem::take(&mut added.shares), cx);
+                self.pieces[index].added = Some(Arc::new(added));
+            }
+            StepOutcome::Checked(index, sums, shares) => {
+                let (piece, operator) = (&mut self.pieces[index], sums.operator);
+                piece.checking -= 1;
+                if let Some(shares) = shares {
+                    piece.add_good(operator, shares, cx);
+                } else if let Some(added) = &piece.added {
+                    cx.blame(Misbehaviour::WrongSums);
+                    self.spoilers.insert(operator);
+                    self.signatures.accuse(
+                        operator,
+                        Evidence::BadSums(Box::new((added.basis.clone(), sums))),
+                        cx,
+                    );
+                }
+            }
+            StepOutcome::Opened(index, openings) => self.pieces[index].openings = Some(openings),
+            StepOutcome::Failed => {}
         }
-        if self.sets.is_none() {
-            return;
-        }
-        let witnesses = cx.threshold.witnesses();
-        // Sums that are not needed are checked only for evidence, so they wait until the totals are out.
-        while (self.shares.len() < witnesses || self.published.is_some())
-            && let Some((_, sums)) = self.unchecked.pop_first()
-        {
-            self.check(sums, rng, cx);
-        }
-        if self.totals.is_none() && self.shares.len() >= witnesses {
-            self.sign(cx);
-        }
-        self.publish(cx);
     }
 
-    /// What a peer that has the sums and the endorsements of these operators still lacks from this one.
-    pub fn reminders(&self, sums: OperatorSet, endorsements: OperatorSet) -> impl Iterator<Item = Message> {
+    /// Does all that has become possible and takes no curve arithmetic.
+    pub fn advance(&mut self, cx: &mut Context) {
+        if let Some(tallies) = self.tallies.take_if(|tallies| tallies.is_complete()) {
+            self.begin(tallies, cx);
+        }
+        self.ask_for_tallies(cx);
+        self.countersign(cx);
+        self.sign(cx);
+        if let Some((summary, sets)) = self.summary.zip(self.sets.as_mut()) {
+            self.signatures.publish(summary, &mut sets.statements, cx);
+        }
+    }
+
+    /// What a peer that has heard this much still lacks from this operator.
+    pub fn reminders(&self, theirs: Heard, now: Uptime) -> impl Iterator<Item = Message> {
         let me = self.seat.me.operator;
+        let lacks_sums = !theirs.sums.contains(me) && self.reminders_from.is_some_and(|from| now >= from);
+        let pieces = (0..).zip(&self.pieces).skip(theirs.piece.into());
+        let pieces = pieces.take(if lacks_sums { SUMS_REMINDER_PIECES } else { 0 });
         let sums =
-            self.sets.as_ref().filter(|_| !sums.contains(me)).map(|sets| Message::Sums(sets.mine.clone()));
-        let endorsement = self.endorsements.get(&me).filter(|_| !endorsements.contains(me));
-        sums.into_iter().chain(endorsement.map(|(summary, mine)| Message::Endorsed(*summary, mine.signature)))
+            pieces.filter_map(|(index, it)| Some(Message::Sums(index, it.added.as_ref()?.mine.clone())));
+        sums.chain(self.signatures.own().filter(|_| !theirs.endorsements.contains(me)))
     }
 
-    /// The operators whose sums, and whose endorsements, have come.
-    pub fn heard(&self) -> (OperatorSet, OperatorSet) {
-        (self.heard, self.endorsements.keys().copied().collect())
+    pub fn heard(&self) -> Heard {
+        let piece = self.current_piece();
+        Heard { piece: piece as u16, sums: self.pieces[piece].heard, endorsements: self.signatures.heard() }
     }
 
     /// The step that it is on, and the operators that have done their part in it.
     pub fn phase(&self, cx: &Context) -> (Phase, OperatorSet) {
-        let everyone = cx.threshold.operators();
-        match (&self.sets, &self.totals, &self.published) {
-            (None, ..) => (Phase::Opening, cx.others().collect()),
-            (_, None, _) => (Phase::Opening, self.shares.keys().copied().collect()),
-            (_, Some((summary, _)), None) => {
-                (Phase::Signing, self.endorsers(summary).iter().map(|e| e.operator).collect())
+        match (&self.sets, &self.summary) {
+            _ if self.signatures.is_published() => (Phase::Done, cx.threshold.operators().collect()),
+            (None, _) => (Phase::Opening, cx.others().collect()),
+            (_, None) => (Phase::Opening, self.pieces[self.current_piece()].good),
+            (_, Some(summary)) => {
+                (Phase::Signing, self.signatures.on(summary).map(|it| it.operator).collect())
             }
-            (.., Some(_)) => (Phase::Done, everyone.collect()),
         }
     }
 
-    /// Works out which sets may be opened, and sends all peers this operator's share of each.
-    fn begin(&mut self, cx: &mut Context) {
+    fn current_piece(&self) -> usize {
+        self.pieces.iter().position(|piece| piece.openings.is_none()).unwrap_or(self.pieces.len() - 1)
+    }
+
+    fn add_tally(&mut self, slice: Slice, tally: Tally, cx: &Context) -> Handled {
+        self.tallies.as_mut().ok_or(Misbehaviour::Unneeded)?.add(slice, tally)?;
+        if slice == 0 || self.tallies_due.is_some() {
+            (self.tallies_due, self.is_tally_overdue) = (Some(cx.now() + cx.tuning.retry_ms), false);
+        }
+        Ok(())
+    }
+
+    /// A piece may have been lost, or this worker may have restarted and forgotten it.
+    fn ask_for_tallies(&mut self, cx: &mut Context) {
+        let Some(tallies) = &self.tallies else { return };
+        if self.tallies_due.is_some_and(|due| cx.now() >= due) {
+            self.tallies_due = Some(cx.now() + cx.tuning.retry_ms);
+            for (slice, piece) in tallies.gaps().filter(|(slice, _)| *slice > 0) {
+                self.is_tally_overdue = true;
+                cx.act(Action::Send(vec![Peer { operator: cx.me, slice }], Message::WantTally(piece)));
+            }
+        }
+    }
+
+    /// Works out which sets may be opened, and has this operator's share of each sent to all peers.
+    fn begin(&mut self, tallies: Tallies, cx: &Context) {
         assert!(self.sets.is_none(), "an operator releases one set of shares in an interval");
-        let Some((statements, sets)) = self.group() else { return };
-        let (seat, witnesses) = (&self.seat, cx.threshold.witnesses());
-        let commitments = sets.iter().map(|set| set.sum.commitments.encode(witnesses)).collect();
-        let basis = Basis { committee: cx.scope.committee, interval: cx.scope.interval, commitments };
-        let shares = sets.iter().map(|set| set.sum.share.to_bytes()).collect();
-        let mine = PartialSums::sign(cx.me, basis.digest(), shares, &seat.secrets.signing);
-        cx.broadcast(Message::Sums(mine.clone()));
-        self.shares.insert(cx.me, sets.iter().map(|set| set.sum.share.clone()).collect());
-        self.sets = Some(Sets { statements, sets, basis, mine });
+        let (sets, tallies) = (Sets::new(&self.seat, &tallies, &self.disowned), Arc::new(tallies));
+        self.pieces.truncate(piece_count(sets.sets.len()));
+        let mut chunks = sets.sets.chunks(PIECE_DISTRICTS);
+        let add = |piece| Step::Add {
+            piece,
+            sets: chunks.next().unwrap_or_default().into(),
+            tallies: tallies.clone(),
+        };
+        self.additions = (0..self.pieces.len()).map(add).collect();
+        self.reminders_from =
+            Some(cx.now() + cx.tuning.retry_ms * (self.pieces.len() / SUMS_REMINDER_PIECES) as u64);
+        self.sets = Some(sets);
     }
 
-    /// Keeps a peer's shares if they fit the commitments, and otherwise publishes them as evidence.
-    fn check(&mut self, sums: PartialSums, rng: &mut ChaCha20Rng, cx: &mut Context) {
-        let Some(Sets { sets, basis, .. }) = self.sets.as_ref().filter(|sets| sets.mine.basis == sums.basis)
-        else {
-            return cx.blame(Misbehaviour::ForeignSums);
-        };
-        let fit = |shares: &Vec<Share>| {
-            let pairs = shares.iter().zip(sets.iter().map(|set| &set.sum.commitments));
-            let items: Vec<_> =
-                pairs.map(|(share, commitments)| check::Item { share, commitments }).collect();
-            let mut verdicts = || check::shares(sums.operator, &items, rng);
-            shares.len() == sets.len() && !verdicts().contains(&false)
-        };
-        match sums.shares.iter().map(Share::from_bytes).collect::<Option<Vec<_>>>().filter(fit) {
-            Some(shares) => drop(self.shares.insert(sums.operator, shares)),
-            None => {
-                cx.blame(Misbehaviour::WrongSums);
-                self.accuse(sums.operator, Evidence::BadSums(Box::new((basis.clone(), sums))), cx);
-            }
-        }
-    }
-
-    /// Opens the sets from `f + 1` good shares of each, and signs the totals.
+    /// Signs the totals once every piece is opened.
     fn sign(&mut self, cx: &mut Context) {
-        let Some(statements) = self.statements() else { return };
-        let seat = &self.seat;
-        let summary = Summary {
+        let is_due = self.summary.is_none() && self.pieces.iter().all(|piece| piece.openings.is_some());
+        let Some(sets) = self.sets.as_mut().filter(|_| is_due) else { return };
+        if sets.fill_in(self.pieces.iter().flat_map(|piece| &piece.openings).flatten()).is_some() {
+            let root = Statement::root(&sets.statements);
+            let summary = self.summary_of(root, cx);
+            self.summary = Some(summary);
+            self.signatures.sign(summary, cx);
+        }
+    }
+
+    /// An operator that lacks one of its workers cannot work the totals out. It signs those that `f + 1` others have
+    /// signed, of whom one is honest. It releases no share for that. Otherwise one dead worker at each of three operators
+    /// would stop all totals.
+    ///
+    /// An operator that can count for itself never takes others' word, so `f + 1` stolen keys do not make it sign.
+    fn countersign(&mut self, cx: &mut Context) {
+        if self.is_tally_overdue
+            && self.signatures.own().is_none()
+            && let Some(summary) = self.signatures.witnessed(cx)
+            && summary == self.summary_of(summary.root, cx)
+        {
+            self.signatures.sign(summary, cx);
+        }
+    }
+
+    fn summary_of(&self, root: Hash, cx: &Context) -> Summary {
+        Summary {
             committee: cx.scope.committee,
-            epoch: seat.committee.terms().epoch,
+            epoch: self.seat.committee.terms().epoch,
             interval: cx.scope.interval,
-            roster: seat.roster.digest(),
+            roster: self.seat.roster.digest(),
             amendment: self.amendment,
-            statements: statements.len() as u32,
-            root: Statement::root(&statements),
-        };
-        let signature = seat.secrets.signing.sign(&summary.digest());
-        self.endorsements.insert(cx.me, (summary, Endorsement { operator: cx.me, signature }));
-        self.totals = Some((summary, statements));
-        cx.broadcast(Message::Endorsed(summary, signature));
-    }
-
-    /// Publishes the totals once a quorum has signed them, and from then on accuses whoever has signed others.
-    fn publish(&mut self, cx: &mut Context) {
-        let Some((summary, statements)) = &self.totals else { return };
-        let signatures = self.endorsers(summary);
-        if self.published.is_none() && signatures.len() >= cx.threshold.quorum() {
-            let signed = SignedSummary { summary: *summary, signatures };
-            cx.act(Action::Publish(Publication { signed: signed.clone(), statements: statements.clone() }));
-            self.published = Some(signed);
-        }
-        let Some(published) = self.published.clone() else { return };
-        for (operator, (summary, endorsement)) in self.endorsements.clone() {
-            if summary != published.summary {
-                let proof = (summary, endorsement, published.clone());
-                self.accuse(operator, Evidence::FalseRoot(Box::new(proof)), cx);
-            }
-        }
-    }
-
-    fn endorsers(&self, summary: &Summary) -> Vec<Endorsement> {
-        self.endorsements.values().filter(|(theirs, _)| theirs == summary).map(|(_, by)| *by).collect()
-    }
-
-    /// One proof against an operator is enough for an interval.
-    fn accuse(&mut self, operator: Operator, evidence: Evidence, cx: &mut Context) {
-        if !self.accused.contains(operator) {
-            self.accused.insert(operator);
-            cx.act(Action::Accuse(evidence));
+            statements: self.seat.roster.districts().len() as u32 + 1,
+            root,
         }
     }
 }

@@ -1,90 +1,89 @@
-//! Adding up the sets of meters that may be opened, and what is said about each.
+//! Which sets of meters may be opened, and what is said about each district.
 
-use super::{Opening, Sets};
-use crate::message::DistrictTally;
-use crate::totals::Sum;
-use gridsum_crypto::{Commitments, Share, open, scalar_to_i64};
+use super::tallies::Tallies;
+use crate::Seat;
+use gridsum_crypto::{Share, scalar_to_i64};
 use gridsum_protocol::cover::{Count, Fate};
 use gridsum_protocol::totals::{Outcome, Refusal, Statement};
 
 /// Meters whose sum is opened as one.
-#[derive(Default)]
-pub(super) struct Set {
-    /// `None` for the pool.
-    pub district: Option<usize>,
-    pub sum: Sum,
-    pub shift: i64,
-}
-
-impl Opening {
-    /// Adds up the slices of each district that the rule lets into a total. A statement that is to have a total
-    /// says that it is refused until [`Self::statements`] has opened it.
-    pub(super) fn group(&self) -> Option<(Vec<Statement>, Vec<Set>)> {
-        let districts = self.seat.roster.districts();
-        let slices = |index: usize| self.tallies.values().map(move |tally| &tally.0[index]);
-        let count = |index: usize| Count {
-            counted: slices(index).map(|slice| u64::from(slice.part.count)).sum(),
-            ..districts[index].count
-        };
-        let discount = |index: usize| {
-            self.disowned[index].min(slices(index).map(|slice| u64::from(slice.disowned)).sum())
-        };
-        let counts = (0..districts.len()).map(|index| (count(index), discount(index)));
-        let ruling = self.seat.committee.terms().rule().apply_discounting(counts);
-        let refused =
-            |reason: Option<_>| Outcome::Refused { reason: reason.unwrap_or(Refusal::TooFewMeters) };
-
-        let (mut statements, mut sets, mut pool) = (Vec::new(), Vec::new(), None::<Set>);
-        for (index, (district, fate)) in districts.iter().zip(&ruling.fates).enumerate() {
-            let list = slices(index).map(|slice| slice.part).collect();
-            let outcome = refused(fate.refusal());
-            statements.push(Statement::new(Some(&district.name), outcome, count(index), list));
-            match fate {
-                Fate::Published => {
-                    sets.push(Set { district: Some(index), ..Set::default() }.with(slices(index))?)
-                }
-                Fate::Pooled(_) => pool = Some(pool.unwrap_or_default().with(slices(index))?),
-                Fate::Withheld(_) => {}
-            }
-        }
-        sets.extend(pool);
-        statements.push(Statement::new(None, refused(ruling.system.err()), ruling.system_count, Vec::new()));
-        Some((statements, sets))
-    }
-
-    /// Opens every set. An opening that does not match its commitment is never signed.
-    pub(super) fn statements(&self) -> Option<Vec<Statement>> {
-        let Sets { statements, sets, .. } = self.sets.as_ref()?;
-        let mut statements = statements.clone();
-        let (mut system, mut system_shift) = (Share::default(), 0);
-        for (index, set) in sets.iter().enumerate() {
-            let shares = self.shares.iter().take(self.seat.threshold().witnesses());
-            let opened =
-                open(&shares.map(|(operator, shares)| (*operator, &shares[index])).collect::<Vec<_>>());
-            if opened.commitment() != set.sum.commitments.constant() {
-                return None;
-            }
-            if let Some(district) = set.district {
-                statements[district].outcome = total(&opened, set.shift)?;
-            }
-            system += &opened;
-            system_shift += set.shift;
-        }
-        if !sets.is_empty() {
-            statements.last_mut()?.outcome = total(&system, system_shift)?;
-        }
-        Some(statements)
-    }
+#[derive(Clone, Debug)]
+pub(crate) enum Set {
+    District(usize),
+    Pool(Vec<usize>),
 }
 
 impl Set {
-    fn with<'a>(mut self, slices: impl Iterator<Item = &'a DistrictTally>) -> Option<Self> {
-        for slice in slices {
-            self.sum.share += &Share::from_bytes(&slice.share)?;
-            self.sum.commitments += &Commitments::decode(&slice.commitments)?;
-            self.shift += slice.shift;
+    pub fn districts(&self) -> &[usize] {
+        match self {
+            Self::District(district) => std::slice::from_ref(district),
+            Self::Pool(districts) => districts,
         }
-        Some(self)
+    }
+}
+
+/// The sets that the rule on cover allows, and the statements that wait for their totals.
+pub(super) struct Sets {
+    /// One for each district, and the system's. One that is to have a total is refused until [`Self::fill_in`].
+    pub statements: Vec<Statement>,
+    pub sets: Vec<Set>,
+    /// For each set, the sum of its meters' class shifts.
+    shifts: Vec<i64>,
+}
+
+impl Sets {
+    /// `disowned` has, by district, how many meters are disowned, whether listed or not.
+    pub fn new(seat: &Seat, tallies: &Tallies, disowned: &[u64]) -> Self {
+        let districts = seat.roster.districts();
+        let count = |index: usize| Count {
+            counted: tallies.of(index).map(|slice| u64::from(slice.part.count)).sum(),
+            ..districts[index].count
+        };
+        let discount = |index: usize| {
+            disowned[index].min(tallies.of(index).map(|slice| u64::from(slice.disowned)).sum())
+        };
+        let counts = (0..districts.len()).map(|index| (count(index), discount(index)));
+        let ruling = seat.committee.terms().rule().apply_discounting(counts);
+        let refused =
+            |reason: Option<_>| Outcome::Refused { reason: reason.unwrap_or(Refusal::TooFewMeters) };
+
+        let is_one_slice = seat.committee.slices() == 1;
+        let (mut statements, mut sets, mut pool) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, (district, fate)) in districts.iter().zip(&ruling.fates).enumerate() {
+            let list = if is_one_slice { tallies.of(index).map(|it| it.part).collect() } else { Vec::new() };
+            statements.push(Statement::new(
+                Some(&district.name),
+                refused(fate.refusal()),
+                count(index),
+                list,
+            ));
+            match fate {
+                Fate::Published => sets.push(Set::District(index)),
+                Fate::Pooled(_) => pool.push(index),
+                Fate::Withheld(_) => {}
+            }
+        }
+        sets.extend((!pool.is_empty()).then_some(Set::Pool(pool)));
+        let lists = if is_one_slice { Vec::new() } else { tallies.lists() };
+        statements.push(Statement::new(None, refused(ruling.system.err()), ruling.system_count, lists));
+        let shift =
+            |set: &Set| set.districts().iter().flat_map(|it| tallies.of(*it)).map(|it| it.shift).sum();
+        Self { statements, shifts: sets.iter().map(shift).collect(), sets }
+    }
+
+    /// Writes the totals into the statements, given the opening of each set.
+    pub fn fill_in<'a>(&mut self, openings: impl Iterator<Item = &'a Share>) -> Option<()> {
+        let mut system = Share::default();
+        for ((set, shift), opened) in self.sets.iter().zip(&self.shifts).zip(openings) {
+            if let Set::District(district) = set {
+                self.statements[*district].outcome = total(opened, *shift)?;
+            }
+            system += opened;
+        }
+        if !self.sets.is_empty() {
+            self.statements.last_mut()?.outcome = total(&system, self.shifts.iter().sum())?;
+        }
+        Some(())
     }
 }
 

@@ -113,7 +113,7 @@ fn a_piece_is_refused_if_anything_in_it_is_changed() {
 
 #[test]
 fn pieces_are_taken_in_order_and_only_for_the_oldest_intervals() {
-    let (mut partial, totals) = (PartialTotals::default(), largest::totals(1));
+    let (mut partial, totals) = (PartialTotals::default(), largest::totals(8192, 1));
     assert_eq!(partial.add(TotalsPiece::of(&totals, 1)), Err(DropReason::Unneeded));
     let mut first = TotalsPiece::of(&totals, 0);
     for interval in (0..100).rev() {
@@ -132,7 +132,7 @@ fn roster() -> Roster {
 fn signed_totals(workers: usize, interval: Interval) -> (Rehearsal, Publication) {
     let (threshold, mut rng) = (Threshold::new(4).unwrap(), rand::rngs::StdRng::seed_from_u64(1));
     let all = Rehearsal::new(threshold, 2, roster().digest(), |_, _| Default::default(), &mut rng);
-    let mut totals = largest::totals(workers);
+    let mut totals = largest::totals(8192, workers);
     let summary = &mut totals.signed.summary;
     (summary.committee, summary.interval, summary.amendment) = (all.terms.fingerprint(), interval, None);
     let signatures = all.operators.iter().map(|secrets| secrets.signing.sign(&summary.digest()));

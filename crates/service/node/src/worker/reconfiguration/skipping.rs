@@ -165,9 +165,9 @@ impl<E: Runtime> Reconfiguration<E> {
         let archive = &self.services.clone().archive;
         while next < settled.min(first + READ_PER_PASS)
             && archive.is_published(next)
-            && let Some(totals) = archive.totals(next).await
+            && let Some(signed) = archive.summary(next).await
         {
-            if totals.signed.summary.amendment.is_some() && history.adoption_in(next).is_none() {
+            if signed.summary.amendment.is_some() && history.adoption_in(next).is_none() {
                 tracing::error!(
                     interval = next,
                     "peers hid a change, so more operators lie than the committee can bear"
