@@ -57,6 +57,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Who checks each proof](who-checks-proofs.md), and why nodes checked twice as many as they had to.
 - [Junk at the cutoff](junk-at-the-cutoff.md): what a hacked tenth costs, and its best answer to the cure.
 - [Proofs on shares](proofs-on-shares.md): Prio3, tried and not taken, and the first design of a cheaper proof.
+- [A receipt that fits a short report](short-receipt.md): joined signatures, short tickets, and one door for arrivals.
 - [A report of half the bytes](short-report.md): six options, the attacks on the chosen one, and what it gains.
 - [The round's thread](the-round-thread.md), and the work after the decision.
 - [Five million meters on a machine](five-million.md): fewer wake-ups, a backlog that fed itself, and a meter that spun.
