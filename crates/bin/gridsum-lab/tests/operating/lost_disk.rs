@@ -21,6 +21,7 @@ fn a_wiped_node_does_not_help_a_liar_to_open_an_interval_twice() {
     until("node 2 has it on disk", || totals.exists().then_some(()));
     site.nodes[2].kill();
     [0, 3].into_iter().for_each(|node| wipe(&mut site, node));
+    [0, 3].into_iter().for_each(|node| site.empty_shelf(node));
     // Without its record, an honest node would now wait for node 2. A liar does not.
     site.nodes[3].folder.forget(&site.committee, 0).unwrap();
     [0, 1, 3].into_iter().for_each(|node| site.nodes[node].start());
@@ -56,6 +57,7 @@ fn a_node_on_an_old_disk_sits_out_until_its_operator_accepts_the_risk() {
 
     // The others are kept away, so that node 0 cannot simply fetch the totals.
     [0, 2, 3].into_iter().for_each(|node| site.nodes[node].kill());
+    site.empty_shelf(0);
     fs::remove_dir_all(&data).unwrap();
     fs::rename(&copy, &data).unwrap();
     site.nodes[0].start();

@@ -155,6 +155,13 @@ impl Site {
         self.get(&Access::default(), &format!("http://{}{path}", self.nodes[node].admin.address()))
     }
 
+    /// Takes the copies from the anchor of a node that is down, so that only peers can give it its totals back.
+    pub fn empty_shelf(&self, node: usize) {
+        let anchor = self.nodes[node].folder.config().with_extension("anchor").join("data");
+        assert!(anchor.exists(), "its anchor is elsewhere");
+        let _ = std::fs::remove_dir_all(anchor.join("shelf"));
+    }
+
     pub fn get(&self, access: &Access, url: &str) -> Option<(u16, String)> {
         let (status, body) = self.get_or_cut_off(access, url)?;
         Some((status, body?))
