@@ -31,6 +31,8 @@ In `tests/api/wanted.rs` of the register's crate, visits fall at random in eight
 
 That model has punctual vans. `examples/daily-work/roster.sh` shows one swap on real nodes and meters.
 
+A dry run takes 0.04 s for 60 meters. For two million it takes 7.7 s, with the roster's download from four real nodes on the same four cores. `--follow` fetches and parses them once.
+
 ## The register
 
 A register had one line for a meter. To confirm tomorrow's key it had to disown today's, and a fleet with swaps every day would have paged its operators for ever.

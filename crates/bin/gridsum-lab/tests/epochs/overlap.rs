@@ -25,7 +25,12 @@ fn former_keys_and_classes_count_in_exact_totals_that_pass_the_audit_until_the_o
     it.run(0, "audit --bundle overlap.bundle");
 
     eventually("the end of the overlap", || it.history().len() == 2);
-    let end = it.history()[1]["holds_from"].as_u64().unwrap().max(it.next_interval());
+    let end = it.history()[1]["holds_from"].as_u64().unwrap();
+    assert!(
+        end >= from + committee.terms().notice_intervals,
+        "the overlap of {from} to {end} is under a notice"
+    );
+    let end = end.max(it.next_interval());
     let deliveries = it.deliver(&committee, reports(&committee, end, own_keys(2..=3)));
     let refusals = deliveries.iter().map(|it| it.notices.certain_refusal(committee.threshold()));
     assert_eq!(Vec::from_iter(refusals), [Some(Notice::BadTicket), Some(Notice::WrongClass)]);
