@@ -112,6 +112,7 @@ fn everything_served(running: &Running) -> Vec<Vec<u8>> {
             let path = (route.replace("{interval}", "0").replace("{digest}", &roster))
                 .replace("{meter}", &VICTIM.to_string())
                 .replace("/publications", "/publications?first=0&last=0")
+                .replace("/excerpts", "/excerpts?district=Centre,%20old%20town&first=0&last=0")
                 .replace("/list", "/list?district=Centre,%20old%20town&page=0");
             let path =
                 if path.starts_with("/v1/energy") { path + "?tz=UTC&per=hour&allow_gaps=true" } else { path };
