@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`cargo build --release && ./compare.py`: runs each piece of work on three sets of secrets.
+"""`cargo build --release && ./compare.py [WORK...]`: runs each piece of work on three sets of secrets.
 
 It counts the instructions that ran at other moments, and those that touched memory through a register whose value
 differed. Both should be 0, except for `control`. `--features gridsum-curve/no-avx512` gives the next engine.
@@ -7,6 +7,7 @@ differed. Both should be 0, except for `control`. `--features gridsum-curve/no-a
 
 import re
 import subprocess
+import sys
 
 PROGRAM = "target/release/secret-steps"
 REGISTERS = "r8 r9 r10 r11 r12 r13 r14 r15 rdi rsi rbp rbx rdx rax rcx rsp".split()
@@ -29,7 +30,7 @@ def disassemble(addresses):
     return {address: found[address] for address in addresses}
 
 
-for work in ["control", "share", "sign", "deal", "pads", "prove"]:
+for work in sys.argv[1:] or ["control", "check", "share", "sign", "meter-pads", "pads", "household", "industry"]:
     (engine, first), *others = [trace(work, reading) for reading in ["00000", "65535", "21930"]]
     code, order, memory = disassemble(first), set(), set()
     for _, other in others:

@@ -1,90 +1,78 @@
-//! Our prover and batch verifier against `tari_bulletproofs_plus`, on real proofs that the fuzzer alters.
+//! A hacked meter deals any witnesses, and alters its report before and after the last step of its proof.
+//!
+//! Whatever comes of that must fit every operator or at most `f`. If it fits all, the shares open to a value in range.
 
 #![no_main]
 
-#[path = "../../crates/core/crypto/tests/api/oracle.rs"]
-mod oracle;
-
 use arbitrary::Arbitrary;
-use gridsum_crypto::check::{self, Item, Outlook};
-use gridsum_crypto::range::{Statement, Width};
-use gridsum_crypto::{Commitments, Hash, Operator, Point, Scalar, Share, commit};
+use gridsum_crypto::dealing::{
+    Dealing, Draft, HEADER_BYTES, MeterKeys, Part, Prover, Submission, Verifier, Width, Witness,
+};
+use gridsum_crypto::pad::Pad;
+use gridsum_crypto::{Hash, Operator, Point, Threshold, open, scalar_to_i64};
 use rand_core::SeedableRng;
+
+const PARTS: [Part; 6] = [Part::Nonce, Part::Commitments, Part::Norms, Part::Offsets, Part::Tag, Part::Claims];
 
 #[derive(Arbitrary, Debug)]
 struct Input {
+    size: u8,
     wide: bool,
-    value: u32,
-    blinding: u128,
     seed: u8,
-    /// One batch item for each: a copy of the proof, with these changes.
-    copies: Vec<Vec<Change>>,
+    digits: [u16; 2],
+    /// What is added to each number of the digits' witnesses.
+    shifts: Option<[[i32; 4]; 2]>,
+    before: Vec<Change>,
+    after: Vec<Change>,
 }
 
 #[derive(Arbitrary, Debug)]
-enum Change {
-    Flip { byte: u16, bits: u8 },
-    Resize(u16),
-    Overwrite { word: u8, with: [u8; 32] },
-    Copy { word: u8, from: u8 },
-    AddToScalar { word: u8, amount: i8 },
-    AddToPoint { word: u8, value: i8, blinding: i8 },
-    Context,
-    Width,
+struct Change {
+    part: u8,
+    byte: u8,
+    bits: u8,
 }
 
-libfuzzer_sys::fuzz_target!(|input: Input| {
-    let width = if input.wide { Width::Bits32 } else { Width::Bits16 };
-    let (value, seed) = (u64::from(input.value), [input.seed; 32]);
-    // A polynomial of degree 0, so that the opening is also every operator's share.
-    let share = Share { value: value.into(), blinding: input.blinding.into() };
-    let statement = Statement { width, context: Hash(seed), commitment: share.commitment().into() };
-    let proof = statement.prove(value, &share.blinding, &seed);
-    assert_eq!(proof, oracle::prove(&statement, value, &share.blinding, &seed));
-    let Some(proof) = proof else { return };
-
-    let copy = |changes: &Vec<Change>| {
-        let mut claim = (statement, proof.clone());
-        changes.iter().for_each(|change| _ = change.apply(&mut claim.0, &mut claim.1));
-        claim
-    };
-    let claims: Vec<_> = input.copies.iter().take(8).map(copy).collect();
-    let expected: Vec<_> = claims.iter().map(|(statement, proof)| oracle::verify(statement, proof)).collect();
-    assert!(claims.iter().map(|(statement, proof)| statement.verify(proof)).eq(expected.iter().copied()));
-
-    let commitments = Commitments::decode(&[statement.commitment]).unwrap();
-    let item = Item { share: &share, commitments: &commitments, proof: None };
-    let items: Vec<_> = claims.iter().map(|(s, proof)| Item { proof: Some((*s, proof)), ..item }).collect();
-    assert_eq!(
-        check::dealings(Operator(1), &items, Outlook::Clean, &mut rand_chacha::ChaCha20Rng::from_seed(seed)),
-        expected
-    );
-});
-
 impl Change {
-    /// Does nothing if the change does not apply to what is there.
-    fn apply(&self, statement: &mut Statement, proof: &mut Vec<u8>) -> Option<()> {
-        let number = |small: i8| gridsum_crypto::scalar_from_i64(small.into());
-        match *self {
-            Self::Flip { byte, bits } => *proof.get_mut(usize::from(byte % 513))? ^= bits,
-            Self::Resize(length) => proof.resize(usize::from(length % 700), 0),
-            Self::Overwrite { word, with } => *word_of(proof, word)? = with,
-            Self::Copy { word, from } => *word_of(proof, word)? = *word_of(proof, from)?,
-            Self::AddToScalar { word, amount } => {
-                let word = word_of(proof, word)?;
-                *word = (Scalar::from_bytes_mod_order(*word) + number(amount)).to_bytes();
-            }
-            Self::AddToPoint { word, value, blinding } => {
-                let word = word_of(proof, word)?;
-                *word = Point::from(Point(*word).decode()? + commit(&number(value), &number(blinding))).0;
-            }
-            Self::Context => statement.context.0[0] ^= 1,
-            Self::Width => statement.width = [Width::Bits32, Width::Bits16][statement.width as usize],
-        }
-        Some(())
+    fn apply(&self, draft: &mut Draft<'_>) {
+        let bytes = draft.part_mut(PARTS[usize::from(self.part) % PARTS.len()]);
+        bytes[usize::from(self.byte) % bytes.len()] ^= self.bits;
     }
 }
 
-fn word_of(proof: &mut [u8], word: u8) -> Option<&mut [u8; 32]> {
-    proof.get_mut(1..)?.as_chunks_mut().0.get_mut(usize::from(word % 16))
-}
+libfuzzer_sys::fuzz_target!(|input: Input| {
+    let threshold = Threshold::new([4, 7, 10][usize::from(input.size % 3)]).unwrap();
+    let (width, seed) = (if input.wide { Width::Bits32 } else { Width::Bits16 }, [input.seed; 32]);
+    let (keyset, keys) = (Hash(seed), MeterKeys { signing: Point(seed), exchange: Point(seed) });
+    let pads = Vec::from_iter(threshold.coalitions().zip(0..).map(|(_, number)| Pad([number; 16])));
+
+    let digits = &input.digits[..width.digits()];
+    let mut witnesses = Vec::from_iter(digits.iter().map(|&digit| Witness::find(digit)));
+    for (witness, shifts) in witnesses.iter_mut().zip(input.shifts.unwrap_or_default()) {
+        witness.0.iter_mut().zip(shifts).for_each(|(number, shift)| *number += i64::from(shift));
+    }
+    let prover = Prover { threshold, keyset: &keyset, keys: &keys, seed: &seed, pads: &pads };
+    let mut draft = prover.begin(&[0; HEADER_BYTES], width, &[input.seed; 16]);
+    input.before.iter().for_each(|change| change.apply(&mut draft));
+    draft.finish(&witnesses);
+    input.after.iter().for_each(|change| change.apply(&mut draft));
+    let bytes = draft.sign(|_| [0; 64]);
+
+    let share = |operator: Operator| {
+        let held = threshold.coalitions().zip(&pads).filter(|(coalition, _)| !coalition.contains(operator));
+        let pads = &Vec::from_iter(held.map(|(_, pad)| Pad(pad.0)));
+        let submission = Submission { dealing: Dealing::parse(&bytes[..], width)?, keys, pads };
+        let rng = &mut rand_chacha::ChaCha20Rng::from_seed(seed);
+        let (share, _) = Verifier::new(threshold, keyset, operator).check_all(&[submission], rng).pop()??;
+        Some((operator, share))
+    };
+    let shares = Vec::from_iter(threshold.operators().filter_map(share));
+    let is_honest = input.shifts.is_none() && input.before.is_empty() && input.after.is_empty();
+    if is_honest || shares.len() > threshold.faults() {
+        assert_eq!(shares.len(), threshold.size());
+        let opened = open(&Vec::from_iter(shares.iter().map(|(operator, share)| (*operator, share))));
+        let value = scalar_to_i64(&opened.value).unwrap();
+        assert!((0..1 << width.bits()).contains(&value));
+        assert!(!is_honest || value == digits.iter().rev().fold(0, |high, &low| high << 16 | i64::from(low)));
+    }
+});

@@ -3,11 +3,12 @@
 //! The trap flag stops it after each instruction. For each address this prints how often it ran, a hash of
 //! when, and a hash of the values that each general register had there.
 
-use gridsum_crypto::pad::{ExchangeSecret, Pad, operator_pads};
-use gridsum_crypto::range::{Statement, Width};
+use gridsum_crypto::dealing::{Dealing, HEADER_BYTES, MeterKeys, Prover, Submission, Verifier, Width};
+use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, Pad, operator_pads};
 use gridsum_crypto::schnorr::SigningKey;
-use gridsum_crypto::{Engine, Hash, Operator, OperatorSet, Scalar, ShareKey, Threshold, commit, deal, hash};
+use gridsum_crypto::{Engine, Hash, Operator, OperatorSet, Threshold, hash};
 use gridsum_curve::Factor;
+use rand_core::SeedableRng;
 use std::hint::black_box;
 
 const ROWS: usize = 1 << 19;
@@ -20,23 +21,33 @@ fn main() {
     let (work, value) = (arguments.next().unwrap(), arguments.next().unwrap().parse::<u64>().unwrap());
     let seed = hash("secret", &[&value.to_le_bytes()]).0;
     let (threshold, context) = (Threshold::new(7).unwrap(), Hash::default());
-    let (blinding, factor) = (Scalar::from_bytes_mod_order(seed), Factor::reduce(&seed));
-    let commitment = commit(&value.into(), &blinding).into();
+    let factor = Factor::reduce(&seed);
     let pads: Vec<_> = (0..21).map(|i| Pad(std::array::from_fn(|j| seed[j] ^ i))).collect();
     let secrets: Vec<_> =
         (0..15).map(|i| (OperatorSet(3), ExchangeSecret::from_seed(&seed.map(|b| b ^ i)))).collect();
     let meter = ExchangeSecret::from_seed(&[0; 32]).public();
     let element = Engine::fastest().decode(&[meter.0])[0].unwrap();
 
+    let (keys, header) = (MeterKeys { signing: meter, exchange: meter }, [0; HEADER_BYTES]);
+    let prover = Prover { threshold, keyset: &context, keys: &keys, seed: &seed, pads: &pads };
+    let coalition_keys = CoalitionKeys::new(threshold.coalitions().take(2).map(|set| (set, meter))).unwrap();
+
+    // An operator may branch on a report, which is public. So this one is the same in each run, and only the pads differ.
+    let fixed: Vec<_> = (0..21).map(|i| Pad([i; 16])).collect();
+    let draft = Prover { seed: &[0; 32], pads: &fixed, ..prover }.deal(&header, Width::Bits16, 7).unwrap();
+    let report = draft.sign(|_| [0; 64]);
+    let dealing = Dealing::parse(&report[..], Width::Bits16).unwrap();
+    let (verifier, batch) =
+        (Verifier::new(threshold, context, Operator(1)), [Submission { dealing, keys, pads: &pads[..15] }; 16]);
+
     let run = || match work.as_str() {
-        "deal" => drop(black_box(deal(threshold, &pads, 0, &[0; 16], value.into()))),
-        "prove" => drop(black_box(
-            Statement { width: Width::Bits16, context, commitment }.prove(value, &blinding, &seed),
-        )),
+        "household" => drop(black_box(prover.deal(&header, Width::Bits16, value as u32))),
+        "industry" => drop(black_box(prover.deal(&header, Width::Bits32, (value * 65_537) as u32))),
         "sign" => drop(black_box(SigningKey::from_seed(&seed).sign(&context, &context))),
-        "share" => {
-            drop(black_box(ShareKey::new(threshold, Operator(1)).share(&pads[..15], 0, &[0; 16], Scalar::ONE)))
-        }
+        "meter-pads" => drop(black_box(coalition_keys.pads(&context, 1, &secrets[0].1))),
+        // The proof fails in each run, by another amount.
+        "check" => drop(black_box(verifier.check_all(&batch, &mut rand_chacha::ChaCha20Rng::from_seed([0; 32])))),
+        "share" => drop(black_box(verifier.extract_all(&batch))),
         "pads" => drop(black_box(operator_pads(&context, 1, &meter, &secrets))),
         // This one is known to leak, and shows that a leak is seen.
         _ => drop(black_box(Engine::fastest().public_sum([(factor, &element)]))),

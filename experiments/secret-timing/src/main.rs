@@ -4,26 +4,33 @@
 //! `docs/verifier.md` lists the reports to expect. Valgrind has no AVX-512, so this covers the AVX2
 //! engine, or with `--features gridsum-curve/no-avx2` the portable one.
 
+use gridsum_crypto::dealing::{Dealing, HEADER_BYTES, MeterKeys, Prover, Submission, Verifier, Width};
 use gridsum_crypto::pad::{ExchangeSecret, Pad, operator_pads};
-use gridsum_crypto::range::{Statement, Width};
 use gridsum_crypto::schnorr::SigningKey;
-use gridsum_crypto::{Engine, Hash, Operator, OperatorSet, Scalar, ShareKey, Threshold, commit, deal};
+use gridsum_crypto::{Engine, Hash, Operator, OperatorSet, Threshold};
+use rand_core::SeedableRng;
 use std::hint::black_box;
 
 fn main() {
     println!("engine: {}", Engine::fastest().name());
-    let threshold = Threshold::new(7).unwrap();
-    let (value, blinding, context) = (1234, Scalar::from(99u8).invert(), Hash::default());
-    let statement =
-        Statement { width: Width::Bits16, context, commitment: commit(&value.into(), &blinding).into() };
-    let pads: Vec<_> = (0..21).map(|i| secret(Pad([i; 16]))).collect();
+    let (threshold, context, header) = (Threshold::new(7).unwrap(), Hash::default(), [0; HEADER_BYTES]);
+    let meter = ExchangeSecret::from_seed(&[0; 32]).public();
+    let (keys, pads) = (MeterKeys { signing: meter, exchange: meter }, Vec::from_iter((0..21).map(|i| Pad([i; 16]))));
+    let prover = Prover { threshold, keyset: &context, keys: &keys, seed: &[1; 32], pads: &pads };
+    let report = prover.deal(&header, Width::Bits16, 1234).unwrap().sign(|_| [0; 64]);
 
-    black_box(deal(threshold, &pads, 0, &[0; 16], secret(value).into()));
-    black_box(statement.prove(secret(value), &secret(blinding), &secret([1; 32])));
+    let (seed, pads) = (&secret([1; 32]), &Vec::from_iter(pads.iter().map(|pad| secret(Pad(pad.0)))));
+    black_box(Prover { seed, pads, ..prover }.deal(&header, Width::Bits16, secret(1234u16).into()));
+    black_box(Prover { seed, pads, ..prover }.deal(&header, Width::Bits32, secret(1234)));
     black_box(SigningKey::from_seed(&secret([2; 32])).sign(&context, &context));
-    black_box(ShareKey::new(threshold, Operator(1)).share(&pads[..15], 0, &[0; 16], Scalar::ONE));
+
+    let held = threshold.coalitions().zip(pads).filter(|(coalition, _)| !coalition.contains(Operator(1)));
+    let pads = &Vec::from_iter(held.map(|(_, pad)| Pad(pad.0)));
+    let batch = [Submission { dealing: Dealing::parse(&report[..], Width::Bits16).unwrap(), keys, pads }; 16];
+    let rng = &mut rand_chacha::ChaCha20Rng::from_seed([0; 32]);
+    black_box(Verifier::new(threshold, context, Operator(1)).check_all(&batch, rng));
     let secrets = [(OperatorSet(3), ExchangeSecret::from_seed(&secret([3; 32])))];
-    black_box(operator_pads(&context, 1, &statement.commitment, &secrets));
+    black_box(operator_pads(&context, 1, &meter, &secrets));
 }
 
 /// Makes valgrind's client request `MAKE_MEM_UNDEFINED`.
