@@ -15,7 +15,7 @@ LAYOUT = __flash=0 __flash_size=256K __stack=0x20000000+$(STACK_BYTES) \
 CFLAGS = -std=c11 -g -Wall -Wextra -Werror -Isrc -I../crates/edge/meter-c/include -isystem $(LITTLEFS) \
          -DLFS_NO_MALLOC -DLFS_NO_ASSERT -DLFS_NO_DEBUG -DLFS_NO_WARN -DLFS_NO_ERROR -Wno-unused-function \
          -Wno-unused-variable -Wno-unused-parameter -Wno-unused-but-set-variable -Wno-maybe-uninitialized
-FILE_SYSTEM = src/storage.c $(LITTLEFS)/lfs.c $(LITTLEFS)/lfs_util.c
+FILE_SYSTEM = src/storage.c $(LITTLEFS)/lfs.c
 HEADERS = $(wildcard src/*.h) ../crates/edge/meter-c/include/gridsum.h Makefile
 
 $(OUT)/$(IMAGE).elf: src/main.c src/board.c $(FILE_SYSTEM) $(LIBRARY) $(HEADERS)
@@ -25,3 +25,8 @@ $(OUT)/$(IMAGE).elf: src/main.c src/board.c $(FILE_SYSTEM) $(LIBRARY) $(HEADERS)
 
 $(OUT)/wear: tests/wear.c $(FILE_SYSTEM) $(HEADERS)
 	$(CC) -O2 $(CFLAGS) -DBILLING=1 $(filter %.c,$^) -o $@
+
+# QEMU 9 raised the oldest version of plugins that it takes. The calls that this one makes are the same.
+$(OUT)/trace.so: tests/trace.c Makefile
+	$(CC) -O2 $(CFLAGS) -shared -fPIC $< -o $@ \
+	    -DPLUGIN_VERSION=$(if $(shell qemu-system-arm --version | grep 'version [0-8]\.'),1,2)

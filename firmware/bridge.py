@@ -21,8 +21,8 @@ from pathlib import Path
 
 BLOCK_BYTES, BLOCKS, PROFILE_BLOCKS = 4096, 64, 96
 BLANK = b"\xff" * BLOCK_BYTES * BLOCKS
-# The board's external memory is a file: the factory's settings, and then the flash.
-MEMORY_BYTES, FLASH_AT = 16 << 20, 0x10000
+# The board's external memory is a file: the factory's settings, the flash, and the mailbox for requests.
+MEMORY_BYTES, FLASH_AT, MAILBOX_AT = 16 << 20, 0x10000, 0xF00000
 CALLS = ("init", "format", "open", "sample", "transmit", "datagram")
 EVENTS = ("saved", "late", "conflict", "invalid", "undelivered", "handover")
 # No call takes a tenth of this, even on a busy machine.
@@ -68,7 +68,7 @@ class Board:
     `send(address, datagram)` and `receive(until_ms)`.
     """
 
-    def __init__(self, image, memory_file, factory, world):
+    def __init__(self, image, memory_file, factory, world, qemu_options=None):
         self.world, self.calls, self.events = world, [], []
         # It holds the meter's secret.
         with open(os.open(memory_file, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
@@ -93,7 +93,7 @@ class Board:
                 "-icount": "shift=7,sleep=off",
                 "-display": "none",
                 "-kernel": str(image),
-            }
+            } | (qemu_options or {})
             command = ["qemu-system-arm", "-nodefaults", "-no-reboot", *(w for pair in options.items() for w in pair)]
             self._qemu = subprocess.Popen(command, pass_fds=[theirs.fileno()], stderr=subprocess.PIPE, text=True)
 
@@ -107,12 +107,14 @@ class Board:
 
     def run_until(self, is_done):
         """Serves the firmware's requests."""
+        mailbox = memoryview(self._memory)[MAILBOX_AT:]
         while not is_done():
-            head = self._line.read(3)
-            if len(head) < 3:
+            if not self._line.read(1):
                 raise Reset(f"after {self.calls[-3:]}; {self._qemu.stderr.read()}")
-            reply = self._serve(chr(head[0]), self._line.read(int.from_bytes(head[1:], "little"))) or b""
-            self._line.write(struct.pack("<H", len(reply)) + reply)
+            kind, length = struct.unpack_from("<BH", mailbox)
+            reply = self._serve(chr(kind), bytes(mailbox[3 : 3 + length])) or b""
+            mailbox[: 2 + len(reply)] = struct.pack("<H", len(reply)) + reply
+            self._line.write(b"\0")
             self._line.flush()
 
     def write_flash(self, address, contents):

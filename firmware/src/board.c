@@ -20,6 +20,7 @@ typedef volatile struct {
 // The emulator maps a file here.
 #define FACTORY 0x21000000
 #define FLASH 0x21010000
+#define MAILBOX ((volatile uint8_t *)0x21f00000)
 // The stack is at the bottom of RAM, so that an overflow faults and spoils nothing.
 #define STACK_BOTTOM ((volatile uint32_t *)0x20000000)
 #define STACK_PAINT 0x5741434bu
@@ -43,29 +44,38 @@ static void count_pause(void) {
     instructions += ((uint64_t)ticks * 40 + 64) / 128;
 }
 
+// A request, and then its reply, is in the mailbox. The emulator changes threads for each byte on the serial line, so
+// that only says when one is there.
+static volatile uint8_t *cursor;
+
 static void put(const void *bytes, size_t length) {
-    for (const uint8_t *byte = bytes; length > 0; length--) {
-        while (UART->state & UART_TX) {}
-        UART->data = *byte++;
-    }
+    for (const uint8_t *byte = bytes; length > 0; length--) *cursor++ = *byte++;
 }
 
-static uint8_t get(void) {
+static uint8_t get(void) { return *cursor++; }
+
+// `tests/trace.c` knows it by its name.
+static __attribute__((noinline)) void await_reply(void) {
+    while (UART->state & UART_TX) {}
+    UART->data = 0;
     while (!(UART->state & UART_RX)) {
         __asm__ volatile("wfi");
         UART->interrupts = UART_RX;
         NVIC_UNPEND = UART_RX_IRQ;
     }
-    return UART->data;
+    (void)UART->data;
 }
 
 static void request(char kind, size_t length) {
     count_pause();
+    cursor = MAILBOX;
     put((uint8_t[]){kind, length, length >> 8}, 3);
 }
 
 // Returns the reply's length, or 0 if it does not fit.
 static size_t reply(void *buffer, size_t capacity) {
+    await_reply();
+    cursor = MAILBOX;
     size_t length = get();
     length |= get() << 8;
     for (size_t i = 0; i < length; i++) {

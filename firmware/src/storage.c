@@ -125,3 +125,13 @@ GridsumStorage storage_start(void) {
     if (BILLING) start(&profile, FLASH_BLOCKS, PROFILE_BLOCKS);
     return (GridsumStorage){.read = read_record, .write = write_record};
 }
+
+// littlefs's own CRC looks up a table by the bytes of a record, which hold readings.
+uint32_t lfs_crc(uint32_t crc, const void *buffer, size_t size) {
+    for (const uint8_t *byte = buffer; size > 0; size--) {
+        crc ^= *byte++;
+#pragma GCC unroll 8
+        for (int bit = 0; bit < 8; bit++) crc = crc >> 1 ^ (crc & 1) * 0xedb88320;
+    }
+    return crc;
+}

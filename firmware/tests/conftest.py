@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+ROOT = Path(__file__).resolve().parents[2]
+sys.path += [str(ROOT / "firmware"), str(ROOT / "tests" / "python")]
 FIGURES = []
 
 
@@ -14,7 +15,7 @@ def pytest_addoption(parser):
 
 
 def pytest_terminal_summary(terminalreporter):
-    terminalreporter.section("Cortex-M4, household class, seven operators")
+    terminalreporter.section("a household and seven operators, on a Cortex-M4 unless it says M0")
     for _, line in sorted(FIGURES):
         terminalreporter.write_line(line)
 

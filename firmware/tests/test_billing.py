@@ -10,7 +10,7 @@ from nacl.bindings import crypto_aead_chacha20poly1305_ietf_encrypt as encrypt
 from nacl.signing import SigningKey
 from test_costs import KB, footprint
 from test_hostile import bloated_handovers
-from world import BILLING, BILLING_REQUEST, FIRST, HANDOVER, INTERVAL_MS, OPERATORS, UTILITY, World, boot, close
+from world import BILLING, BILLING_REQUEST, FIRST, HANDOVER, INTERVAL_MS, OPERATORS, UTILITY, WIRE, World, boot, close
 
 SEED, GATEWAY = bytes([1]) * 32, ("gateway", 7300)
 OFFICE_SIGNING, OFFICE_SEALING = SigningKey(bytes([9]) * 32), 12345
@@ -58,7 +58,7 @@ class Billed(World):
     def respond(self, token, request):
         if request[1] != BILLING_REQUEST:
             return super().respond(token, request)
-        return [bytes([VERSION, BILLING_REQUEST]) + self.office(request[2], request[3:])]
+        return [bytes([WIRE, BILLING_REQUEST]) + self.office(request[2], request[3:])]
 
     def office(self, kind, body):
         if kind == 0 and self.now > close(self.end - 1) and int.from_bytes(body[8:16], "little") < self.end:

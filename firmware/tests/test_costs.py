@@ -1,9 +1,10 @@
 """The firmware's bytes, and what they cost."""
 
 import subprocess
+import tempfile
 
 import pytest
-from world import HANDOVER_BYTES_MAX, M0, M4, World, boot, close, in_parallel, vector
+from world import BUILT, HANDOVER_BYTES_MAX, M0, M4, World, boot, close, in_parallel, vector
 
 KB, M = 1024, 1_000_000
 
@@ -23,22 +24,28 @@ def test_a_report_has_the_bytes_of_the_test_vector(image, index):
 
 @pytest.mark.parametrize("image", [M4, M0], ids=lambda image: image.stem)
 def test_the_instructions_depend_on_neither_the_reading_nor_the_key(image):
-    """Verifying acks is left out. Its count varies, with signatures that are public."""
+    """Nor do the branches or the addresses. Verifying acks is left out: it varies, with signatures that are public."""
 
-    def count(case):
+    def trace(case):
         wh, secret = case
-        with boot(World(0, wh), image=image, secret=secret) as meter:
-            meter.run_through(2)
+        with tempfile.NamedTemporaryFile("r") as file:
+            plugin = {"-plugin": f"{BUILT}/firmware/trace.so,out={file.name}"}
+            with boot(World(0, wh), image=image, secret=secret, qemu_options=plugin) as meter:
+                meter.run_through(2)
+            calls = [(it.name, it.instructions, *line.split()) for it, line in zip(meter.calls, file, strict=False)]
         # The first report's call also derives the keys and the pads.
-        reports = [call.instructions for call in meter.calls if call.name == "transmit" and call.instructions > 10**7]
+        reports = [call for call in calls if call[0] == "transmit" and call[1] > 2 * M]
         assert len(reports) == 2
-        return *reports, *(call.instructions for call in meter.calls if call.name == "sample")
+        receipt = max((call for call in calls if call[0] == "datagram"), key=lambda call: call[1])
+        return (*reports, *(call for call in calls if call[0] == "sample")), receipt
 
     readings = [0, 1, -1, 420, 21_845, -21_846, 32_767, -32_768]
     secrets = [bytes(32), b"\xff" * 32, bytes(range(32)), b"\x55" * 32]
     cases = [(wh, secrets[0]) for wh in readings] + list(zip(readings, secrets[1:], strict=False))
-    counts = in_parallel(count, cases)
-    assert len(set(counts)) == 1, dict(zip(cases, counts, strict=True))
+    traces, receipts = zip(*in_parallel(trace, cases), strict=True)
+    assert len(set(traces)) == 1, dict(zip(cases, traces, strict=True))
+    # This shows that other branches, and other addresses, would be seen.
+    assert len({it[2] for it in receipts}) == len({it[3] for it in receipts}) == len(cases)
 
 
 def footprint(image):
@@ -56,6 +63,24 @@ def run(tool, *arguments):
 
 def instructions(calls):
     return sum(call.instructions for call in calls)
+
+
+def longest(calls, name):
+    return max(call.instructions for call in calls if call.name == name)
+
+
+def test_the_smallest_processor_has_time_and_flash_to_spare(figure):
+    with boot(World(20), image=M0) as meter:
+        meter.run_through(21)
+        first = meter.calls[:]
+        meter.run_through(22)
+    second = meter.calls[len(first) :]
+    assert meter.saved() == [21, 22]
+    figure("M0: flash, with billing, of 262,144 bytes", footprint(M0)[0], 248 * KB, 240 * KB)
+    figure("M0: instructions to make the report twice", longest(second, "transmit"), 150 * M, 100 * M)
+    figure("M0: instructions to verify and note the receipt", longest(second, "datagram"))
+    figure("M0: instructions from the boot to the first receipt", instructions(first))
+    figure("M0: stack at the peak", second[-1].stack_bytes)
 
 
 def test_ram_flash_and_instructions(figure):
@@ -80,8 +105,9 @@ def test_ram_flash_and_instructions(figure):
 
     figure("RAM at the peak, through two handovers and a reboot (bytes)", static + stack + heap, 96 * KB, 32 * KB)
     figure("flash, with littlefs and the board's code (bytes)", flash, 256 * KB, 128 * KB)
-    figure("instructions for an interval: report, receipt and storage", instructions(second), 240 * M, 100 * M)
-    figure("  of those, making the report", max(call.instructions for call in second))
+    figure("instructions for an interval: report, receipt and storage", instructions(second), 30 * M, 22 * M)
+    figure("  of those, making the report twice", longest(second, "transmit"), 20 * M, 14 * M)
+    figure("  of those, verifying and noting the receipt", longest(second, "datagram"), 7 * M, 6 * M)
     figure("instructions from the boot to the first receipt, pads included", instructions(first))
     figure("RAM at the peak before any handover", static + second[-1].stack_bytes + second[-1].heap_bytes)
     figure("RAM: static data", static)

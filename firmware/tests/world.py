@@ -12,14 +12,17 @@ from pathlib import Path
 from bridge import Board, Factory
 from gridsum.committee import Terms
 from gridsum.encoding import VERSION, sequence, u8, u32, u64
-from gridsum.group import times_base
+from gridsum.group import ORDER, times_base
 from gridsum.hashing import climb, digest
 from nacl.signing import SigningKey
+from reference_meter import stub
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 M4, BILLING, M0 = (BUILT / "firmware" / f"cortex-{name}.elf" for name in ("m4", "m4-billing", "m0"))
-REPORT, POLL, HANDOVER, BILLING_REQUEST, RELAY, RELAY_POLL, TIME = 0, 1, 4, 5, 6, 7, 8
+REPORT, POLL, HANDOVER, BILLING_REQUEST, RELAY_POLL, TIME, ENVELOPE = 0, 1, 4, 5, 7, 8, 11
+# The version of datagrams.
+WIRE = 4
 ANNOUNCEMENT = 2**31
 OPERATORS = [SigningKey(bytes([number]) * 32) for number in range(1, 8)]
 UTILITY = SigningKey(bytes(32))
@@ -63,36 +66,39 @@ class Committee:
 
     def ack(self, operator, report):
         """From a full group, which makes it as long, and as slow to verify, as an ack can be."""
-        return bytes([VERSION, 0, 0, 0, 32]) + sequence(PATH) + self.signature(operator, report)
+        return bytes([WIRE, 0, 0, 0, 32]) + sequence(PATH) + OPERATORS[operator - 1].sign(self.answer(report)).signature
 
     def times(self, time_ms):
         """What three operators each answer when they are asked for the time."""
         signed = digest("time", bytes(self.terms.first_roster), u64(time_ms))
         times = (bytes(key.verify_key) + u64(time_ms) + key.sign(signed).signature for key in OPERATORS[:3])
-        return [bytes([VERSION, 6]) + sequence([time]) for time in times]
+        return [bytes([WIRE, 6]) + sequence([time]) for time in times]
 
     def receipt(self, report):
-        """What a relay brings back: five acks of one full group."""
-        verdicts = (u8(n) + u8(0) + u32(EVERYONE) + self.signature(n, report) for n in range(1, 6))
-        placement = bytes([0, 32]) + sequence(PATH) + sequence(verdicts)
-        return bytes([VERSION, 3]) + u32(self.epoch) + report[5:21] + report_id(report) + sequence([placement])
+        """What a relay brings back: five acks of one full group, joined."""
+        message, keys = self.answer(report), OPERATORS[:5]
+        signatures = [key.sign(message).signature for key in keys]
+        signed = (it[:32] + bytes(key.verify_key) + message for it, key in zip(signatures, keys, strict=True))
+        everything, total = digest("acks", *signed, series=2), 0
+        for index, signature in enumerate(signatures):
+            weight = digest("ack weight", everything, u8(index), size=16, series=2)
+            total += int.from_bytes(weight, "little") * int.from_bytes(signature[32:], "little")
+        joined = b"".join(it[:32] for it in signatures) + (total % ORDER).to_bytes(32, "little")
+        return bytes([WIRE, 8, 0, 32, 0b11111, 0]) + joined + b"".join(PATH)
 
-    def signature(self, operator, report):
+    def answer(self, report):
         root = climb(digest("answer leaf", report[5:13], report_id(report)), 0, 32, PATH)
-        signed = digest("answer", self.fingerprint, report[13:21], u8(32), root, u8(0), u32(EVERYONE))
-        return OPERATORS[operator - 1].sign(signed).signature
+        return digest("answer", self.fingerprint, report[13:21], u8(32), root, u8(0), u32(EVERYONE))
 
 
 def report_id(report):
-    signature_at = 71 + 32 * report[70]
-    hidden = digest("hidden part", report[22:70], report[103:signature_at], report[signature_at + 64 :])
-    return digest("report id", digest("report", report[1:22], report[71:103], hidden), report[signature_at:][:64])
+    return digest("report id", digest("report", stub(report)[:-64], series=2), report[-64:])
 
 
 def report_in(request):
     """The report behind the credential, and behind the tickets too if it is for a relay. Other requests have none."""
-    if request[1] == RELAY:
-        return request[16 + 8 * request[15] :]
+    if request[1] == ENVELOPE:
+        return request[10 + 4 * len(OPERATORS) :]
     return request[14:] if request[1] == REPORT else None
 
 
@@ -148,10 +154,10 @@ class World:
         return FIRST.times(self.now)
 
     def respond(self, token, request):
-        if request[1] in (REPORT, POLL, RELAY, RELAY_POLL):
+        if request[1] in (REPORT, POLL, ENVELOPE, RELAY_POLL):
             report = report_in(request)
             reports = [report] if report else self.reports[struct.unpack_from("<Q", request, 14)[0]]
-            if request[1] in (RELAY, RELAY_POLL):
+            if request[1] in (ENVELOPE, RELAY_POLL):
                 return [self.committees[report[1]].receipt(report) for report in reports]
             return [self.committees[report[1]].ack(token[-1], report) for report in reports]
         if request[1] == HANDOVER:
@@ -160,7 +166,7 @@ class World:
             piece = (
                 b"\1" if not whole and epoch + ANNOUNCEMENT in self.handovers else whole[offset:][: len(request) - 10]
             )
-            return [bytes([VERSION, 4]) + u32(len(whole)) + u32(len(piece)) + piece]
+            return [bytes([WIRE, 4]) + u32(len(whole)) + u32(len(piece)) + piece]
         return []
 
     def receive(self, until_ms):
@@ -184,11 +190,14 @@ class Meter(Board):
 
 
 @contextmanager
-def boot(world, flash=None, image=M4, kind=Meter, **settings):
+def boot(world, flash=None, image=M4, kind=Meter, qemu_options=None, **settings):
     """A meter with these contents of its flash, or a new one."""
     settings = {"meter": 1, "secret": bytes([1]) * 32, "committee": u8(VERSION) + FIRST.file} | settings
     factory = Factory(sample_period_ms=INTERVAL_MS, **settings)
-    with tempfile.TemporaryDirectory() as folder, kind(image, Path(folder, "memory"), factory, world) as meter:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        kind(image, Path(folder, "memory"), factory, world, qemu_options) as meter,
+    ):
         if flash:
             meter.flash[:] = flash
         yield meter

@@ -76,6 +76,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [empty-home-never-counted](bug-empty-home-never-counted.md): a home that used nothing was never counted.
 - [empty-slice-stops-audit](bug-empty-slice-stops-audit.md): one slice's empty list kept an interval from being audited.
 - [enquiry-shows-unmetered-time](bug-enquiry-shows-unmetered-time.md): a stranger could tell that a statement has unmetered time.
+- [equal-counts-hid-leaks](bug-equal-counts-hid-leaks.md): firmware branched on a reading, and looked up a table by it.
 - [equal-reading-sent-again](bug-equal-reading-sent-again.md): a clock that was set back learned which quarter hours were equal.
 - [equal-reading-submitted-again](bug-equal-reading-submitted-again.md): a clock that was set back learned whether two submitted readings were equal.
 - [equal-readings-show](bug-equal-readings-show.md): two reports for a forgotten interval showed whether their readings were equal.

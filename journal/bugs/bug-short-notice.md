@@ -9,7 +9,7 @@ After a change of rows, the meters with new keys or another class lost theirs.
 
 **Fix.** A committee is announced a notice before its handover can be adopted, and in a stall meters deal to both. Replaced rows count until the next change holds. [The journal](../announced-handovers.md) compares the designs.
 
-It still loses the readings of a meter that follows no announcements, which is one of the last release or the Cortex-M0's image, and of rows that were changed `--at-once`.
+It still loses the readings of rows that were changed `--at-once`.
 
 **Test.** In `crates/testing/sim/src/hidden_changes.rs`, real meters and workers go through stalls of 4, 48 and 200 intervals across a rotation, a newcomer, new keys and another class, and every reading is listed.
 `a_meter_that_hears_no_announcement_loses_its_readings_from_the_end_of_the_notice_to_that_of_the_stall` and `rows_that_do_not_overlap_lose_those_readings_too` play the same without the fix, and lose them.

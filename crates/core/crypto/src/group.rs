@@ -53,6 +53,11 @@ pub fn commit(value: &Scalar, blinding: &Scalar) -> RistrettoPoint {
     crate::bases::commit(value, blinding)
 }
 
+/// Returns `a b`, in constant time. Meters use this and not `*`, which would add 6 KB to a Cortex-M0's flash.
+pub fn product(a: &Scalar, b: &Scalar) -> Scalar {
+    to_scalar(to_factor(a) * to_factor(b))
+}
+
 pub(crate) fn from_element(element: Element) -> RistrettoPoint {
     Point::encode_each([element])[0].decode().expect("every element's encoding decodes")
 }

@@ -73,7 +73,7 @@ mod threshold;
 
 pub use curve25519_dalek::{RistrettoPoint, Scalar};
 pub use gridsum_curve::Engine;
-pub use group::{Point, commit, scalar_from_i64, scalar_to_i64};
+pub use group::{Point, commit, product, scalar_from_i64, scalar_to_i64};
 pub use hash::{Hash, hash, hash_secret, hash_to_scalar};
 pub use share::{Commitments, Share, open};
 pub use threshold::{Operator, OperatorSet, Threshold, ThresholdError};

@@ -4,7 +4,7 @@
 //! on every input, and nobody but the signer can turn one valid signature into another.
 
 use crate::batch::{self, Equation, Fixed};
-use crate::group::to_scalar;
+use crate::group::{product, to_scalar};
 use crate::hash::hash_to_factor;
 use crate::{Hash, Point, bases, hash_to_scalar};
 use alloc::{vec, vec::Vec};
@@ -42,7 +42,7 @@ impl SigningKey {
         let nonce = Zeroizing::new(hash_to_scalar("gridsum/1 signature nonce", &parts));
         let r = bases::public_key(&nonce);
         let c = to_scalar(challenge(&r, &self.public, keyset, digest));
-        let s = *nonce + c * self.secret;
+        let s = *nonce + product(&c, &self.secret);
         let mut signature = [0; 64];
         signature[..32].copy_from_slice(&r.0);
         signature[32..].copy_from_slice(s.as_bytes());

@@ -1,12 +1,21 @@
 //! Numbers modulo the group's order, on fiat-crypto's verified arithmetic.
 
+#[cfg(any(test, not(target_pointer_width = "64")))]
+mod narrow;
+
 use core::ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub};
 use fiat_crypto::curve25519_scalar_64::{
-    fiat_25519_scalar_add, fiat_25519_scalar_from_bytes, fiat_25519_scalar_from_montgomery,
-    fiat_25519_scalar_montgomery_domain_field_element as Montgomery, fiat_25519_scalar_mul,
+    fiat_25519_scalar_add, fiat_25519_scalar_from_bytes,
+    fiat_25519_scalar_montgomery_domain_field_element as Montgomery,
     fiat_25519_scalar_non_montgomery_domain_field_element as Plain, fiat_25519_scalar_sub,
     fiat_25519_scalar_to_bytes,
 };
+#[cfg(target_pointer_width = "64")]
+use fiat_crypto::curve25519_scalar_64::{
+    fiat_25519_scalar_from_montgomery as from_montgomery, fiat_25519_scalar_mul as multiply,
+};
+#[cfg(not(target_pointer_width = "64"))]
+use narrow::{from_montgomery, multiply};
 use zeroize::DefaultIsZeroes;
 
 /// A scalar that stays in Montgomery form between operations. Arithmetic takes constant time.
@@ -46,7 +55,7 @@ impl Factor {
     /// The number, little-endian and below the order.
     pub fn to_bytes(self) -> [u8; 32] {
         let (mut plain, mut bytes) = (Plain([0; 4]), [0; 32]);
-        fiat_25519_scalar_from_montgomery(&mut plain, &Montgomery(self.0));
+        from_montgomery(&mut plain, &Montgomery(self.0));
         fiat_25519_scalar_to_bytes(&mut bytes, &plain.0);
         bytes
     }
@@ -100,7 +109,7 @@ impl Mul for Factor {
     type Output = Self;
 
     fn mul(self, other: Self) -> Self {
-        self.apply(fiat_25519_scalar_mul, other)
+        self.apply(multiply, other)
     }
 }
 

@@ -86,6 +86,8 @@ enum GridsumStatus
   GRIDSUM_STATUS_SAMPLE_SWITCHED_OFF = -15,
   // An interval gets no reading, because the registers have not yet shown that they count in steps of 10 Wh or less.
   GRIDSUM_STATUS_SAMPLE_COARSE = -16,
+  // The processor or the memory made a mistake in a report, which was not sent. It is made again later.
+  GRIDSUM_STATUS_GLITCH = -17,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

@@ -183,7 +183,9 @@ pub(crate) fn common_step(mut a: u64, mut b: u64) -> u64 {
     let mut twos = 1u64;
     // Each turn halves one of the two, and so `b` is 0 by the last.
     for _ in 0..2 * u64::BITS {
-        let (is_odd, is_less) = (mask(a), mask(b.overflowing_sub(a).1.into()));
+        // The borrow of `b - a`, from bits. On a Cortex-M0, `overflowing_sub` branches.
+        let borrows = core::hint::black_box(!b & a | (!b | a) & b.wrapping_sub(a));
+        let (is_odd, is_less) = (mask(a), mask(borrows >> 63));
         let swap = (a ^ b) & mask(b) & (!is_odd | is_less);
         (a, b) = (a ^ swap, b ^ swap);
         b = (b - (a & mask(b))) >> 1;

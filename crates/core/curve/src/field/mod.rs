@@ -12,7 +12,7 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 #[cfg(any(test, not(target_pointer_width = "64")))]
-mod narrow;
+pub(crate) mod narrow;
 #[cfg(target_pointer_width = "64")]
 mod serial;
 

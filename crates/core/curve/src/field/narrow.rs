@@ -138,7 +138,7 @@ impl Mul for Narrow {
 
 /// Returns the low word of `a b + c + carry`, and leaves the high one in `carry`.
 #[inline(always)]
-fn multiply_add(a: u32, b: u32, c: u32, carry: &mut u32) -> u32 {
+pub(crate) fn multiply_add(a: u32, b: u32, c: u32, carry: &mut u32) -> u32 {
     let sum = u64::from(a) * u64::from(b) + u64::from(c) + u64::from(*carry);
     *carry = (sum >> 32) as u32;
     sum as u32

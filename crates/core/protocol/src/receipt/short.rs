@@ -14,7 +14,7 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::{Digest, Sha512};
-use gridsum_crypto::{hash, merkle};
+use gridsum_crypto::{hash, merkle, product};
 
 /// In the encoded set of signers, this bit says that each one's `members` follow. No operator has its number.
 const HAS_MEMBERS: u16 = 1 << 15;
@@ -104,7 +104,7 @@ impl ShortReceipt {
         for (it @ [r, key, _], weight) in signed.iter().zip(weights(signed)) {
             let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest(it.as_flattened()).into());
             terms.add(&weight, &decompress(r)?);
-            terms.add(&(weight * k), &decompress(key)?);
+            terms.add(&product(&weight, &k), &decompress(key)?);
         }
         Some(terms.finish())
     }
