@@ -59,6 +59,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Proofs on shares](proofs-on-shares.md): Prio3, tried and not taken, and the first design of a cheaper proof.
 - [A receipt that fits a short report](short-receipt.md): joined signatures, short tickets, and one door for arrivals.
 - [A report of half the bytes](short-report.md): six options, the attacks on the chosen one, and what it gains.
+- [Moving to wire format 4](upgrade-to-format-4.md): why a node refuses old reports, and a meter retires old readings.
 - [The round's thread](the-round-thread.md), and the work after the decision.
 - [Five million meters on a machine](five-million.md): fewer wake-ups, a backlog that fed itself, and a meter that spun.
 - [What the round costs](slower-ticks.md): slower ticks until the cutoff, and where a node's memory is.
@@ -101,6 +102,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Readings from Home Assistant](home-assistant.md): telling a frozen sensor from a quiet home.
 - [One core for every meter](meter-core.md): no second signature on flash that fails, and handovers in datagrams.
 - [One sender for every meter](one-device.md): Linux drives the firmware's device, with HTTP underneath it.
+- [The short report in firmware](short-report-in-firmware.md): room for announcements on a Cortex-M0, and traces of branches and addresses.
 - [A meter in 35 KB of RAM](small-meters.md): tables in flash, full words, power cuts, and two aims that were missed.
 - [A meter's timers](meter-timers.md): when to send, to send again, and to give up on UDP.
 - [Real inputs](real-inputs.md): real meters' telegrams, and real people's files.

@@ -64,6 +64,23 @@ def test_the_pages_verifier_agrees_with_the_stored_vectors(page, past):
     assert page.evaluate((ROOT / "tests/page_proofs.js").read_text(), vectors) == []
 
 
+def test_a_node_refuses_a_folder_with_unfinished_reports_and_changes_nothing():
+    def contents():
+        return {it: (it.stat().st_mode, it.is_file() and it.read_bytes()) for it in Path("operator7").rglob("*")}
+
+    before = contents()
+    said = run(GRIDSUM, "node", "--config", "operator7/node.toml", codes=(3,))
+    assert "unfinished reports of format 3, for intervals" in said and contents() == before
+
+
+def test_a_meter_shows_its_old_receipt_and_signs_nothing_again():
+    def submit(interval):
+        return run(GRIDSUM_METER, "submit", "--dir", "meter2", "--wh", "40", "--interval", str(interval), codes=(0, 1))
+
+    assert "saved" in submit(printed("interval"))
+    assert "before it was upgraded" in submit(printed("interval") + 6)
+
+
 def test_the_committee_carries_on_from_its_folders():
     """The committee file names its ports, so this takes a network of its own."""
     if subprocess.run(["unshare", "-rn", "true"], capture_output=True, check=False).returncode:
@@ -106,6 +123,17 @@ def carry_on(processes):
     assert "is on the list" in run(GRIDSUM, "audit", "--bundle", "again.bundle", "--receipt", receipt(1))
     for evidence in printed("evidence.json"):
         assert evidence in served(f"http://127.0.0.1:7401/v1/evidence?interval={evidence['interval']}").json()
+
+    # Only the first byte of a report of format 3 is looked at.
+    token = tomllib.loads(Path("gateway/tokens.toml").read_text())["1"]
+    upload = struct.pack("<BQ?HHB", 3, old, False, 1, 680, 3) + bytes(679 + 8)
+    for answer in (
+        requests.post("http://127.0.0.1:7400/v1/relay", b"\3\7" + bytes(56) + b"\3" + bytes(679), timeout=30),
+        requests.post(
+            "http://127.0.0.1:7421/v1/reports", upload, headers={"authorization": f"Bearer {token}"}, timeout=30
+        ),
+    ):
+        assert answer.status_code == 400 and "upgrade gridsum" in answer.text, answer.text
 
     schedule = tomllib.loads(Path(COMMITTEE).read_text())["terms"]["schedule"]
     new = int((time.time() - behind_s) * 1000 - schedule["first_close_ms"]) // schedule["interval_ms"] + 4

@@ -44,7 +44,7 @@ def test_everything_names_one_version_and_the_changelog_has_its_formats():
         assert re.search(pattern, (ROOT / path).read_text(), re.MULTILINE)[1] == VERSION, path
     constants = {
         "service/node/src/net/mod.rs": "PEER_PROTOCOL",
-        "core/protocol/src/wire.rs": "VERSION",
+        "core/protocol/src/wire.rs": "DATAGRAM_VERSION",
         "service/node/src/data_dir.rs": "FORMAT",
     }
     sources = {name: (ROOT / "crates" / path).read_text() for path, name in constants.items()}

@@ -1,7 +1,7 @@
 //! `gridsum-meter submit`.
 
 use anyhow::Context;
-use gridsum_meter::Error::{Forgotten, OutOfRange, SecondReading};
+use gridsum_meter::Error::{Forgotten, OtherFormat, OutOfRange, SecondReading};
 use gridsum_meter::home::HomeError;
 use gridsum_meter_daemon::DaemonError;
 use gridsum_protocol::Interval;
@@ -24,7 +24,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let interval =
         args.interval.or(daemon.last_closed()).context("no interval has closed yet; --interval 0 waits")?;
     match crate::runtime()?.block_on(daemon.submit(interval, args.wh, args.interval.is_none())) {
-        Err(DaemonError::Home(HomeError::Meter(refusal @ (SecondReading | Forgotten | OutOfRange)))) => {
+        Err(DaemonError::Home(HomeError::Meter(
+            refusal @ (SecondReading | Forgotten | OtherFormat | OutOfRange),
+        ))) => {
             eprintln!("refused: {refusal}");
             Ok(ExitCode::FAILURE)
         }

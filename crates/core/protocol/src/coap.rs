@@ -30,6 +30,9 @@ const POST_OPTIONS: &[u8] = &[0xb1, b'r'];
 /// Observe (6) is 0, Uri-Path (11) is "r", and Content-Format (12), which a `FETCH` must have, is a stream of bytes.
 const OBSERVE_OPTIONS: &[u8] = &[0x60, 0x51, b'r', 0x11, 42];
 const PAYLOAD_MARKER: u8 = 0xff;
+/// The hint "malformed", in wire format 3. A meter of that format would take an error code, or an answer in today's
+/// format, for silence. This it reports, and at a gateway it then tries HTTP, where it is told in words to upgrade.
+const FORMAT_3_REFUSAL: [u8; 5] = [3, 2, 4, 0, 0];
 
 /// Writes a confirmable request that has one response. The token has at most 8 bytes.
 pub fn request(message_id: u16, token: &[u8], payload: Vec<u8>) -> Vec<u8> {
@@ -118,6 +121,9 @@ pub fn read_request(datagram: &[u8]) -> Result<(Caller, Request), Option<Vec<u8>
     if !matches!(method, RequestType::Post | RequestType::Fetch) {
         return Err(refuse(ResponseType::MethodNotAllowed));
     }
+    if packet.payload.first() == Some(&FORMAT_3_REFUSAL[0]) {
+        return Err(caller.succeed_with(FORMAT_3_REFUSAL.into(), false));
+    }
     let request = Request::decode(&packet.payload.into()).map_err(|_| refuse(ResponseType::BadRequest))?;
     Ok((caller, request))
 }
@@ -171,12 +177,16 @@ impl Caller {
     }
 
     fn succeed(&self, response: &Response, is_notification: bool) -> Option<Vec<u8>> {
+        self.succeed_with(wire::encode_datagram(response), is_notification)
+    }
+
+    fn succeed_with(&self, payload: Vec<u8>, is_notification: bool) -> Option<Vec<u8>> {
         let code = if self.is_fetch { ResponseType::Content } else { ResponseType::Changed };
         let mut packet = self.response(code);
         if is_notification {
             packet.set_observe_value(self.notifications.into());
         }
-        packet.payload = wire::encode_datagram(response);
+        packet.payload = payload;
         self.encode_if_short(&packet)
     }
 
@@ -207,6 +217,13 @@ fn encode(packet: &Packet) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_request_of_format_3_is_refused_in_that_format_and_with_no_more_bytes() {
+        let refusal = |payload: &[u8]| read_request(&observe(7, b"t", payload.into())).err().unwrap();
+        assert_eq!(refusal(&[3, 6, 0, 0]).unwrap(), b"\x61\x45\x00\x07t\xff\x03\x02\x04\x00\x00");
+        assert_eq!(read_request(&request(7, b"t", vec![3])).err(), Some(None));
+    }
 
     #[test]
     fn a_response_is_read_whatever_options_a_proxy_has_added() {

@@ -53,7 +53,7 @@ impl From<Error> for GridsumStatus {
             Error::Blank => Self::Blank,
             Error::Damaged => Self::Damaged,
             Error::OutOfRange => Self::OutOfRange,
-            Error::SecondReading | Error::Forgotten => Self::Spent,
+            Error::SecondReading | Error::Forgotten | Error::OtherFormat => Self::Spent,
             Error::Future | Error::Undated => Self::Clock,
             Error::NoReading => Self::NoReading,
             Error::Committee => Self::Committee,

@@ -74,6 +74,7 @@ impl<S: Storage> Meter<S> {
         match state {
             ReadingState::Settled | ReadingState::Waiting => true,
             ReadingState::Withdrawn => is_past,
+            ReadingState::Retired => false,
             ReadingState::Dated(..) if !self.needs_dating(reading) => true,
             ReadingState::Undated(Moment { uptime_ms, boot })
             | ReadingState::Dated(Moment { uptime_ms, boot }, _) => {

@@ -25,6 +25,11 @@ pub enum Error {
         "this meter may have signed a reading for the interval that it no longer keeps, and will not sign a second"
     )]
     Forgotten,
+    /// The same reading in two formats would be two reports.
+    #[error(
+        "this meter may have signed the interval's reading before it was upgraded, and will not sign it again"
+    )]
+    OtherFormat,
     /// Had it been signed, the real reading would be refused when its time came.
     #[error("the interval has not closed yet; check the number and the clock")]
     Future,

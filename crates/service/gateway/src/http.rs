@@ -13,8 +13,8 @@ use gridsum_http::Caller;
 use gridsum_http::Problem;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::billing::batch;
-use gridsum_protocol::datagram::HOLD_MS;
-use gridsum_protocol::parcel::{PARCEL_BYTES_MAX, Parcel};
+use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, HOLD_MS};
+use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::{signed_time, wire};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -44,7 +44,8 @@ async fn relay(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Problem> {
-    let parcel = Parcel::decode(&caller.receive(body, PARCEL_BYTES_MAX).await?.bytes)
+    // A parcel of an earlier format is longer than any of today's, and its meter must hear what is wrong with it.
+    let parcel = Parcel::decode(&caller.receive(body, DATAGRAM_BYTES_MAX).await?.bytes)
         .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
 
     let (reply, result) = oneshot::channel();

@@ -1,4 +1,4 @@
-//! A meter's folder, and an operator's keys, as the programs of commit 98886d6b left them.
+//! A meter's folder, and an operator's keys, as the programs of commits 98886d6b and 1bd5d95f left them.
 
 use gridsum_meter::Error;
 use gridsum_meter::home::{Home, HomeError, statements};
@@ -8,17 +8,24 @@ use gridsum_protocol::keys::OperatorSecrets;
 use std::process::Command;
 use std::sync::Arc;
 
-const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/data/98886d6b/stored.tar.xz");
+const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/data");
 
-fn unpack() -> tempfile::TempDir {
+fn unpack(commit: &str) -> tempfile::TempDir {
     let stored = tempfile::tempdir().unwrap();
-    assert!(Command::new("tar").args(["-xJf", STORED]).current_dir(&stored).status().unwrap().success());
+    assert!(
+        Command::new("tar")
+            .args(["-xJf", &format!("{STORED}/{commit}/stored.tar.xz")])
+            .current_dir(&stored)
+            .status()
+            .unwrap()
+            .success()
+    );
     stored
 }
 
 #[test]
 fn an_operators_early_secrets_fit_their_committee() {
-    let stored = unpack();
+    let stored = unpack("98886d6b");
     let read = |path: &std::path::Path| std::fs::read_to_string(stored.path().join(path)).unwrap();
     let committee = Committee::from_toml(&read("committee/epoch-3.toml".as_ref())).unwrap();
     let mut files = stored.path().join("operator/keys").read_dir().unwrap().map(|it| it.unwrap().path());
@@ -29,7 +36,7 @@ fn an_operators_early_secrets_fit_their_committee() {
 
 #[test]
 fn an_early_folder_keeps_its_readings_receipts_and_statements() {
-    let stored = unpack();
+    let stored = unpack("98886d6b");
     let read = |name| std::fs::read_to_string(stored.path().join("committee").join(name)).unwrap();
     let first = Arc::new(Committee::from_toml(&read("committee.toml")).unwrap());
     let (folder, interval) =
@@ -45,5 +52,34 @@ fn an_early_folder_keeps_its_readings_receipts_and_statements() {
         assert!(home.receipt(interval).unwrap().is_some());
         let second = home.with(|meter| meter.post(first.schedule().close(interval), interval, 1));
         assert!(matches!(second, Err(HomeError::Meter(Error::SecondReading))));
+    }
+}
+
+#[test]
+fn what_was_signed_in_format_3_is_never_signed_again() {
+    let stored = unpack("1bd5d95f");
+    let read = |path| std::fs::read_to_string(stored.path().join(path)).unwrap();
+    let first = Arc::new(Committee::from_toml(&read("epoch0/committee.toml")).unwrap());
+    let saved: u64 = read("printed/interval").trim().parse().unwrap();
+    // The operators had stopped taking reports by this one.
+    let (unanswered, now) = (saved + 6, first.schedule().close(saved + 40));
+
+    for next in [saved + 30, saved + 31] {
+        let home = Home::open(&stored.path().join("meter2"), first.clone(), |_| {}).unwrap();
+        let check = home.with(|meter| {
+            for interval in [saved, unanswered] {
+                assert_eq!(meter.report(interval), Err(Error::OtherFormat));
+                let wh = meter.reading(interval).unwrap();
+                assert_eq!(meter.post(now, interval, wh + 1), Err(Error::SecondReading));
+                meter.post(now, interval, wh)?;
+                assert!(meter.agenda(now).all(|(due, _)| due != interval));
+                meter.settle(now, interval)?;
+                assert_eq!(meter.report(interval), Err(Error::OtherFormat));
+            }
+            meter.post(now, next, 1)?;
+            // The second time, the first of these has outlasted a restart.
+            (saved + 30..=next).try_for_each(|interval| meter.report(interval).map(drop))
+        });
+        check.unwrap();
     }
 }

@@ -58,9 +58,9 @@ fn an_interval_costs_three_small_writes_and_an_outage_no_more_room_than_is_allow
     }
     // One more write, once in a meter's life, notes that it counts single Wh.
     let size = |record| flash.get(record).unwrap().len();
-    assert_eq!((flash.writes() - writes, size(Record::Outbox), size(Record::Spent)), (31, 237, 66));
+    assert_eq!((flash.writes() - writes, size(Record::Outbox), size(Record::Spent)), (31, 239, 66));
     (11..300).for_each(|interval| meter.post(close(interval), interval, 1).unwrap());
-    assert_eq!((meter.agenda(close(300)).count(), size(Record::Outbox)), (32, 1012));
+    assert_eq!((meter.agenda(close(300)).count(), size(Record::Outbox)), (32, 1014));
 }
 
 /// Each boundary is sampled five times, with a reboot before each, and once one record is lost or goes back as well.
