@@ -10,4 +10,4 @@
 
 **Test.** `test_the_instructions_depend_on_neither_the_reading_nor_the_key` failed on both processors without the first, and on the M0 without the second.
 
-**Cost.** About 0.1 million instructions for each call that reads or writes the outbox.
+**Cost.** About 0.1 million instructions for each call that reads or writes the outbox. Answering for a week's bill, which reads many pages, rose from 85 to 105 million, measured together with another change to billing.
