@@ -9,9 +9,10 @@ from statistics import median
 
 import pytest
 import test_page_states
-from conftest import GRIDSUM
+from conftest import GRIDSUM, run_past
 from gridsum import Client
 from playwright.sync_api import expect
+from test_page_states import HISTORIES
 
 # In UTC, as the made-up days are.
 page = test_page_states.page
@@ -87,3 +88,16 @@ def test_a_hosted_page_adds_up_areas_as_python_does_and_names_what_one_lacks(pag
         expect(page.locator("#districts-title")).to_contain_text(f"{below} {tiles}")
     page.get_by_role("searchbox").fill("004")
     expect(page.locator("#district-title")).to_contain_text("District 004")
+
+
+def test_one_of_34000_districts_is_found_and_only_a_few_are_drawn(page, tmp_path):
+    with run_past(tmp_path, "--districts=34000", "--days=1") as (streets, _):
+        # Making up a history of so many takes minutes.
+        page.route(HISTORIES, lambda route: route.fulfill(status=404, headers={"Access-Control-Allow-Origin": "*"}))
+        page.goto(f"{streets.page}/#interval=7")
+        totals = {name: each["outcome"]["wh"] for name, each in statements(streets, 7).items() if name}
+        expect(cells(page, 1)).to_have_text(sorted(totals, key=totals.get, reverse=True)[:100])
+        page.get_by_role("searchbox").press_sequentially("33987")
+        expect(page.locator(".district data")).to_have_attribute("value", str(totals["District 33987"]))
+        expect(cells(page, 1)).to_have_text(["District 33987"])
+        expect(page.get_by_role("alert").filter(has_text="Tampering")).to_have_count(0)
