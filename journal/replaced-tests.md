@@ -699,3 +699,13 @@ Someone who wrote none of it has compared 2f96365f with 6852836d, by reading. **
 | That a billed week spans the roll-out and the rolling restart. | No. Which handovers the two weeks span depends on the machine's speed, as it did before, and nothing asserts it. |
 
 To be as strict as the design allows, it should bill the first week too, and demand the right energy and a bound on the marked intervals.
+
+## Three tests that need the totals out of reach
+
+[The anchor's shelf](bugs/bug-restored-signers-forget-totals.md) gave their nodes the first totals back, so they never came to what they assert. Each now empties the shelf while its node is down, and no assertion has changed. Nobody else has checked that yet.
+They are `a_wiped_node_does_not_help_a_liar_to_open_an_interval_twice`, `a_node_on_an_old_disk_sits_out_until_its_operator_accepts_the_risk` and `the_mirror_of_a_node_on_an_empty_disk_denies_nothing_until_the_node_has_caught_up`.
+
+## Two that had become weaker, mended
+
+- `examples/seven-operators.sh` bills from the meters' first interval again. That week spans the roll-out. Its invoices may be marked `spread`, but must have the right energy. The rolling restart waits for the weeks that must be exact, and the example fails if it outlasts them.
+- `a_low_and_wavering_load_is_sampled_every_second_with_no_clock` plays Home Assistant's hour at 2 W again, with only the sensors that a meter without a clock falls back on.

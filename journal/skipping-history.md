@@ -35,3 +35,18 @@ Those totals go straight to the disk: in the archive's queue they would have had
 Retention counted back from the first missing totals. It would have pruned nothing meanwhile, and had the node ask for lists that are a year old. It now counts from the first unsettled interval.
 
 Lists were asked for in the order in which they were found missing. In the first run of `wiped-long-history` the peers had no old ones, and the one list that mattered waited minutes behind those. The newest now goes first, until three peers have failed it.
+
+## Results
+
+These are single runs of `wiped-long-history`, with debug programs on four cores, folders in memory, 1,000 meters, and links of 10 ms each way. Two other operators were dead, so the next interval needed the wiped one. The totals were in the format of 1bd5d95f.
+
+| history | before | now |
+|---|---|---|
+| 6,000 intervals | the next totals came 15.1 s after their cutoff, which broke B15 | 0.7 s, and every rule was kept |
+| a year: 35,040 | not run | It had skipped 0.9 s after its start, and had all totals after 55 s: 640 a second. |
+| 2,000, with 600 more districts | 11.5 a second, in another set-up | 87 a second |
+
+Each rate is what four peers allow, by arithmetic. Small totals are bound by a peer's budget of 166 requests a second. Large ones are bound by its share of the link that the roster calls for, which for so few meters is 1 MiB/s.
+
+The last two runs were only timed, and not judged. In the year's, a node that was not wiped had yet to copy its made-up past to its public folder when the case ended. The other was cut short.
+A real disk, several workers, and a past with many changes were not played with real processes. The worker's tests have three changes of the roster, and no handover.

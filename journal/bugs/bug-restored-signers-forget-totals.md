@@ -30,4 +30,6 @@ The first plan had only totals and lists. But if those totals adopt a change, th
 
 **Tests.** `and_still_serve_the_totals_that_they_had_signed` was the expected failure, and now plays four plans. `tests/promises/run restored-three` is unchanged, and `restored-three-go-on` also demands the next interval's totals. `a_worker_with_no_peers_takes_its_totals_their_change_and_their_list_back_from_its_anchor` has the change.
 
-**Cost.** On a calm day, one message with the totals after they are out, and a question every 10 s. Nothing waits for either. While an operator is away, each interval's list and stubs go to the anchor too, after its totals. [Three narrower cases are a limit](bug-restored-before-shelved.md).
+`restored-three` kept every rule with seeds 0 and 70311, and `restored-three-go-on` with 70311, in debug builds. The check could not yet read wire format 4 when they were played, so their records were judged once it could.
+
+**Cost.** It was not timed. On a calm day, one message with the totals after they are out, and a question every 10 s. Nothing waits for either. While an operator is away, each interval's list and stubs go to the anchor too, after its totals. [Three narrower cases are a limit](bug-restored-before-shelved.md).
