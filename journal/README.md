@@ -128,6 +128,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Attacking changes again](attacking-changes-again.md): homes left behind by an approval, pads given to the wrong meter, and padded cards.
 - [Attacking admission](attacking-admission.md): the simulator on both paths, and five bugs found by reading.
 - [Attacking the relays](attacking-relays.md): replays that kept receipts from meters, and liars that made work.
+- [Attacking the range, overlaps and short receipts](attacking-the-range.md): no wrong total, and three rules that overlooked a former row.
 - [A fresh attack on totals](fresh-attack-on-totals.md): spares, restores and reports that wait, and what found nothing.
 - [A fresh attack on the deadline](fresh-attack-on-the-deadline.md): meters that send only to a far operator, and what found nothing.
 - [An attack from outside](outside-attack.md): eight ways to stop a gateway, a node or a handover, and what closed them.
