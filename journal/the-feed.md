@@ -62,6 +62,7 @@ With only its limit on answers raised, the earlier page had not opened and found
 | no array for each name; one look-up for each district of an area; the list drawn only when typing pauses | 1.48 s |
 
 The steps within a row were not timed apart. Of the last 0.31 s, typing gained 0.2 s. With 3,400 districts it takes 0.96 s, and with 82,000 it takes 2.8 s.
+Those are medians of three. Four later runs with 34,000 had a median of 1.8 s, and the worst, 2.4 s, missed the aim of two seconds.
 
 A wrong guess: that 68,000 BLAKE3 hashes would need WebAssembly. In Node they took 37 ms in plain JavaScript, and 33 ms with it. Verifying took 296 ms, of which 223 were the encoding.
 The binary route would save that and half of the download. It would be a second decoder to keep strict, so it waits until a slow link needs it.
