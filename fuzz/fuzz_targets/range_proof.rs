@@ -12,7 +12,8 @@ use gridsum_crypto::pad::Pad;
 use gridsum_crypto::{Hash, Operator, Point, Threshold, open, scalar_to_i64};
 use rand_core::SeedableRng;
 
-const PARTS: [Part; 6] = [Part::Nonce, Part::Commitments, Part::Norms, Part::Offsets, Part::Tag, Part::Claims];
+const PARTS: [Part; 6] =
+    [Part::Nonce, Part::Commitments, Part::Norms, Part::Offsets, Part::Tag, Part::Claims];
 
 #[derive(Arbitrary, Debug)]
 struct Input {

@@ -8,10 +8,10 @@ use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Credential, GroupVerdict, Relay, Request, Response};
 use gridsum_protocol::parcel::Parcel;
-use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::receipt::{JoinedAcks, Receipt};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Hash, Threshold, coap};
+use gridsum_protocol::{Hash, Operator, Threshold, coap};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use std::sync::{Arc, LazyLock};
@@ -81,7 +81,18 @@ pub fn seeds() -> Vec<Vec<u8>> {
             (GroupVerdict::sign(&committee, 0, Verdict::Saved, &leaves, sign).next().unwrap(), operator)
         });
     let placements = acks.clone().take(3).map(|(ack, operator)| ack.into_placement(operator)).collect();
-    let receipt = Receipt { epoch: 0, meter: parcel.meter(), interval: 0, report: parcel.id(), placements };
+    let receipt = Receipt {
+        epoch: 0,
+        meter: parcel.meter(),
+        interval: 0,
+        report: parcel.id(),
+        placements,
+        short: None,
+    };
+    let tree = gridsum_crypto::merkle::Tree::new(&leaves);
+    let verdicts = Vec::from_iter(receipt.placements.iter().flat_map(|it| it.verdicts.clone()));
+    let joined = JoinedAcks::new(&COMMITTEE, &Group { interval: 0, count: 5, root: tree.root() }, &verdicts);
+    let short = Response::ShortReceipt(joined.unwrap().receipt(&tree, 0));
     let tag = key().notice_tag(&parcel.id(), counter, Notice::Missing, 0);
     let gateway = coap::read_request(&to_gateway).unwrap().0;
     let mut relayed = relayed();
@@ -93,18 +104,20 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let pending = key().notice_tag(&parcel.id(), credential.counter, notice, wait_ms);
     let from_relay = [
         relay.respond(&Response::Notice { notice, wait_ms, tag: pending }),
-        relay.respond(&Response::Receipt(receipt.clone())),
+        relay.respond(&short),
+        relay.unlimited().respond(&Response::Receipt(receipt.clone())),
     ];
     let responses = [
         caller.respond(&Response::Verdict(acks.clone().next().unwrap().0)),
         caller.respond(&Response::Notice { notice: Notice::Missing, wait_ms: 0, tag }),
         gateway.respond(&HINT),
-        gateway.respond(&Response::Receipt(receipt)),
+        gateway.respond(&short),
+        gateway.unlimited().respond(&Response::Receipt(receipt)),
     ];
     let polls = [
         Request::poll(Credential { counter, ticket }, (&parcel).into()),
         Request::parcel_poll(&parcel.digest(), COMMITTEE.threshold()),
-        Request::relay_poll(credential, &parcel, COMMITTEE.threshold()),
+        Request::relay_poll((&parcel).into(), &[key(); 4], Operator(1), counter, COMMITTEE.threshold()),
     ];
     let requests = polls.into_iter().map(|poll| coap::request(1, &TOKEN, poll)).chain([
         to_operator,

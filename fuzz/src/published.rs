@@ -32,7 +32,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (totals, list) = (stage.nodes[0].totals.clone().unwrap(), stage.nodes[0].list.clone().unwrap());
     let (part, entries) = &list.districts()[1];
     let seat = &FOUR.seats[3];
-    let commitments = vec![FOUR.crowd[0].header().commitments.clone()];
+    let commitments =
+        vec![FOUR.crowd[0].dealing().commitments().iter().copied().map(gridsum_crypto::Point).collect()];
     let basis = Basis { committee: FOUR.committee.fingerprint(), interval: 0, commitments };
     let sums = PartialSums::sign(seat.me.operator, basis.digest(), vec![[[1; 32]; 2]], &seat.secrets.signing);
     let (signed, mut other) = (totals.signed.clone(), totals.signed.summary);

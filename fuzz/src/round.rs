@@ -6,8 +6,8 @@
 use crate::stage::Stage;
 use crate::world::{FOUR, METERS, PLAYERS, SEVEN};
 use arbitrary::{Arbitrary, Unstructured};
-use gridsum_aggregator::{Event, Past, Standing};
 use gridsum_aggregator::message::{Message, Order, Status};
+use gridsum_aggregator::{Event, Past, Standing};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head, Proposal};
@@ -116,8 +116,11 @@ enum Claim {
 
 pub fn run(input: &[u8]) {
     let Some((&setting, script)) = input.split_first() else { return };
-    let mut play =
-        Play { stage: Stage::new(if setting % 8 == 7 { &SEVEN } else { &FOUR }), forged: Vec::new(), booted: OperatorSet::default() };
+    let mut play = Play {
+        stage: Stage::new(if setting % 8 == 7 { &SEVEN } else { &FOUR }),
+        forged: Vec::new(),
+        booted: OperatorSet::default(),
+    };
     if setting >= 240 {
         let crowd = &play.stage.world.crowd;
         play.stage.honest().for_each(|operator| play.stage.upload(operator, crowd));
@@ -165,7 +168,10 @@ impl Play {
             Move::Boot { operator, is_in_doubt, is_cleared, is_first_start, is_vouched } => {
                 let standing = if is_in_doubt { Standing::InDoubt } else { Standing::Sure };
                 stage.restart(anyone(operator));
-                stage.tell(anyone(operator), Event::Past(Past { standing, is_cleared, is_first_start, is_vouched }));
+                stage.tell(
+                    anyone(operator),
+                    Event::Past(Past { standing, is_cleared, is_first_start, is_vouched }),
+                );
                 self.booted.insert(anyone(operator));
             }
             Move::Lead(operator) => stage.tell(anyone(operator), Event::Lead),

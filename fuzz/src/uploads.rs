@@ -17,7 +17,7 @@ pub fn run(input: &[u8]) {
         0 => {
             let Ok(report) = Report::decode(Bytes::copy_from_slice(bytes)) else { return };
             assert_eq!(report.stub().id(), report.id());
-            let _ = (report.proof(), report.header().range_statement(&FOUR.committee.keyset()));
+            assert_eq!(report.stub().offset(), report.dealing().offset());
         }
         1 => {
             let Ok(upload) = Upload::decode(&Bytes::copy_from_slice(bytes)) else { return };

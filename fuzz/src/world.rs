@@ -2,6 +2,7 @@
 
 use crate::stage::Stage;
 use gridsum_aggregator::Seat;
+use gridsum_crypto::dealing::{Part, Width};
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::SigningKey;
@@ -57,7 +58,11 @@ impl World {
                 continue;
             }
             let rival = dealer.report(0, 2).unwrap();
-            let sign = |key| Report::sign(report.header().clone(), rival.proof(), key, &committee.keyset());
+            let sign = |key| {
+                let mut draft = dealer.prover().deal(&report.header().to_bytes(), Width::Bits16, 1).unwrap();
+                draft.part_mut(Part::Claims)[0] ^= 1;
+                Report::decode(Report::sign(report.header(), draft, key, &committee.keyset()).to_vec().into())
+            };
             let stranger = gridsum_crypto::schnorr::SigningKey::from_seed(&[0; 32]);
             let (unproved, forged) = (sign(&key).unwrap(), sign(&stranger).unwrap());
             choices.extend([report, rival, unproved, forged, dealer.report(1, 1).unwrap()]);
