@@ -445,7 +445,8 @@ def a_node_grows(it):
 
 
 def serve_calendar(it, first, signers=5):
-    calendar = bytes(96) + wire.u64(first) + bytes(16 + 3 * 4) + wire.u32(56) + wire.u32(0)
+    days = wire.listed([(56).to_bytes(2, "little")])
+    calendar = bytes(96) + wire.u64(first) + bytes(16 + 4) + days + bytes(4) + wire.u32(56) + wire.u32(0)
     message = wire.digest("calendar", calendar)
     approvals = [key.verify_key.encode() + key.sign(message).signature for key in it.keys[:signers]]
     body = wire.u8(wire.FILE_VERSION) + calendar + bytes(64) + wire.listed(approvals)
