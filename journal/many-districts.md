@@ -68,10 +68,15 @@ Every run passed the checker.
 | meters | districts | with a total | workers | liars that spoil every sum | cutoff to a reader's last verified total | an operator's memory |
 |--:|--:|--:|--:|--:|--:|--:|
 | 120,000 | 2,200 | all | 1 | 2 | 0.26 s | 274 MB |
+| 540,000 | 10,000 | all | 1 | 2 | 2.0 s | 550 MB |
 | 120,000 | 34,000 | only the pool | 1 | 2 | 1.7 s | 336 MB |
 | 140,000 | 131,072 | only the pool | 2 | 0 | 8.4 s | 391 MiB at the lead |
 
-The pool is one set, so it is added up in one job.
+The pool is one set, so it is added up in one job. From the first row to the second, meters and districts grew 4.5 times and the time 7.8 times. Why is not known.
+**34,000 districts that all have a total have not been run.**
+
+The 2.9 MB is the size of an excerpt, which a test holds, times 2,880. A whole month was not read: `gridsum-lab past` makes every statement of an interval for each proof, and beside a build it had sent 1.6 MB after 200 s.
+A reader that asks a second operator only doubles such a server's work, so an operator's head start was raised from 40 to 100 ms an interval. A slow one is asked last the next time.
 
 With the last row's roster, each step of a ceremony took under a second, the audit 4.1 s, the office's first start 1.4 s, and one district's proof 2 ms.
 Reading all totals took 0.3 s with `gridsum totals`, and 0.7 s in Python. Python took 10 s for the totals and lists that an audit needs. The office's settlement was not run at that size.

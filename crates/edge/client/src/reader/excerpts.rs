@@ -10,12 +10,14 @@ use gridsum_protocol::{Interval, Operator, wire};
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// So many intervals are asked for at a time. If an operator is slow, no more than that is fetched twice.
 const REQUEST_INTERVALS: usize = 128;
-/// The head start for each of them, which is about 200 kbit/s.
-const HEAD_START_INTERVAL: Duration = Duration::from_millis(40);
+/// The head start for each of them, which is about 80 kbit/s.
+const HEAD_START_INTERVAL: Duration = Duration::from_millis(100);
+/// An operator that takes longer than this goes to the back of the line, or a liar could dawdle over every request.
+const BRISK: Duration = Duration::from_secs(1);
 /// Two statements with a part for each of 64 workers, their paths, and ten signatures.
 const EXCERPT_BYTES_MAX: usize = 8 << 10;
 
@@ -30,8 +32,10 @@ impl Reader {
         let wanted = Vec::from_iter(intervals.take_while(|interval| self.check_epoch(*interval).is_ok()));
         let (mut found, mut order) = (Excerpts::new(), self.operators.clone());
         for wanted in wanted.chunks(REQUEST_INTERVALS) {
+            let began = Instant::now();
             let best = self.gather(district, wanted, &order, &mut found).await;
-            order.sort_by_key(|operator| Some(*operator) != best);
+            let was_brisk = began.elapsed() < BRISK;
+            order.sort_by_key(|operator| (Some(*operator) == best) != was_brisk);
         }
         found
     }
