@@ -240,6 +240,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [outage-during-restart](bug-outage-during-restart.md): a power failure that was counted during a restart went unseen.
 - [outage-memory](bug-outage-memory.md): a round for each interval of an outage.
 - [outage-vouches-for-gateway](bug-outage-vouches-for-gateway.md): a meter took a gateway's rival handover just after an outage.
+- [outline-without-signatures](bug-outline-without-signatures.md): one liar kept a wiped node from ever catching up.
 - [overlap-of-one-interval](bug-overlap-of-one-interval.md): a swapped meter's two keys shared one interval.
 - [overtaking-copies](bug-overtaking-copies.md): a stranger's copies denied a meter its receipt.
 - [padded-replies](bug-padded-replies.md): a liar's replies could hold four times the memory that was reckoned.

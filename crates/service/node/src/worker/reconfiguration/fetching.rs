@@ -1,12 +1,12 @@
 //! Asking peers for the amendments and certificates that a worker lacks, and answering them.
 
-use super::{Configuration, Reconfiguration};
+use super::{Configuration, Reconfiguration, check_adopted};
 use crate::Runtime;
 use crate::net::{AmendmentMessage, DropReason, Waiting};
 use crate::worker::clock::MonotonicMs;
 use crate::worker::heartbeats::SILENCE_MS;
 use gridsum_protocol::Hash;
-use gridsum_protocol::amendment::{Amendment, Change};
+use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::certificate::Motion;
 use gridsum_protocol::keys::PublicKey;
 use std::sync::Arc;
@@ -76,15 +76,8 @@ impl<E: Runtime> Reconfiguration<E> {
         amendment: Arc<Amendment>,
     ) -> Result<(), DropReason> {
         let item = Some(MissingItem::Amendment(amendment.digest()));
-        // The rows of an adopted amendment are not checked again. A quorum has checked them, and a worker that is
-        // catching up has many to read.
         if self.missing.and_then(|motion| self.next_missing_for(&motion)) == item {
-            let history = self.membership.configuration().history;
-            let basis = history.basis_of(&amendment);
-            let checked = match amendment.change() {
-                Change::Roster(_) => amendment.check_warrant(basis),
-                _ => amendment.check(basis).map(drop),
-            };
+            let checked = check_adopted(&amendment, &self.membership.configuration().history);
             return checked.map(|()| self.pending.insert(amendment)).or(Err(DropReason::RefusedAmendment));
         }
         let request = self.asked.get_mut(&from).filter(|it| Some(it.item) == item && !it.is_answered);

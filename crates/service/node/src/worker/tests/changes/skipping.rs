@@ -4,6 +4,7 @@ use super::*;
 use crate::net::{Outline, TotalsPiece};
 use commonware_runtime::deterministic::Config;
 use gridsum_anchor::{Client, InMemory, Item, Key, Owner};
+use gridsum_protocol::amendment::Warrant;
 use gridsum_protocol::history::Adoption;
 use gridsum_protocol::list::{List, Listed};
 use std::time::UNIX_EPOCH;
@@ -23,6 +24,8 @@ enum Conduct {
     Deaf,
     /// It is slow, and leaves the last change out of its outline.
     Hiding,
+    /// It is slow, and sends amendments only in outlines, where the one at this place has lost its signatures.
+    Stripping(u64),
 }
 
 use Conduct::*;
@@ -41,15 +44,29 @@ fn play(test: impl AsyncFnOnce(Scene, [History; 2])) {
 }
 
 fn adoption(it: &Scene, history: &History, interval: Interval, rows: u64) -> Adoption {
-    let (head, change) =
-        (history.next_place(), RosterChange { remove: (0..rows).collect(), enrol: Vec::new() });
-    let amendment = Amendment::sign(head, Change::Roster(change), &it.all.utility);
+    let change = Change::Roster(RosterChange { remove: (0..rows).collect(), enrol: Vec::new() });
+    adoption_of(it, interval, Amendment::sign(history.next_place(), change, &it.all.utility))
+}
+
+fn adoption_of(it: &Scene, interval: Interval, amendment: Amendment) -> Adoption {
+    let head = amendment.place();
     let certificate = it.all.certify(&it.committee, Motion { interval, head, last: amendment.digest() });
     Adoption {
         proof: it.totals(interval, Some(amendment.digest())).signed,
         certificate,
         amendments: vec![amendment.into()],
     }
+}
+
+/// The same amendment by its digest, which leaves signatures out.
+fn stripped(amendment: &Amendment) -> Amendment {
+    let mut change = amendment.change().clone();
+    if let Change::Announcement(file) | Change::Committee(file) = &mut change {
+        file.signatures.clear();
+    }
+    let stripped = Amendment::new(amendment.place(), change, Warrant::None);
+    assert_eq!(stripped.digest(), amendment.digest());
+    stripped
 }
 
 fn heartbeat(it: &Scene, below: Interval, lacks_lists: Vec<Interval>) -> Bytes {
@@ -90,11 +107,17 @@ async fn serve(it: &mut Scene, [whole, short]: &[History; 2], conducts: [Conduct
                     }
                     Envelope::Amendment(AmendmentMessage::WantOutline(from)) => {
                         let history = if conduct == Hiding { short } else { whole };
-                        Envelope::Amendment(AmendmentMessage::Outline(
-                            Outline::of(history, totals(it, NEXT - 1).signed, from).into(),
-                        ))
+                        let mut outline = Outline::of(history, totals(it, NEXT - 1).signed, from);
+                        for amendment in outline.adoptions.iter_mut().flat_map(|it| &mut it.amendments) {
+                            if conduct == Stripping(amendment.place().sequence) {
+                                *amendment = stripped(amendment).into();
+                            }
+                        }
+                        Envelope::Amendment(AmendmentMessage::Outline(outline.into()))
                     }
-                    Envelope::Amendment(AmendmentMessage::Want(digest)) => {
+                    Envelope::Amendment(AmendmentMessage::Want(digest))
+                        if !matches!(conduct, Stripping(_)) =>
+                    {
                         let amendment = whole.amendments().find(|it| it.digest() == digest).unwrap();
                         Envelope::Amendment(AmendmentMessage::Amendment(amendment.clone()))
                     }
@@ -136,6 +159,24 @@ fn a_liar_that_answers_alone_hides_no_change() {
         serve(&mut it, &histories, [Hiding, Slow, Deaf], 3_000).await;
         assert_eq!(settled(&it), (ADOPTING[2] + 1, 3));
     });
+}
+
+#[test]
+fn a_change_that_a_liar_sends_without_its_signatures_is_fetched_again() {
+    // Rows, an announcement and a handover.
+    for place in 2..=4 {
+        play(async |mut it, mut histories| {
+            let (whole, next) = (&mut histories[0], it.successor().sign().unwrap());
+            for interval in [1_150, NEXT - 1] {
+                whole.extend(adoption_of(&it, interval, whole.step_towards(&next)).into()).unwrap();
+            }
+            serve(&mut it, &histories, [Deaf, Hiding, Deaf], 3_000).await;
+            serve(&mut it, &histories, [Deaf, Stripping(place), Deaf], 3_000).await;
+            assert_eq!(settled(&it).1, place as usize);
+            serve(&mut it, &histories, [Honest, Stripping(place), Honest], 30_000).await;
+            assert_eq!(settled(&it), (NEXT, 5), "at place {place}");
+        });
+    }
 }
 
 #[test]
