@@ -126,6 +126,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A proof](proof.md), and keeping it true of the code.
 - [Modelling changes, and attacking them](attacking-changes.md): a home read with an innocent approval, and three ways to stall.
 - [Attacking changes again](attacking-changes-again.md): homes left behind by an approval, pads given to the wrong meter, and padded cards.
+- [Attacking the roster's sync](attacking-the-roster-sync.md): an approval that outlived the register's plan.
 - [Attacking admission](attacking-admission.md): the simulator on both paths, and five bugs found by reading.
 - [Attacking the relays](attacking-relays.md): replays that kept receipts from meters, and liars that made work.
 - [Attacking the range, overlaps and short receipts](attacking-the-range.md): no wrong total, and three rules that overlooked a former row.

@@ -709,3 +709,25 @@ They are `a_wiped_node_does_not_help_a_liar_to_open_an_interval_twice`, `a_node_
 
 - `examples/seven-operators.sh` bills from the meters' first interval again. That week spans the roll-out. Its invoices may be marked `spread`, but must have the right energy. The rolling restart waits for the weeks that must be exact, and the example fails if it outlasts them.
 - `a_low_and_wavering_load_is_sampled_every_second_with_no_clock` plays Home Assistant's hour at 2 W again, with only the sensors that a meter without a clock falls back on.
+
+## The short receipt, and short intervals
+
+Someone who wrote none of them has compared these with c17f7cf5. Only the first was run for this.
+
+**`busy_relays_make_a_meter_ask_little_more_often` is stricter, though one bound rose from 11 to 12.** The old bound held for one report's jitter, and never for the meter.
+The new test, put on c17f7cf5's own code, found 12 datagrams for 177 of 1,000 reports. Its means there were 7.19, 10.37 and 17.07, against bounds of 7.5, 10.5 and 17.5. Its three maxima were exactly the bounds.
+
+| test | verdict |
+|---|---|
+| `a_prompt_receipt_takes_one_datagram_each_way_and_a_slow_one_a_poll_more` | As exact, but it pins a real cost: a rejection in a full group takes a poll more. |
+| `every_response_fits_every_request_that_can_draw_it` | **Weaker by design:** a rejection need not fit the parcel, which is now too short for it. It must fit both kinds of poll, and the test above shows that it arrives. |
+| Liars in `relayed.rs` and `via_gateway.rs` | Stricter. Their answers have any length, and there are two more lies. |
+| Pinned bytes of the exchange and the uploader, and its placements | As strict, at smaller figures. Each receipt is still verified. |
+| `a_reading_goes_by_udp_and_through_a_gateway_where_that_is_blocked` | As strict. Half a signature tells it apart as well, and it now demands five. |
+| The notice in `test_coap.py` | Stricter: a notice or a hint, where anything but a receipt passed. |
+| `a_calendar_that_no_meter_can_hold_is_neither_passed_nor_approved` | As strict. It still pins both sides of the edge. |
+| `the_sample_settings_are_valid_and_show_the_true_defaults` | As strict, for quarter hours. |
+| `GridsumDiskLow` in `alerts.test.yml` | The same expectations. The product of meters and bytes has moved into the node, so this test no longer covers it. |
+| A calendar's length in `tests/promises/wire.py` | The same number for quarter hours. |
+
+The new vectors and the mutants that were pointed at moved code were not checked.

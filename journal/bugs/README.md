@@ -9,6 +9,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
+- [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
 - [band-of-one-evening](bug-band-of-one-evening.md): with five-minute intervals, a bill could show a single evening.
@@ -60,6 +61,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [damaged-totals-denied](bug-damaged-totals-denied.md): a mirror denied totals that waited for their repair.
 - [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
 - [database-taken-for-file](bug-database-taken-for-file.md): `--database` took whatever it did not know for a file.
+- [dated-line-undoes-move](bug-dated-line-undoes-move.md): a sync dropped a meter's move beside its dated swap.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
@@ -252,6 +254,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [paused-uploads](bug-paused-uploads.md): an upload that lies in its socket at the cutoff is late.
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-key-read-twice](bug-piped-key-read-twice.md): a second try of `roster change` read the utility's key again.
+- [planned-enrolled-at-once](bug-planned-enrolled-at-once.md): `roster change` took a planned line, and passed over its date.
 - [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
 - [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.

@@ -4,8 +4,8 @@ use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_files::{Draft, create_folder, folder_of};
 use gridsum_protocol::amendment::RosterChange;
-use gridsum_protocol::wire;
-use std::io::ErrorKind;
+use gridsum_protocol::{MeterId, wire};
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 const EXTENSION: &str = "rows";
@@ -21,6 +21,15 @@ pub struct Approval {
     pub seen: u64,
     /// The rows.
     pub rows: Vec<RosterChange>,
+    /// The meters, in order, whose devices the register only planned. Their rows hold only while it confirms them.
+    #[borsh(deserialize_with = "read_if_any")]
+    pub planned: Vec<MeterId>,
+}
+
+/// An approval from before registers had plans ends without this list.
+fn read_if_any(reader: &mut impl Read) -> std::io::Result<Vec<MeterId>> {
+    let mut rest = Vec::new();
+    if reader.read_to_end(&mut rest)? == 0 { Ok(Vec::new()) } else { borsh::from_slice(&rest) }
 }
 
 /// One file for each approval. They lie beside the operator's keys, because no peer could give them back.

@@ -47,6 +47,8 @@ pub struct WaitingRow {
     pub to: Option<(String, Enrolment)>,
     /// Why it waits.
     pub objection: Objection,
+    /// Whether the register only plans this device, which therefore measures no home yet.
+    pub is_planned: bool,
 }
 
 impl Review {
@@ -121,18 +123,25 @@ impl Review {
 
     /// The approval of all its rows.
     pub fn approval(&self) -> Approval {
-        Approval { seen: self.seen, rows: RowChange::pack(self.rows.iter().map(WaitingRow::change)) }
+        let mut planned = Vec::from_iter(self.rows.iter().filter(|row| row.is_planned).map(|row| row.meter));
+        planned.sort_unstable();
+        Approval { seen: self.seen, rows: RowChange::pack(self.rows.iter().map(WaitingRow::change)), planned }
     }
 }
 
 impl WaitingRow {
-    pub(crate) fn new(row: RowChange, record: Option<Record>, objection: Objection) -> Self {
+    pub(crate) fn new(
+        row: RowChange,
+        record: Option<Record>,
+        objection: Objection,
+        is_planned: bool,
+    ) -> Self {
         let from = record.map(|record| (record.district.to_owned(), record.row.is_some()));
         let to = match row {
             RowChange::Remove(_) => None,
             RowChange::Enrol(district, enrolment) => Some((district.to_owned(), *enrolment)),
         };
-        Self { meter: row.meter(), from, to, objection }
+        Self { meter: row.meter(), from, to, objection, is_planned }
     }
 
     fn change(&self) -> RowChange<'_> {

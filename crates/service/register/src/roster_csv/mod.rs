@@ -111,6 +111,11 @@ pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
                 "line {}: a removed meter cannot be enrolled",
                 record.line
             );
+            ensure!(
+                line.status()? != Status::Planned,
+                "line {}: a planned meter would be enrolled at once; `gridsum roster sync` keeps to its date",
+                record.line
+            );
             Row::parse(&line, true)
         })
     };

@@ -23,10 +23,12 @@ pub(crate) struct WantedLine {
     number: u64,
     /// Nothing for a meter that is removed.
     place: Option<(Box<str>, Enrolment)>,
+    /// A dated line as it is written, until its empty cells are filled from the meter's other line.
+    written: Option<Box<Row>>,
 }
 
 impl WantedRoster {
-    /// A cell that is empty, or a column that is absent, keeps what the registry has.
+    /// A cell that is empty, or a column that is absent, keeps what the meter's undated line has, or else the registry.
     pub fn parse(
         csv: impl Read,
         registry: &Registry,
@@ -47,6 +49,14 @@ impl WantedRoster {
                 other.number,
                 Label(one.meter)
             );
+        }
+        for pair in lines.chunk_by_mut(|a, b| a.meter == b.meter) {
+            if let [WantedLine { place: Some((district, old)), .. }, dated] = pair
+                && let Some(row) = dated.written.take()
+            {
+                let (district, new) = row.resolve(Some((district, old)))?;
+                dated.place = Some((district.into(), new));
+            }
         }
         Ok(Self(lines))
     }
@@ -73,7 +83,7 @@ impl WantedLine {
     ) -> anyhow::Result<Self> {
         let (mut row, number, status) = (Row::parse(line, false)?, line.record.line, line.status()?);
         row.compose_district(|name| registry.sizes().contains_key(name));
-        let mut wanted = Self { meter: row.meter, from: None, number, place: None };
+        let mut wanted = Self { meter: row.meter, from: None, number, place: None, written: None };
         if status != Status::Removed {
             ensure!(line.has_every_cell(), "line {number} ends early, so the file may have been cut short");
             let old = registry.find(row.meter).and_then(|old| Some((old.district, old.row?)));
@@ -96,6 +106,7 @@ impl WantedLine {
             status != Status::Planned || wanted.from.is_some(),
             "line {number}: a planned meter needs a time in the column `from`"
         );
+        wanted.written = (wanted.from.is_some() && wanted.place.is_some()).then(|| Box::new(row));
         Ok(wanted)
     }
 }

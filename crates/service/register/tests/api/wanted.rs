@@ -228,6 +228,57 @@ fn no_approval_puts_over_5_percent_of_a_district_in_the_utilitys_van() {
     assert_eq!(operator.offer(Basis::Register(&register), &rows[10..11]), [Some(Disowned)]);
 }
 
+/// Meter 199 is the home. A node that cannot read its register discounts nothing new.
+#[test]
+fn an_approval_of_planned_devices_holds_only_while_the_register_confirms_them() {
+    let (mut operator, planned, cancelled) = (harbour(), planning(0..199), planning(0..0));
+    let rows = Vec::from_iter((0..199).map(|meter| (meter, Some(("Harbour", 2)))));
+    operator.approve_by(Basis::Register(&planned), &rows);
+    let signed = |operator: &Operator, basis| signed_for(&operator.assess(basis, &rows).objections);
+    let bases = [Basis::UnreadableRegister, Basis::Register(&cancelled)];
+    assert_eq!(bases.map(|basis| signed(&operator, basis)), [0, 0]);
+    let fitted = crate::operator::register(&rows);
+    assert_eq!(signed(&operator, Basis::Register(&fitted)), 199);
+
+    // A person who is told that nothing confirms a row can still approve it.
+    operator.approve_by(Basis::UnreadableRegister, &rows[20..21]);
+    operator.approve_by(Basis::Register(&planned), &rows);
+    assert_eq!(signed(&operator, Basis::UnreadableRegister), 1);
+}
+
+#[test]
+fn an_approval_lets_a_planned_device_past_a_spent_allowance() {
+    let (mut operator, register) = (harbour(), planning(50..51));
+    let gone = crate::operator::removals(0..10);
+    operator.offer(Basis::UtilitysWord, &gone);
+    let (basis, row) = (Basis::Register(&register), [(50, Some(("Harbour", 2)))]);
+    assert_eq!(operator.offer(basis, &row), [Some(OverLimit)]);
+    operator.approve_by(basis, &row);
+    assert_eq!(operator.offer(basis, &row), [None]);
+}
+
+#[test]
+fn a_dated_line_s_empty_fields_keep_those_of_the_meter_s_other_line() {
+    let mut town = Town::new();
+    let moved = installed([0]).replace("Harbour", "Hill");
+    let file = installed(1..200) + &moved + &line(0, new_keys(), "planned", Some(14)).replace("Harbour", "");
+    for now in 0..40 {
+        town.sync(&file, now, true).unwrap();
+    }
+    let roster = town.operator.roster();
+    let record = Registry::new(&roster).find(0).unwrap();
+    assert_eq!((record.district, record.row), ("Hill", Some(&enrolment(0, new_keys()))));
+}
+
+#[test]
+fn a_planned_line_is_not_enrolled_at_once_by_a_command_that_knows_no_dates() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let header = "meter,district,class,signing_key,exchange_key,status,from\n".to_owned();
+    std::fs::write(&file, header + &line(7, new_keys(), "planned", Some(100))).unwrap();
+    let error = gridsum_register::roster_csv::read_rows(file.path()).err().expect("it is taken");
+    assert!(format!("{error:#}").contains("line 2: a planned meter"), "{error:#}");
+}
+
 #[test]
 fn a_planned_line_confirms_no_new_meter_no_removed_one_and_no_move() {
     let operator = harbour();

@@ -297,7 +297,7 @@ impl<'a> Effects<'a> {
     }
 }
 
-fn describe(WaitingRow { meter, from, to, objection }: &WaitingRow) -> String {
+fn describe(WaitingRow { meter, from, to, objection, is_planned }: &WaitingRow) -> String {
     let what = match (from, to) {
         (Some((from, _)), Some((to, _))) if from != to => {
             format!("moved from {} to {}", Quoted(from), Quoted(to))
@@ -309,5 +309,6 @@ fn describe(WaitingRow { meter, from, to, objection }: &WaitingRow) -> String {
     let key = to
         .as_ref()
         .map(|(_, row)| format!(", {:?}, key {}", row.class, hex::encode(&row.signing_key.0[..8])));
-    format!("meter {} {what}{}: {objection}", Label(*meter), key.unwrap_or_default().to_lowercase())
+    let planned = if *is_planned { ", not installed yet" } else { "" };
+    format!("meter {} {what}{}{planned}: {objection}", Label(*meter), key.unwrap_or_default().to_lowercase())
 }
