@@ -44,4 +44,4 @@ It now reads the size of the committee and the number of workers from the record
 Sixteen seeds of the simulator leave only `f + 1` honest operators whole, some beside a liar, and cut the power of leads as they sign. Real processes play four operators with two dead workers.
 The case `three-dead-workers` of the check of the promises has 28 real workers. It kept every promise that it tests, with totals 0.8 s after the cutoff.
 
-Those seeds catch a lead that never countersigns, and one that does not record its signature. They did not catch one that countersigns on a single signature, so that is no listed mutant. A unit test shows two signatures to be too few.
+Those seeds catch a lead that never countersigns, and one that does not record its signature. They did not catch one that countersigns on a single signature, so that mutant names a unit test, which shows two signatures to be too few.

@@ -731,3 +731,19 @@ The new test, put on c17f7cf5's own code, found 12 datagrams for 177 of 1,000 re
 | A calendar's length in `tests/promises/wire.py` | The same number for quarter hours. |
 
 The new vectors and the mutants that were pointed at moved code were not checked.
+
+## The shelf, skipping and many districts
+
+Someone who wrote none of it has read the changed tests of 99995239, 54eff366, 997e4288, 442956ef, 71a56c00 and 80f72d7d.
+
+| test | verdict |
+|---|---|
+| The three that empty the anchor's shelf first | As strict. They need the totals out of reach, the cells stay, and no assertion changed. |
+| The two expected failures that became plain tests | Stricter. The anchor's plays four plans, and allows no broken rule. |
+| The opening's tests, and the simulator's judges | Stricter: a signature must be recorded first. Lists are held against their roots as before. |
+| The checker, and the judge of the promises | Stricter. Counting by machine owes totals in more runs, and changes nothing with one worker. |
+| The newer program's file, the rotten mirror, the workers' parts, the overfilled roster, and Python's tamperings | As strict, for the new formats and limits. |
+| `counts_are_well_formed_only_in_order_and_at_the_start_of_a_lane` | **Weaker, and mended.** It accepted district 8,191, which was no longer the last. |
+| The mutant `countersigning-one-signature` | **Dropped, and put back.** No seed caught it, so it names the test that does. `scripts/mutants` itself has not been run with it. |
+| `a_file_that_is_torn_or_rotten_anywhere_is_not_sound` | **Weaker for totals.** It now harms a file of evidence, in eight ways. Totals have a test of their own, with two, both at the file's end. The mirror's test rots their start. |
+| The tests of partial totals, the simulator's largest roster, and Python's limit on districts | **They play 8,192 districts as before,** which is no longer the limit. The simulator's is by its author's account. |

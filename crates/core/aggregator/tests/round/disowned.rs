@@ -135,7 +135,7 @@ fn counts_are_well_formed_only_in_order_and_at_the_start_of_a_lane() {
             .is_well_formed(seat.threshold(), 1)
     };
     let (start, later) = (Default::default(), sign(Default::default(), Body::End).1);
-    assert!(is_well_formed(start, &[(0, 1), (8191, 1)]));
+    assert!(is_well_formed(start, &[(0, 1), (gridsum_protocol::roster::DISTRICTS_MAX as u32 - 1, 1)]));
     assert!(!is_well_formed(later, &[(0, 1)]));
     for counts in [
         &[][..],
