@@ -129,6 +129,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Attacking the roster's sync](attacking-the-roster-sync.md): an approval that outlived the register's plan.
 - [Attacking admission](attacking-admission.md): the simulator on both paths, and five bugs found by reading.
 - [Attacking the relays](attacking-relays.md): replays that kept receipts from meters, and liars that made work.
+- [Attacking the short report's privacy](attacking-privacy.md): no reading from a sound meter, and two faults that making a report twice misses.
 - [Attacking the range, overlaps and short receipts](attacking-the-range.md): no wrong total, and three rules that overlooked a former row.
 - [A fresh attack on totals](fresh-attack-on-totals.md): spares, restores and reports that wait, and what found nothing.
 - [A fresh attack on the deadline](fresh-attack-on-the-deadline.md): meters that send only to a far operator, and what found nothing.

@@ -55,6 +55,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
 - [cutoff-outlasts-notice](bug-cutoff-outlasts-notice.md): with a cutoff longer than the notice no node is ever ready.
 - [daily-figures-by-clock](bug-daily-figures-by-clock.md): whoever set the clock got a figure for each day.
+- [damaged-key-signs-again](bug-damaged-key-signs-again.md): one flipped bit between two tries gave a meter's signing key away.
 - [damaged-own-roster](bug-damaged-own-roster.md): a damaged roster spoilt its public copy, and was read without a pause.
 - [damaged-record-loses-statement](bug-damaged-record-loses-statement.md): one damaged record lost a period.
 - [damaged-records](bug-damaged-records.md): one damaged file cost every receipt, or stopped the meter.
@@ -246,6 +247,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [overlap-of-one-interval](bug-overlap-of-one-interval.md): a swapped meter's two keys shared one interval.
 - [overtaking-copies](bug-overtaking-copies.md): a stranger's copies denied a meter its receipt.
 - [padded-replies](bug-padded-replies.md): a liar's replies could hold four times the memory that was reckoned.
+- [pads-derived-once](bug-pads-derived-once.md) (a limit): one fault in deriving a pad can open a meter's readings.
 - [page-alarms-silenced](bug-page-alarms-silenced.md): a liar's proof against itself stopped the page's alarms.
 - [page-frozen-by-long-answers](bug-page-frozen-by-long-answers.md): one liar froze the page at every poll.
 - [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.

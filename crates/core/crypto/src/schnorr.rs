@@ -107,3 +107,21 @@ fn equations(keyset: &Hash, claims: &[Claim], weights: &[Factor]) -> Vec<Option<
 fn challenge(r: &Point, key: &Point, keyset: &Hash, digest: &Hash) -> Factor {
     hash_to_factor("gridsum/1 signature", &[&r.0, &key.0, &keyset.0, &digest.0])
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The nonce does not cover the public key. So whoever keeps a key for long must check that before signing.
+    #[test]
+    fn signing_again_under_a_damaged_public_key_would_give_the_secret_away() {
+        let (key, keyset, digest) = (SigningKey::from_seed(&[1; 32]), Hash([2; 32]), Hash([3; 32]));
+        let mut damaged = key.clone();
+        damaged.public.0[5] ^= 8;
+        let [(c, s), (other_c, other_s)] = [&key, &damaged].map(|it| {
+            let (r, s) = Claim { key: it.public, digest, signature: it.sign(&keyset, &digest) }.halves();
+            (to_scalar(challenge(&r, &it.public, &keyset, &digest)), Scalar::from_bytes_mod_order(s))
+        });
+        assert_eq!((s - other_s) * (c - other_c).invert(), key.secret);
+    }
+}

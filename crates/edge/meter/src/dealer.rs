@@ -85,6 +85,10 @@ impl Dealer {
         if value >> width.bits() != 0 {
             return Err(Refusal::OutOfRange(self.class));
         }
+        // Both runs share the keys. Signing one report again under a damaged public key would give the secret away.
+        if self.signing.public() != self.keys.signing {
+            return Err(Refusal::Glitch);
+        }
         let draft = self.prover().deal(&header.to_bytes(), width, value as u32).ok_or(Refusal::Glitch)?;
         Ok(self.sign(&header, draft))
     }
@@ -207,5 +211,17 @@ mod tests {
             assert_eq!(release(runs), Err(Refusal::Glitch));
         }
         assert_eq!(release([report.clone(), report.clone()]), Ok(report));
+    }
+
+    /// Under the label of one copy and the signature of the other, two tries would give the signing key away.
+    #[test]
+    fn nothing_is_signed_once_the_two_copies_of_the_public_key_differ() {
+        let (threshold, key) = (Threshold::new(4).unwrap(), ExchangeSecret::from_seed(&[1; 32]).public());
+        let keys = CoalitionKeys::new(threshold.coalitions().map(|set| (set, key))).unwrap();
+        let recipient = Recipient { epoch: 0, keyset: Hash::default(), threshold, keys };
+        let mut dealer = Dealer::new(7, Class::Household, MeterSecret([2; 32]), &recipient);
+        assert!(dealer.report(0, 420).is_ok());
+        dealer.keys.signing.0[5] ^= 8;
+        assert_eq!(dealer.report(0, 420).err(), Some(Refusal::Glitch));
     }
 }

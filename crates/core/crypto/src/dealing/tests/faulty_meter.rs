@@ -75,3 +75,19 @@ fn a_damaged_pad_would_give_the_reading_to_one_operator_if_the_nonce_left_the_pa
     let [first, second] = [&sound, &damaged].map(|it| it.honest(Width::Bits16, DIGIT as u32));
     assert_ne!(first.part(Part::Nonce), second.part(Part::Nonce));
 }
+
+/// The edge of a limit: pads are derived once, and both runs of every report then use them.
+#[test]
+fn a_pad_that_is_derived_wrongly_opens_readings_only_if_its_coalition_can_guess_it() {
+    let (sound, mut faulty) = (Committee::new(7), Committee::new(7));
+    let guessed = [&sound.pads[1..2], &sound.pads[1..]].concat();
+    let [repeated, garbled] = [sound.pads[1].clone(), Pad(sound.pads[0].0.map(|byte| !byte))].map(|pad| {
+        faulty.pads[0] = pad;
+        let report = faulty.honest(Width::Bits16, DIGIT as u32);
+        assert!(sound.passers(&report).len() <= 2);
+        let unmasked =
+            Small::from(report.offsets()[0]) - sound.part_of(&guessed, &report).masks.digits[0].r[0];
+        (unmasked - Small::from(DIGIT as u64)).is_zero()
+    });
+    assert!(repeated && !garbled);
+}

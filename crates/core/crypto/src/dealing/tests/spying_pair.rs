@@ -190,3 +190,28 @@ fn a_polynomial_that_is_not_1_at_zero_would_show_the_reading_modulo_42() {
     };
     assert!(shown(42) == 100 && shown(1) < 10);
 }
+
+/// A coalition takes all the masks that it knows off the offsets. If two of the rest were equal, or one were short, it
+/// would show a reading.
+#[test]
+fn the_masks_that_a_coalition_lacks_never_repeat_and_vary_in_every_bit() {
+    for committee in [4, 7, 10].map(Committee::new) {
+        let (last, bits) = (committee.pads.len() - 1, half_bits(committee.threshold));
+        let reports = Vec::from_iter((0..200).map(|digit| committee.honest(Width::Bits32, digit * 0x1_0001)));
+        let mut seen = alloc::collections::BTreeSet::new();
+        for known in [&committee.pads[1..], &committee.pads[..last]] {
+            let lacked = Vec::from_iter((0..).zip(&reports).map(|(digit, report)| -> [u64; 8] {
+                let (known, witness) = (committee.part_of(known, report).masks.digits, witness(digit));
+                from_fn(|k| {
+                    let offset = u64::from_le_bytes(report.part(Part::Offsets).as_chunks().0[k]);
+                    offset
+                        - u128::from_le_bytes(known[k / 4].r[k % 4].to_bytes()) as u64
+                        - witness.0[k % 4] as u64
+                })
+            }));
+            assert!(lacked.as_flattened().iter().all(|&mask| seen.insert(mask)));
+            let ones = |k: usize, bit: u32| lacked.iter().filter(|masks| masks[k] >> bit & 1 == 1).count();
+            assert!((0..8).all(|k| (0..=bits).all(|bit| (60..=140).contains(&ones(k, bit)))));
+        }
+    }
+}
