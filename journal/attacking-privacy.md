@@ -13,7 +13,7 @@ Both need a fault in the meter, in something that the two runs of a report share
 
 - **A right guess under a stolen signing key,** a new test of whole rounds. It went to the present row and to a former one, by delivery and by fetch, with two liars' passes and a restart. All five honest operators passed it with the true tag, and none with one bit of that wrong.
 - **The masks that a coalition lacks,** a new test. For the first and the last coalition of 4, 7 and 10 operators, in 200 industrial reports of one interval, none repeated, and every bit varied.
-- The existing tests of spying pairs and faulty meters.
+- The existing tests of spying pairs and faulty meters. On real committees, the thief of all seven keys, and the search of logs, metrics and errors for secrets.
 
 ## What was only read
 
