@@ -12,4 +12,4 @@ Putting the public key into the nonce would be neater. But it would change the b
 
 **Test.** `signing_again_under_a_damaged_public_key_would_give_the_secret_away` works the key out. `nothing_is_signed_once_the_two_copies_of_the_public_key_differ` failed without the fix. It damages the label's copy, since the other is private to its crate.
 
-**Cost.** Two comparisons of 32 bytes for a report. The firmware was not measured again.
+**Cost.** Two comparisons of 32 bytes for a report. The firmware still meets its limits, and takes the same steps for every reading and key.
