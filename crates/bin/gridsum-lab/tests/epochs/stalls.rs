@@ -35,9 +35,9 @@ fn totals_resume_after_one_operator_is_gone_and_another_has_lost_a_report_with_i
     it.start_node((1, 0));
     // The interval needs operator 1, which sits it out until it is told to rejoin.
     eventually("it to sit out", || status(&it, 1).is_some_and(|status| status.sitting_out.contains(&0)));
-    for interval in status(&it, 1).unwrap().sitting_out {
-        it.run(0, &format!("rejoin --config op1/node.toml --interval {interval} --accept-risk"));
-    }
+    // On a slow machine it sits out later intervals too, and one command covers them all.
+    it.run(0, "rejoin --config op1/node.toml --interval 0 --accept-risk");
+    eventually("it to rejoin", || status(&it, 1).is_some_and(|status| status.sitting_out.is_empty()));
 
     assert_counts_the_saved_readings(&it);
     assert_eq!(events(&it, 1, "declared_lost"), 1);

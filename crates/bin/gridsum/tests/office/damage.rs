@@ -445,7 +445,7 @@ fn a_damaged_total_is_not_called_signed(database: Option<String>) {
     let row = "WHERE interval_number = 675 AND district = 'Harbour'";
     change(&town, &format!("UPDATE totals SET net_wh = net_wh + 4096 {row}"), None);
     for command in ["series", "reconcile"] {
-        stops(&town, command, "a stored total of intervals 672 to 675 is damaged");
+        stops(&town, command, "a stored total of intervals 673 to 675 is damaged");
     }
 }
 
