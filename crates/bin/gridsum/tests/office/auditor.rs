@@ -11,6 +11,7 @@ use std::process::Command;
 #[test]
 fn an_auditor_that_was_away_records_the_gap_and_false_totals_fail_with_a_proof_and_an_alarm() {
     let town = town(None, &[("Harbour", 0..60)]);
+    town.served.write().unwrap().lists = Some(Default::default());
     town.publish(5, |_, _| Some(100));
     town.served.write().unwrap().stubs_from = 3;
     let (key, folder) =
