@@ -168,6 +168,8 @@ fn a_removed_operator_and_its_epochs_reports_are_refused() {
     it.kill_node((4, 0));
     ["op4/data", "op4/keys"].into_iter().for_each(|folder| std::fs::remove_dir_all(it.path(folder)).unwrap());
     std::fs::rename(it.path("kept-keys"), it.path("op4/keys")).unwrap();
+    // Without its anchor's copies, any totals that it gets have come from the committee.
+    std::fs::remove_dir_all(it.path("op4/node.anchor/data/shelf")).unwrap();
     it.start_node((4, 0));
     it.kill_node((1, 0));
     let signers = it.publication(it.next_interval()).verify(&new).unwrap();
