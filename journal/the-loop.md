@@ -50,3 +50,10 @@ We had guessed that the committees were the long pole. It was the emulator: 29 t
   In each of the four a change of the committee or the roster was not adopted in its time. We take the cause to be overload, since pads are derived at the lowest priority, but did not trace it. No test was changed.
 - With nothing beside them and eight at a time, `the_roster_and_the_committee_change_with_two_of_seven_down_at_every_step` still failed: two nodes' restart ended 5 s after the interval that it was to precede. Tasks waited for the disk over a third of that minute.
   Each operator's anchor syncs to that same disk. So there is now one committee for every eight cores, and **the target of 18 minutes is missed.** What to try next is a limit by each job's own load, and a disk for the anchors.
+
+## Eight committees on 14 cores
+
+We guessed that with cheaper reports, eight committees would fit 14 cores while builds had the rest. They did not. The longest jobs go first, and for twelve minutes the load was 290 to 700, with some 170 threads waiting for the disk.
+Eight jobs failed in that time, with silent anchors and late rounds. Each then passed once, unchanged, with its files in memory. Five others failed because they had not followed a change, and were mended.
+
+One committee of the `outages` test makes about 250 flushes and 1,000 writes a second. Keeping all tests' files in memory would allow more at once, but syncs would then take no time in the fault tests. So the suite stays on the disk, at four.

@@ -4,15 +4,14 @@ This is the state of version 0.3.0, which is not yet released. [Promises](../doc
 
 ## Since 1bd5d95f
 
-Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md). Two new ones are open, and each has a fix left to try:
-[restored-signers-forget-totals](bugs/bug-restored-signers-forget-totals.md) and [two-devices-split-passes](bugs/bug-two-devices-split-passes.md).
+Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 
 | target | must / aim | measured |
 |---|---|---|
 | resumed machines, early spares and restored signers | every rule kept | kept, with [anchors](anchor.md) |
-| three restores beside two liars | every rule kept | one total and no saved reading lost, but **nobody serves that total: missed** |
+| three restores beside two liars | every rule kept | kept, with copies of the totals at the anchor |
 | a reboot or a move beside two absent operators | every rule kept | kept |
-| stalls of 4, 48 and 200 intervals across a handover | no reading lost | none, in the simulator. **The Cortex-M0 lacks the flash for it.** |
+| stalls of 4, 48 and 200 intervals across a handover | no reading lost | none, in the simulator. |
 | the anchor's cost at a round trip of 1 ms | 5% of CPU, 50 ms | at worst 1.3%, 36 ms for slow receipts and 24 ms for totals |
 | an office restored from any backup, or none | every statement | every one, on both databases |
 | homes at 0, 100 and 1,500 W | counted alike | alike from five kinds of source. Home Assistant needs a sensor that shows life. |
@@ -22,13 +21,24 @@ Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 | words in the README | 800 / 600 | 658 |
 | words in docs/ | 60,000 / 48,000 | **107,000: not begun** |
 
-These are steps back from 1bd5d95f, each the price of a fix. All but the first are in the limits.
+These are steps back from 1bd5d95f, each the price of a fix. They are in the limits, the threat model or the changelog.
 
-- A replacement that overlaps with its old device can lose an unsaved reading beside two liars, which is the second open bug.
+- Only operators can check a range, hiding has a statistical bound, and one fault in a meter's pads can open its readings to two operators.
+- During the move to wire format 4, a meter is not counted until it is upgraded.
+- Three liars, which is one too many, can have a false total signed while two other operators each lack a worker.
+- At five minutes, a band must begin on a quarter hour.
 - An operator who has used two anchors, or whose old machine still runs while the anchor forgets, can help two liars to a second total.
 - A node that was down for 5 s, and whose anchor restarted meanwhile, waits beside two absent operators.
 - A false register can refuse districts that list 90%.
 - A handover takes twice as long, and a new meter's first bill is marked.
+
+These doubts come from reading the code, and none has been played:
+
+- A wiped node votes for no change while it fetches history. With two more votes withheld, [totals may take 12 s](attacking-recovery.md).
+- With several workers and under 32 retained lists, a lagging worker may stall until it is 32 intervals behind.
+- [Planned devices](attacking-the-roster-sync.md) can give cover for 5% of a district, if one honest operator is kept from its register beside two liars. One that stays planned raises no alert.
+
+A node also fetches an adoption from its anchor again and again until it has taken it in: 11 times in 5 ms in one log. And the slots of a roster and of a round share one type, which [has caused two bugs](attacking-the-range.md).
 
 The rest of this page is of 1bd5d95f.
 
