@@ -78,6 +78,23 @@ The first and the fourth row have nearly the same code before and after, so thei
 The prototype had 0.50 and 0.43, on another machine. It hashed one report's 15 pads side by side, and added their words one at a time in 128 bits. Now the lanes are 16 *reports*. So the label and the challenges are hashed in lanes too,
 words are added in vectors of 64 bits, and secrets are wiped once for a batch. These three were not timed apart. Two thirds of what is left is curve arithmetic, and four fifths with AVX2.
 
+## At full size
+
+Two million relayed meters and seven nodes with `--threads 8` shared a quiet EPYC with 32 cores and AVX2 only. The burst was sharp, the cutoff 60 s and the seed 8812731, with no faults. The two builds ran in turn.
+
+| | 1bd5d95f | f9474d45 | the data path's must |
+|---|--:|--:|--:|
+| an operator's CPU for a reading, µs | 189, 123, 125 | 63, 71, 68 | 0.4 of the old; **0.54** so far |
+| wait for a receipt, p99, s | 127, 75, 74 | 43, 46, 44 | 0.35 of the old; **0.59** so far |
+| cutoff to the last total, s | 66.6, 3.8, 5.3 | 0.23, 0.22, 0.20 | 1 |
+| peak memory for a meter, bytes | 949, 903, 746 | 749, 746, 796 | **500** |
+| bytes on a meter's wire | 8,047, 4,487, 4,386 | 1,757, 1,891, 1,880 | |
+
+The first old run failed the check, as its totals came over two minutes after the close. Its cores waited 352 s for the host, so it is no fair sample. The other five passed.
+The ratios are of medians. The short report, the short receipt and the one door came together, and were not timed apart. Nothing was run beside liars.
+
+A meter's wire has twice the 812 bytes of a calm run, since each meter sends twice more while it waits.
+
 ## Choices in the port
 
 - **The offset `d` lives inside `Commitments`.** Each sum could have had a field for it, but one that is forgotten turns honest sums into evidence. Now it is added wherever points are, and multiplied when they are read.
