@@ -408,3 +408,51 @@ The run above is still the latest. So this check has no record of the changes si
 
 The author of the last fix played these on the release programs of 828c9ae4, so this is no independent check. `resumed-with-memory`, `spare-early`, `clones-before`, `calendar-restored-three`,
 `reboot-and-two-dead`, `move-and-two-dead` and `real-workers-depot`, with its first set-up, kept every rule. `restored-three` had no verdict when the run was ended after five minutes.
+
+## All 126 cases, in wire format 4
+
+Someone who wrote none of the code played every case with seed 0, and 53 with the fresh seed 4159, on the release programs of 9574a53d.
+**178 of the 179 runs kept every rule, and none was spoilt. No saved reading was lost, no total was wrong, and no two differed.** B1 was judged for 1,547,297 saved readings, and the judge caught all 57 doctored copies of `small`.
+
+The first twelve ran seven at a time on 7 cores, and the rest up to 28 at a time on 25. Other tests shared the machine, whose load was mostly over 100. The nodes' disks and the records were in tmpfs, so no real disk's delays were played.
+
+| case | rule | what happened | on c17f7cf5 |
+|---|---|---|---|
+| `new-late-two-away`, seed 0 | B8, B15 | Five blank nodes first started within an interval, and sat out until the two others came. The first totals were 155 s after their cutoff. It is what is left of [move-waits](bugs/bug-move-waits.md). | The same, with 152 s. |
+| the same run | M3 | 125 of 2,249 answers took over 60 s from their totals, and the last 62.4 s. | Not seen. |
+
+**Why M3 broke.** From 9 s to about 40 s after the totals, nodes answered nearly half of all polls with `busy`. In the meter that was traced, four such answers cost 8 s each, since a meter with under three verdicts polls one operator at a time.
+The likely cause is that of `long-partition` above: answers from a list wait for one thread of low priority, behind a queue of 64, and six other cases shared the cores. That thread's waits were not measured. Its code and the meter's pause are as at c17f7cf5.
+So it is the edge that [busy-delays-receipt](bugs/bug-busy-delays-receipt.md) found with model operators, now seen on real ones. **It is not fixed.** A node could read all waiting questions in one turn, or a direct meter could take `busy` for the end of a stall, as a relayed one does.
+To compare, the case was played once with each build, side by side. The last answers took 24.9 s on c17f7cf5 and 26.0 s on 9574a53d, and both broke B8 and B15. The first verdict stands.
+
+As before, `snapshot-liars` had an interval with no totals, with both seeds, so B1 could not be judged there. `restored-three` now keeps B16.
+
+**Kept with seed 4159:** `ack-drop-kill`, `anchors-wiped`, `blank-two`, `calendar-restored-three`, `clones-before`, `clones-within`, `copies-relayed`, `depots-liars`, `depots-restored`, `gateways`, `hacked-meters`, `kill-all`, `late-newcomer`, `liar-and-old-disk`, `liars`, `liars-bait`, `liars-censor`, `liars-drip`, `liars-gateways`, `liars-graft`, `liars-grind`, `liars-haul`, `liars-production`, `long-outage`, `old-disks`, `real`, `real-changes`, `real-copies`, `real-workers-depot`, `rebuild-liars`, `relayed-busy`, `restored-three`, `restored-three-go-on`, `restored-two-before`, `restored-two-within`, `resumed-with-memory`, `signs-twice-liars`, `site-restored-before`, `site-restored-within`, `snapshot-before`, `snapshot-liars`, `snapshot-within`, `spare-early`, `stall-receipts`, `storm-relayed`, `storm-workers`, `three-dead-workers`, `three-dead-workers-liar`, `two-sites-restored`, `two-workers`, `wipe-two`, `wiped-and-two-dead`, `wiped-long-history`.
+
+**Not reached:** the other 73 cases with that seed, the campaign's cases, `--anchors none` and `--anchors forgetful`. No case plays an overlap of keys, a restore from `gridsum backup`, the upgrade, the feed or excerpts.
+Six cases were first played on a108793d, to try the check on the new format. All kept every rule.
+
+### The check's changes since c17f7cf5
+
+The list has lost no line, and no rule or older case became weaker.
+
+| change | as strict? |
+|---|---|
+| X5 no longer says that a dead worker costs its operator's signature, and faults are counted by slice. | Stricter: totals are owed in more runs. But with several workers, five signatures now show that one honest operator worked the totals out, and not three. B3 cannot tell. |
+| Short receipts count as acks. | Yes. The judge verifies each itself, and demands five signers. |
+| R6 expects a run's mark, and its tampering puts the nonce last. | Yes. The length stays right, so only the search for nonces catches it. |
+| Lists of several workers are held against the system's statement. | Yes. The counts are under that root too. |
+| B6 and DN21 have notes. | Their words stand, but **the product promises less:** hiding is statistical, and this upgrade takes all operators at once. |
+
+Two ids had been used twice, and the second of each is now E10 and A7. Ten promises were missing, from RP4 on. `three-dead-workers-liar` is new, since no case needed countersigning beside a liar.
+
+### A meter from the page alone
+
+The same reader wrote a meter in Python from [the wire format](../docs/wire-format.md), before reading any code that makes reports or datagrams. It is not kept.
+
+- At its first run it reproduced all nine reports, stubs and ids of `reports.txt`.
+- Sixty of them, with both classes and their extreme readings, each sent one envelope to a relay of seven real nodes of a108793d. Each verified its short receipt. The total was exact, and passed the audit.
+- One receipt was changed in each of its 312 bytes in turn, and none of those verified.
+
+The page lacked nothing for that. The meter had no retries, signed times or handovers. Elsewhere the page still limited a roster to 8,192 districts, which is mended.

@@ -747,3 +747,14 @@ Someone who wrote none of it has read the changed tests of 99995239, 54eff366, 9
 | The mutant `countersigning-one-signature` | **Dropped, and put back.** No seed caught it, so it names the test that does. `scripts/mutants` itself has not been run with it. |
 | `a_file_that_is_torn_or_rotten_anywhere_is_not_sound` | **Weaker for totals.** It now harms a file of evidence, in eight ways. Totals have a test of their own, with two, both at the file's end. The mirror's test rots their start. |
 | The tests of partial totals, the simulator's largest roster, and Python's limit on districts | **They play 8,192 districts as before,** which is no longer the limit. The simulator's is by its author's account. |
+
+## Four tests after the first whole run in format 4
+
+Someone who wrote none of it has read the changes of 3a1e9e3c, ff82b87f and d443813e, and has not run them.
+
+| test | verdict |
+|---|---|
+| `a_damaged_total_is_not_called_signed` | As strict. The range that the error names is narrower, and still has the damaged interval. |
+| The auditor that was away | As strict. Its played operators now serve lists, and no assertion changed. |
+| `a_removed_operator_and_its_epochs_reports_are_refused` | As strict. With an empty shelf, any totals must have come from the committee, and no assertion changed. It does not play a removed operator that keeps its shelf. |
+| The stall in which an operator loses a report with its disk | Stricter. The faults and limits are the same, and one `rejoin` must now end all sitting out, as `rejoin` in the worker does. Nobody has seen it pass with two intervals sat out. |
