@@ -62,7 +62,15 @@ A reader of all districts asks several operators at once. With long totals each 
 
 ## Measured
 
-All are single runs of debug builds, in which only the cryptography and the dependencies are fully optimised. All seven operators, the meters and the readers shared four cores with AVX-512 IFMA.
+`scripts/benchmark-streets` played 2.4 million meters three times on a quiet EPYC with 32 cores, in a release build of 9b55ccbe. Reports came in uploads over 48 s, and two liars spoilt every sum.
+Every district had a total, and every run passed the checker. The must is 10 s. The aim, 82,000 districts with five million meters, was not run.
+
+| districts | cutoff to a reader's last verified total, s | an operator's CPU, s | its memory, MB |
+|--:|--:|--:|--:|
+| 3,400 | 0.38, 0.37, 0.40 | 147, 137, 144 | 1,527, 1,510, 1,496 |
+| 34,000 | 1.54, 1.40, 1.58 | 138, 145, 154 | 1,610, 1,632, 1,611 |
+
+The rest are single runs of debug builds, in which only the cryptography and the dependencies are fully optimised. All seven operators, the meters and the readers shared four cores with AVX-512 IFMA.
 Every run passed the checker.
 
 | meters | districts | with a total | workers | liars that spoil every sum | cutoff to a reader's last verified total | an operator's memory |
@@ -72,8 +80,7 @@ Every run passed the checker.
 | 120,000 | 34,000 | only the pool | 1 | 2 | 1.7 s | 336 MB |
 | 140,000 | 131,072 | only the pool | 2 | 0 | 8.4 s | 391 MiB at the lead |
 
-The pool is one set, so it is added up in one job. From the first row to the second, meters and districts grew 4.5 times and the time 7.8 times. Why is not known.
-**34,000 districts that all have a total have not been run.**
+The pool is one set, so it is added up in one job. From the first row to the second, meters and districts grew 4.5 times and the time 7.8 times. Why is not known, and the runs above do not show it.
 
 The 2.9 MB is the size of an excerpt, which a test holds, times 2,880. A whole month was not read: `gridsum-lab past` makes every statement of an interval for each proof, and beside a build it had sent 1.6 MB after 200 s.
 A reader that asks a second operator only doubles such a server's work, so an operator's head start was raised from 40 to 100 ms an interval. A slow one is asked last the next time.

@@ -4,7 +4,8 @@ This is the state of version 0.3.0, which is not yet released. [Promises](../doc
 
 ## Since 1bd5d95f
 
-Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
+Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md). One new one is open, and only [delays receipts](bugs/bug-long-busy-delays-receipt.md).
+[The short report](short-report.md) and [many districts](many-districts.md) have their own figures.
 
 | target | must / aim | measured |
 |---|---|---|
@@ -18,8 +19,8 @@ Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 | estimates and empty homes | not taken for average ones | **missed** for those whose registers stand at multiples of 50 Wh, with no power shown |
 | a release build, core-minutes | 35 / 25 | [**38.1: missed**](the-loop.md), where 1bd5d95f took 43.6 |
 | `.ci/run` on 32 cores, minutes | 18 / 12 | [**missed**](the-loop.md#ci): the quick orders overloaded the machine |
-| words in the README | 800 / 600 | 658 |
-| words in docs/ | 60,000 / 48,000 | **107,000: not begun** |
+| words in the README | 800 / 600 | 691 |
+| words in docs/ | 60,000 / 48,000 | **114,500: not begun** |
 
 These are steps back from 1bd5d95f, each the price of a fix. They are in the limits, the threat model or the changelog.
 

@@ -187,6 +187,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [liars-strand-calendar](bug-liars-strand-calendar.md): two liars could strand a calendar.
 - [logs-name-meters](bug-logs-name-meters.md) (a limit): a few errors name single meters.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
+- [long-busy-delays-receipt](bug-long-busy-delays-receipt.md): overloaded nodes keep a direct meter from its receipt for over a minute.
 - [long-calendar-approved](bug-long-calendar-approved.md): operators approve a calendar that no meter can hold.
 - [long-lane-spoils-proposals](bug-long-lane-spoils-proposals.md): in an overlap, one liar's long lane made honest proposals malformed.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md) (a limit): datagrams that outgrow a paused node's socket are lost.

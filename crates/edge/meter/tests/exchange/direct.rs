@@ -328,6 +328,16 @@ fn a_meter_that_reboots_after_the_cutoff_learns_that_it_was_saved() {
 
 #[test]
 fn operators_that_are_busy_after_a_stall_keep_no_meter_from_its_receipt_for_a_minute() {
+    assert_saved_within_a_minute_beside_operators_that_are_busy_for(40_000);
+}
+
+#[test]
+#[should_panic(expected = "known issue: long-busy-delays-receipt")]
+fn nor_do_operators_that_are_busy_for_most_of_that_minute() {
+    assert_saved_within_a_minute_beside_operators_that_are_busy_for(55_000);
+}
+
+fn assert_saved_within_a_minute_beside_operators_that_are_busy_for(busy_ms: u64) {
     let (world, mut late) = (World::new(7), Vec::new());
     for (stall_s, prompt) in (90..150).flat_map(|stall_s| (0..5).map(move |prompt| (stall_s, prompt))) {
         let totals = CLOSE + stall_s * 1_000;
@@ -335,7 +345,7 @@ fn operators_that_are_busy_after_a_stall_keep_no_meter_from_its_receipt_for_a_mi
         Link::GOOD.run(&mut meter, CLOSE..totals + 60_000, |to, now, it| {
             if now < totals {
                 Some((now, world.notice(to, it, Notice::Pending, 4_000)))
-            } else if now < totals + 40_000 && to.0 > prompt {
+            } else if now < totals + busy_ms && to.0 > prompt {
                 Some((now, world.notice(to, it, Notice::Busy, 4_000)))
             } else {
                 servers.arrivals.insert(to, CLOSE);
@@ -344,5 +354,5 @@ fn operators_that_are_busy_after_a_stall_keep_no_meter_from_its_receipt_for_a_mi
         });
         late.extend((meter.outcome() != Some(Verdict::Saved)).then_some((stall_s, prompt)));
     }
-    assert_eq!(late, [], "after stalls of so many seconds, with so many prompt operators");
+    assert_eq!(late, [], "known issue: long-busy-delays-receipt, by seconds of stall and prompt operators");
 }
