@@ -5,7 +5,7 @@
 //! mentions the report is asked for it.
 
 use crate::params::LOSS_REVIEW_MS;
-use crate::reports::Candidate;
+use crate::reports::Key;
 use crate::{Context, Table, Uptime};
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body};
 
@@ -27,13 +27,14 @@ impl Losses {
             return Vec::new();
         }
         self.waiting_since = None;
-        let is_lost = |it: &&Candidate| {
+        let is_lost = |&key: &Key| {
+            let it = &table[key];
             it.passes.contains(cx.me)
                 && !it.is_stored()
                 && !it.is_certified(cx.threshold)
-                && table.may_fail_or_lose(cx.me, it.slot)
+                && table.may_fail_or_lose(cx.me, table.slot(key))
         };
-        let lost: Vec<_> = table.keys().map(|key| &table[key]).filter(is_lost).map(|it| it.slot).collect();
+        let lost: Vec<_> = table.keys().filter(is_lost).map(|key| table.slot(key)).collect();
         cx.counters.declared_lost += lost.len() as u64;
         lost.chunks(BATCH_ENTRIES_MAX).map(|slots| Body::Lost(slots.to_vec())).collect()
     }

@@ -26,7 +26,7 @@ fn a_report_is_admitted_if_its_meters_place_is_free_and_it_is_on_time_or_mention
     let arrivals = [(0, 1, true), (0, 2, true), (1, 2, true), (2, 1, false), (3, 1, false)]
         .map(|(slot, version, on_time)| arrival(entry(slot, version), on_time, 0));
     let admitted = Admission::default().select(&arrivals, Stage::Saving, &mut table);
-    let admitted: Vec<_> = admitted.iter().map(|(key, _)| table[*key].entry()).collect();
+    let admitted: Vec<_> = admitted.iter().map(|(key, _)| table.entry(*key)).collect();
     assert_eq!(admitted, [entry(0, 1), entry(3, 1)]);
     assert!(Admission::default().select(&arrivals, Stage::Listed, &mut table).is_empty());
 }

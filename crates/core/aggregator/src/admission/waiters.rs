@@ -32,7 +32,7 @@ impl Waiters {
 
     /// Has an asker wait for the verdict on a report. If too many wait for that meter, the oldest is told to ask again.
     pub fn wait(&mut self, asker: Asker, entry: Entry, table: &mut Table) {
-        if let Some(key) = table.find(&entry).filter(|&key| table[key].waiter.is_none()) {
+        if let Some(key) = table.find(&entry).filter(|&key| table.waiter(key).is_none()) {
             table.set_waiter(OWNER, key, Some(asker));
             return;
         }
@@ -50,8 +50,8 @@ impl Waiters {
     pub fn review(&mut self, slot: Slot, table: &mut Table, stage: Stage, cx: &Context) {
         // The closure is called for each of the meter's candidates, which are its reports that the table knows of.
         table.update(slot, |table, key| {
-            if let Some(asker) = table[key].waiter
-                && let Some(answer) = final_answer(&table[key].entry(), stage, table, cx)
+            if let Some(asker) = table.waiter(key)
+                && let Some(answer) = final_answer(&table.entry(key), stage, table, cx)
             {
                 table.set_waiter(OWNER, key, None);
                 self.answer(asker, answer);
@@ -71,8 +71,8 @@ impl Waiters {
     pub fn slots(&self, table: &Table) -> Vec<Slot> {
         let mut extras: Vec<_> = self.extras.keys().copied().collect();
         extras.sort_unstable();
-        let firsts = table.keys().map(|key| &table[key]).filter(|candidate| candidate.waiter.is_some());
-        firsts.map(|candidate| candidate.slot).chain(extras).collect()
+        let firsts = table.keys().filter(|&key| table.waiter(key).is_some());
+        firsts.map(|key| table.slot(key)).chain(extras).collect()
     }
 
     /// Gives back the memory that a burst took, once most of its waiters are answered.

@@ -128,7 +128,7 @@ fn of_two_certified_reports_of_one_meter_the_list_has_the_one_that_needs_no_prov
                 .for_each(|(head, it)| rig.lanes.keep(*head, &it.restore(&other.table)));
             let passers = rig.lanes.passers_for_list(heads.iter().copied(), &mut rig.table);
             let keys = rig.table.keys().filter(|key| passers[key.0 as usize].len() >= 5);
-            BTreeSet::from_iter(keys.map(|key| (rig.table[key].slot, rig.table[key].id)))
+            BTreeSet::from_iter(keys.map(|key| (rig.table.slot(key), rig.table.id(key))))
         };
         let expected = BTreeSet::from([acked, entry(1, 1)].map(|it| (it.slot, it.id)));
         assert_eq!(listed(&mut earlier, &later), expected);

@@ -5,7 +5,7 @@ mod table;
 
 pub(crate) use chunk::Location;
 pub use chunk::{Chunk, ChunkId};
-pub(crate) use table::{Candidate, Inclusion, Key, Located, Table, Verification};
+pub(crate) use table::{Inclusion, Key, Located, Table, Verification};
 
 use crate::{Action, Context, Origin, Record};
 use bytes::Bytes;
@@ -33,7 +33,7 @@ impl ReportIndex {
             let chunk = self.chunks;
             self.chunks += 1;
             cx.act(Action::Store(chunk, Chunk::new(reports.iter().map(|(_, report)| &report[..]))));
-            let entries = reports.iter().map(|(key, _)| table[*key].entry()).collect();
+            let entries = reports.iter().map(|(key, _)| table.entry(*key)).collect();
             cx.record(Record::Stored { chunk, origin, due, reports: entries });
             locations
                 .extend(reports.iter().zip(0..).map(|(report, at)| (report.0, Location::new(chunk, at))));

@@ -51,7 +51,7 @@ fn a_pass_is_settled_by_five_passes_three_fails_or_two_signed_reports_and_by_no_
 
 #[test]
 fn an_operator_that_both_passes_and_fails_a_report_is_an_attester() {
-    let mut candidate = Candidate::default();
+    let mut candidate = table::Candidate::default();
     (candidate.passes, candidate.fails) = (operators(1), operators(2));
     assert_eq!(candidate.attesters(), operators(2));
 }

@@ -68,7 +68,7 @@ impl Draft {
     pub fn finish(&mut self, table: &mut Table, certified: impl Fn(Key) -> bool) -> Finished {
         let wrong = table.keys().filter(|&key| table.inclusion(key).listed != certified(key));
         for index in
-            wrong.map(|key| self.roster.district_of(table.enrolled(table[key].slot))).collect::<BTreeSet<_>>()
+            wrong.map(|key| self.roster.district_of(table.enrolled(table.slot(key)))).collect::<BTreeSet<_>>()
         {
             self.draw(index, table, |_, key| certified(key));
         }
@@ -89,7 +89,7 @@ impl Draft {
         for slot in slots {
             // Only a restored operator, or more than `f` faults, can give a meter two. Everyone then picks the same.
             let winner_in = |slot| {
-                table.keys_of(slot).filter(|&key| certified(table, key)).min_by_key(|&key| &table[key].id)
+                table.keys_of(slot).filter(|&key| certified(table, key)).min_by_key(|&key| table.id(key))
             };
             // A former row counts only in place of the present one.
             let former = table.twin(slot);
@@ -98,7 +98,7 @@ impl Draft {
                 table.update(slot, |table, key| table.inclusion_mut(OWNER, key).listed = Some(key) == winner);
             }
             if let Some(key) = winner {
-                district.entries.push(Listed { meter: roster.meter(slot).meter, report: table[key].id });
+                district.entries.push(Listed { meter: roster.meter(slot).meter, report: table.id(key) });
                 district.shift += roster.meter(slot).class.shift();
             }
         }

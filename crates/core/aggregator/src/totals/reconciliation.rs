@@ -55,7 +55,7 @@ impl Reconciliation {
     ) -> u64 {
         let before = self.mismatched;
         for (key, weight) in weights {
-            let (slot, inclusion) = (table.enrolled(table[key].slot), table.inclusion_mut(OWNER, key));
+            let (slot, inclusion) = (table.enrolled(table.slot(key)), table.inclusion_mut(OWNER, key));
             let Some(weight) = weight.filter(|_| inclusion.disagree()) else { continue };
             let sum = &mut self.sums[roster.district_of(slot)];
             if inclusion.listed {

@@ -67,7 +67,7 @@ impl Verifier {
     /// verified.
     pub fn enqueue(&mut self, key: Key, due: bool, table: &mut Table, cx: &Context) {
         if table.needs_verifying(key) {
-            let due = due && !table.has_passed(table[key].slot);
+            let due = due && !table.has_passed(table.slot(key));
             if due && !table.set_due(OWNER, key, true) {
                 self.backlog += 1;
             }
@@ -147,10 +147,10 @@ impl Verifier {
                 table.set_verification(OWNER, key, Verification::Forged);
                 self.clear_due(key, table);
             }
-            Finding::Good if table.has_passed(table[key].slot) => {}
+            Finding::Good if table.has_passed(table.slot(key)) => {}
             Finding::Good => {
                 self.choose(key, table);
-                self.passes.push(table[key].entry());
+                self.passes.push(table.entry(key));
             }
             Finding::Bad => {
                 cx.counters.invalid += 1;
@@ -189,7 +189,7 @@ impl Verifier {
     /// Called when a report has just come to be held. If it is the second that its meter signed, this counts a conflict
     /// and queues the pair to be turned into evidence.
     pub fn note_conflict(&mut self, key: Key, table: &Table, cx: &mut Context) {
-        let held = table.keys_of(table[key].slot).filter(|&key| table[key].is_held());
+        let held = table.keys_of(table.slot(key)).filter(|&key| table[key].is_held());
         if table[key].is_held() && held.clone().count() == 2 {
             cx.counters.conflicts += 1;
             if self.exposed < CONFLICTS_EXPOSED_MAX {
@@ -228,11 +228,11 @@ impl Verifier {
     /// that has passed another report then holds two, and that conflict settles the passes of both.
     fn choose(&mut self, key: Key, table: &mut Table) {
         assert!(
-            table[key].verification == Verification::Passed || !table.has_passed(table[key].slot),
+            table[key].verification == Verification::Passed || !table.has_passed(table.slot(key)),
             "one_choice_a_meter: an operator passes one report of a meter"
         );
         table.set_verification(OWNER, key, Verification::Passed);
-        table.update(table[key].slot, |table, key| self.clear_due(key, table));
+        table.update(table.slot(key), |table, key| self.clear_due(key, table));
     }
 
     /// Fails a report if it was found bad here and another lane has passed it.
@@ -244,9 +244,9 @@ impl Verifier {
         let candidate = &table[key];
         if candidate.verification == Verification::Bad
             && !candidate.passes.is_empty()
-            && table.may_fail_or_lose(me, candidate.slot)
+            && table.may_fail_or_lose(me, table.slot(key))
         {
-            self.fails.push(candidate.entry());
+            self.fails.push(table.entry(key));
             table.set_verification(OWNER, key, Verification::Failed);
         }
     }

@@ -73,14 +73,14 @@ impl VerificationQueue {
         let tier = if table[key].passes.len() >= self.threshold.witnesses() {
             &mut self.attested.tiers[0]
         } else {
-            let position = usize::from(self.rank(table[key].slot).position);
+            let position = usize::from(self.rank(table.slot(key)).position);
             &mut self.unattested.tiers[position.saturating_sub(self.threshold.faults())]
         };
         tier.waiting.push_back((key, now));
         // If the meter has sent other reports, peers' passes may be split among them and never reach `f + 1`. More of
         // its reports are also fetched until this operator has passed one. So the others go to tier 0, and wait for
         // nobody.
-        let rivals = table.keys_of(table[key].slot).filter(|&it| it != key && table.needs_verifying(it));
+        let rivals = table.keys_of(table.slot(key)).filter(|&it| it != key && table.needs_verifying(it));
         self.unattested.tiers[0].waiting.extend(rivals.map(|rival| (rival, now)));
     }
 

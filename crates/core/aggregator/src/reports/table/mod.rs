@@ -1,12 +1,14 @@
 //! All that a round knows about each report that it has heard of. `writing.rs` says which part may change what.
 
+mod ids;
 mod writing;
+
+pub(crate) use ids::FirstIds;
 
 use super::Location;
 use crate::{Asker, Seat};
 use gridsum_protocol::lane::{Batch, Entry, Slot};
 use gridsum_protocol::{Operator, OperatorSet, ReportId, Threshold};
-use std::num::NonZeroU32;
 use std::ops::Index;
 
 /// Names a [`Candidate`] in four bytes, where an [`Entry`] takes 36.
@@ -15,13 +17,11 @@ pub(crate) struct Key(pub u32);
 
 /// A report that has arrived or that a followed lane mentions, and that may therefore come to be counted.
 ///
-/// It fills exactly one cache line. Meters arrive in no order, so much of a round's own time goes in waiting for these
-/// to come from memory.
+/// Meters arrive in no order, so much of a round's own time goes in waiting for these to come from memory. So one has only
+/// what each of a report's seven passes needs. The [`Table`] has its id and its waiter in other columns.
 #[derive(Clone, Debug, Default)]
-#[repr(align(64))]
+#[repr(align(16))]
 pub(crate) struct Candidate {
-    pub id: ReportId,
-    pub slot: Slot,
     /// Where it is on disk.
     pub location: Option<Location>,
     /// Its meter signed it: that was checked here, or by one of `f + 1` passers. The id covers the signature.
@@ -35,20 +35,15 @@ pub(crate) struct Candidate {
     pub due: bool,
     /// Some peer has been asked for it.
     pub asked: bool,
-    /// The first asker to wait for its verdict. Admission keeps any others.
-    pub waiter: Option<Asker>,
+    inclusion: Inclusion,
     known: bool,
-    /// The same meter's next candidate.
-    next: Option<NonZeroU32>,
+    /// The same meter has a further candidate.
+    has_next: bool,
 }
 
-const _: () = assert!(size_of::<Candidate>() == 64);
+const _: () = assert!(size_of::<Candidate>() == 16);
 
 impl Candidate {
-    pub fn entry(&self) -> Entry {
-        Entry { slot: self.slot, id: self.id }
-    }
-
     pub fn is_stored(&self) -> bool {
         self.location.is_some()
     }
@@ -83,8 +78,7 @@ impl Candidate {
     }
 }
 
-/// Whether a report is in the sums, and on the list. This is kept apart from the candidates, so that a pass over all
-/// reports reads two bytes for each and not 64.
+/// Whether a report is in the sums, and on the list.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Inclusion {
     /// It is in the running sums.
@@ -140,8 +134,12 @@ pub(crate) struct Table {
     /// By slot, each meter's first candidate. It is empty until the first report, so that idle intervals take no
     /// memory.
     firsts: Vec<Candidate>,
-    others: Vec<Candidate>,
-    inclusions: Vec<Inclusion>,
+    first_ids: FirstIds,
+    others: Vec<(Entry, Candidate)>,
+    /// By key, the same meter's next candidate. Empty until a meter has two.
+    nexts: Vec<Key>,
+    /// By key, the first asker to wait for the verdict. Admission keeps any others.
+    waiters: Vec<Option<Asker>>,
     /// By slot, whose lanes have declared their pass of that meter lost. Empty until one does.
     losses: Vec<OperatorSet>,
     /// By slot, whose lanes passed a report of that meter after marking a boot. Empty until one does.
@@ -151,8 +149,20 @@ pub(crate) struct Table {
 
 impl Table {
     pub fn new(meters: usize) -> Self {
-        let (twins, firsts, others, inclusions, losses, provisional) = Default::default();
-        Self { meters, slots: meters, twins, firsts, others, inclusions, losses, provisional, stored: 0 }
+        let (twins, firsts, first_ids, others, nexts, waiters, losses, provisional) = Default::default();
+        Self {
+            meters,
+            slots: meters,
+            twins,
+            firsts,
+            first_ids,
+            others,
+            nexts,
+            waiters,
+            losses,
+            provisional,
+            stored: 0,
+        }
     }
 
     pub fn for_seat(seat: &Seat) -> Self {
@@ -186,13 +196,38 @@ impl Table {
         self.stored
     }
 
+    /// A candidate's meter.
+    #[inline]
+    pub fn slot(&self, key: Key) -> Slot {
+        self.other(key).map_or(key.0, |index| self.others[index].0.slot)
+    }
+
+    /// A candidate's id. It is not in the same cache line.
+    #[inline]
+    pub fn id(&self, key: Key) -> ReportId {
+        self.other(key).map_or_else(|| self.first_ids.read(key.0), |index| self.others[index].0.id)
+    }
+
+    #[inline]
+    pub fn entry(&self, key: Key) -> Entry {
+        Entry { slot: self.slot(key), id: self.id(key) }
+    }
+
+    pub fn first_ids(&self) -> &FirstIds {
+        &self.first_ids
+    }
+
+    pub fn waiter(&self, key: Key) -> Option<Asker> {
+        self.waiters.get(key.0 as usize).copied().flatten()
+    }
+
     /// Where those of these candidates are that are stored.
     pub fn locate(&self, keys: impl IntoIterator<Item = Key>) -> Vec<Located> {
         let located = |key: Key| {
             let candidate = &self[key];
             Some(Located {
                 key,
-                entry: candidate.entry(),
+                entry: self.entry(key),
                 location: candidate.location?,
                 signed: candidate.signed,
             })
@@ -223,38 +258,47 @@ impl Table {
     }
 
     pub fn inclusion(&self, key: Key) -> Inclusion {
-        self.inclusions[key.0 as usize]
+        self[key].inclusion
     }
 
     pub fn find(&self, entry: &Entry) -> Option<Key> {
-        self.keys_of(entry.slot).find(|&key| self[key].id == entry.id)
+        self.keys_of(entry.slot).find(|&key| self.id(key) == entry.id)
     }
 
     /// Finds a candidate, or adds it. The caller has checked that the slot exists.
+    #[inline]
     pub fn intern(&mut self, entry: &Entry) -> Key {
-        if let Some(key) = self.find(entry) {
-            return key;
-        }
         if self.firsts.is_empty() {
             self.firsts.resize(self.slots, Candidate::default());
-            self.inclusions.resize(self.slots, Inclusion::default());
+            self.first_ids = FirstIds::new(self.slots);
         }
-        let candidate = Candidate { id: entry.id, slot: entry.slot, known: true, ..Candidate::default() };
-        let Some(last) = self.keys_of(entry.slot).last() else {
-            *self.row_mut(Key(entry.slot)) = candidate;
+        if !std::mem::replace(&mut self.firsts[entry.slot as usize].known, true) {
+            self.first_ids.set(entry.slot, &entry.id);
             return Key(entry.slot);
-        };
-        let key = Key(self.len() as u32);
-        self.others.push(candidate);
-        self.inclusions.push(Inclusion::default());
-        self.row_mut(last).next = NonZeroU32::new(key.0);
+        }
+        self.find(entry).unwrap_or_else(|| self.add_rival(entry))
+    }
+
+    fn add_rival(&mut self, entry: &Entry) -> Key {
+        let (key, last) =
+            (Key(self.len() as u32), self.keys_of(entry.slot).last().unwrap_or(Key(entry.slot)));
+        self.others.push((*entry, Candidate { known: true, ..Candidate::default() }));
+        self.row_mut(last).has_next = true;
+        let len = self.len();
+        grow(&mut self.nexts, len, key)[last.0 as usize] = key;
         key
     }
 
     /// The keys of one meter's candidates.
+    #[inline]
     pub fn keys_of(&self, slot: Slot) -> impl Iterator<Item = Key> + Clone {
         let first = self.firsts.get(slot as usize).filter(|first| first.known).map(|_| Key(slot));
-        std::iter::successors(first, |&key| self[key].next.map(|next| Key(next.get())))
+        std::iter::successors(first, |&key| self.next(key))
+    }
+
+    #[inline]
+    fn next(&self, key: Key) -> Option<Key> {
+        self[key].has_next.then(|| self.nexts[key.0 as usize])
     }
 
     /// Calls `visit` for each of one meter's candidates. Unlike an iterator, this lets it change the table.
@@ -262,7 +306,7 @@ impl Table {
         let mut next = self.keys_of(slot).next();
         while let Some(key) = next {
             visit(self, key);
-            next = self[key].next.map(|next| Key(next.get()));
+            next = self.next(key);
         }
     }
 
@@ -273,13 +317,13 @@ impl Table {
 
     /// The meters that have more than one candidate. One comes up once for each beyond its first.
     pub fn meters_with_rivals(&self) -> impl Iterator<Item = Slot> {
-        self.others.iter().map(|candidate| candidate.slot)
+        self.others.iter().map(|(entry, _)| entry.slot)
     }
 
     /// Whether a quorum passed it without a provisional pass. No other report of its meter can have that, whoever has been
     /// restored.
     pub fn is_firm(&self, key: Key, threshold: Threshold) -> bool {
-        let provisional = self.provisional.get(self[key].slot as usize).copied().unwrap_or_default();
+        let provisional = self.provisional.get(self.slot(key) as usize).copied().unwrap_or_default();
         OperatorSet(self[key].passes.0 & !provisional.0).len() >= threshold.quorum()
     }
 
@@ -321,7 +365,7 @@ impl Table {
         let candidate = &self[key];
         candidate.verification == Verification::None
             && candidate.is_stored()
-            && !(candidate.signed && self.has_passed(candidate.slot))
+            && !(candidate.signed && self.has_passed(self.slot(key)))
     }
 
     /// Whether no more of the meter's reports need to be fetched before the decision.
@@ -346,25 +390,44 @@ impl Table {
         let candidate = &self[key];
         candidate.is_certified(threshold)
             || candidate.is_invalid(threshold)
-            || self.has_conflict(candidate.slot)
-            || self.has_lost(author, candidate.slot)
+            || self.has_conflict(self.slot(key))
+            || self.has_lost(author, self.slot(key))
     }
 
+    /// The index in `others` of a candidate that is not its meter's first.
+    #[inline]
+    fn other(&self, key: Key) -> Option<usize> {
+        (key.0 as usize).checked_sub(self.slots)
+    }
+
+    #[inline]
     fn row_mut(&mut self, key: Key) -> &mut Candidate {
-        match (key.0 as usize).checked_sub(self.slots) {
+        match self.other(key) {
             None => &mut self.firsts[key.0 as usize],
-            Some(index) => &mut self.others[index],
+            Some(index) => &mut self.others[index].1,
         }
     }
+}
+
+/// Lengthens a column. Left to itself, a vector would double for the sake of one rival.
+fn grow<T: Clone>(column: &mut Vec<T>, len: usize, blank: T) -> &mut [T] {
+    if column.len() < len {
+        if column.capacity() < len {
+            column.reserve_exact(len + len / 16 - column.len());
+        }
+        column.resize(len, blank);
+    }
+    column
 }
 
 impl Index<Key> for Table {
     type Output = Candidate;
 
+    #[inline]
     fn index(&self, key: Key) -> &Candidate {
-        match (key.0 as usize).checked_sub(self.slots) {
+        match self.other(key) {
             None => &self.firsts[key.0 as usize],
-            Some(index) => &self.others[index],
+            Some(index) => &self.others[index].1,
         }
     }
 }

@@ -12,7 +12,7 @@
 //! | `asked` | `sync/reports/fetcher.rs` |
 //! | whether it is summed, and listed | `totals/` |
 
-use super::{Inclusion, Key, Location, Table, Verification};
+use super::{Inclusion, Key, Location, Table, Verification, grow};
 use crate::{Asker, admission, lanes, sync, totals, verify};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Operator, OperatorSet};
@@ -59,7 +59,8 @@ impl Table {
     }
 
     pub fn set_waiter(&mut self, _: admission::Owner, key: Key, waiter: Option<Asker>) {
-        self.row_mut(key).waiter = waiter;
+        let len = self.len();
+        grow(&mut self.waiters, len, None)[key.0 as usize] = waiter;
     }
 
     pub fn set_asked(&mut self, _: sync::FetcherOwner, key: Key, asked: bool) {
@@ -67,7 +68,7 @@ impl Table {
     }
 
     pub fn inclusion_mut(&mut self, _: totals::Owner, key: Key) -> &mut Inclusion {
-        &mut self.inclusions[key.0 as usize]
+        &mut self.row_mut(key).inclusion
     }
 }
 
@@ -82,6 +83,6 @@ impl std::ops::IndexMut<Key> for Table {
 #[cfg(test)]
 impl Table {
     pub fn inclusion_for_test(&mut self, key: Key) -> &mut Inclusion {
-        &mut self.inclusions[key.0 as usize]
+        &mut self.row_mut(key).inclusion
     }
 }

@@ -70,7 +70,7 @@ pub(in crate::sync) fn own_ids(
     for (batch, gaps) in lanes.followed(cx.me, after).zip(gaps).take(RUN_BATCHES_MAX) {
         for &position in gaps {
             let key = batch.passes.get(usize::from(position)).ok_or(Misbehaviour::MalformedRequest)?;
-            ids.push(table[*key].id);
+            ids.push(table.id(*key));
         }
     }
     ensure(ids.len() == count, Misbehaviour::Unanswerable)?;

@@ -176,7 +176,7 @@ impl ReportFetcher {
                     break;
                 }
                 keys.iter().for_each(|&key| table.set_asked(OWNER, key, true));
-                let entries = keys.iter().map(|&key| table[key].entry()).collect();
+                let entries = keys.iter().map(|&key| table.entry(key)).collect();
                 let (bytes, ask) = (keys.len() * REPORT_BYTES_MAX, Ask::Reports(keys));
                 scheduler.send(peer, ask, bytes, cx, |request| Message::Fetch { request, entries });
             }
@@ -233,6 +233,6 @@ fn is_needed(key: Key, state: RoundState, table: &Table, me: Operator) -> bool {
     table[key].is_lacking()
         && match state.stage {
             Stage::Listed => table.inclusion(key).listed,
-            _ => !table.has_enough(table[key].slot, me),
+            _ => !table.has_enough(table.slot(key), me),
         }
 }

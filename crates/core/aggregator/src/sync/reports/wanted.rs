@@ -66,7 +66,7 @@ impl WantedReports {
             if !is_needed(key) {
                 continue;
             }
-            if table.of(table[key].slot).any(|candidate| candidate.asked) {
+            if table.of(table.slot(key)).any(|candidate| candidate.asked) {
                 self.retries.push_back((key, now + patience_ms));
             } else {
                 keys.push(key);
