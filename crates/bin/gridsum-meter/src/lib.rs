@@ -11,6 +11,7 @@ mod submit;
 use gridsum_cli::Sending;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
 use gridsum_meter::Config;
+use gridsum_meter::exchange::SharedLink;
 use gridsum_meter::home::Home;
 use gridsum_meter_daemon::{MeterDaemon, ReportOutcome};
 use gridsum_protocol::answer::Verdict;
@@ -79,7 +80,15 @@ struct Reporting {
     /// What carries reports: CoAP over UDP, HTTP, or with `auto` UDP first and HTTP where that gets no answer. Only gateways and the office take HTTP
     #[arg(long, env = "GRIDSUM_TRANSPORT", default_value = "auto", value_parser = ["auto", "udp", "http"])]
     transport: String,
-    /// How long to wait for a final answer. A reading that gets none stays in the outbox
+    /// The rate of a link that this meter shares with others, such as a mesh's, both ways together. Readings then go first on it
+    #[arg(long, value_name = "KBIT/S", env = "GRIDSUM_LINK_KBIT_S", requires = "link_meters")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    link_kbit_s: Option<u32>,
+    /// How many meters share that link
+    #[arg(long, value_name = "COUNT", env = "GRIDSUM_LINK_METERS", requires = "link_kbit_s")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    link_meters: Option<u32>,
+    /// How long to wait for a final answer, beyond the time that a shared link needs. A reading that gets none stays in the outbox
     #[arg(long, value_name = "SECONDS", default_value_t = 180, value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
     /// How long readings and receipts stay in the folder. Whoever gets the folder can read them
@@ -108,13 +117,15 @@ impl Reporting {
             "operators take a meter's reports only over UDP; with --transport http, name a --gateway"
         );
         let (gateways, patience) = (self.gateway.clone(), Duration::from_secs(self.timeout.into()));
+        let link =
+            self.link_kbit_s.zip(self.link_meters).map(|(kbit_s, meters)| SharedLink { kbit_s, meters });
         let uplink =
             Uplink::new(Settings { gateways, direct: !self.no_direct, office, transport, access, patience })?;
         let home = Home::open(&self.folder.dir, committee, |config| {
             config.keep_ms = u64::from(self.keep_days) * 24 * 3_600_000;
             adjust(config);
         })?;
-        Ok(MeterDaemon::new(home, uplink)?)
+        Ok(MeterDaemon::new(home, uplink.on_link(link))?)
     }
 
     /// Prints an outcome, and returns the exit code for it. The reading itself is never printed.

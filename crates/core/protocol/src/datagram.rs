@@ -3,9 +3,11 @@
 //! Each request is answered within about a second, and never with more bytes than it had, so a forged sender address
 //! amplifies nothing. A server that has said "pending" follows that with the verdict or receipt, which still fits.
 //! Only a rejection may be longer than an envelope or a parcel. It goes whole in answer to a poll, which is padded.
+//! A poll without its padding is a *probe*, which has room for a notice or a note.
 
 use crate::answer::{GROUP_REPORTS, Group, Notice, Verdict};
 use crate::keys::Signature;
+use crate::note::Note;
 use crate::parcel::Parcel;
 use crate::receipt::{Placement, Receipt, ShortReceipt, SignedVerdict};
 use crate::report::Report;
@@ -33,12 +35,15 @@ pub const HANDOVER_BYTES_USUAL: usize = 8192;
 const PATH_BYTES_MAX: usize = GROUP_REPORTS.ilog2() as usize * size_of::<Hash>();
 /// The longest [`Response::Verdict`].
 const VERDICT_BYTES_MAX: usize = 9 + PATH_BYTES_MAX + size_of::<Signature>();
-/// The longest [`Response::Notice`], with the CoAP around it.
-const NOTICE_DATAGRAM_BYTES_MAX: usize = 32;
 /// How much of a request's payload is used up by "pending", and by the CoAP around the answer that follows.
 const PENDING_BYTES_MAX: usize = 26;
-/// The kind of an envelope.
-pub(crate) const ENVELOPE: u8 = 11;
+/// The kinds of an envelope that asks for a receipt, and for a note.
+const ENVELOPE: u8 = 11;
+const ENVELOPE_FOR_NOTE: u8 = 12;
+
+pub(crate) fn envelope_kind(wants_note: bool) -> u8 {
+    if wants_note { ENVELOPE_FOR_NOTE } else { ENVELOPE }
+}
 
 /// `version || kind: u8 || ...`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,7 +79,12 @@ impl Request {
 
     /// Writes a [`Self::Poll`], padded to the size of a verdict.
     pub fn poll(credential: Credential, subject: Subject) -> Vec<u8> {
-        padded(wire::encode_datagram(&(1u8, credential, subject)), VERDICT_BYTES_MAX)
+        padded(Self::probe(credential, subject), VERDICT_BYTES_MAX)
+    }
+
+    /// Writes a [`Self::Poll`] with no padding, which asks only whether the report has come and when its verdict is due.
+    pub fn probe(credential: Credential, subject: Subject) -> Vec<u8> {
+        wire::encode_datagram(&(1u8, credential, subject))
     }
 
     /// Writes a [`Self::Parcel`].
@@ -84,15 +94,26 @@ impl Request {
 
     /// Writes a [`Self::ParcelPoll`], padded to the size of a receipt with a quorum of signatures.
     pub fn parcel_poll(parcel: &Hash, threshold: Threshold) -> Vec<u8> {
-        padded(wire::encode_datagram(&(3u8, parcel)), receipt_bytes_max(threshold))
+        padded(wire::encode_datagram(&(3u8, parcel)), receipt_bytes(GROUP_REPORTS, threshold.quorum()))
     }
 
     /// Writes a [`Self::Relay`] with the report. `keys` has the meter's for each operator in turn, the relay included.
     pub fn envelope(parcel: &Parcel, keys: &[TicketKey], relay: Operator, counter: u32) -> Vec<u8> {
+        Self::envelope_for(false, parcel, keys, relay, counter)
+    }
+
+    /// The same, asking for a note or else for the receipt.
+    pub fn envelope_for(
+        wants_note: bool,
+        parcel: &Parcel,
+        keys: &[TicketKey],
+        relay: Operator,
+        counter: u32,
+    ) -> Vec<u8> {
         let tickets = ShortTickets::new(&parcel.id(), keys, relay);
-        let own = keys[relay.index()].envelope_ticket(&parcel.id(), counter, &tickets);
+        let own = keys[relay.index()].envelope_ticket(&parcel.id(), counter, &tickets, wants_note);
         [
-            &[wire::DATAGRAM_VERSION, ENVELOPE][..],
+            &[wire::DATAGRAM_VERSION, envelope_kind(wants_note)][..],
             &counter.to_le_bytes(),
             tickets.as_bytes(),
             &own.0,
@@ -101,7 +122,7 @@ impl Request {
         .concat()
     }
 
-    /// Writes a [`Self::Relay`] without the report, padded to the size of a notice and a receipt.
+    /// Writes a [`Self::Relay`] without the report, padded to the size of a notice and `f + 1` rejections. A short receipt is shorter.
     pub fn relay_poll(
         subject: Subject,
         keys: &[TicketKey],
@@ -109,11 +130,16 @@ impl Request {
         counter: u32,
         threshold: Threshold,
     ) -> Vec<u8> {
+        let room = PENDING_BYTES_MAX + receipt_bytes(relay_group_reports(threshold), threshold.witnesses());
+        padded(Self::relay_probe(subject, keys, relay, counter), room)
+    }
+
+    /// The same with no padding, which asks for a note.
+    pub fn relay_probe(subject: Subject, keys: &[TicketKey], relay: Operator, counter: u32) -> Vec<u8> {
         let tickets = ShortTickets::new(&subject.id, keys, relay);
         let digest = relay_poll_digest(subject.interval, &subject.id, &tickets);
         let credential = Credential { counter, ticket: keys[relay.index()].ticket(&digest, counter) };
-        let request = wire::encode_datagram(&(7u8, credential, subject, tickets));
-        padded(request, NOTICE_DATAGRAM_BYTES_MAX + receipt_bytes_max(threshold))
+        wire::encode_datagram(&(7u8, credential, subject, tickets))
     }
 
     /// Writes a [`Self::Handover`], padded to the size of its answer.
@@ -151,10 +177,18 @@ impl Request {
             5 => Ok(Self::Billing(wire::take(rest)?)),
             7 => {
                 let (credential, subject, tickets) = wire::take(rest)?;
-                Ok(Self::Relay(Relay { credential, subject, tickets, report: None }))
+                Ok(Self::Relay(Relay {
+                    credential,
+                    subject,
+                    tickets,
+                    report: None,
+                    wants_note: rest.is_empty(),
+                }))
             }
             8 => Ok(Self::Time { is_whole: rest.len() >= PIECE_BYTES_MAX }),
-            ENVELOPE => Relay::open(bytes, wire::take(rest)?, rest).map(Self::Relay),
+            kind @ (ENVELOPE | ENVELOPE_FOR_NOTE) => {
+                Relay::open(bytes, kind == ENVELOPE_FOR_NOTE, wire::take(rest)?, rest).map(Self::Relay)
+            }
             _ => Err(DecodeError::Malformed("no request is of this kind".into())),
         }
     }
@@ -171,18 +205,20 @@ pub struct Relay {
     pub tickets: ShortTickets,
     /// After the cutoff a meter leaves this out, and only asks for the receipt.
     pub report: Option<Report>,
+    /// Whether acks are to come as a [`Note`], in place of a receipt.
+    pub wants_note: bool,
 }
 
 impl Relay {
     /// Reads what follows an envelope's counter. It has no count of tickets, but only one size of committee leaves a report
     /// of a possible length.
-    fn open(bytes: &Bytes, counter: u32, body: &[u8]) -> Result<Self, DecodeError> {
+    fn open(bytes: &Bytes, wants_note: bool, counter: u32, body: &[u8]) -> Result<Self, DecodeError> {
         let with_peers = |peers| {
             let rest = &mut &body[..];
             let (tickets, ticket) = (ShortTickets::read(peers, rest).ok()?, wire::take(rest).ok()?);
             let (credential, report) =
                 (Credential { counter, ticket }, Report::decode(part_of(bytes, rest)).ok()?);
-            Some(Self { credential, subject: (&report).into(), tickets, report: Some(report) })
+            Some(Self { credential, subject: (&report).into(), tickets, report: Some(report), wants_note })
         };
         let relay = [6, 3, 9].into_iter().find_map(with_peers);
         relay.ok_or_else(|| DecodeError::Malformed("the envelope holds no report".into()))
@@ -267,8 +303,6 @@ impl From<&Parcel> for Subject {
 
 /// Behind the version byte.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
-#[repr(u8)]
 pub enum Response {
     /// From an operator: final, and signed.
     Verdict(GroupVerdict),
@@ -302,8 +336,10 @@ pub enum Response {
     Billing(billing::Response),
     /// From an operator, its own. From a gateway, the latest `f + 1` that it has.
     Times(#[borsh(deserialize_with = "wire::read_list")] Vec<SignedTime>),
+    /// From a relay that was asked for it: the report is saved, if a quorum of its tags are right.
+    Note(Note),
     /// From a relay or a gateway: the report is saved, if it verifies.
-    ShortReceipt(ShortReceipt) = 8,
+    ShortReceipt(ShortReceipt),
 }
 
 impl From<Receipt> for Response {
@@ -376,9 +412,9 @@ impl GroupVerdict {
     }
 }
 
-/// The longest [`Response::Receipt`] of one group, which has a quorum of signatures.
-fn receipt_bytes_max(threshold: Threshold) -> usize {
-    68 + PATH_BYTES_MAX + threshold.quorum() * (6 + size_of::<Signature>())
+/// The longest [`Response::Receipt`] of one group of so many reports.
+fn receipt_bytes(reports: usize, signatures: usize) -> usize {
+    68 + reports.ilog2() as usize * size_of::<Hash>() + signatures * (6 + size_of::<Signature>())
 }
 
 fn padded(mut bytes: Vec<u8>, length: usize) -> Vec<u8> {

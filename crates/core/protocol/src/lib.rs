@@ -79,6 +79,7 @@ pub mod lane;
 pub mod list;
 #[cfg(feature = "std")]
 pub mod manifest;
+pub mod note;
 #[cfg(feature = "std")]
 pub mod outage;
 pub mod parcel;

@@ -4,6 +4,8 @@
 //! proves nothing to anyone else: the report's signature is still to be checked.
 
 use crate::answer::Notice;
+use crate::datagram::envelope_kind;
+use crate::note::SavedTag;
 use crate::{Hash, Operator, ReportId, Threshold, wire};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -115,9 +117,20 @@ impl TicketKey {
 
     /// The relay's own ticket in an envelope. It covers all the bytes before it, and nobody can make it from them: one
     /// relay cannot set the others to work.
-    pub fn envelope_ticket(&self, id: &ReportId, counter: u32, tickets: &ShortTickets) -> Ticket {
-        let (head, counter) = ([wire::DATAGRAM_VERSION, crate::datagram::ENVELOPE], counter.to_le_bytes());
+    pub fn envelope_ticket(
+        &self,
+        id: &ReportId,
+        counter: u32,
+        tickets: &ShortTickets,
+        wants_note: bool,
+    ) -> Ticket {
+        let (head, counter) = ([wire::DATAGRAM_VERSION, envelope_kind(wants_note)], counter.to_le_bytes());
         Ticket(truncate(hash("gridsum/2 relay", &[&self.0, &id.0, &head, &counter, tickets.as_bytes()])))
+    }
+
+    /// What shows a meter, in a note, that this operator has said `saved` of its report. It is given out for no other reason.
+    pub fn saved_tag(&self, id: &ReportId) -> SavedTag {
+        SavedTag(truncate(hash("gridsum/2 saved", &[&self.0, &id.0])))
     }
 
     /// Bits that only the meter and this operator can work out, and that differ for each `purpose` and `input`.

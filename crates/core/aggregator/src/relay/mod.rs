@@ -97,6 +97,8 @@ pub struct RelayRequest<A> {
     pub question: Question<A>,
     /// The peers' tickets.
     pub tickets: ShortTickets,
+    /// Whether the meter wants a note in place of its receipt.
+    pub wants_note: bool,
     /// The short ticket with which the relay asks its own worker.
     pub own_ticket: ShortTicket,
     /// The report and its meter's slot, if this worker is the first to have it.

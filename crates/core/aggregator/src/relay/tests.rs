@@ -60,6 +60,7 @@ impl Town {
             kind: GroupingKey { is_new: true, line: 0 },
             question: Question { from, caller, meter, id, key: Some(TicketKey::new([])), counter: 1 },
             tickets: it.tickets,
+            wants_note: false,
             own_ticket: ShortTicket::default(),
             report: None,
         };

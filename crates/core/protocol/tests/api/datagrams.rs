@@ -6,6 +6,7 @@ use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::datagram::{
     Credential, GroupVerdict, Request, Response, Subject, poll_digest, relay_group_reports,
 };
+use gridsum_protocol::note::Note;
 use gridsum_protocol::parcel::{PARCEL_BYTES_MAX, Parcel};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::signed_time::SignedTime;
@@ -148,8 +149,12 @@ fn an_envelope_gives_each_peer_its_ticket_and_its_own_covers_every_byte() {
         let keys = dealer.ticket_keys();
         let ticketed = |bytes: &[u8], by: Operator| match Request::decode(&bytes.to_vec().into()) {
             Ok(Request::Relay(it)) => {
-                let own =
-                    keys[by.index()].envelope_ticket(&it.subject.id, it.credential.counter, &it.tickets);
+                let own = keys[by.index()].envelope_ticket(
+                    &it.subject.id,
+                    it.credential.counter,
+                    &it.tickets,
+                    it.wants_note,
+                );
                 Some(it).filter(|it| it.credential.ticket == own)
             }
             _ => None,
@@ -162,6 +167,9 @@ fn an_envelope_gives_each_peer_its_ticket_and_its_own_covers_every_byte() {
             assert_eq!(opened.tickets.of(peer, relay), keys[peer.index()].short_ticket(&parcel.id()));
             assert_eq!(ticketed(&bytes, peer), None);
         }
+        let for_note = Request::envelope_for(true, &parcel, keys, relay, 7);
+        assert!(!opened.wants_note && ticketed(&for_note, relay).unwrap().wants_note);
+        assert_eq!(ticketed(&[&for_note[..2], &bytes[2..]].concat(), relay), None);
         for position in 0..bytes.len() {
             let mut changed = bytes.clone();
             changed[position] ^= 1;
@@ -244,6 +252,10 @@ fn tickets_and_datagrams_match_their_vectors() {
         (Some(Operator(1)), SignedTime::BYTES)
     );
     assert_eq!(SignedTime { time_ms: time_ms + 1, ..time }.verify(&world.committee), None);
+    let mut note = Note::new(world.threshold());
+    for operator in world.threshold().operators().take(5) {
+        note.set(operator, world.ticket_key(operator, 1).saved_tag(&parcel.id()));
+    }
     let exchanges = [
         (
             "report",
@@ -275,6 +287,12 @@ fn tickets_and_datagrams_match_their_vectors() {
             750,
             Request::relay_poll(parcel.into(), dealer.ticket_keys(), relay, 750, world.threshold()),
             world.short_receipt(&reports, 0, 0b111).into(),
+        ),
+        (
+            "envelope for a note",
+            501,
+            Request::envelope_for(true, parcel, dealer.ticket_keys(), relay, 501),
+            Response::Note(note),
         ),
         ("time", 900, Request::time(1, false), Response::Times(vec![time])),
     ];

@@ -20,6 +20,7 @@ pub use time_relay::TimeRelay;
 use crate::access::Access;
 use crate::link::LinkError;
 use futures::future::select_all;
+use gridsum_meter::exchange::SharedLink;
 use gridsum_meter::{Address, Device, Error, Meter, Network, Reception, Storage, Transmit};
 use gridsum_protocol::{Interval, UnixMs};
 use route::Endpoints;
@@ -73,12 +74,19 @@ impl Uplink {
             gateways: settings.gateways.iter().map(address).collect::<Result<_, _>>()?,
             direct: settings.direct && settings.transport != Transport::Http,
             office: settings.office.as_ref().map(address).transpose()?,
+            link: None,
             patience_ms: settings.patience.as_millis() as u64,
             replaced_max: REPLACED_MAX,
             handover_bytes_max: HANDOVER_BYTES_MAX,
         };
         settings.access.tls()?;
         Ok(Self { settings, network, servers: Vec::new() })
+    }
+
+    /// Tells it of the link that the meter shares with others, if any. This must come before the [`Device`] is made.
+    pub fn on_link(mut self, link: Option<SharedLink>) -> Self {
+        self.network.link = link;
+        self
     }
 
     /// The addresses and limits with which the [`Device`] must be made.

@@ -1,7 +1,7 @@
 //! Where a device's datagrams go.
 
 use super::handover_offers::Sources;
-use crate::exchange::Token;
+use crate::exchange::{SharedLink, Token};
 use alloc::string::String;
 use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
@@ -17,6 +17,8 @@ pub struct Network {
     pub direct: bool,
     /// The utility's office, if statements may go straight to it as well as through the gateways.
     pub office: Option<Address>,
+    /// The link that the device shares with other meters, if that is thin enough to matter.
+    pub link: Option<SharedLink>,
     /// How long the device goes on sending one report before it gives up for the time being.
     pub patience_ms: u64,
     /// How many older reports may be on their way beside the newest. That happens only where the cutoff is longer than an
@@ -46,6 +48,7 @@ impl Default for Network {
             gateways: Vec::new(),
             direct: true,
             office: None,
+            link: None,
             patience_ms: 180_000,
             replaced_max: 1,
             handover_bytes_max: HANDOVER_BYTES_USUAL,

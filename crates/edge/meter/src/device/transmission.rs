@@ -197,7 +197,7 @@ impl Transmission {
         } else {
             let (parcel, keys) = (self.parcel.clone(), &self.ticket_keys);
             let exchange = Relayed::new(committee, parcel, keys, token, self.first_sent_ms, now);
-            self.relayed = Some((token, exchange));
+            self.relayed = Some((token, exchange.on_link(network.link)));
         }
     }
 }

@@ -7,11 +7,13 @@
 //! A meter sends its report until it is told that the report has arrived. From then on it only polls, when it is told to.
 
 mod direct;
+mod link;
 mod relayed;
 mod timer;
 mod via_gateway;
 
 pub use direct::Direct;
+pub use link::SharedLink;
 pub use relayed::Relayed;
 pub use timer::{counter_at, head_start_ms};
 pub use via_gateway::ViaGateway;

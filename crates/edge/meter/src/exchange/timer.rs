@@ -1,5 +1,6 @@
 //! The retry timer for the datagrams to one server.
 
+use super::SharedLink;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::HOLD_MS;
 use gridsum_protocol::schedule::Schedule;
@@ -15,6 +16,8 @@ const TIMEOUT_MS_MIN: u64 = HOLD_MS + 300;
 const TRIES_LEFT_MIN: u64 = 3;
 /// The longest timeout after the cutoff.
 const TIMEOUT_MS_MAX_LATE: u64 = 16_000;
+/// On a shared link it is longer, by the time in which each meter can have a poll and its answer carried.
+const LATE_TRY_BYTES: u32 = 500;
 /// Before the cutoff, the pause that [`WAIT_SHARE`] adds between polls is no longer than this. A server that has lost
 /// the report must hear from the meter again in time.
 const WAIT_MS_MAX_EARLY: u64 = 4_000;
@@ -52,11 +55,17 @@ pub(super) struct ExchangeTimes {
     pub began: UnixMs,
     pub opening: UnixMs,
     pub cutoff: UnixMs,
+    pub link: Option<SharedLink>,
 }
 
 impl ExchangeTimes {
     pub fn new(schedule: &Schedule, interval: Interval, now: UnixMs) -> Self {
-        Self { began: now, opening: schedule.opening(interval), cutoff: schedule.cutoff(interval) }
+        Self {
+            began: now,
+            opening: schedule.opening(interval),
+            cutoff: schedule.cutoff(interval),
+            link: None,
+        }
     }
 
     /// How long to wait for an answer, after so many silences in a row.
@@ -66,7 +75,7 @@ impl ExchangeTimes {
     pub fn timeout_ms(&self, now: UnixMs, silences: u8, jitter_seed: u32) -> u64 {
         let longest = match self.cutoff.checked_sub(now) {
             Some(left) => (left / TRIES_LEFT_MIN).max(TIMEOUT_MS_MIN),
-            None => TIMEOUT_MS_MAX_LATE,
+            None => TIMEOUT_MS_MAX_LATE + self.link.map_or(0, |link| link.time_ms(LATE_TRY_BYTES)),
         };
         let timeout = (TIMEOUT_MS << silences.min(8)).min(longest);
         timeout + jitter(timeout.min(longest / 2), jitter_seed)

@@ -122,11 +122,11 @@ impl World {
         let (credential, ticket) = match coap::read_request(request).unwrap().1 {
             Request::Report(it, _) => (it, key.ticket(&id, it.counter)),
             Request::Poll(it, subject) => (it, key.ticket(&poll_digest(subject.interval, &id), it.counter)),
-            Request::Relay(Relay { credential: it, subject, tickets, report: None }) => {
+            Request::Relay(Relay { credential: it, subject, tickets, report: None, .. }) => {
                 (it, key.ticket(&relay_poll_digest(subject.interval, &id, &tickets), it.counter))
             }
-            Request::Relay(Relay { credential: it, tickets, .. }) => {
-                (it, key.envelope_ticket(&id, it.counter, &tickets))
+            Request::Relay(Relay { credential: it, tickets, wants_note, .. }) => {
+                (it, key.envelope_ticket(&id, it.counter, &tickets, wants_note))
             }
             _ => panic!("that is for a gateway"),
         };

@@ -4,7 +4,7 @@ use crate::network::Link;
 use crate::servers::{CLOSE, END, Servers, World};
 use gridsum_meter::Tracker;
 use gridsum_protocol::answer::{Frame, FrameBody, GROUP_REPORTS, Notice, Verdict};
-use gridsum_protocol::datagram::{Credential, DATAGRAM_BYTES_MAX, Request, Response};
+use gridsum_protocol::datagram::{Credential, DATAGRAM_BYTES_MAX, Request, Response, relay_group_reports};
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::ticket::Ticket;
@@ -26,11 +26,14 @@ fn every_response_fits_every_request_that_can_draw_it() {
         let from_gateway =
             [world.answer(Verdict::Saved, GROUP_REPORTS), hint, longest_rejection(&world).into()];
         let (keys, threshold) = (world.dealer.ticket_keys(), world.committee.threshold());
+        let mut rejection = world.receipt(Verdict::Late, threshold.witnesses() as u8, world.subject());
+        rejection.placements[0].path.truncate(relay_group_reports(threshold).ilog2() as usize);
+        let from_relay = [world.answer(Verdict::Saved, relay_group_reports(threshold)), rejection.into()];
         for (payload, responses) in [
             (Request::report(credential, world.parcel.report()), &from_operator[..]),
             (Request::poll(credential, world.subject()), &from_operator),
             (Request::parcel(&world.parcel), &from_gateway[..2]),
-            (Request::relay_poll(world.subject(), keys, Operator(1), 1, threshold), &from_gateway),
+            (Request::relay_poll(world.subject(), keys, Operator(1), 1, threshold), &from_relay),
             (Request::parcel_poll(&world.parcel.digest(), world.committee.threshold()), &from_gateway),
         ] {
             for token in [&[][..], &[0; 8]] {

@@ -147,9 +147,10 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                 let signed = GroupVerdict::sign(&committee, interval, verdict, &leaves, |digest| {
                     ingress.membership.key().sign(digest)
                 });
-                responses.extend(
-                    group.iter().zip(signed).filter_map(|(it, signed)| it.respond(Response::Verdict(signed))),
-                );
+                // A probe has no room for a verdict. To be told to wait for no time says that it is ready.
+                responses.extend(group.iter().zip(signed).filter_map(|(it, signed)| {
+                    it.respond(Response::Verdict(signed)).or_else(|| it.notice(Notice::Pending, 0))
+                }));
             }
         }
     }

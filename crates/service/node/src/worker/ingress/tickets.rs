@@ -19,6 +19,8 @@ pub(super) enum ShownTicket {
     Envelope(Credential, ShortTickets),
     /// From this operator's relay. Whoever checks it must allow that relay only one wrong try for the meter.
     Forwarded(Operator, ShortTicket),
+    /// In an envelope that asks for a note.
+    EnvelopeForNote(Credential, ShortTickets),
 }
 
 impl ShownTicket {
@@ -43,7 +45,10 @@ impl ShownTicket {
         match self {
             Self::Report(it) => it.ticket == key.ticket(id, it.counter),
             Self::Poll(it, digest) => it.ticket == key.ticket(digest, it.counter),
-            Self::Envelope(it, tickets) => it.ticket == key.envelope_ticket(id, it.counter, tickets),
+            Self::Envelope(it, tickets) => it.ticket == key.envelope_ticket(id, it.counter, tickets, false),
+            Self::EnvelopeForNote(it, tickets) => {
+                it.ticket == key.envelope_ticket(id, it.counter, tickets, true)
+            }
             Self::Forwarded(_, ticket) => *ticket == key.short_ticket(id),
         }
     }
