@@ -51,6 +51,11 @@ impl TimeFloor {
     }
 }
 
+/// For how long the operators' signed times date a meter's readings, if no receipt tells it more.
+pub fn signed_time_lasts_ms(schedule: &Schedule) -> u64 {
+    slack_ms(schedule).saturating_mul(DRIFT_PARTS)
+}
+
 /// How far off a clock may be, and still say in which interval energy flowed.
 pub(crate) fn clock_off_ms_max(schedule: &Schedule) -> u64 {
     2 * slack_ms(schedule)

@@ -1,11 +1,14 @@
 //! The run's measurements, recomputed from the record's rows.
 
+use crate::LinkFigures;
 use crate::owed::Owed;
 use crate::record::{Outcome, Record};
 use crate::scenario::Scenario;
 use crate::totals::{Sum, Totals};
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
+
+const LINKS_SHOWN: usize = 10;
 
 /// What the run measured.
 #[derive(Debug, Serialize)]
@@ -18,6 +21,8 @@ pub struct Figures {
     pub ack_ms: Option<Percentiles>,
     /// One entry for each interval.
     pub intervals: Vec<IntervalFigures>,
+    /// One entry for each shared link.
+    pub links: Vec<LinkFigures>,
 }
 
 /// Nearest-rank percentiles.
@@ -80,7 +85,7 @@ impl Punctuality {
 }
 
 impl Figures {
-    pub(crate) fn new(record: &Record, intervals: Vec<IntervalFigures>) -> Self {
+    pub(crate) fn new(record: &Record, intervals: Vec<IntervalFigures>, links: Vec<LinkFigures>) -> Self {
         let mut counts = [0; Outcome::ALL.len()];
         let mut waits_ms = Vec::new();
         for answer in record.answers.iter().flatten() {
@@ -96,6 +101,30 @@ impl Figures {
             outcomes: Outcome::ALL.map(Outcome::name).into_iter().zip(counts).collect(),
             ack_ms: waits_ms.last().map(|&max| Percentiles { p50: rank(50), p99: rank(99), max }),
             intervals,
+            links,
+        }
+    }
+
+    /// The busiest links.
+    fn write_links(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let bytes = |link: &LinkFigures| link.bytes_up as f64 + link.bytes_down as f64;
+        let mut links = Vec::from_iter(self.links.iter().map(|it| (it.sending_ms(bytes(it)) / 1000.0, it)));
+        links.sort_by(|a, b| b.0.total_cmp(&a.0));
+        if !links.is_empty() {
+            writeln!(f, "\nshared link   kbit/s  readings  listed  bytes each  dropped   busy  last answer")?;
+        }
+        for (busy_s, link) in links.iter().take(LINKS_SHOWN) {
+            let LinkFigures { district, kbit_s, readings, listed, dropped, .. } = link;
+            let (each, last_s) = (bytes(link) / (*readings).max(1) as f64, link.last_answer_ms / 1000);
+            let note = if link.overloaded.is_empty() { "" } else { "  (below the sizing table)" };
+            writeln!(
+                f,
+                "{district:<11} {kbit_s:>8} {readings:>9} {listed:>7} {each:>11.0} {dropped:>8} {busy_s:>4.0} s {last_s:>10} s{note}"
+            )?;
+        }
+        match links.len().saturating_sub(LINKS_SHOWN) {
+            0 => Ok(()),
+            more => writeln!(f, "and {more} more, which --json gives"),
         }
     }
 }
@@ -142,6 +171,7 @@ impl fmt::Display for Figures {
                 if figures.safety_promised { "" } else { " (over two lied or lost a disk: no promise)" };
             writeln!(f, "{interval:>8} {listed:>10} {last:>21}  {owed:<11}  {faulty:?}{note}")?;
         }
+        self.write_links(f)?;
         let sum = |count: fn(&Punctuality) -> u64| -> u64 {
             self.intervals.iter().map(|figures| count(&figures.punctuality)).sum()
         };

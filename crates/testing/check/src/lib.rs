@@ -1,12 +1,13 @@
 //! Judges a run record against each promise, from the scenario's and the record's plain files alone.
 //!
-//! The fault list decides what each interval is owed (`owed`). Each meter's readings, answers and listings
+//! The fault list decides what each interval is owed (`owed`), and so do shared `links`. Each meter's readings, answers and listings
 //! are then laid side by side and judged (`readings`), which also yields the sums that the totals must equal
 //! (`totals`). Last, the run must show that its faults really struck (`summary`).
 
 mod committee;
 mod fault;
 mod figures;
+mod links;
 mod owed;
 mod readings;
 mod record;
@@ -18,10 +19,12 @@ mod totals;
 mod verdict;
 
 pub use figures::{Figures, IntervalFigures, Percentiles, Punctuality};
+pub use links::LinkFigures;
 pub use rule::Rule;
 pub use verdict::{Finding, Verdict};
 
 use committee::Committee;
+use links::SharedLinks;
 use owed::Owed;
 use record::Record;
 use scenario::Scenario;
@@ -58,12 +61,13 @@ pub fn check(scenario_dir: &Path, record_dir: &Path, options: Options) -> anyhow
     let scenario = Scenario::read(scenario_dir, Committee::read(record_dir)?, options)?;
     let record = Record::read(record_dir, &scenario)?;
     let mut findings = Findings::new();
+    let links = SharedLinks::judge(scenario_dir, record_dir, &scenario, &record, &mut findings)?;
     let mut intervals = Vec::new();
 
     for interval in 0..scenario.intervals {
         let owed = Owed::new(&scenario, interval);
         let totals = Totals::new(&record, &owed);
-        let (sums, punctuality) = readings::judge(&scenario, &record, &owed, &totals, &mut findings);
+        let (sums, punctuality) = readings::judge(&scenario, &record, &owed, &totals, &links, &mut findings);
         totals.judge(&scenario, &sums, &mut findings);
         intervals.push(IntervalFigures::new(&scenario, &owed, &totals, &sums, punctuality));
     }
@@ -72,7 +76,7 @@ pub fn check(scenario_dir: &Path, record_dir: &Path, options: Options) -> anyhow
     }
     findings.count(Rule::NoStrays, record.row_count(), record.strays.beyond_examples);
 
-    let figures = Figures::new(&record, intervals);
+    let figures = Figures::new(&record, intervals, links.into_figures());
     if !options.external_faults {
         summary::judge(record_dir, &scenario, &figures, &mut findings)?;
     }

@@ -2,6 +2,7 @@
 
 use crate::Links;
 use crate::figures::Punctuality;
+use crate::links::SharedLinks;
 use crate::owed::{MARGIN_MS, Owed, TRANSIT_MS};
 use crate::record::{Answer, Listing, Outcome, Record};
 use crate::rule::Rule;
@@ -16,12 +17,14 @@ pub fn judge(
     record: &Record,
     owed: &Owed,
     totals: &Totals,
+    links: &SharedLinks,
     findings: &mut Findings,
 ) -> (Vec<Sum>, Punctuality) {
     let districts = &scenario.roster.districts;
     let mut judge = Judge {
         scenario,
         owed,
+        links,
         findings,
         has_list: districts.iter().map(|name| totals.first_seen_ms(Some(name)).is_some()).collect(),
         countable_until_ms: owed.countable_until_ms.min(totals.decided_by_ms() + TRANSIT_MS),
@@ -50,6 +53,7 @@ pub fn judge(
 struct Judge<'a> {
     scenario: &'a Scenario,
     owed: &'a Owed<'a>,
+    links: &'a SharedLinks,
     findings: &'a mut Findings,
     /// For each district, whether a total was fetched. Without one, absence from the list means nothing.
     has_list: Vec<bool>,
@@ -100,11 +104,14 @@ impl Judge<'_> {
         let has_list = district.is_some_and(|district| self.has_list[district as usize]);
         let signed_once = readings.iter().filter(|reading| reading.nature != Nature::Forged).count() == 1;
         for case in &cases {
-            self.reading(case, has_list, signed_once);
+            let (retries, sent_ms) = (case.reading.retries, f64::from(case.reading.send_ms));
+            let left_ms = self.scenario.cutoff_ms - sent_ms;
+            let is_carried = district.is_none_or(|it| self.links.delivers(it, interval, retries, left_ms));
+            self.reading(case, has_list, signed_once, is_carried && self.scenario.links != Links::Slow);
         }
     }
 
-    fn reading(&mut self, case: &Case, has_list: bool, signed_once: bool) {
+    fn reading(&mut self, case: &Case, has_list: bool, signed_once: bool, is_carried: bool) {
         let &Case { reading, answer, listed } = case;
         let (owed, outcome) = (self.owed, answer.outcome);
         let (sent_ms, send_ms) = (f64::from(answer.sent_ms), f64::from(reading.send_ms));
@@ -114,7 +121,7 @@ impl Judge<'_> {
         let countable = valid && signed_once;
         let in_good_time =
             |sent_ms| countable && owed.reached(reading, sent_ms).count() >= owed.committee.witnesses();
-        let must_arrive = |sent_ms| self.scenario.links != Links::Slow && in_good_time(sent_ms);
+        let must_arrive = |sent_ms| is_carried && in_good_time(sent_ms);
         // An honest node's ack proves arrival, however late the send or slow the link.
         let witnesses = answer.ackers.filter(|node| !owed.untrusted.contains(node)).count();
         let on_time = must_arrive(sent_ms) || (countable && witnesses >= owed.committee.witnesses());

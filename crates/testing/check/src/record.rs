@@ -118,7 +118,9 @@ impl Record {
             totals: vec![Vec::new(); scenario.intervals],
             strays: Strays::default(),
         };
-        for part in outcome_parts(dir)? {
+        let outcomes = parts(dir, "outcomes")?;
+        ensure!(!outcomes.is_empty(), "{} holds no outcomes*.csv: is it a run's record?", dir.display());
+        for part in outcomes {
             record.read_answers(&part, scenario)?;
         }
         record.read_listings(&dir.join("included.csv"), scenario)?;
@@ -185,16 +187,15 @@ impl Record {
     }
 }
 
-/// A fleet on many machines leaves one `outcomes*.csv` for each.
-fn outcome_parts(dir: &Path) -> Result<Vec<PathBuf>> {
+/// A fleet on many machines leaves one `STEM*.csv` for each.
+pub fn parts(dir: &Path, stem: &str) -> Result<Vec<PathBuf>> {
     let mut parts = Vec::new();
     for entry in dir.read_dir().with_context(|| format!("cannot read {}", dir.display()))? {
         let entry = entry?;
-        if entry.file_name().to_str().is_some_and(|n| n.starts_with("outcomes") && n.ends_with(".csv")) {
+        if entry.file_name().to_str().is_some_and(|n| n.starts_with(stem) && n.ends_with(".csv")) {
             parts.push(entry.path());
         }
     }
-    ensure!(!parts.is_empty(), "{} holds no outcomes*.csv: is it a run's record?", dir.display());
     parts.sort();
     Ok(parts)
 }

@@ -119,6 +119,9 @@ pub struct Reading {
     pub targets: Nodes,
     /// Whether the sender lives on and retries until it has a final answer.
     pub retries: bool,
+    /// How often it sets out on the run's path, and to how many nodes it goes straight.
+    pub sends: u8,
+    pub aimed: u8,
 }
 
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -149,20 +152,37 @@ fn read_readings(
         let list = readings.get_mut(number::<usize>(interval)?).context("there is no such interval")?;
         let signed = |wh| {
             let nature = if enrolled.allows(wh) { Nature::Valid } else { Nature::OutOfRange };
-            Reading { meter, wh, send_ms, nature, targets: committee.all(), retries: true }
+            Reading {
+                meter,
+                wh,
+                send_ms,
+                nature,
+                targets: committee.all(),
+                retries: true,
+                sends: 1,
+                aimed: 0,
+            }
         };
         let first = signed(wh);
         let mut parts = behaviour.splitn(3, ':');
         match (parts.next(), parts.next(), parts.next()) {
-            (Some("ok"), None, None) | (Some("repeat"), Some(_), None) => list.push(first),
+            (Some("ok"), None, None) => list.push(first),
+            (Some("repeat"), Some(times), None) => {
+                list.push(Reading { sends: times.parse().unwrap_or(u8::MAX).saturating_add(1), ..first });
+            }
             (Some("partial"), Some(targets), None) => {
+                let targets = committee.among(Nodes::parse(targets)?)?;
                 list.push(Reading {
-                    targets: committee.among(Nodes::parse(targets)?)?,
+                    targets,
                     retries: false,
+                    sends: 0,
+                    aimed: targets.count() as u8,
                     ..first
                 });
             }
-            (Some("conflict"), Some(_), Some(other)) => list.extend([first, signed(number(other)?)]),
+            (Some("conflict"), Some(_), Some(other)) => {
+                list.extend([Reading { aimed: committee.size as u8, ..first }, signed(number(other)?)]);
+            }
             (Some("amend"), Some(after_ms), Some(other)) => {
                 let send_ms = send_ms.saturating_add(milliseconds(after_ms)?);
                 list.extend([first, Reading { send_ms, ..signed(number(other)?) }]);

@@ -12,6 +12,7 @@ pub mod anchor;
 pub mod cache;
 pub mod clock;
 pub mod demo;
+mod flash;
 pub mod fleet;
 pub mod flood;
 pub mod folder;

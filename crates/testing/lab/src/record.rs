@@ -2,8 +2,8 @@
 
 use crate::clock::Ms;
 use crate::observer::Observed;
-use crate::scenario::digits;
-use anyhow::{Context, Result};
+use crate::scenario::{DistrictLink, digits};
+use anyhow::{Context, Result, ensure};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Interval, MeterId, OperatorSet, ReportId};
@@ -73,7 +73,10 @@ pub struct FleetFigures {
 
 /// What a fleet knows of itself.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct OwnFigures {
+    /// How meters reached the committee: `relayed`, `direct`, `gateways` or `batched`.
+    pub path: String,
     /// The furthest that a send fell behind its time. If this is large, the fleet needs more machine.
     pub send_lag_ms_max: Ms,
     /// The longest that a meter's final answer waited to be verified. No time in the record includes that wait.
@@ -88,6 +91,11 @@ pub struct OwnFigures {
     pub datagrams: DatagramCounts,
     /// Those of the hacked meters that have no row, which are in none of the figures above.
     pub hacked_datagrams: u64,
+    /// What meters on shared links sent and received for handovers and the time, which is in none of them either.
+    pub upkeep_bytes: u64,
+    /// What each shared link was given, if anything.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub links: Vec<LinkUsage>,
     /// What each gateway used. Its bytes are those to and from the aggregators.
     pub gateways: Vec<Usage>,
 }
@@ -98,6 +106,7 @@ impl std::ops::Add for OwnFigures {
     fn add(self, other: Self) -> Self {
         let (ours, theirs) = (self.datagrams, other.datagrams);
         Self {
+            path: self.path.max(other.path),
             send_lag_ms_max: self.send_lag_ms_max.max(other.send_lag_ms_max),
             verify_lag_ms_max: self.verify_lag_ms_max.max(other.verify_lag_ms_max),
             contradictions: self.contradictions + other.contradictions,
@@ -113,9 +122,24 @@ impl std::ops::Add for OwnFigures {
                 duplicated: ours.duplicated + theirs.duplicated,
             },
             hacked_datagrams: self.hacked_datagrams + other.hacked_datagrams,
+            upkeep_bytes: self.upkeep_bytes + other.upkeep_bytes,
+            links: [self.links, other.links].concat(),
             gateways: [self.gateways, other.gateways].concat(),
         }
     }
+}
+
+/// What a shared link was given in a whole run.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LinkUsage {
+    /// Its position among the scenario's.
+    pub number: usize,
+    /// Carried from meters, with the headers of IP and UDP.
+    pub bytes_up: u64,
+    /// Carried to meters.
+    pub bytes_down: u64,
+    /// Datagrams that found the queue full, either way.
+    pub dropped: u64,
 }
 
 /// How many datagrams meters sent and received.
@@ -216,6 +240,21 @@ pub fn begin(folder: &Path) -> Result<()> {
     for name in ["outcomes.csv", "totals.jsonl", "included.csv", "summary.json", "committee.toml"] {
         let _ = fs::remove_file(folder.join(name));
     }
+    if folder.join("links.csv").exists() {
+        ensure_apart(folder)?;
+        fs::remove_file(folder.join("links.csv"))?;
+    }
+    Ok(())
+}
+
+/// A scenario and a record each have a `links.csv`.
+pub(crate) fn ensure_apart(folder: &Path) -> Result<()> {
+    let is_scenario = ["scenario.toml", "links.csv"].iter().all(|name| folder.join(name).exists());
+    ensure!(
+        !is_scenario,
+        "a record in {} would replace the scenario's links.csv; choose another --out",
+        folder.display()
+    );
     Ok(())
 }
 
@@ -243,6 +282,38 @@ pub fn write_outcomes(path: &Path, outcomes: impl Iterator<Item = Outcome>) -> R
             writeln!(file, "{meter},{interval},{wh},{report},{sent_ms},{name},{time},{ackers}")?;
         }
         Ok(())
+    })
+}
+
+/// Writes `links.csv`, or a part of it, if there are links and the fleet has told of them.
+pub fn write_links(
+    path: &Path,
+    links: &[DistrictLink],
+    districts: &[String],
+    fleet: &FleetFigures,
+) -> Result<()> {
+    let Some(own) = fleet.own.as_ref().filter(|_| !links.is_empty()) else { return Ok(()) };
+    let mut sums = vec![(0, 0, 0); links.len()];
+    for usage in &own.links {
+        let sum =
+            sums.get_mut(usage.number).context("a part of the fleet played another scenario's links")?;
+        *sum = (sum.0 + usage.bytes_up, sum.1 + usage.bytes_down, sum.2 + usage.dropped);
+    }
+    write(path, |file| {
+        let mut writer = csv::Writer::from_writer(file);
+        writer.write_record(["district", "kbit_s", "bytes_up", "bytes_down", "dropped", "busy_s"])?;
+        for (link, (up, down, dropped)) in links.iter().zip(sums) {
+            let busy_s = format!("{:.3}", (up + down) as f64 / 125.0 / link.kbit_s);
+            writer.serialize((
+                &districts[link.district],
+                link.kbit_s.to_string(),
+                up,
+                down,
+                dropped,
+                busy_s,
+            ))?;
+        }
+        Ok(writer.flush()?)
     })
 }
 

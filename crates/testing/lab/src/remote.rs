@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::clock::{Clock, Ms};
-use crate::fleet::{Fleet, HACKED_AFTERMATH_MS, Hacked, Network, Part, Route, RunningFleet};
+use crate::fleet::{Fleet, HACKED_AFTERMATH_MS, Hacked, Network, Part, RunningFleet};
 use crate::folder::{Addresses, NodeFolder};
 use crate::gateways::Gateways;
 use crate::gather::{self, Gatherer};
@@ -173,23 +173,16 @@ impl Detachment<'_> {
             tracing::warn!("time zero was {} ms ago, so the first sends are behind their time", clock.now());
         }
         fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+        record::ensure_apart(out)?;
         let part = self.part.unwrap_or(Part::WHOLE);
         let file = tempfile::NamedTempFile::new()?;
         fs::write(&file, committee.to_toml())?;
-        let (logs, count) = (out.join(format!("logs-{}", part.index)), self.transport.gateway_count());
+        let Scenario { links, districts, .. } = self.scenario;
+        let (logs, count) = (out.join(format!("logs-{}", part.index)), self.transport.gateway_count(links));
         let mut gateways = Gateways::start(self.program, file.path(), &logs, count, fleet.readings())?;
         gateways.ready().await?;
-        let route = if self.transport.uses_datagrams() {
-            let (gateways, lossy) = (gateways.addresses(), self.transport.lossy);
-            Route::Datagrams(Network {
-                gateways,
-                lossy,
-                relayed: self.transport.is_relayed(),
-                ..Network::of(&committee)?
-            })
-        } else {
-            Route::Batched(self.batching)
-        };
+        let network = || Ok(Network { gateways: gateways.addresses(), ..Network::of(&committee)? });
+        let route = self.transport.route(links, self.batching, network)?;
         let (mut running_fleet, is_hacked) =
             (RunningFleet::launch(fleet, committee.clone(), route)?, hacked.is_some());
         hacked.map(|hacked| running_fleet.add_hacked(hacked, &Network::of(&committee)?)).transpose()?;
@@ -203,8 +196,8 @@ impl Detachment<'_> {
                 .await;
         }
         running_fleet.stop()?;
-        let path =
-            out.join(self.part.map_or("outcomes.csv".into(), |part| format!("outcomes-{}.csv", part.index)));
+        let suffix = self.part.map(|part| format!("-{}", part.index)).unwrap_or_default();
+        let path = out.join(format!("outcomes{suffix}.csv"));
         record::write_outcomes(&path, running_fleet.outcomes())?;
         if self.upload.is_some() {
             // Any sooner, it would compete with what is being measured.
@@ -214,6 +207,7 @@ impl Detachment<'_> {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
         let mut figures = running_fleet.figures();
+        record::write_links(&out.join(format!("links{suffix}.csv")), links, districts, &figures)?;
         let own = figures.own.get_or_insert_default();
         own.gateways = gateways.stop()?;
         if let Some(url) = self.upload {
@@ -236,6 +230,7 @@ pub async fn observe(
     out: &Path,
 ) -> Result<Ending> {
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+    record::ensure_apart(out)?;
     record::write_committee(out, &committee)?;
     let clock = clock(&committee, scenario)?;
     let gatherer = match gather {
@@ -266,6 +261,7 @@ pub async fn observe(
     let publish_ms = observed.iter().map(Observed::publish_ms).collect();
     let summary = Summary { fleet, publish_ms, aggregators: Vec::new(), setup_s: 0.0, faults: Vec::new() };
     record::write_observed(out, &observed)?;
+    record::write_links(&out.join("links.csv"), &scenario.links, &scenario.districts, &summary.fleet)?;
     record::write_summary(out, &summary)?;
     Ok(Ending { summary, complete })
 }

@@ -2,7 +2,7 @@
 
 use crate::cache::Cache;
 use crate::clock::{Clock, Ms, seconds};
-use crate::fleet::{Fleet, Hacked, Network, Part, Route, RunningFleet};
+use crate::fleet::{Fleet, Hacked, Part, RunningFleet};
 use crate::keys::Keys;
 use crate::observer::{Observed, Observer};
 use crate::provisions::Provisions;
@@ -64,6 +64,7 @@ impl Run {
 
         let (script, work_ms, deadline_ms) =
             (scenario.script.clone(), scenario.last_work_ms(), scenario.deadline_ms());
+        let (links, districts) = (scenario.links.clone(), scenario.districts.clone());
         let (keys, workers, hacked) = (self.keys, self.workers, self.hacked);
         let prepare = move || {
             let provisions = Provisions::prepare(&scenario, keys, workers, None, &cache)?;
@@ -79,19 +80,14 @@ impl Run {
             logs: out.join("logs"),
             threads: self.threads,
             hooked: OperatorSet::default(),
-            gateways: self.transport.gateway_count(),
+            gateways: self.transport.gateway_count(&links),
         };
         let mut testbed = Testbed::start(&setting, &provisions, &script).await?;
         let (committee, clock) = (testbed.committee().clone(), testbed.clock());
         record::write_committee(out, &committee)?;
         let observer = Observer::start(committee.clone(), script.intervals)?;
-        let network =
-            Network { relayed: self.transport.is_relayed(), ..testbed.network(self.transport.lossy) };
-        let route = if self.transport.uses_datagrams() {
-            Route::Datagrams(network.clone())
-        } else {
-            Route::default()
-        };
+        let network = testbed.network(self.transport.lossy);
+        let route = self.transport.route(&links, Default::default(), || Ok(network.clone()))?;
         let mut running_fleet = RunningFleet::launch(fleet, committee, route)?;
         hacked.map(|hacked| running_fleet.add_hacked(hacked, &network)).transpose()?;
 
@@ -123,6 +119,7 @@ impl Run {
         };
         record::write_outcomes(&out.join("outcomes.csv"), running_fleet.outcomes())?;
         record::write_observed(out, &observed)?;
+        record::write_links(&out.join("links.csv"), &links, &districts, &summary.fleet)?;
         record::write_summary(out, &summary)?;
         Ok(Ending { summary, complete })
     }

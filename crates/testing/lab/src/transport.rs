@@ -1,6 +1,9 @@
 //! The choice, in `run` and `fleet` alike, of how meters reach the committee.
 
-use crate::fleet::Lossy;
+use crate::fleet::{Lossy, Network, Route};
+use crate::scenario::DistrictLink;
+use anyhow::Result;
+use gridsum_client::uploader::Batching;
 
 /// How meters reach the committee. By default each sends to one aggregator, which relays.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -25,18 +28,24 @@ pub struct Transport {
 }
 
 impl Transport {
-    /// Whether each meter sends for itself.
-    pub fn uses_datagrams(&self) -> bool {
-        !self.batched
+    /// The fleet's route. It asks for the network only if some meter sends datagrams.
+    pub fn route(
+        &self,
+        links: &[DistrictLink],
+        batching: Batching,
+        network: impl FnOnce() -> Result<Network>,
+    ) -> Result<Route> {
+        let relayed = !self.batched && !self.direct && self.gateways.is_none();
+        let network = || network().map(|network| Network { relayed, lossy: self.lossy, ..network });
+        Ok(match (self.batched, links) {
+            (true, []) => Route::Batched(batching),
+            (true, _) => Route::Mixed(batching, network()?),
+            (false, _) => Route::Datagrams(network()?),
+        })
     }
 
-    /// Whether each meter sends to one aggregator.
-    pub fn is_relayed(&self) -> bool {
-        !self.batched && !self.direct && self.gateways.is_none()
-    }
-
-    /// How many gateways to start.
-    pub fn gateway_count(&self) -> usize {
-        self.gateways.map_or(0, usize::from)
+    /// How many gateways to start. Meters on a shared link need one to share uploads.
+    pub fn gateway_count(&self, links: &[DistrictLink]) -> usize {
+        self.gateways.map_or(usize::from(self.batched && !links.is_empty()), usize::from)
     }
 }

@@ -22,7 +22,7 @@ pub struct Args {
     /// The folder for outcomes.csv, or with --part outcomes-I.csv
     #[arg(long, value_name = "RECORD_DIR", required_unless_present = "prepare_only")]
     out: Option<PathBuf>,
-    /// Play only every Nth meter. I may count from 0 or from 1
+    /// Play only every Nth meter, or shared link. I may count from 0 or from 1
     #[arg(long, value_name = "I/N")]
     part: Option<Part>,
     /// Keep the reports here, so that later runs start at once

@@ -10,6 +10,7 @@ mod errors;
 mod faults;
 mod floods;
 mod liars;
+mod links;
 mod machines;
 mod paths;
 mod played;

@@ -84,6 +84,7 @@ pub fn town(districts: &[(&str, usize)]) -> Scenario {
     Scenario {
         script: Script::new(10.0, 3.0, 1, Vec::new()).unwrap(),
         districts: districts.iter().map(|(name, _)| (*name).to_owned()).collect(),
+        links: Vec::new(),
         rows: (0..meters.len()).map(row).collect(),
         meters,
     }

@@ -55,6 +55,8 @@ fn violate(rule: Rule, run: &mut Run) -> &mut Run {
         OneRowEach => run.edit(OUTCOMES, "60,0,10,", "60,0,11,"),
         NoStrays => run.add(LISTS, "1,A,7,id7"),
         SentOnSchedule => run.edit(OUTCOMES, "id64,5000", "id64,20100"),
+        LinksPlayed => run.link(50, 0).edit("links.csv", "A,50", "A,500"),
+        LinksCarriedAll => run.link(50, 0).edit(OUTCOMES, "saved,19000", "saved,6000"),
         SummaryAgrees => run.summarise().edit("summary.json", "\"saved\":63", "\"saved\":64"),
         FaultsStruck => run.fault("pause", "[7]", "").summarise().edit("summary.json", "0.01", "null"),
         LiarsLied => run.fault("lie", "[6,7]", "").summarise().edit("summary.json", "sent\":9", "sent\":0"),
@@ -125,6 +127,35 @@ fn a_dying_meter_is_owed_a_place_only_if_three_honest_nodes_heard_it() {
     let broken = |liars| drop_the_partial_reading(Run::good().fault("lie", liars, "")).broken();
     assert_eq!(broken("[5,7]"), []);
     assert_eq!(broken("[6,7]"), [OnTimeIsCounted]);
+}
+
+#[test]
+fn a_shared_link_excuses_a_lost_reading_only_if_it_has_no_room() {
+    let broken = |kbit_s| {
+        let mut run = Run::good();
+        run.link(kbit_s, 9).drop_lines(LISTS, "id60").edit(TOTALS, "610,\"meters\":61", "600,\"meters\":60");
+        run.edit(OUTCOMES, "id60,5000,saved,19000,12345", "id60,5000,late,21000,").broken()
+    };
+    assert!(broken(50).contains(&OnTimeIsCounted));
+    assert_eq!(broken(25), []);
+}
+
+#[test]
+fn a_dying_meter_is_owed_a_place_only_if_its_link_dropped_nothing() {
+    let broken = |dropped| drop_the_partial_reading(Run::good().link(50, dropped)).broken();
+    assert_eq!((broken(0), broken(1)), (vec![OnTimeIsCounted], vec![]));
+}
+
+#[test]
+fn a_record_that_ignores_a_link_or_its_bytes_fails() {
+    let mut run = Run::good();
+    run.link(50, 0).files.remove("links.csv");
+    assert_eq!(run.broken(), [LinksPlayed, LinksCarriedAll]);
+    assert_eq!(
+        Run::good().link(50, 0).edit("links.csv", "30000,20000", "20000,30000").broken(),
+        [LinksCarriedAll]
+    );
+    assert_eq!(Run::good().link(50, 0).edit("links.csv", "0,8", "0,4").broken(), [LinksPlayed]);
 }
 
 #[test]

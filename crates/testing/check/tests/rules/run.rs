@@ -76,6 +76,14 @@ impl Run {
         self.add("scenario.toml", &format!("[[fault]]\nat_s = 0\nkind = '{kind}'\nnodes = {nodes}\n{rest}"))
     }
 
+    /// Puts district A on a link, which carries 50,000 bytes.
+    pub fn link(&mut self, kbit_s: u32, dropped: u32) -> &mut Self {
+        self.add("scenario/links.csv", &format!("district,kbit_s,queue_ms\nA,{kbit_s},2000"));
+        self.add("links.csv", "district,kbit_s,bytes_up,bytes_down,dropped,busy_s");
+        self.add("links.csv", &format!("A,{kbit_s},30000,20000,{dropped},{}", 400.0 / f64::from(kbit_s)));
+        self.edit("outcomes.csv", "saved,5100", "saved,19000")
+    }
+
     /// Writes a true summary, unless there is one already.
     pub fn summarise(&mut self) -> &mut Self {
         let outcomes = &self.files["outcomes.csv"];
@@ -91,10 +99,13 @@ impl Run {
 
     pub fn check(&mut self) -> anyhow::Result<Verdict> {
         let dir = tempfile::tempdir()?;
+        let scenario = dir.path().join("scenario");
+        std::fs::create_dir(&scenario)?;
         for (name, text) in &self.summarise().files {
-            std::fs::write(dir.path().join(name), text)?;
+            let is_input = ["scenario.toml", "meters.csv", "readings.csv"].contains(name);
+            std::fs::write(if is_input { &scenario } else { dir.path() }.join(name), text)?;
         }
-        gridsum_check::check(dir.path(), dir.path(), self.options)
+        gridsum_check::check(&scenario, dir.path(), self.options)
     }
 
     pub fn broken(&mut self) -> Vec<Rule> {

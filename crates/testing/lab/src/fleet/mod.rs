@@ -20,9 +20,11 @@ use crate::cache::Cache;
 use crate::keys::Keys;
 use crate::scenario::Scenario;
 use anyhow::{Context, Result, ensure};
+use datagrams::Links;
 use gridsum_protocol::committee::Terms;
 use gridsum_protocol::{Hash, MeterId, Operator};
 use plan::Send;
+use std::sync::Arc;
 
 /// Datagrams in one meter's name, and whom each is for.
 pub(crate) type Volley = (MeterId, Vec<(Operator, Vec<u8>)>);
@@ -35,6 +37,7 @@ pub struct Fleet {
     /// One for each reading.
     reports: Vec<Signed>,
     sends: Vec<Send>,
+    links: Arc<Links>,
 }
 
 impl Fleet {
@@ -55,7 +58,7 @@ impl Fleet {
         let kind = format!("reports-{}-of-{}", part.index, part.count);
         let maker = Maker::with_terms(keys, terms)?;
         let reports = reports::prepare(&readings, &maker, cache.map(|cache| (cache, kind.as_str())))?;
-        Ok(Self { keyset: terms.keyset(), readings, reports, sends })
+        Ok(Self { keyset: terms.keyset(), readings, reports, sends, links: Links::new(scenario).into() })
     }
 
     /// How many distinct readings it will send.
@@ -77,9 +80,13 @@ impl Part {
     /// All of the meters.
     pub const WHOLE: Self = Self { index: 1, count: 1 };
 
-    /// Whether it has the meter at this position of `meters.csv`.
-    fn has(self, position: usize) -> bool {
-        (position + 1) % self.count == self.index % self.count
+    /// Tells whether it has the meter at a position of `meters.csv`. All meters of a shared link are in one part.
+    fn of(self, scenario: &Scenario) -> impl Fn(usize) -> bool {
+        let links = scenario.link_numbers();
+        move |position| {
+            (links[scenario.meters[position].district].unwrap_or(position) + 1) % self.count
+                == self.index % self.count
+        }
     }
 }
 

@@ -28,7 +28,8 @@ pub(super) enum Manner {
 
 /// Returns the part's readings, in order of meter, and its sends, in order of time.
 pub(super) fn plan(scenario: &Scenario, part: Part, threshold: Threshold) -> (Vec<Reading>, Vec<Send>) {
-    let mut rows: Vec<_> = scenario.rows.iter().filter(|row| part.has(row.meter)).collect();
+    let has = part.of(scenario);
+    let mut rows: Vec<_> = scenario.rows.iter().filter(|row| has(row.meter)).collect();
     rows.sort_by_key(|row| (row.meter, row.interval));
     let (mut readings, mut sends) = (Vec::<Reading>::new(), Vec::new());
     for rows in rows.chunk_by(|a, b| (a.meter, a.interval) == (b.meter, b.interval)) {
@@ -96,6 +97,7 @@ mod tests {
             script: Script::new(5.0, 2.0, 2, Vec::new()).unwrap(),
             districts: vec!["A".into()],
             meters: vec![Meter { id: 9, district: 0, class: Class::Household }],
+            links: Vec::new(),
             rows: vec![row(1, "repeat:2"), row(1, "forged"), row(1, "amend:30:2")],
         };
         let (readings, sends) = plan(&scenario, Part::WHOLE, Threshold::new(7).unwrap());

@@ -25,6 +25,19 @@ pub enum Route {
     Batched(Batching),
     /// Each meter sends its own: to one of the network's gateways if it has any, and otherwise to every operator.
     Datagrams(Network),
+    /// Batched, but for the meters on shared links. Those send datagrams to the network's gateways, which batch them.
+    Mixed(Batching, Network),
+}
+
+impl Route {
+    fn name(&self) -> &'static str {
+        match self {
+            Self::Batched(_) | Self::Mixed(..) => "batched",
+            Self::Datagrams(network) if !network.gateways.is_empty() => "gateways",
+            Self::Datagrams(network) if network.relayed => "relayed",
+            Self::Datagrams(_) => "direct",
+        }
+    }
 }
 
 impl Default for Route {
@@ -36,6 +49,7 @@ impl Default for Route {
 /// A fleet that has been launched. Dropping it stops the sends.
 pub struct RunningFleet {
     fates: Arc<Fates>,
+    path: &'static str,
     uploader: Option<Uploader>,
     datagrams: Option<Datagrams>,
     raid: Option<Raid>,
@@ -51,14 +65,27 @@ impl RunningFleet {
             "the committee has other keys than this fleet; give both the same --seed and --operators"
         );
         let fates = Arc::new(Fates::new(fleet, committee));
-        let mut running_fleet =
-            Self { fates, uploader: None, datagrams: None, raid: None, tally: Tally::default() };
+        let (Fleet { sends, readings, links, .. }, path) = (&fates.fleet, route.name());
+        let mut running_fleet = Self {
+            fates: fates.clone(),
+            path,
+            uploader: None,
+            datagrams: None,
+            raid: None,
+            tally: Tally::default(),
+        };
         match route {
             Route::Batched(batching) => {
-                running_fleet.uploader = Some(uploads::launch(&running_fleet.fates, batching)?)
+                running_fleet.uploader = Some(uploads::launch(&fates, sends.clone(), batching)?)
             }
             Route::Datagrams(network) => {
-                running_fleet.datagrams = Some(Datagrams::launch(&running_fleet.fates, &network)?)
+                running_fleet.datagrams = Some(Datagrams::launch(&fates, sends, &network)?)
+            }
+            Route::Mixed(batching, network) => {
+                let (linked, rest): (Vec<_>, _) =
+                    sends.iter().partition(|send| links.of(readings[send.reading].meter).is_some());
+                running_fleet.datagrams = Some(Datagrams::launch(&fates, &linked, &network)?);
+                running_fleet.uploader = Some(uploads::launch(&fates, rest, batching)?);
             }
         }
         Ok(running_fleet)
@@ -66,7 +93,7 @@ impl RunningFleet {
 
     /// Has hacked meters play beside the fleet, until it is stopped.
     pub fn add_hacked(&mut self, hacked: Hacked, network: &Network) -> Result<()> {
-        self.raid = Some(hacked.launch(&self.fates.committee, network)?);
+        self.raid = Some(hacked.launch(&self.fates.committee, network, &self.fates.fleet.links)?);
         Ok(())
     }
 
@@ -126,6 +153,8 @@ impl RunningFleet {
             contradictions: self.fates.contradictions.load(Relaxed),
             meter_bytes_out: uploads.sent,
             meter_bytes_in: uploads.received,
+            path: self.path.into(),
+            links: self.fates.fleet.links.usage(),
             ..OwnFigures::default()
         };
         FleetFigures {

@@ -17,14 +17,14 @@ use tokio::runtime::Handle;
 /// Sends that are due together are started in waves of at most this many, with one look at the clock.
 const WAVE_SENDS: usize = 512;
 
-/// Plays every send of the fleet through the uploader that it returns.
-pub(super) fn launch(fates: &Arc<Fates>, batching: Batching) -> Result<Uploader> {
+/// Plays these sends through the uploader that it returns.
+pub(super) fn launch(fates: &Arc<Fates>, sends: Vec<Send>, batching: Batching) -> Result<Uploader> {
     let config = UploaderConfig { batching, ..UploaderConfig::default() };
     let uploader = Uploader::new(fates.committee.clone(), config)?;
     let dispatcher =
         Dispatcher { fates: fates.clone(), uploader: uploader.clone(), runtime: Handle::current() };
     // A thread of its own, because the timers of a busy runtime would be late.
-    std::thread::Builder::new().name("dispatch".into()).spawn(move || dispatcher.run())?;
+    std::thread::Builder::new().name("dispatch".into()).spawn(move || dispatcher.run(&sends))?;
     Ok(uploader)
 }
 
@@ -35,9 +35,8 @@ struct Dispatcher {
 }
 
 impl Dispatcher {
-    fn run(&self) {
+    fn run(&self, mut rest: &[Send]) {
         super::be_punctual();
-        let mut rest = &self.fates.fleet.sends[..];
         while rest.first().is_some_and(|next| self.wait_until(next.at_ms)) {
             let now = now_ms();
             let is_due = |send: &&Send| send.at_ms <= self.fates.clock.at(now);

@@ -5,7 +5,7 @@ mod population;
 
 use crate::clock::{Ms, ms_from_seconds};
 use crate::fleet::Hacked;
-use crate::scenario::{Behaviour, Fault, Meter, Row, Scenario, Script};
+use crate::scenario::{Behaviour, DistrictLink, Fault, Meter, Row, Scenario, Script};
 use anyhow::{Result, ensure};
 use gridsum_protocol::{Interval, Operator, OperatorSet, Threshold};
 use loads::Loads;
@@ -27,6 +27,16 @@ pub struct Recipe {
     /// Makes all districts equally large, as a network's transformers nearly are.
     #[arg(long)]
     pub even: bool,
+    /// No district has more meters than this. Those that are left over go to the next largest.
+    #[arg(long, value_name = "METERS")]
+    pub district_max: Option<usize>,
+    /// Puts each district's meters on a shared link of this rate. Several rates are dealt out in turn, from the
+    /// largest district, and 0 is no link.
+    #[arg(long, value_name = "KBIT_S", value_delimiter = ',')]
+    pub link_kbit_s: Vec<f64>,
+    /// Those links drop what would wait longer than this. Several are dealt out in the same way.
+    #[arg(long, value_name = "MS", value_delimiter = ',', default_value = "2000", requires = "link_kbit_s")]
+    pub link_queue_ms: Vec<u32>,
     /// Picks the meters, their readings and their behaviour.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -127,8 +137,12 @@ impl Recipe {
         };
         let count = self.meters.unwrap_or(loads.homes().unwrap_or(10_000));
         let district_count = self.districts.unwrap_or((count / 250).clamp(4, 400).min(count));
-        let (districts, meters) =
-            population::make(count, district_count, self.even, &loads, self.intervals, rng)?;
+        let (districts, meters) = population::make(self, count, district_count, &loads, rng)?;
+        let kinds = self.link_kbit_s.iter().cycle().zip(self.link_queue_ms.iter().cycle());
+        let links = (0..district_count).zip(kinds).filter(|(_, (kbit_s, _))| **kbit_s != 0.0);
+        let links = links
+            .map(|(district, (&kbit_s, &queue_ms))| DistrictLink::new(district, kbit_s, queue_ms.into()));
+        let links = links.collect::<Result<_>>()?;
 
         let mut rows = Vec::new();
         for interval in intervals {
@@ -154,7 +168,7 @@ impl Recipe {
                 }
             }
         }
-        Ok(Scenario { script, districts, meters, rows })
+        Ok(Scenario { script, districts, meters, rows, links })
     }
 
     fn window(&self, cutoff_ms: Ms) -> Result<std::ops::Range<Ms>> {
@@ -270,6 +284,17 @@ mod tests {
             let used: BTreeSet<_> = scenario.meters.iter().map(|meter| meter.district).collect();
             assert_eq!((scenario.meters.len(), used.len()), (meters, districts));
         }
+    }
+
+    #[test]
+    fn uneven_meshes_get_their_rates_in_turn_and_none_is_too_large() {
+        let options = "recipe --meters 5000 --districts 5 --district-max 2000 --link-kbit-s 150,0,50";
+        let scenario = <Recipe as clap::Parser>::parse_from(options.split(' ')).generate().unwrap();
+        let size = |district| scenario.meters.iter().filter(|meter| meter.district == district).count();
+        assert_eq!((scenario.meters.len(), size(0), size(1)), (5000, 2000, 2000));
+        assert!(size(2) < 1000 && size(4) < 50);
+        let links = Vec::from_iter(scenario.links.iter().map(|link| (link.district, link.kbit_s)));
+        assert_eq!(links, [(0, 150.0), (2, 50.0), (3, 150.0)]);
     }
 
     #[test]

@@ -1,9 +1,9 @@
 //! Meters and the districts that they are in.
 
+use super::Recipe;
 use super::loads::Loads;
 use crate::scenario::Meter;
 use anyhow::{Result, ensure};
-use gridsum_protocol::Interval;
 use gridsum_protocol::roster::{Class, DISTRICTS_MAX, METERS_MAX};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -11,21 +11,27 @@ use rand_chacha::ChaCha8Rng;
 
 /// Returns the districts' names and the meters.
 pub(super) fn make(
+    &Recipe { even, district_max, intervals, .. }: &Recipe,
     count: usize,
     districts: usize,
-    are_even: bool,
     loads: &Loads,
-    intervals: Interval,
     rng: &mut ChaCha8Rng,
 ) -> Result<(Vec<String>, Vec<Meter>)> {
     ensure!((1..=METERS_MAX).contains(&count), "--meters must be 1 to {METERS_MAX}");
     let most = count.min(DISTRICTS_MAX);
     ensure!((1..=most).contains(&districts), "--districts must be 1 to {most}");
-    let sizes = if are_even {
+    let mut sizes: Vec<_> = if even {
         (0..districts).map(|it| (count + it) / districts).collect()
     } else {
         sizes(count, districts, rng)
     };
+    let mut left_over = 0;
+    for size in &mut sizes {
+        let wanted = *size + left_over;
+        *size = wanted.min(district_max.unwrap_or(count));
+        left_over = wanted - *size;
+    }
+    ensure!(left_over == 0, "--district-max leaves no room for {left_over} meters; add --districts");
     let mut places: Vec<_> =
         sizes.iter().enumerate().flat_map(|(district, &size)| std::iter::repeat_n(district, size)).collect();
     places.shuffle(rng);

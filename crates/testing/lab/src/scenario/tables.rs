@@ -1,7 +1,7 @@
-//! `meters.csv` and `readings.csv`.
+//! `meters.csv`, `readings.csv` and `links.csv`.
 
 use super::behaviour::milliseconds;
-use super::{Behaviour, Meter, Row, Scenario};
+use super::{Behaviour, DistrictLink, Meter, Row, Scenario};
 use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashMap;
 use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, DISTRICTS_MAX};
@@ -11,6 +11,7 @@ use std::str::FromStr;
 
 const METERS: [&str; 3] = ["meter", "district", "class"];
 const READINGS: [&str; 5] = ["meter", "interval", "wh", "send_ms", "behaviour"];
+const LINKS: [&str; 3] = ["district", "kbit_s", "queue_ms"];
 
 /// `meters.csv`.
 pub(super) struct MeterTable {
@@ -74,6 +75,24 @@ pub(super) fn read_rows(
     Ok(rows)
 }
 
+pub(super) fn read_links(path: &Path, districts: &[String]) -> Result<Vec<DistrictLink>> {
+    let mut links = Vec::new();
+    if !path.exists() {
+        return Ok(links);
+    }
+    let mut unlinked: HashMap<_, _> = districts.iter().map(String::as_str).zip((0..).map(Some)).collect();
+    read_table(path, LINKS, |[name, kbit_s, queue_ms]| {
+        let district =
+            unlinked.get_mut(name).with_context(|| format!("district {name:?} is not in meters.csv"))?;
+        let district = district.take().with_context(|| format!("district {name:?} is listed twice"))?;
+        let rate =
+            kbit_s.trim().parse().ok().with_context(|| format!("kbit_s {kbit_s:?} is not a number"))?;
+        links.push(DistrictLink::new(district, rate, milliseconds(queue_ms.trim()).context("queue_ms")?)?);
+        Ok(())
+    })?;
+    Ok(links)
+}
+
 fn check_range(row: &Row, class: Class) -> Result<()> {
     let range = class.range();
     let outside = [row.wh].into_iter().chain(row.behaviour.second_wh()).find(|wh| !range.contains(wh));
@@ -125,6 +144,19 @@ pub(super) fn write_meters(path: &Path, scenario: &Scenario) -> Result<()> {
     writer.write_record(METERS)?;
     for meter in &scenario.meters {
         writer.serialize((meter.id, &scenario.districts[meter.district], meter.class))?;
+    }
+    Ok(writer.flush()?)
+}
+
+/// Without links there is no file, not even an earlier scenario's.
+pub(super) fn write_links(path: &Path, scenario: &Scenario) -> Result<()> {
+    if scenario.links.is_empty() {
+        return if path.exists() { Ok(std::fs::remove_file(path)?) } else { Ok(()) };
+    }
+    let mut writer = csv::Writer::from_path(path)?;
+    writer.write_record(LINKS)?;
+    for link in &scenario.links {
+        writer.serialize((&scenario.districts[link.district], link.kbit_s.to_string(), link.queue_ms))?;
     }
     Ok(writer.flush()?)
 }

@@ -66,6 +66,35 @@ fn a_bad_row_is_named_by_file_and_line() {
 }
 
 #[test]
+fn links_survive_a_round_trip_lengthen_the_wait_and_are_checked() {
+    let (folder, plain) = (tempfile::tempdir().unwrap(), load(SCRIPT, METERS, "").unwrap());
+    let reload = || Scenario::load(folder.path(), Threshold::new(7).unwrap());
+    let with = |rows: &str| {
+        plain.write(folder.path()).unwrap();
+        fs::write(folder.path().join("links.csv"), format!("\u{feff}district,kbit_s,queue_ms\r\n{rows}"))
+            .unwrap();
+        reload()
+    };
+    let scenario = with("B, 9.6,2000.0\r\n").unwrap();
+    assert_eq!(scenario.links, [DistrictLink { district: 1, kbit_s: 9.6, queue_ms: 2000 }]);
+    assert_eq!(scenario.deadline_ms() - scenario.last_work_ms(), 900_000);
+    for written in [&scenario, &plain] {
+        written.write(folder.path()).unwrap();
+        assert_eq!(&reload().unwrap(), written);
+    }
+    for (rows, expected) in [
+        ("C,150,0", "is not in meters.csv"),
+        ("B,150,0\nB,50,0", "listed twice"),
+        ("B,0,0", "rate"),
+        ("B,NaN,0", "rate"),
+        ("B,fast,0", "not a number"),
+        ("B,150,-1", "queue_ms"),
+    ] {
+        assert_refused(with(rows), &["links.csv, line", expected]);
+    }
+}
+
+#[test]
 fn a_bad_script_is_explained() {
     for (fault, expected) in [
         ("kind = 'melt'\nnodes = [1]", "no kind of fault"),

@@ -1,13 +1,14 @@
 //! Each home's meter: the core that firmware runs, with its flash in memory.
 
 use super::story::{Event, Home};
+use crate::flash::Flash;
 use crate::keys::Keys;
 use anyhow::{Result, anyhow, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use gridsum_client::now_ms;
 use gridsum_client::uplink::OfficeLink;
 use gridsum_meter::billing::BillingSession;
-use gridsum_meter::{Config, Entry, Meter, Record, Sample, Storage, StorageError};
+use gridsum_meter::{Config, Entry, Meter, Sample};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
 use gridsum_protocol::parcel::Parcel;
@@ -15,7 +16,6 @@ use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, MeterId};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use tokio::task::spawn_blocking;
@@ -176,19 +176,5 @@ impl Core {
             Entry::Lost(_) => None,
         };
         entries.into_iter().filter_map(read).collect()
-    }
-}
-
-#[derive(Default)]
-struct Flash(BTreeMap<Record, Vec<u8>>);
-
-impl Storage for Flash {
-    fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
-        Ok(self.0.get(&record).cloned())
-    }
-
-    fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError> {
-        self.0.insert(record, bytes.into());
-        Ok(())
     }
 }

@@ -49,7 +49,8 @@ impl Operators {
             class: Class::Household,
         });
         let districts = DISTRICTS.map(|(name, _)| name.into()).into();
-        let scenario = Scenario { script, districts, meters: meters.collect(), rows: Vec::new() };
+        let scenario =
+            Scenario { script, districts, meters: meters.collect(), rows: Vec::new(), links: Vec::new() };
         let provisions = Provisions::prepare(&scenario, keys, 1, None, &Cache::open(&folder.join("cache"))?)?;
 
         let ports = provisions.workers().map(|_| Ok([Port::reserve()?, Port::reserve()?, Port::reserve()?]));

@@ -74,9 +74,9 @@ impl Network {
         operator.index() * usize::from(self.slices) + usize::from(slice)
     }
 
-    /// Meters' numbers may follow any pattern, so they are stirred first.
-    pub(super) fn gateway(&self, meter: MeterId) -> Option<Server> {
-        let stirred = (meter.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+    /// All meters of a shared link have the same. Others' numbers may follow any pattern, so they are stirred first.
+    pub(super) fn gateway(&self, meter: MeterId, link: Option<usize>) -> Option<Server> {
+        let stirred = link.unwrap_or((meter.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize);
         Some(self.workers.len() + stirred.checked_rem(self.gateways.len())?)
     }
 

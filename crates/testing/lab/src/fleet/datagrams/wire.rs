@@ -1,16 +1,19 @@
-//! One thread's sockets, behind the faults and losses of its [`Network`].
+//! One thread's sockets, behind the faults and losses of its [`Network`] and the [`Links`] that meters share.
 
-use super::network::{Condition, Network, Server};
+use super::links::{Crossings, Links};
+use super::network::{Condition, Lossy, Network, Server};
 use crate::record::{OwnFigures, Usage};
 use anyhow::{Context, Result};
 use gridsum_client::now_ms;
-use gridsum_protocol::UnixMs;
-use gridsum_udp::{Receiver, Sender, Socket};
+use gridsum_meter::exchange::Token;
+use gridsum_protocol::{MeterId, UnixMs};
+use gridsum_udp::{Peer, Receiver, Sender, Socket};
 use rand::rngs::SmallRng;
 use rustix::event::{Timespec, epoll};
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// IPv4's and UDP's.
@@ -32,6 +35,7 @@ pub(crate) struct Wire {
     /// Delayed datagrams, by when they are due and then in order.
     held: BTreeMap<(UnixMs, u64), Transit>,
     held_so_far: u64,
+    crossings: Crossings<Transit>,
     arrivals: Vec<Arrival>,
     rng: SmallRng,
 }
@@ -48,6 +52,8 @@ struct Transit {
     /// The socket that it leaves from, or `None` if it is coming in.
     port: Option<usize>,
     bytes: Vec<u8>,
+    /// Whether a lossy path spares it. A full link does not.
+    is_sure: bool,
 }
 
 /// What went over a wire.
@@ -77,6 +83,7 @@ impl Wire {
             receivers: sockets.iter().map(Receiver::new).collect(),
             held: BTreeMap::new(),
             held_so_far: 0,
+            crossings: Crossings::new(Arc::default()),
             arrivals: Vec::new(),
             rng: rand::make_rng(),
             sockets,
@@ -85,22 +92,39 @@ impl Wire {
         })
     }
 
+    /// Has the datagrams of the meters that are [attached](Self::attach) cross their links.
+    pub fn behind(self, links: &Arc<Links>) -> Self {
+        Self { crossings: Crossings::new(links.clone()), ..self }
+    }
+
+    /// Says whose the datagrams are whose tokens begin with this one.
+    pub fn attach(&mut self, token: Token, meter: MeterId) {
+        self.crossings.attach(token, meter);
+    }
+
+    /// A meter's gateway, if there are any.
+    pub fn gateway(&self, meter: MeterId) -> Option<Server> {
+        self.network.gateway(meter, self.crossings.links.of(meter).map(|link| link.number))
+    }
+
     pub fn sockets(&self) -> &[Socket] {
         &self.sockets
     }
 
     /// Queues a datagram until [`Self::flush`]. Any number picks one of the ports.
     pub fn send(&mut self, port: usize, server: Server, bytes: Vec<u8>, now: UnixMs) {
+        self.send_as(false, port, server, bytes, now);
+    }
+
+    fn send_as(&mut self, is_sure: bool, port: usize, server: Server, bytes: Vec<u8>, now: UnixMs) {
         self.tally.figures.datagrams.sent += 1;
         self.tally.figures.meter_bytes_out += bytes.len() as u64 + HEADER_BYTES;
-        self.carry(Transit { server, port: Some(port % self.sockets.len()), bytes }, now);
+        self.cross(Transit { server, port: Some(port % self.sockets.len()), bytes, is_sure }, now);
     }
 
     /// The same, but chance does not lose it. A scenario says whom a dying meter reaches, and a checker relies on that.
     pub fn send_surely(&mut self, port: usize, server: Server, bytes: Vec<u8>, now: UnixMs) {
-        let lose = std::mem::take(&mut self.network.lossy.lose);
-        self.send(port, server, bytes, now);
-        self.network.lossy.lose = lose;
+        self.send_as(true, port, server, bytes, now);
     }
 
     pub fn flush(&mut self) {
@@ -127,19 +151,23 @@ impl Wire {
             if let Some(operator) = self.network.operator(server) {
                 self.tally.operators[operator.index()].bytes_out += bytes.len() as u64;
             }
-            self.carry(Transit { server, port: None, bytes }, time);
+            self.carry(Transit { server, port: None, bytes, is_sure: false }, time);
         }
         let now = now_ms();
         while let Some(entry) = self.held.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((due, _), transit) = entry.remove_entry();
             self.deliver(transit, due);
         }
+        while let Some((due, transit)) = self.crossings.leave(now) {
+            self.go_on(transit, due);
+        }
         std::mem::take(&mut self.arrivals)
     }
 
     /// When a delayed datagram is due.
     pub fn next_due(&self) -> Option<UnixMs> {
-        self.held.first_key_value().map(|((due, _), _)| *due)
+        let held = self.held.first_key_value().map(|((due, _), _)| *due);
+        held.into_iter().chain(self.crossings.next_due()).min()
     }
 
     pub fn close(mut self) -> Tally {
@@ -148,9 +176,27 @@ impl Wire {
         self.tally
     }
 
+    /// The meter's own link comes first on the way out, and last on the way in.
+    fn cross(&mut self, transit: Transit, now: UnixMs) {
+        let (bytes, is_up) = (transit.bytes.len() as u64 + HEADER_BYTES, transit.port.is_some());
+        match self.crossings.link_of(&transit.bytes) {
+            Some(link) => self.crossings.enter(link, now, bytes, is_up, transit),
+            None => self.go_on(transit, now),
+        }
+    }
+
+    fn go_on(&mut self, transit: Transit, time: UnixMs) {
+        let Transit { server, port: None, bytes, .. } = transit else { return self.carry(transit, time) };
+        self.tally.figures.datagrams.received += 1;
+        self.tally.figures.meter_bytes_in += bytes.len() as u64 + HEADER_BYTES;
+        self.arrivals.push(Arrival { from: server, time, bytes });
+    }
+
     fn carry(&mut self, mut transit: Transit, now: UnixMs) {
         let Condition { is_cut: false, delay_ms, .. } = self.conditions[transit.server] else { return };
-        let mut copies = self.network.lossy.copies(&mut self.rng).peekable();
+        let lossy = self.network.lossy;
+        let lossy = if transit.is_sure { Lossy { lose: 0.0, ..lossy } } else { lossy };
+        let mut copies = lossy.copies(&mut self.rng).peekable();
         self.tally.figures.datagrams.lost += u64::from(copies.peek().is_none());
         while let Some(added_ms) = copies.next() {
             let is_last = copies.peek().is_none();
@@ -168,18 +214,18 @@ impl Wire {
         }
     }
 
-    fn deliver(&mut self, Transit { server, port, bytes }: Transit, time: UnixMs) {
-        let Condition { is_cut: false, is_down, .. } = self.conditions[server] else { return };
-        let Some(port) = port else {
-            self.tally.figures.datagrams.received += 1;
-            self.tally.figures.meter_bytes_in += bytes.len() as u64 + HEADER_BYTES;
-            return self.arrivals.push(Arrival { from: server, time, bytes });
+    fn deliver(&mut self, transit: Transit, time: UnixMs) {
+        let Condition { is_cut: false, is_down, .. } = self.conditions[transit.server] else { return };
+        let Transit { server, port: Some(port), bytes, .. } = transit else {
+            return self.cross(transit, time);
         };
-        if let Some(operator) = self.network.operator(server).filter(|_| !is_down) {
+        let operator = self.network.operator(server);
+        if let Some(operator) = operator.filter(|_| !is_down) {
             self.tally.operators[operator.index()].bytes_in += bytes.len() as u64;
         }
-        if let Some(address) = self.addresses[server] {
-            self.senders[port].push(address, bytes);
+        if let Some(remote) = self.addresses[server] {
+            let local = if operator.is_none() { self.crossings.source_of(&bytes) } else { None };
+            self.senders[port].push(Peer { remote, local }, bytes);
         }
     }
 }

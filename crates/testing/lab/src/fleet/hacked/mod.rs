@@ -6,7 +6,7 @@
 mod sender;
 mod trickle;
 
-use super::datagrams::{Network, Tally, Wire};
+use super::datagrams::{Links, Network, Tally, Wire};
 use super::{Flaw, Reading};
 use super::{Part, Signed, reports};
 use crate::cache::Cache;
@@ -65,8 +65,9 @@ impl Hacked {
     pub fn prepare(scenario: &Scenario, part: Part, keys: Keys, cache: Option<&Cache>) -> Result<Self> {
         let (mut readings, mut acts, mut held_back) = (Vec::new(), Vec::new(), Vec::new());
         let (script, everyone) = (&scenario.script, keys.threshold.operators().collect());
+        let has = part.of(scenario);
         for interval in 0..script.intervals {
-            let idle: Vec<_> = scenario.idle(interval).filter(|&position| part.has(position)).collect();
+            let idle: Vec<_> = scenario.idle(interval).filter(|&position| has(position)).collect();
             let (window, mut held) = (Self::window(script.cutoff_ms), Vec::new());
             for (turn, &position) in idle.iter().enumerate() {
                 let meter = scenario.meters[position];
@@ -111,7 +112,12 @@ impl Hacked {
         cutoff_ms - length_ms..cutoff_ms - length_ms / 20
     }
 
-    pub(super) fn launch(self, committee: &Arc<Committee>, network: &Network) -> Result<Raid> {
+    pub(super) fn launch(
+        self,
+        committee: &Arc<Committee>,
+        network: &Network,
+        links: &Arc<Links>,
+    ) -> Result<Raid> {
         let clock = Clock { zero: committee.schedule().first_close_ms };
         let mut uploads = JoinSet::new();
         for (interval, held) in &self.held_back {
@@ -127,7 +133,7 @@ impl Hacked {
         let (hacked, mut raid) =
             (Arc::new(self), Raid { stopped: Arc::default(), threads: Vec::new(), _uploads: uploads });
         for index in 0..count {
-            let wire = Wire::open(network, Ipv4Addr::UNSPECIFIED, PORTS_A_THREAD)?;
+            let wire = Wire::open(network, Ipv4Addr::UNSPECIFIED, PORTS_A_THREAD)?.behind(links);
             let (hacked, committee, stopped) = (hacked.clone(), committee.clone(), raid.stopped.clone());
             let send = move || {
                 let acts = hacked.acts.iter().copied().skip(index).step_by(count).collect();

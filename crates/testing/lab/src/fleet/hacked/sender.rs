@@ -40,6 +40,8 @@ pub(super) fn run(
             done += 1;
             let Act { report, to, polls, .. } = acts[act];
             let Signed { parcel, keys } = &reports[report];
+            let token = (act as u32).to_le_bytes();
+            wire.attach(token, parcel.meter());
             for operator in to.iter() {
                 let credential = |ticketed: gridsum_protocol::Hash| Credential {
                     counter,
@@ -52,7 +54,7 @@ pub(super) fn run(
                     }
                 };
                 let worker = wire.network.worker(operator, committee.slice_of(parcel.meter()));
-                wire.send(act / 32, worker, coap::request(counter as u16, &[operator.0], payload), now);
+                wire.send(act / 32, worker, coap::request(counter as u16, &token, payload), now);
             }
             let next_ms = clock.at(now) + POLL_MS;
             if polls
