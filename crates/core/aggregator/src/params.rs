@@ -2,6 +2,10 @@
 
 /// The reports in one job: enough that batch checks have paid off, few enough to share out between cores.
 pub(crate) const JOB_REPORTS: usize = 512;
+/// In a backlog a job of verification takes one part in this many of what is due, since longer sums are cheaper by the term.
+pub(crate) const BACKLOG_JOBS: usize = 16;
+/// But it takes no more reports than this. Each needs some kilobytes while it is checked.
+pub(crate) const JOB_REPORTS_MAX: usize = 2_048;
 /// Jobs that serve peers, or check what they sent, go first once in this many jobs, and otherwise after verification.
 /// Liars can supply such work without end, so it cannot always go first.
 pub(crate) const JOBS_PER_SERVICE: u8 = 5;

@@ -1,6 +1,7 @@
 //! Who this worker is, and whom it serves.
 
 use crate::verify::checks::authenticate;
+use crate::verify::order;
 use crate::{Keyring, Peer};
 use gridsum_crypto::dealing::{MeterKeys, Submission, Verifier};
 use gridsum_protocol::answer::Notice;
@@ -82,6 +83,16 @@ impl Seat {
     /// How many slots a round has: one for each meter, and one for each former row.
     pub fn slots(&self) -> usize {
         self.roster.meters().len() + self.former.as_ref().map_or(0, |former| former.slots())
+    }
+
+    /// A slot's *line*. The reports of one line have the same checkers, so those that come together are certified together.
+    pub fn line(&self, slot: Slot) -> usize {
+        order::line(self.threshold(), slot)
+    }
+
+    /// How many lines there are: at most 30.
+    pub fn lines(&self) -> usize {
+        order::lines(self.threshold())
     }
 
     /// The slot that a meter's former row has in a round.

@@ -1,15 +1,14 @@
 //! Verifying stored reports, and choosing what this operator attests: at most one pass and one fail for each meter.
 
 pub(crate) mod checks;
-mod order;
+pub(crate) mod order;
 mod queue;
 
 use crate::params::CONFLICTS_EXPOSED_MAX;
 use crate::{Context, Key, Located, Table, Task, Verification};
 use checks::{Checks, Finding};
 use gridsum_protocol::Operator;
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Slot};
-use order::Rank;
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry};
 use queue::{LaneProgress, VerificationQueue};
 use std::collections::VecDeque;
 
@@ -56,11 +55,6 @@ impl Verifier {
     /// Whether every report that is due has been verified, and what was found has been handed to the lane.
     pub fn has_attested_all(&self) -> bool {
         self.backlog == 0 && self.passes.is_empty() && self.fails.is_empty()
-    }
-
-    /// This operator's place in the order in which operators check a meter's signature.
-    pub fn rank(&self, slot: Slot) -> Rank {
-        self.queue.rank(slot)
     }
 
     /// Queues a stored report for verification, if it needs that. If it is `due`, the lane may not end before it is

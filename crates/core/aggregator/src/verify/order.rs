@@ -2,48 +2,61 @@
 //!
 //! The first `f + 1` in that order check it at once. The others step in one by one, and only if those passes do
 //! not come.
+//!
+//! Meters with the same order form a *line*. Relays group reports by their lines, and workers store them so. A group is then
+//! certified at one time, and costs each operator one signature. Fewer lines make fuller groups, and more lines spread the
+//! work of absent operators more evenly.
 
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Interval, Operator, Threshold};
 
-/// This many consecutive slots have the same stride. A few thousand meters are then enough to use every stride evenly.
-const STRIDE_SLOTS: Slot = 128;
+/// Each line's order is one of so many patterns, rotated round the committee. With one, two absent operators would leave
+/// some of the rest 5/7 of the signatures. With three it is 13/21, where an even share is 3/5.
+const PATTERNS: usize = 3;
+/// This many consecutive slots have the same pattern. A few thousand meters are then enough to use all evenly.
+const PATTERN_SLOTS: usize = 128;
 
-/// Works out this operator's position in each meter's order.
-///
-/// An order visits every operator once. It starts at an operator that depends on the meter and the interval, and goes
-/// round the committee in steps of a fixed *stride*. If all meters had the same stride, the work of two absent
-/// operators would fall only on those that follow them. Using every stride spreads it evenly over the rest.
-pub(super) struct CheckingOrder {
-    /// The number of operators.
-    size: u32,
-    /// Rotates every order by the interval's number, so that other operators come first in each interval.
-    shift: u32,
-    /// For each stride that is coprime to `size`, that stride times this operator's index.
-    distances: Vec<u32>,
+/// In each pattern, every operator's position. A search found these to be the most even under any `f` absences. For seven,
+/// the first three positions are the same in all, and their rotations are the Fano plane: any two operators share one.
+fn patterns(threshold: Threshold) -> [&'static [u8]; PATTERNS] {
+    match threshold.faults() {
+        1 => [&[0, 3, 2, 1], &[1, 2, 3, 0], &[2, 1, 3, 0]],
+        2 => [&[0, 1, 3, 2, 6, 4, 5], &[0, 1, 4, 2, 3, 6, 5], &[0, 1, 5, 2, 4, 3, 6]],
+        _ => [
+            &[7, 1, 9, 2, 6, 4, 5, 0, 8, 3],
+            &[3, 0, 9, 4, 7, 5, 2, 6, 8, 1],
+            &[8, 1, 0, 6, 3, 5, 9, 4, 2, 7],
+        ],
+    }
 }
 
-/// This operator's place in one meter's order. Two meters for which it has the same rank have the same order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Rank {
-    /// How many operators are ahead.
-    pub position: u8,
-    /// An index into [`CheckingOrder::distances`].
-    stride: u8,
+pub(crate) fn lines(threshold: Threshold) -> usize {
+    PATTERNS * threshold.size()
+}
+
+/// The patterns of one rotation are neighbours, so a group that must mix lines often has the same first checkers still.
+pub(crate) fn line(threshold: Threshold, slot: Slot) -> usize {
+    (slot % threshold.size() as Slot) as usize * PATTERNS + slot as usize / PATTERN_SLOTS % PATTERNS
+}
+
+/// This operator's position in each meter's order. Other operators come first in each interval.
+pub(super) struct CheckingOrder {
+    threshold: Threshold,
+    /// By line.
+    positions: Vec<u8>,
 }
 
 impl CheckingOrder {
     pub fn new(threshold: Threshold, me: Operator, interval: Interval) -> Self {
-        let size = threshold.size() as u32;
-        let reaches_all = |stride: &u32| (1..size).all(|steps| !(steps * stride).is_multiple_of(size));
-        let distances = (1..size).filter(reaches_all).map(|stride| stride * me.index() as u32).collect();
-        Self { size, shift: (interval % u64::from(size)) as u32, distances }
+        let size = threshold.size();
+        let shift = me.index() + (interval % size as u64) as usize;
+        let position = |line: usize| patterns(threshold)[line % PATTERNS][(line / PATTERNS + shift) % size];
+        Self { threshold, positions: (0..lines(threshold)).map(position).collect() }
     }
 
-    pub fn rank(&self, slot: Slot) -> Rank {
-        let stride = (slot / STRIDE_SLOTS) as usize % self.distances.len();
-        let position = (slot % self.size + self.shift + self.distances[stride]) % self.size;
-        Rank { position: position as u8, stride: stride as u8 }
+    /// How many operators are ahead.
+    pub fn position(&self, slot: Slot) -> usize {
+        self.positions[line(self.threshold, slot)].into()
     }
 }
 
@@ -52,8 +65,8 @@ mod tests {
     use super::*;
 
     /// A meter's order, first operator first.
-    fn order(threshold: Threshold, slot: Slot) -> Vec<(u8, Operator)> {
-        let position = |operator| (CheckingOrder::new(threshold, operator, 3).rank(slot).position, operator);
+    fn order(threshold: Threshold, slot: Slot) -> Vec<(usize, Operator)> {
+        let position = |operator| (CheckingOrder::new(threshold, operator, 3).position(slot), operator);
         let mut order: Vec<_> = threshold.operators().map(position).collect();
         order.sort();
         order
@@ -63,21 +76,34 @@ mod tests {
     fn every_order_has_one_operator_in_each_position() {
         for (size, slot) in [4, 7, 10].into_iter().flat_map(|size| (0..1_000).map(move |slot| (size, slot))) {
             let order = order(Threshold::new(size).unwrap(), slot);
-            assert!(order.iter().map(|&(position, _)| usize::from(position)).eq(0..size));
+            assert!(order.iter().map(|&(position, _)| position).eq(0..size));
         }
     }
 
     #[test]
-    fn the_signatures_of_any_two_absent_operators_fall_evenly_on_the_other_five() {
-        let threshold = Threshold::new(7).unwrap();
-        for absent in threshold.coalitions() {
-            let mut signatures = [0; 7];
-            for slot in (0..6).flat_map(|stride| (0..7).map(move |first| stride * STRIDE_SLOTS + first)) {
-                let present = order(threshold, slot).into_iter().filter(|it| !absent.contains(it.1));
-                present.take(3).for_each(|(_, operator)| signatures[operator.index()] += 1);
+    fn an_order_moves_on_with_the_slot_and_with_the_interval() {
+        let position = |operator, interval, slot| {
+            CheckingOrder::new(Threshold::new(7).unwrap(), Operator(operator), interval).position(slot)
+        };
+        assert_eq!([1, 2, 3, 4, 5, 6, 7].map(|operator| position(operator, 0, 2)), [3, 2, 6, 4, 5, 0, 1]);
+        assert_eq!([1, 6, 8].map(|interval| position(2, interval, 0)), [3, 0, 3]);
+    }
+
+    /// Even shares would be 8, 12.6 and 17.1 lines.
+    #[test]
+    fn the_signatures_of_any_f_absent_operators_fall_evenly_on_the_rest() {
+        for (size, most) in [(4, 8), (7, 13), (10, 18)] {
+            let threshold = Threshold::new(size).unwrap();
+            let slots = (0..PATTERNS).flat_map(|it| (0..size).map(move |first| it * PATTERN_SLOTS + first));
+            for absent in threshold.coalitions() {
+                let mut signatures = [0; 10];
+                for slot in slots.clone() {
+                    let order = order(threshold, slot as Slot).into_iter();
+                    let present = order.filter(|it| !absent.contains(it.1)).take(threshold.witnesses());
+                    present.for_each(|(_, operator)| signatures[operator.index()] += 1);
+                }
+                assert_eq!(signatures.iter().max(), Some(&most));
             }
-            // Three fifths of 42 are 25.2.
-            assert_eq!(signatures.iter().max(), Some(&26));
         }
     }
 }

@@ -7,7 +7,8 @@
 //! signatures, and none has to decide that another is faulty.
 //!
 //! Reports wait in *tiers*. Tier 0 has those whose signatures this operator checks at once, tier 1 those for which it is
-//! the first to step in, and so on.
+//! the first to step in, and so on. Of those that are due the oldest go first, whatever their tier. So in a backlog reports
+//! are certified in the order in which they came, also while operators are absent.
 //!
 //! A job that is full starts at once. Smaller jobs are spaced out, since every job has fixed costs, and leads to a
 //! batch in the lane that seven operators must check and sync.
@@ -19,10 +20,11 @@
 //! reports go before all others: those with at most `f` passes. Those may all be liars', so only this operator may have them.
 
 use super::OWNER;
-use super::order::{CheckingOrder, Rank};
-use crate::params::{JOB_REPORTS, SLACK_MS_MAX, SLACK_PARTS, UNFOLLOWED_WAIT_MS};
-use crate::{Key, Table, Tuning, Uptime, Verification};
-use gridsum_protocol::lane::Slot;
+use super::order::CheckingOrder;
+use crate::params::{
+    BACKLOG_JOBS, JOB_REPORTS, JOB_REPORTS_MAX, SLACK_MS_MAX, SLACK_PARTS, UNFOLLOWED_WAIT_MS,
+};
+use crate::{ChunkId, Key, Table, Tuning, Uptime, Verification};
 use gridsum_protocol::{Interval, Operator, Threshold};
 use std::collections::VecDeque;
 
@@ -36,6 +38,8 @@ pub(super) struct VerificationQueue {
     unattested: TieredQueue,
     /// Those of the unattested reports that go first, from when [`Self::put_lone_first`] has picked them.
     lone: Option<VecDeque<Key>>,
+    /// For each time at which reports were stored, the last of their chunks. A place on the disk thus tells a report's age.
+    stored: Vec<(Uptime, ChunkId)>,
     pub lane_progress: LaneProgress,
 }
 
@@ -60,33 +64,48 @@ impl VerificationQueue {
             attested: TieredQueue::new(1),
             unattested: TieredQueue::new(threshold.size() - threshold.faults()),
             lone: None,
+            stored: Vec::new(),
             lane_progress: LaneProgress::default(),
         }
     }
 
-    pub fn rank(&self, slot: Slot) -> Rank {
-        self.order.rank(slot)
-    }
-
-    /// Queues a report that has just been stored, or that has just got its `f + 1` passes.
+    /// Queues a report that has just been stored, has been resumed, or has just got its `f + 1` passes.
     pub fn push(&mut self, now: Uptime, key: Key, table: &Table) {
-        let tier = if table[key].passes.len() >= self.threshold.witnesses() {
-            &mut self.attested.tiers[0]
+        if table[key].passes.len() >= self.threshold.witnesses() {
+            self.attested.tiers[0].push(key, now);
         } else {
-            let position = usize::from(self.rank(table.slot(key)).position);
-            &mut self.unattested.tiers[position.saturating_sub(self.threshold.faults())]
-        };
-        tier.waiting.push_back((key, now));
+            let tier = self.order.position(table.slot(key)).saturating_sub(self.threshold.faults());
+            let since = self.place_in_line(now, chunk(table, key));
+            self.unattested.tiers[tier].push(key, since);
+        }
         // If the meter has sent other reports, peers' passes may be split among them and never reach `f + 1`. More of
         // its reports are also fetched until this operator has passed one. So the others go to tier 0, and wait for
         // nobody.
         let rivals = table.keys_of(table.slot(key)).filter(|&it| it != key && table.needs_verifying(it));
-        self.unattested.tiers[0].waiting.extend(rivals.map(|rival| (rival, now)));
+        rivals.for_each(|rival| self.unattested.tiers[0].push(rival, now));
+    }
+
+    /// The time from which a report counts as waiting.
+    ///
+    /// A relay resumes its own reports as peers pass them. At the back of a backlog they would hold up those peers' work
+    /// until all else was done, so each gets the place that it had on arrival, or else the front.
+    fn place_in_line(&mut self, now: Uptime, chunk: ChunkId) -> Uptime {
+        match self.stored.last_mut() {
+            Some((_, last)) if chunk < *last => {
+                let (stored, _) = self.stored[self.stored.partition_point(|&(_, last)| last < chunk)];
+                return self.unattested.tiers[0].oldest().map_or(now, |front| front.max(stored));
+            }
+            Some((time, last)) if *time == now => *last = chunk,
+            Some((_, last)) if chunk == *last => {}
+            _ => self.stored.push((now, chunk)),
+        }
+        now
     }
 
     /// Has the waiting reports that no honest lane need have passed verified before all others. Only the first call picks any.
     pub fn put_lone_first(&mut self, table: &Table) {
-        let waiting = self.unattested.tiers.iter().flat_map(|tier| &tier.waiting).map(|&(key, _)| key);
+        let waiting =
+            self.unattested.tiers.iter().flat_map(|tier| &tier.waiting).flat_map(|it| &it.keys).copied();
         self.lone.get_or_insert_with(|| waiting.filter(|&key| is_lone(table, key, self.threshold)).collect());
     }
 
@@ -129,6 +148,10 @@ impl VerificationQueue {
     }
 }
 
+fn chunk(table: &Table, key: Key) -> ChunkId {
+    table[key].location.map_or(0, |location| location.chunk())
+}
+
 fn is_lone(table: &Table, key: Key, threshold: Threshold) -> bool {
     table[key].passes.len() < threshold.witnesses() && table.needs_verifying(key)
 }
@@ -165,17 +188,16 @@ impl TieredQueue {
                 Some(before) => tier.follow(before, now, lane_progress, tuning),
                 None => tier.due_before = now + 1,
             }
-            while tier.waiting.pop_front_if(|(key, _)| !wanted(table, *key)).is_some() {}
-            tier.shrink();
+            while tier.pop_if(|key, _| !wanted(table, key)).is_some() {}
             while tier
                 .in_progress
                 .pop_front_if(|(key, _)| table[*key].verification != Verification::Pending)
                 .is_some()
             {}
             // All that was queued before the oldest unfinished report is done, as far as it was due.
-            let unfinished = tier.in_progress.front().into_iter().chain(tier.waiting.front());
-            earlier_done_before =
-                Some(unfinished.fold(tier.due_before.min(now), |it, &(_, since)| it.min(since)));
+            let unfinished =
+                tier.in_progress.front().map(|&(_, since)| since).into_iter().chain(tier.oldest());
+            earlier_done_before = Some(unfinished.fold(tier.due_before.min(now), Uptime::min));
         }
     }
 
@@ -187,12 +209,26 @@ impl TieredQueue {
         let period = |time: Uptime| time.0 / tuning.job_spacing_ms.max(1);
         let is_spaced = !may_wait || self.last_small_job.is_none_or(|last| period(last) < period(now));
         let has_waited_a_tick =
-            |tier: &Tier| tier.due(may_wait) > 0 && tier.waiting[0].1 + tuning.tick_ms <= now;
-        self.tiers.iter().map(|tier| tier.due(may_wait)).sum::<usize>() >= JOB_REPORTS
+            |tier: &Tier| tier.due(may_wait).next().is_some_and(|run| run.since + tuning.tick_ms <= now);
+        self.count_due(may_wait, JOB_REPORTS) >= JOB_REPORTS
             || (is_spaced && self.tiers.iter().any(has_waited_a_tick))
     }
 
-    /// Takes the reports for one job, from the lowest tiers first.
+    /// Counts the reports that are due, until there are `enough`.
+    fn count_due(&self, may_wait: bool, enough: usize) -> usize {
+        let (mut runs, mut count) = (self.tiers.iter().flat_map(|tier| tier.due(may_wait)), 0);
+        while count < enough
+            && let Some(run) = runs.next()
+        {
+            count += run.keys.len();
+        }
+        count
+    }
+
+    /// Takes the reports for one job. It ends with a chunk, so that no other job need read that.
+    ///
+    /// What is due in a higher tier is older, and goes first. Once nothing may wait, all is due. The lowest tiers then go
+    /// first, so that the operators still begin with different reports.
     fn take(
         &mut self,
         now: Uptime,
@@ -200,17 +236,23 @@ impl TieredQueue {
         table: &mut Table,
         wanted: impl Fn(&Table, Key) -> bool,
     ) -> Vec<Key> {
-        let mut keys = Vec::new();
-        for tier in &mut self.tiers {
-            let (count, room) = (tier.due(may_wait), JOB_REPORTS - keys.len());
-            table.prefetch(tier.waiting.iter().take(count.min(room)).map(|(key, _)| key.0));
-            if count > 0 && room > 0 {
-                tier.in_progress.extend(tier.waiting.front());
-            }
-            for _ in 0..count {
-                let Some((key, _)) = tier.waiting.pop_front_if(|_| keys.len() < JOB_REPORTS) else { break };
+        let due = self.count_due(may_wait, BACKLOG_JOBS * JOB_REPORTS_MAX);
+        let (size, mut keys) = ((due / BACKLOG_JOBS).clamp(JOB_REPORTS, JOB_REPORTS_MAX), Vec::new());
+        let mut tiers = Vec::from_iter(&mut self.tiers);
+        if may_wait {
+            tiers.reverse();
+        }
+        for tier in tiers {
+            let (taken, due_before) = (keys.len(), tier.due_before);
+            let next = tier.due(may_wait).flat_map(|run| &run.keys).take(size.saturating_sub(taken));
+            table.prefetch(next.map(|key| key.0));
+            while let Some((key, since)) = tier.pop_if(|key, since| {
+                let fits = keys.len() < size || chunk(table, keys[size - 1]) == chunk(table, key);
+                fits && (!may_wait || since < due_before)
+            }) {
                 if wanted(table, key) {
                     table.set_verification(OWNER, key, Verification::Pending);
+                    tier.in_progress.extend((keys.len() == taken).then_some((key, since)));
                     keys.push(key);
                 }
             }
@@ -225,8 +267,8 @@ impl TieredQueue {
 /// The reports for which the same number of other operators are to step in before this one does.
 #[derive(Default)]
 struct Tier {
-    /// The reports, oldest first, each with the time at which it was queued.
-    waiting: VecDeque<(Key, Uptime)>,
+    /// The reports, oldest first.
+    waiting: VecDeque<Run>,
     /// The oldest report that each running job has taken from this tier. They show how far the tier's work is finished.
     in_progress: VecDeque<(Key, Uptime)>,
     /// The reports that were queued before this time are due to be verified.
@@ -234,6 +276,12 @@ struct Tier {
     /// Future values of `due_before`, in order. Each is applied within `patience_ms + SLACK_MS_MAX + UNFOLLOWED_WAIT_MS`,
     /// which bounds this queue.
     coming: VecDeque<Step>,
+}
+
+/// Reports that have waited since the same time. It is never empty.
+struct Run {
+    since: Uptime,
+    keys: VecDeque<Key>,
 }
 
 /// A scheduled advance of [`Tier::due_before`].
@@ -247,21 +295,31 @@ struct Step {
 }
 
 impl Tier {
-    /// Gives back the memory that a backlog took, as it is worked off.
-    fn shrink(&mut self) {
-        let room = 2 * self.waiting.len().max(JOB_REPORTS);
-        if self.waiting.capacity() > 2 * room {
-            self.waiting.shrink_to(room);
+    fn push(&mut self, key: Key, since: Uptime) {
+        if let Some(last) = self.waiting.back_mut().filter(|last| last.since == since) {
+            return last.keys.push_back(key);
+        }
+        match self.waiting.binary_search_by_key(&since, |run| run.since) {
+            Ok(index) => self.waiting[index].keys.push_back(key),
+            Err(index) => self.waiting.insert(index, Run { since, keys: [key].into() }),
         }
     }
 
-    /// How many of the waiting reports are due. If they may not wait for peers, all are.
-    fn due(&self, may_wait: bool) -> usize {
-        if may_wait {
-            self.waiting.partition_point(|&(_, since)| since < self.due_before)
-        } else {
-            self.waiting.len()
-        }
+    /// Takes the oldest report with its time, if they meet a condition.
+    fn pop_if(&mut self, condition: impl FnOnce(Key, Uptime) -> bool) -> Option<(Key, Uptime)> {
+        let Run { since, keys } = self.waiting.front_mut()?;
+        let taken = (keys.pop_front_if(|key| condition(*key, *since))?, *since);
+        self.waiting.pop_front_if(|run| run.keys.is_empty());
+        Some(taken)
+    }
+
+    fn oldest(&self) -> Option<Uptime> {
+        self.waiting.front().map(|run| run.since)
+    }
+
+    /// The waiting reports that are due. If they may not wait for peers, all are.
+    fn due(&self, may_wait: bool) -> impl Iterator<Item = &Run> {
+        self.waiting.iter().take_while(move |run| !may_wait || run.since < self.due_before)
     }
 
     /// Notes that the tier before has finished every report that was queued before the time `before`. This tier's
@@ -288,8 +346,9 @@ mod tests {
     use super::*;
     use crate::Origin;
     use crate::testing::{context, entry, operators, store};
+    use gridsum_protocol::lane::Slot;
 
-    /// Operator 1's queue, with these meters' reports from time 0. A low slot's position is that slot modulo 7.
+    /// Operator 1's queue, with these meters' reports from time 0. In order of position, the first slots are 0, 1, 3, 2, 5, 6 and 4.
     fn queue_of(slots: impl Iterator<Item = Slot>, passes: u8) -> (VerificationQueue, Table) {
         let cx = context();
         let (mut queue, mut table) = (VerificationQueue::new(cx.threshold, cx.me, 0), Table::new(10_000));
@@ -337,9 +396,9 @@ mod tests {
 
     #[test]
     fn patience_counts_from_when_the_turn_before_was_done_here_with_some_slack() {
-        let (mut queue, mut table) = queue_of([0, 3, 4].into_iter(), 0);
+        let (mut queue, mut table) = queue_of([0, 2, 5].into_iter(), 0);
         // The patience is 250 ms, and the slack is an eighth of 820 ms and then of 1,980 ms. Jobs start on a tick.
-        assert_eq!(run(&mut queue, &mut table, 800), [(20, vec![0]), (1_180, vec![3]), (2_480, vec![4])]);
+        assert_eq!(run(&mut queue, &mut table, 800), [(20, vec![0]), (1_180, vec![2]), (2_480, vec![5])]);
         let coming = queue.unattested.tiers.iter().map(|tier| tier.coming.len()).max();
         assert!(coming < Some(40), "times that have come are dropped");
     }
@@ -347,7 +406,7 @@ mod tests {
     #[test]
     fn patience_lasts_a_while_longer_if_this_operators_own_passes_are_not_getting_through() {
         let [heard, unheard] = [5, 4].map(|followed| {
-            let (mut queue, mut table) = queue_of([0, 3].into_iter(), 0);
+            let (mut queue, mut table) = queue_of([0, 2].into_iter(), 0);
             queue.lane_progress = LaneProgress { attested: 5, followed: Some(followed) };
             run(&mut queue, &mut table, 100)[1].0
         });
@@ -358,6 +417,44 @@ mod tests {
     fn one_job_takes_from_every_turn_that_has_come_and_earlier_turns_first() {
         let (mut queue, mut table) = queue_of((0..7).rev(), 0);
         let (keys, _) = queue.take(Uptime(20), false, &mut table, &Tuning::default()).unwrap();
-        assert_eq!(keys, [2, 1, 0, 3, 4, 5, 6].map(Key));
+        assert_eq!(keys, [3, 1, 0, 2, 5, 6, 4].map(Key));
+    }
+
+    /// Queues 2,000 reports that this operator checks at once, from slot 1,000 on.
+    fn add_backlog(queue: &mut VerificationQueue, table: &mut Table, now: u64) {
+        for slot in (1_000..).filter(|slot| slot % 7 < 2).take(2_000) {
+            queue.push(Uptime(now), store(table, entry(slot, 1), Origin::Meter), table);
+        }
+    }
+
+    /// Takes a job, and finishes it at once.
+    fn verify(queue: &mut VerificationQueue, table: &mut Table, now: u64) -> Vec<Key> {
+        let (keys, _) = queue.take(Uptime(now), true, table, &Tuning::default()).unwrap();
+        keys.iter().for_each(|&key| table[key].verification = Verification::Passed);
+        keys
+    }
+
+    #[test]
+    fn a_report_whose_checker_is_absent_does_not_wait_for_a_younger_backlog() {
+        let (mut queue, mut table) = queue_of([2].into_iter(), 2);
+        add_backlog(&mut queue, &mut table, 100);
+        assert!(!verify(&mut queue, &mut table, 100).contains(&Key(2)), "its checker has had no time");
+        assert_eq!(verify(&mut queue, &mut table, 400)[0], Key(2));
+    }
+
+    #[test]
+    fn a_report_that_its_relay_resumes_has_the_place_that_it_had_on_arrival() {
+        let (mut queue, mut table) = queue_of([14].into_iter(), 0);
+        let deferred = store(&mut table, entry(7, 1), Origin::Meter);
+        add_backlog(&mut queue, &mut table, 100);
+        queue.push(Uptime(200), deferred, &table);
+        assert_eq!(verify(&mut queue, &mut table, 200)[..2], [Key(14), deferred]);
+    }
+
+    #[test]
+    fn jobs_grow_with_the_backlog_and_shrink_as_it_ends() {
+        let (mut queue, mut table) = queue_of(0..10_000, 3);
+        let sizes = [(); 5].map(|()| verify(&mut queue, &mut table, 0).len());
+        assert_eq!(sizes, [625, 585, 549, 515, JOB_REPORTS]);
     }
 }
