@@ -30,7 +30,7 @@ pub fn run(input: &[u8]) {
             stage.restart(Operator(1));
             (0..3).for_each(|_| stage.step());
         }
-        1 => (0..33).for_each(|position| drop(Chunk(Bytes::copy_from_slice(bytes)).report(position))),
+        1 => drop(gridsum_protocol::report::Report::decode_all(Chunk(Bytes::copy_from_slice(bytes)).reports())),
         2 => drop(wire::decode_versioned::<Vec<Vec<Pad>>>(bytes)),
         _ => {
             let (cache, seat) = (PadCache::of(&FOUR.seats[0]), &FOUR.seats[0]);

@@ -48,7 +48,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         (Forwarded::Report(report.bytes().clone()), ticket),
         (Forwarded::Question(report.header().meter, report.id()), ticket),
     ];
-    let groups = vec![ForwardedGroup { serial: Some(1), members }];
+    let groups = vec![ForwardedGroup::new(Some(1), members)];
     let (root, verdict, signature) =
         (report.id().into(), Verdict::Saved, seat.secrets.signing.sign(&report.id().into()));
     let signed = GroupSignature { serial: 1, interval: 0, count: 2, root, verdict, members: 3, signature };

@@ -84,7 +84,7 @@ impl Stage {
             })
         };
         let arrivals = upload.reports.into_iter().zip(0..).filter_map(arrival).collect();
-        self.tell(to, Event::Arrived(arrivals, 0));
+        self.tell(to, Event::Arrived(arrivals.into(), 0));
     }
 
     pub fn deliver(&mut self, from: Operator, to: Operator, message: Message) {
@@ -105,7 +105,7 @@ impl Stage {
         }
         self.now += TICK_MS;
         for operator in self.honest() {
-            self.tell(operator, Event::Arrived(Vec::new(), self.now));
+            self.tell(operator, Event::Arrived(Default::default(), self.now));
             self.tell(operator, Event::Tick);
         }
     }

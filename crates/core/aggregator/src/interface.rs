@@ -1,6 +1,6 @@
 //! What a round is told, and what it asks for.
 
-use crate::{Chunk, ChunkId, Done, Message, Past, Standing};
+use crate::{Arrivals, Chunk, ChunkId, Done, Message, Past, Standing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Answer;
@@ -19,7 +19,7 @@ pub enum Event {
     Tick,
     /// Reports and questions have arrived. All else that reached this machine before the given time has been handed
     /// over too. This is due with every tick, even if there are none.
-    Arrived(Vec<Arrival>, UnixMs),
+    Arrived(Arrivals, UnixMs),
     /// A peer has sent a message over an authenticated link.
     Message(Peer, Message),
     /// A job has finished.
@@ -50,20 +50,29 @@ pub enum Event {
 }
 
 /// A report, or a question about one, that came with its meter's ticket. It is answered at most once.
-#[derive(Clone, Debug)]
-pub struct Arrival {
+///
+/// `R` is `()` once [`Arrivals`] has packed the report.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival<R = Option<Bytes>> {
     /// Where the answer goes.
     pub asker: Asker,
     /// Which report. The slot is one of the seat's.
     pub entry: Entry,
     /// The report, if it came too. It has passed [`crate::Seat::screen`], and has the entry's id.
-    pub report: Option<Bytes>,
+    pub report: R,
     /// Whether it reached this machine by the cutoff.
     pub on_time: bool,
     /// Whether the asker waits for a verdict. If not, it gets a notice when there is none yet.
     pub waits: bool,
     /// What it means for this worker as the report's relay, if anything.
     pub relaying: Option<Relaying>,
+}
+
+impl<R> Arrival<R> {
+    pub(crate) fn with<T>(&self, report: T) -> Arrival<T> {
+        let &Self { asker, entry, on_time, waits, relaying, .. } = self;
+        Arrival { asker, entry, report, on_time, waits, relaying }
+    }
 }
 
 /// A change in whether this worker, as a report's relay, is about to send it to its peers.
@@ -91,7 +100,8 @@ impl Asker {
         Self { request, ordinal: NonZeroU16::MIN.saturating_add(position) }
     }
 
-    pub(crate) fn request(self) -> RequestId {
+    /// That request.
+    pub fn request(self) -> RequestId {
         self.request
     }
 

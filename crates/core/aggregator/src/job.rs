@@ -1,5 +1,6 @@
 //! Jobs: a round's cryptography on reports, packaged with its inputs so that it can run on any thread.
 
+use crate::reports::CHUNK_REPORTS;
 use crate::totals::{Accumulator, Step, StepOutcome, Sum};
 use crate::verify::checks::{Checks, Finding, Loaded, authenticate, extract_sums};
 use crate::{Chunk, ChunkId, Key, Located, Seat};
@@ -75,8 +76,8 @@ impl Job {
         let outcome = match task {
             Task::Receive { from, request, reports } => {
                 let screened = |report: Report| Some((seat.screen(interval, report.header()).ok()?, report));
-                let reports: Vec<_> =
-                    reports.into_iter().filter_map(|bytes| screened(Report::decode(bytes).ok()?)).collect();
+                let reports =
+                    Report::decode_all(reports).into_iter().flatten().filter_map(screened).collect();
                 let (reports, signed) = place_fetched(&seat, reports, &mut rng);
                 JobOutcome::Received { from, request, reports, signed }
             }
@@ -153,9 +154,19 @@ fn place_fetched(
 /// Each report is checked against its id, so that damage on the disk is never blamed on a meter.
 fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, Vec<Located>) {
     let (mut loaded, mut unreadable) = (Vec::with_capacity(wanted.len()), Vec::new());
-    for located in wanted {
-        let report =
-            chunks.get(&located.location.chunk()).and_then(|chunk| chunk.report(located.location.position()));
+    let (mut open, mut reports) = (None, Vec::with_capacity(CHUNK_REPORTS));
+    let bytes = |Located { location, .. }: &Located| {
+        if open.is_none_or(|(id, _)| id != location.chunk()) {
+            let chunk = chunks.get(&location.chunk())?;
+            open = Some((location.chunk(), chunk));
+            reports.clear();
+            reports.extend(chunk.encoded().take(CHUNK_REPORTS));
+        }
+        Some(open?.1.0.slice_ref(reports.get(location.position())?))
+    };
+    for (located, report) in
+        wanted.iter().zip(Report::decode_all(wanted.iter().map(bytes).map(Option::unwrap_or_default)))
+    {
         match report.filter(|report| report.id() == located.entry.id) {
             Some(report) => loaded.push((*located, report)),
             None => unreadable.push(*located),

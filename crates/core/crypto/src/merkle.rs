@@ -2,8 +2,10 @@
 //!
 //! Each level pairs neighbours from the left. A node without a partner moves up unchanged.
 
-use crate::{Hash, hash};
+use crate::{Hash, hash, hash_each};
 use alloc::vec::Vec;
+
+const NODE: &str = "gridsum/1 node";
 
 /// Returns the root: the leaf itself if there is one, all zeros if there is none.
 pub fn root(leaves: &[Hash]) -> Hash {
@@ -12,6 +14,23 @@ pub fn root(leaves: &[Hash]) -> Hash {
         [leaf] => *leaf,
         _ => root(&level_above(leaves)),
     }
+}
+
+/// The [`root`] of each tree. The nodes of one height are hashed side by side, whichever trees they are in.
+pub fn roots(mut trees: Vec<&mut [Hash]>) -> Vec<Hash> {
+    while trees.iter().any(|level| level.len() > 1) {
+        let pairs = trees.iter().flat_map(|level| level.as_chunks().0);
+        let joined = hash_each(NODE, pairs, |[left, right], message| message.put_all(&[&left.0, &right.0]));
+        let mut joined = &joined[..];
+        for level in trees.iter_mut().filter(|level| level.len() > 1) {
+            let count = level.len();
+            let above = joined.split_off(..count / 2).expect("each pair has been joined");
+            level[count / 2] = level[count - 1];
+            level[..count / 2].copy_from_slice(above);
+            *level = &mut core::mem::take(level)[..count.div_ceil(2)];
+        }
+    }
+    trees.iter().map(|top| root(top)).collect()
 }
 
 /// Returns the siblings on the way from leaf `index` to the root, lowest first.
@@ -77,5 +96,5 @@ fn level_above(level: &[Hash]) -> Vec<Hash> {
 }
 
 fn join(left: &Hash, right: &Hash) -> Hash {
-    hash("gridsum/1 node", &[&left.0, &right.0])
+    hash(NODE, &[&left.0, &right.0])
 }

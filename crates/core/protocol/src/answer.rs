@@ -9,7 +9,7 @@ use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, ReportId, Slice};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_crypto::{hash, merkle};
+use gridsum_crypto::{hash, hash_each, merkle};
 use serde::{Deserialize, Serialize};
 
 /// Reports `32 g` to `32 g + 31` of an upload are its group `g`.
@@ -139,6 +139,8 @@ impl Frame {
     }
 }
 
+const LEAF: &str = "gridsum/1 answer leaf";
+
 /// Up to 32 neighbouring reports of an upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Group {
@@ -158,7 +160,19 @@ impl Group {
 
     /// The leaf for one report.
     pub fn leaf(meter: MeterId, id: &ReportId) -> Hash {
-        hash("gridsum/1 answer leaf", &[&meter.to_le_bytes(), &id.0])
+        hash(LEAF, &[&meter.to_le_bytes(), &id.0])
+    }
+
+    /// The leaves for many reports, hashed side by side.
+    pub fn leaves(reports: impl IntoIterator<Item = (MeterId, ReportId)>) -> Vec<Hash> {
+        hash_each(LEAF, reports, |(meter, id), message| message.put_all(&[&meter.to_le_bytes(), &id.0]))
+    }
+
+    /// Cuts leaves into groups of these sizes, and hashes their trees side by side.
+    pub fn all(interval: Interval, mut leaves: Vec<Hash>, sizes: &[usize]) -> Vec<Self> {
+        let mut rest = &mut leaves[..];
+        let roots = merkle::roots(sizes.iter().map_while(|&size| rest.split_off_mut(..size)).collect());
+        roots.into_iter().zip(sizes).map(|(root, &size)| Self { interval, count: size as u8, root }).collect()
     }
 
     /// Names every member of a group of this size.

@@ -16,12 +16,15 @@ use crate::{Hash, Interval, MeterId, ReportId, stub};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::fmt;
+use core::ops::Deref;
 use gridsum_crypto::dealing::{self, Dealing, Draft, HEADER_BYTES, Part};
 use gridsum_crypto::{Point, schnorr};
 use zeroize::Zeroizing;
 
 /// No well-formed report is longer: an industrial meter's, for a committee of ten.
 pub const REPORT_BYTES_MAX: usize = Class::Industrial.width().report_bytes(3);
+/// How many reports go through their hashes together: few enough to stay in the processor's cache.
+const HASHED_AT_ONCE: usize = 128;
 
 /// A well-formed report. Whether it is signed, in range and dealt properly is still to be judged.
 #[derive(Clone, PartialEq, Eq)]
@@ -49,6 +52,17 @@ impl Report {
         let stub = header.stub(dealing.borrowed());
         let digest = stub.digest();
         Ok(Self { header, dealing, digest, id: stub::id(&digest, &stub.signature) })
+    }
+
+    /// Reads many, and hashes them side by side, which takes a third of the time. A malformed one gives `None`.
+    pub fn decode_all(reports: impl IntoIterator<Item = Bytes>) -> Vec<Option<Self>> {
+        parse_all(reports.into_iter(), |parsed, stubs, into| {
+            let mut names = stubs.iter().zip(stub::digests_and_ids(stubs));
+            into.extend(parsed.into_iter().map(|dealing| {
+                let (dealing, (stub, (digest, id))) = (dealing?, names.next()?);
+                Some(Self { header: stub.header(), dealing, digest, id })
+            }));
+        })
     }
 
     /// The report as it travels.
@@ -89,9 +103,13 @@ impl fmt::Debug for Report {
 }
 
 impl Stub {
-    /// The stub of an encoded report. This spares the two hashes that [`Report::decode`] spends on the report's id.
-    pub fn of_encoded(report: &[u8]) -> Result<Self, DecodeError> {
-        parse(report).map(|(header, dealing)| header.stub(dealing))
+    /// The stub of each of these encoded reports that is well formed. This spares the two hashes that make an id.
+    pub fn of_encoded<'a>(reports: impl IntoIterator<Item = &'a [u8]>) -> Vec<Self> {
+        parse_all(reports.into_iter(), |_, stubs, into| into.extend_from_slice(stubs))
+    }
+
+    fn header(&self) -> Header {
+        Header { epoch: self.epoch, meter: self.meter, interval: self.interval, class: self.class }
     }
 }
 
@@ -120,24 +138,43 @@ impl Header {
     }
 
     fn stub(&self, dealing: Dealing<&[u8]>) -> Stub {
+        self.stub_with(dealing, dealing.hidden())
+    }
+
+    fn stub_with(&self, dealing: Dealing<&[u8]>, hidden: Hash) -> Stub {
         let &Self { epoch, meter, interval, class } = self;
         let (commitment, offset) =
             (Point(dealing.commitments()[0]), Some(dealing.offset().to_le_bytes().as_chunks().0[0]));
-        Stub {
-            epoch,
-            meter,
-            interval,
-            class,
-            commitment,
-            offset,
-            hidden: dealing.hidden(),
-            signature: signature(dealing),
-        }
+        Stub { epoch, meter, interval, class, commitment, offset, hidden, signature: signature(dealing) }
     }
 }
 
-fn parse<B: core::ops::Deref<Target = [u8]>>(bytes: B) -> Result<(Header, Dealing<B>), DecodeError> {
-    let header: Header = wire::take(&mut wire::after_datagram_version(&bytes)?)?;
+/// Gives `finish` some reports at a time, with the stubs of those that are well formed. Returns all that it has made.
+fn parse_all<B: Deref<Target = [u8]>, T>(
+    reports: impl Iterator<Item = B>,
+    finish: impl Fn(Vec<Option<Dealing<B>>>, &[Stub], &mut Vec<T>),
+) -> Vec<T> {
+    let (mut made, mut reports) = (Vec::with_capacity(reports.size_hint().0), reports.peekable());
+    while reports.peek().is_some() {
+        let with_width = |bytes: B| header(&bytes).ok().map(|header| (bytes, header.class.width()));
+        let parsed = Dealing::parse_all(reports.by_ref().take(HASHED_AT_ONCE).map(with_width));
+        let hidden = Dealing::hidden_all(parsed.iter().flatten());
+        let stub = |(it, hidden): (&Dealing<B>, Hash)| {
+            header(it.bytes()).expect("it has been read before").stub_with(it.borrowed(), hidden)
+        };
+        let mut stubs = Vec::with_capacity(hidden.len());
+        stubs.extend(parsed.iter().flatten().zip(hidden).map(stub));
+        finish(parsed, &stubs, &mut made);
+    }
+    made
+}
+
+fn header(report: &[u8]) -> Result<Header, DecodeError> {
+    wire::take(&mut wire::after_datagram_version(report)?)
+}
+
+fn parse<B: Deref<Target = [u8]>>(bytes: B) -> Result<(Header, Dealing<B>), DecodeError> {
+    let header = header(&bytes)?;
     match Dealing::parse(bytes, header.class.width()) {
         Some(dealing) => Ok((header, dealing)),
         None => Err(DecodeError::Malformed("a report has a wrong length, or too large a number".into())),

@@ -8,11 +8,13 @@ use crate::{Hash, Interval, MeterId, ReportId, wire};
 use alloc::string::ToString;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use gridsum_crypto::{Point, hash, schnorr};
+use gridsum_crypto::{Point, hash, hash_each, schnorr};
 
 /// A *run* is this mark, and then stubs back to back. A run of format 3 has no mark. It begins with an epoch, and no
 /// committee reaches this one.
 pub const RUN_MARK: [u8; 4] = [4, 0xff, 0xff, 0xff];
+const DIGEST: &str = "gridsum/2 report";
+const ID: &str = "gridsum/1 report id";
 
 /// A report with its hidden part replaced by a hash: enough to check its id, its signature and a total.
 ///
@@ -62,9 +64,14 @@ impl Stub {
         if self.offset.is_some() { Format::Four } else { Format::Three }
     }
 
-    /// Hashes the encoding up to the signature. Spelt out, to spare every report an allocation.
     pub(crate) fn digest(&self) -> Hash {
-        let parts: [&[u8]; 7] = [
+        self.with_signed(|parts| hash(if self.offset.is_some() { DIGEST } else { "gridsum/1 report" }, parts))
+    }
+
+    /// Lends out the encoding up to the signature. Spelt out, to spare every report an allocation.
+    #[inline(always)]
+    fn with_signed<T>(&self, take: impl FnOnce(&[&[u8]; 7]) -> T) -> T {
+        take(&[
             &self.epoch.to_le_bytes(),
             &self.meter.to_le_bytes(),
             &self.interval.to_le_bytes(),
@@ -72,8 +79,7 @@ impl Stub {
             &self.commitment.0,
             self.offset_bytes(),
             &self.hidden.0,
-        ];
-        hash(if self.offset.is_some() { "gridsum/2 report" } else { "gridsum/1 report" }, &parts)
+        ])
     }
 
     fn offset_bytes(&self) -> &[u8] {
@@ -169,5 +175,14 @@ impl RunReader {
 }
 
 pub(crate) fn id(digest: &Hash, signature: &schnorr::Signature) -> ReportId {
-    hash("gridsum/1 report id", &[&digest.0, signature]).into()
+    hash(ID, &[&digest.0, signature]).into()
+}
+
+/// Those of stubs in today's format, hashed side by side.
+pub(crate) fn digests_and_ids(stubs: &[Stub]) -> impl Iterator<Item = (Hash, ReportId)> {
+    let digests = hash_each(DIGEST, stubs, |stub, message| stub.with_signed(|parts| message.put_all(parts)));
+    let ids = hash_each(ID, digests.iter().zip(stubs), |(digest, stub), message| {
+        message.put_all(&[&digest.0, &stub.signature])
+    });
+    digests.into_iter().zip(ids.into_iter().map(ReportId::from))
 }

@@ -12,7 +12,10 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use core::fmt;
 use gridsum_crypto::pad::Pad;
-use gridsum_crypto::{hash, hash_secret};
+use gridsum_crypto::{hash, hash_each, hash_secret};
+
+const TICKET: &str = "gridsum/1 ticket";
+const SHORT_TICKET: &str = "gridsum/2 ticket";
 
 /// Eight bytes of a keyed hash. Each guess at one costs a message to the operator, so that is plenty.
 #[derive(Clone, Copy, Debug, Default, Eq, BorshSerialize, BorshDeserialize)]
@@ -107,12 +110,26 @@ impl TicketKey {
     /// The ticket for a report's id, or for the digest of a poll. A meter raises the counter with each datagram; in an upload it is 0.
     pub fn ticket(&self, ticketed: &(impl Copy + Into<Hash>), counter: u32) -> Ticket {
         let ticketed: Hash = (*ticketed).into();
-        Ticket(truncate(hash("gridsum/1 ticket", &[&self.0, &ticketed.0, &counter.to_le_bytes()])))
+        Ticket(truncate(hash(TICKET, &[&self.0, &ticketed.0, &counter.to_le_bytes()])))
     }
 
     /// The ticket that a relay shows this operator.
     pub fn short_ticket(&self, id: &ReportId) -> ShortTicket {
-        ShortTicket(truncate(hash("gridsum/2 ticket", &[&self.0, &id.0])))
+        ShortTicket(truncate(hash(SHORT_TICKET, &[&self.0, &id.0])))
+    }
+
+    /// [`Self::ticket`] for many reports, side by side.
+    pub fn tickets<'a>(all: impl Iterator<Item = (&'a Self, &'a ReportId, u32)>) -> Vec<Ticket> {
+        let hashes = hash_each(TICKET, all, |(key, id, counter), message| {
+            message.put_all(&[&key.0, &id.0, &counter.to_le_bytes()])
+        });
+        hashes.into_iter().map(|hash| Ticket(truncate(hash))).collect()
+    }
+
+    /// [`Self::short_ticket`] for many reports, side by side.
+    pub fn short_tickets<'a>(all: impl Iterator<Item = (&'a Self, &'a ReportId)>) -> Vec<ShortTicket> {
+        let hashes = hash_each(SHORT_TICKET, all, |(key, id), message| message.put_all(&[&key.0, &id.0]));
+        hashes.into_iter().map(|hash| ShortTicket(truncate(hash))).collect()
     }
 
     /// The relay's own ticket in an envelope. It covers all the bytes before it, and nobody can make it from them: one

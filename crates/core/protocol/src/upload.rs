@@ -85,7 +85,7 @@ impl Upload {
             let report = take_report(&mut rest).ok_or_else(|| {
                 DecodeError::Malformed(format!("report {position} of {count} is cut short"))
             })?;
-            reports.push(Report::decode(bytes.slice_ref(report)).ok());
+            reports.push(bytes.slice_ref(report));
         }
         if rest.len() != reports.len() * size_of::<Ticket>() {
             let found = rest.len();
@@ -96,7 +96,7 @@ impl Upload {
             return Err(DecodeError::DatagramVersion(3));
         }
         let tickets = rest.as_chunks().0.iter().copied().map(Ticket).collect();
-        Ok(Self { interval, late, reports, tickets })
+        Ok(Self { interval, late, reports: Report::decode_all(reports), tickets })
     }
 }
 

@@ -48,6 +48,6 @@ pub(crate) fn forward(plot: &mut Plot, to: Operator, truth: &Forward) {
 }
 
 fn with_wrong_tickets(mut group: ForwardedGroup) -> ForwardedGroup {
-    group.members.iter_mut().for_each(|(_, ticket)| ticket.0[0] ^= 1);
+    group.tickets.iter_mut().for_each(|ticket| ticket.0[0] ^= 1);
     group
 }

@@ -8,8 +8,8 @@ mod waiters;
 
 pub(crate) use waiters::Owner;
 
-use crate::{Action, Arrival, Context, Key, Stage, Table};
-use bytes::Bytes;
+use crate::reports::CHUNK_REPORTS;
+use crate::{Action, Arrival, Context, Stage, Table};
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{OperatorSet, UnixMs};
@@ -31,14 +31,17 @@ impl Admission {
         !self.closed
     }
 
-    /// The reports among these that are to be stored: at most one for each meter, in order of slot.
-    pub fn select(&self, arrivals: &[Arrival], stage: Stage, table: &mut Table) -> Vec<(Key, Bytes)> {
+    /// Which reports of a chunk are to be stored, with a bit for each: at most one for each meter. The caller must store
+    /// them before it asks about the next chunk.
+    pub fn select(&self, arrivals: &[Arrival<()>], stage: Stage, table: &Table) -> u32 {
         table.prefetch(arrivals.iter().map(|arrival| arrival.entry.slot));
-        let wanted = arrivals.iter().filter(|it| stage < Stage::Listed && self.has_place_for(it, table));
-        let mut wanted: Vec<_> = wanted.filter_map(|it| Some((it.entry, it.report.clone()?))).collect();
-        wanted.sort_by_key(|(entry, _)| entry.slot);
-        wanted.dedup_by_key(|(entry, _)| entry.slot);
-        wanted.into_iter().map(|(entry, report)| (table.intern(&entry), report)).collect()
+        let (mut admitted, mut taken) = (0, [Slot::MAX; CHUNK_REPORTS]);
+        for (position, it) in arrivals.iter().enumerate() {
+            if stage < Stage::Listed && self.has_place_for(it, table) && !taken.contains(&it.entry.slot) {
+                (admitted, taken[position]) = (admitted | 1 << position, it.entry.slot);
+            }
+        }
+        admitted
     }
 
     /// Whether an arriving report is to be stored.
@@ -46,14 +49,14 @@ impl Admission {
     /// Each meter has one place. A meter that signs a second report is promised nothing, so that one is fetched only if
     /// a lane mentions it. A first report that comes late is stored only if a lane has mentioned it, which saves
     /// fetching it.
-    fn has_place_for(&self, Arrival { entry, on_time, .. }: &Arrival, table: &Table) -> bool {
+    fn has_place_for(&self, Arrival { entry, on_time, .. }: &Arrival<()>, table: &Table) -> bool {
         let is_mentioned = || table.find(entry).is_some_and(|key| table[key].is_lacking());
         !table.stores_any(entry.slot) && ((self.is_open() && *on_time) || is_mentioned())
     }
 
     /// Gives an asker the final answer if there is one. Otherwise the asker waits for it, or is told whether its report
     /// is here.
-    pub fn answer_or_wait(&mut self, arrival: &Arrival, stage: Stage, table: &mut Table, cx: &Context) {
+    pub fn answer_or_wait(&mut self, arrival: &Arrival<()>, stage: Stage, table: &mut Table, cx: &Context) {
         let Arrival { asker, entry, on_time, waits, .. } = *arrival;
         let answer = match final_answer(&entry, stage, table, cx) {
             Some(answer) => answer,

@@ -6,9 +6,9 @@ use gridsum_protocol::Threshold;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::lane::Entry;
 
-fn arrival(entry: Entry, on_time: bool, position: u16) -> Arrival {
+fn arrival(entry: Entry, on_time: bool, position: u16) -> Arrival<()> {
     let asker = Asker::new(RequestId(0), position);
-    Arrival { asker, entry, report: Some(Bytes::new()), on_time, waits: true, relaying: None }
+    Arrival { asker, entry, report: (), on_time, waits: true, relaying: None }
 }
 
 fn answers(admission: &mut Admission, stage: Stage, table: &mut Table) -> Vec<(u16, Answer)> {
@@ -25,10 +25,8 @@ fn a_report_is_admitted_if_its_meters_place_is_free_and_it_is_on_time_or_mention
     table.intern(&entry(3, 1));
     let arrivals = [(0, 1, true), (0, 2, true), (1, 2, true), (2, 1, false), (3, 1, false)]
         .map(|(slot, version, on_time)| arrival(entry(slot, version), on_time, 0));
-    let admitted = Admission::default().select(&arrivals, Stage::Saving, &mut table);
-    let admitted: Vec<_> = admitted.iter().map(|(key, _)| table.entry(*key)).collect();
-    assert_eq!(admitted, [entry(0, 1), entry(3, 1)]);
-    assert!(Admission::default().select(&arrivals, Stage::Listed, &mut table).is_empty());
+    assert_eq!(Admission::default().select(&arrivals, Stage::Saving, &table), 0b10001);
+    assert_eq!(Admission::default().select(&arrivals, Stage::Listed, &table), 0);
 }
 
 #[test]

@@ -98,8 +98,8 @@ impl<A: Copy> RelayedGroup<A> {
         let ticket = |it: &GroupMember<A>| {
             if to == self.relay { it.own_ticket } else { it.tickets.of(to, self.relay) }
         };
-        let members = self.members.iter().map(|member| (forwarded(member), ticket(member))).collect();
-        ForwardedGroup { serial: self.has_askers().then_some(serial), members }
+        let members = self.members.iter().map(|member| (forwarded(member), ticket(member)));
+        ForwardedGroup::new(self.has_askers().then_some(serial), members)
     }
 
     /// Counts a verdict that has been verified, and writes the receipts that it completes.

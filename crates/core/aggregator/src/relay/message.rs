@@ -1,5 +1,6 @@
 //! What a relay and its peers say to each other about the meters that have picked it.
 
+use crate::reports::{split, write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Verdict;
@@ -39,8 +40,52 @@ pub struct Forward {
 pub struct ForwardedGroup {
     /// The relay's number for the group, which comes back with its verdicts. `None` if it wants none.
     pub serial: Option<u64>,
-    /// From 1 to [`gridsum_protocol::answer::GROUP_REPORTS`], each with the receiver's ticket.
-    pub members: Vec<(Forwarded, ShortTicket)>,
+    /// From 1 to [`gridsum_protocol::answer::GROUP_REPORTS`]. They are the same for every receiver.
+    pub members: Members,
+    /// The receiver's ticket for each member.
+    pub tickets: Vec<ShortTicket>,
+}
+
+impl ForwardedGroup {
+    /// Packs members, each with its ticket.
+    pub fn new(serial: Option<u64>, members: impl IntoIterator<Item = (Forwarded, ShortTicket)>) -> Self {
+        let (members, tickets): (Vec<_>, _) = members.into_iter().unzip();
+        Self { serial, members: Members::from_iter(members), tickets }
+    }
+}
+
+/// A group's members in one buffer, each behind its length as a `u16`. One of 40 bytes is a question: `meter || id`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Members(Bytes);
+
+impl Members {
+    /// The members, as far as they are whole. Reports share the buffer.
+    pub fn iter(&self) -> impl Iterator<Item = Forwarded> {
+        let question = |member: &[u8]| {
+            let (meter, id) = member.split_first_chunk()?;
+            Some(Forwarded::Question(MeterId::from_le_bytes(*meter), ReportId(id.try_into().ok()?)))
+        };
+        split(&self.0).map(move |it| question(it).unwrap_or_else(|| Forwarded::Report(self.0.slice_ref(it))))
+    }
+}
+
+impl FromIterator<Forwarded> for Members {
+    fn from_iter<I: IntoIterator<Item = Forwarded>>(members: I) -> Self {
+        let (mut members, mut bytes) = (members.into_iter(), Vec::new());
+        let mut question = [0; size_of::<MeterId>() + size_of::<ReportId>()];
+        while let Some(member) = members.next() {
+            let member = match &member {
+                Forwarded::Report(report) => &report[..],
+                Forwarded::Question(meter, id) => {
+                    borsh::to_writer(&mut question[..], &(meter, id)).expect("that is their size");
+                    &question
+                }
+            };
+            bytes.reserve((1 + members.size_hint().0) * (2 + member.len()));
+            write(member, &mut bytes);
+        }
+        Self(bytes.into())
+    }
 }
 
 /// What is passed on of one meter's request.

@@ -74,8 +74,8 @@ impl Town {
         forwards.sort_by_key(|(operator, _)| *operator);
         let mut responses = relay.respond(self, 1_000, self.now);
         for (operator, forward) in forwards {
-            let leaves = Vec::from_iter(forward.groups[0].members.iter().map(|(member, _)| match member {
-                Forwarded::Question(meter, id) => Group::leaf(*meter, id),
+            let leaves = Vec::from_iter(forward.groups[0].members.iter().map(|member| match member {
+                Forwarded::Question(meter, id) => Group::leaf(meter, &id),
                 Forwarded::Report(_) => panic!("it was given none"),
             }));
             let groups = [Group::new(interval, &leaves)].into_iter();

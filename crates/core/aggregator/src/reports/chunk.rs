@@ -1,7 +1,7 @@
 //! Reports on disk. A round remembers only where each one is, so a backlog costs disk and not memory.
 
 use bytes::Bytes;
-use gridsum_protocol::report::{Report, Stub};
+use gridsum_protocol::report::Stub;
 use std::num::NonZeroU32;
 
 /// The most reports in a chunk: few enough that reading a chunk for one report is cheap.
@@ -17,32 +17,84 @@ pub struct Chunk(pub Bytes);
 impl Chunk {
     pub(crate) fn new<'a>(reports: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
         let mut bytes = Vec::with_capacity(reports.clone().map(|report| 2 + report.len()).sum());
-        for report in reports {
-            bytes.extend_from_slice(&(report.len() as u16).to_le_bytes());
-            bytes.extend_from_slice(report);
-        }
+        reports.for_each(|report| write(report, &mut bytes));
         Self(bytes.into())
     }
 
-    /// The report at a position, if the chunk has a well-formed one there.
-    pub fn report(&self, position: usize) -> Option<Report> {
-        Report::decode(self.0.slice_ref(self.encoded().nth(position)?)).ok()
+    /// The bytes of each report, shared with the chunk's.
+    pub fn reports(&self) -> impl Iterator<Item = Bytes> {
+        self.encoded().map(|report| self.0.slice_ref(report))
     }
 
-    /// The stubs of the reports whose positions are the set bits of `members`, if all of them are there and well-formed.
-    pub fn stubs(&self, members: u32) -> Option<Vec<Stub>> {
-        let wanted = self.encoded().zip(0..u32::BITS).filter(|(_, position)| members >> position & 1 == 1);
-        let stubs: Vec<_> = wanted.map(|(report, _)| Stub::of_encoded(report).ok()).collect::<Option<_>>()?;
-        (stubs.len() == members.count_ones() as usize).then_some(stubs)
+    /// The stubs of some reports of each chunk, if all of them are there and well formed. A report is wanted if the bit at
+    /// its position is set.
+    pub fn stubs(chunks: &[(Self, u32)]) -> Option<Vec<Stub>> {
+        let reports = Vec::from_iter(chunks.iter().flat_map(|(chunk, members)| chunk.select(*members)));
+        let wanted: u32 = chunks.iter().map(|(_, members)| members.count_ones()).sum();
+        Some(Stub::of_encoded(reports)).filter(|stubs| stubs.len() == wanted as usize)
     }
 
-    fn encoded(&self) -> impl Iterator<Item = &[u8]> {
-        let mut rest = &self.0[..];
-        std::iter::from_fn(move || {
-            let (length, after) = rest.split_first_chunk()?;
-            rest = after;
-            rest.split_off(..usize::from(u16::from_le_bytes(*length)))
-        })
+    /// The reports whose positions are the set bits of `members`.
+    pub(super) fn select(&self, members: u32) -> impl Iterator<Item = &[u8]> + Clone {
+        select(self.encoded(), members)
+    }
+
+    pub(crate) fn encoded(&self) -> impl Iterator<Item = &[u8]> + Clone {
+        split(&self.0)
+    }
+}
+
+/// What [`write()`] has written, as far as it is whole.
+pub(crate) fn split(mut rest: &[u8]) -> impl Iterator<Item = &[u8]> + Clone {
+    std::iter::from_fn(move || {
+        let (length, after) = rest.split_first_chunk()?;
+        let (report, after) = after.split_at_checked(u16::from_le_bytes(*length).into())?;
+        rest = after;
+        Some(report)
+    })
+}
+
+/// Appends a report behind its length.
+pub(crate) fn write(report: &[u8], chunk: &mut Vec<u8>) {
+    chunk.extend_from_slice(&(report.len() as u16).to_le_bytes());
+    chunk.extend_from_slice(report);
+}
+
+/// The items whose positions are the set bits of `members`.
+pub(crate) fn select<I: Iterator + Clone>(items: I, members: u32) -> impl Iterator<Item = I::Item> + Clone {
+    items.zip(0..u32::BITS).filter(move |(_, position)| members >> position & 1 == 1).map(|(item, _)| item)
+}
+
+/// Fills one chunk after another, and keeps a `T` for each report.
+#[derive(Clone, Debug)]
+pub(super) struct ChunkBuilder<T> {
+    bytes: Vec<u8>,
+    items: Vec<T>,
+}
+
+impl<T> Default for ChunkBuilder<T> {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), items: Vec::new() }
+    }
+}
+
+impl<T> ChunkBuilder<T> {
+    /// Adds a report, and returns the chunk if that fills it.
+    pub fn push(&mut self, report: &[u8], item: T) -> Option<(Chunk, Vec<T>)> {
+        let (left, length) = (CHUNK_REPORTS - self.items.len(), 2 + report.len());
+        if self.bytes.spare_capacity_mut().len() < length {
+            self.bytes.reserve_exact(left * length);
+            self.items.reserve_exact(left);
+        }
+        write(report, &mut self.bytes);
+        self.items.push(item);
+        if left == 1 { self.finish() } else { None }
+    }
+
+    /// Takes out the chunk, unless it is empty.
+    pub fn finish(&mut self) -> Option<(Chunk, Vec<T>)> {
+        let Self { bytes, items } = std::mem::take(self);
+        (!items.is_empty()).then(|| (Chunk(bytes.into_boxed_slice().into()), items))
     }
 }
 

@@ -1,15 +1,17 @@
 //! The reports of an interval: their bytes in a log on disk, and what is known of each in a table in memory.
 
+mod arrivals;
 mod chunk;
 mod table;
 
-pub(crate) use chunk::Location;
+pub use arrivals::Arrivals;
+pub(crate) use arrivals::Packed;
+pub(crate) use chunk::{CHUNK_REPORTS, Location, select, split, write};
 pub use chunk::{Chunk, ChunkId};
 pub(crate) use table::{Inclusion, Key, Located, Table, Verification};
 
 use crate::{Action, Context, Origin, Record};
 use bytes::Bytes;
-use chunk::CHUNK_REPORTS;
 use gridsum_protocol::lane::Entry;
 
 /// Packs reports into chunks for the report log, and numbers the chunks.
@@ -30,15 +32,45 @@ impl ReportIndex {
     ) -> Vec<(Key, Location)> {
         let mut locations = Vec::with_capacity(reports.len());
         for reports in reports.chunks(CHUNK_REPORTS) {
-            let chunk = self.chunks;
-            self.chunks += 1;
-            cx.act(Action::Store(chunk, Chunk::new(reports.iter().map(|(_, report)| &report[..]))));
+            let chunk = Chunk::new(reports.iter().map(|(_, report)| &report[..]));
             let entries = reports.iter().map(|(key, _)| table.entry(*key)).collect();
-            cx.record(Record::Stored { chunk, origin, due, reports: entries });
-            locations
-                .extend(reports.iter().zip(0..).map(|(report, at)| (report.0, Location::new(chunk, at))));
+            locations.extend(reports.iter().map(|it| it.0).zip(self.write(chunk, entries, origin, due, cx)));
         }
         locations
+    }
+
+    /// Has those reports of a packed chunk written whose bits are set in `admitted`, and says where each will be.
+    ///
+    /// Nearly always that is all of them, and nothing is copied. Any other is cut out, so that the roster bounds the log.
+    pub fn adopt(
+        &mut self,
+        Packed { chunk, arrivals }: &Packed,
+        admitted: u32,
+        due: bool,
+        cx: &mut Context,
+    ) -> impl Iterator<Item = Location> + use<> {
+        let mut entries = Vec::with_capacity(admitted.count_ones() as usize);
+        entries.extend(select(arrivals.iter(), admitted).map(|arrival| arrival.entry));
+        let is_whole = entries.len() == arrivals.len();
+        let chunk = if is_whole { chunk.clone() } else { Chunk::new(chunk.select(admitted)) };
+        self.write(chunk, entries, Origin::Meter, due, cx)
+    }
+
+    fn write(
+        &mut self,
+        bytes: Chunk,
+        reports: Vec<Entry>,
+        origin: Origin,
+        due: bool,
+        cx: &mut Context,
+    ) -> impl Iterator<Item = Location> + use<> {
+        let (chunk, count) = (self.chunks, reports.len());
+        if count > 0 {
+            self.chunks += 1;
+            cx.act(Action::Store(chunk, bytes));
+            cx.record(Record::Stored { chunk, origin, due, reports });
+        }
+        (0..count).map(move |position| Location::new(chunk, position))
     }
 
     /// Says where the reports are of a chunk that an earlier run wrote.

@@ -1,5 +1,6 @@
 use super::*;
 use crate::testing::{METERS, actions, context, entry, operators, store};
+use crate::{Arrival, Asker, RequestId};
 
 #[test]
 fn a_replayed_log_gives_every_report_its_old_place_and_uses_no_chunk_twice() {
@@ -78,4 +79,35 @@ fn two_signed_reports_are_enough_only_once_this_operator_has_mentioned_one() {
     assert!(table.has_enough(0, me));
     (table[key].fails, table[key].verification) = (operators(0), Verification::Passed);
     assert!(table.has_enough(0, me));
+}
+
+/// These meters' reports, each of which is its slot's low byte, handed over one at a time.
+fn packed(slots: std::ops::Range<u32>, lines: usize) -> Vec<Packed> {
+    let (mut arrivals, asker) = (Arrivals::default(), Asker::new(RequestId(0), 0));
+    for slot in slots {
+        let (entry, report) = (entry(slot, 1), Some(vec![slot as u8].into()));
+        let arrival = Arrival { asker, entry, report, on_time: true, waits: true, relaying: None };
+        arrivals.push(slot as usize % lines, &arrival);
+    }
+    arrivals.into_parts().0
+}
+
+#[test]
+fn reports_that_come_one_by_one_fill_the_chunks_of_their_lines_in_order() {
+    let chunks = packed(0..70, 2);
+    assert_eq!(Vec::from_iter(chunks.iter().map(|it| it.arrivals.len())), [32, 3, 32, 3]);
+    let found = chunks.iter().flat_map(|it| it.arrivals.iter().zip(it.chunk.reports()));
+    let slots = (0..70).step_by(2).chain((1..70).step_by(2));
+    assert!(found.map(|(it, report)| (it.entry.slot, report[0])).eq(slots.map(|slot| (slot, slot as u8))));
+}
+
+#[test]
+fn a_packed_chunk_is_logged_without_a_copy_and_never_with_a_report_that_was_not_admitted() {
+    let (packed, mut log, mut cx) = (packed(0..3, 1).remove(0), ReportIndex::default(), context());
+    let counts = [0b111, 0, 0b101].map(|admitted| log.adopt(&packed, admitted, true, &mut cx).count());
+    let stored = |action| if let Action::Store(id, chunk) = action { Some((id, chunk)) } else { None };
+    let stored = Vec::from_iter(actions(&mut cx).into_iter().filter_map(stored));
+    let [(0, whole), (1, cut)] = &stored[..] else { panic!("{stored:?}") };
+    assert_eq!((counts, whole.0.as_ptr()), ([3, 0, 2], packed.chunk.0.as_ptr()));
+    assert!(cut.reports().eq([&[0][..], &[2]]));
 }

@@ -59,10 +59,10 @@ fn a_relay_waits_for_no_peer_once_it_has_stopped_sending_them_the_report() {
     let reports = [bench.report(0, 1)];
     let arrival = Arrival { relaying: Some(Relaying::Begun), ..bench.arrivals(&reports, 0).remove(0) };
     let from_liar = Arrival { report: None, waits: true, relaying: Some(Relaying::Overtaken), ..arrival };
-    bench.tell(1, Event::Arrived(vec![arrival], 0));
+    bench.tell(1, Event::Arrived(vec![arrival].into(), 0));
     bench.run_until(400);
     assert_eq!(bench.progress(1).lane_entries[0], 0);
-    bench.tell(1, Event::Arrived(vec![from_liar], 0));
+    bench.tell(1, Event::Arrived(vec![from_liar].into(), 0));
     bench.run_until(900);
     assert_eq!(bench.progress(1).lane_entries[0], 1);
 }

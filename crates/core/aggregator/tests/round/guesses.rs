@@ -53,7 +53,7 @@ fn passes(is_former: bool, sent_to: &[u8], has_tag: bool) -> usize {
     }
     let mut arrivals = bench.arrivals(&[guess], bench.now);
     arrivals[0].entry = entry;
-    sent_to.iter().for_each(|&to| bench.tell(to, Event::Arrived(arrivals.clone(), 0)));
+    sent_to.iter().for_each(|&to| bench.tell(to, Event::Arrived(arrivals.clone().into(), 0)));
     bench.send_own_numbers(0..50);
     bench.run_until(3_000);
     bench.restart(1);

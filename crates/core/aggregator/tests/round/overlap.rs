@@ -41,7 +41,7 @@ fn silent_overlap(former_class: Class) -> (Bench, Dealer) {
 fn send_former(bench: &mut Bench, report: &Report, to: &[u8]) {
     let mut arrivals = bench.arrivals(std::slice::from_ref(report), bench.now);
     arrivals[0].entry.slot = bench.node(1).seat.former_slot(arrivals[0].entry.slot).expect("it has one");
-    to.iter().for_each(|&operator| bench.tell(operator, Event::Arrived(arrivals.clone(), 0)));
+    to.iter().for_each(|&operator| bench.tell(operator, Event::Arrived(arrivals.clone().into(), 0)));
 }
 
 #[test]

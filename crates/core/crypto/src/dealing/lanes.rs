@@ -19,11 +19,11 @@ pub const LANES: usize = 16;
 /// The longest message, that of the label, has this many blocks.
 const MESSAGE_BLOCKS_MAX: usize = 3;
 
-const IV: [u32; 8] =
+pub const IV: [u32; 8] =
     [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19];
 /// BLAKE3's flags for the first block of a short input, and for its last.
-const FIRST: u32 = 1;
-const LAST: u32 = 2 | 8;
+pub const FIRST: u32 = 1;
+pub const LAST: u32 = 2 | 8;
 
 /// One number in every lane.
 #[derive(Clone, Copy, Default)]
@@ -225,7 +225,7 @@ fn compress(input: &Block, [counter, length, flags]: [u32; 3], output: &mut Bloc
 }
 
 #[inline(always)]
-fn round(state: &mut [u32; 16], message: &mut [u32; 16]) {
+pub fn round(state: &mut [u32; 16], message: &mut [u32; 16]) {
     const PERMUTATION: [usize; 16] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
     let m = *message;
     mix(state, [0, 4, 8, 12], m[0], m[1]);

@@ -2,13 +2,16 @@
 
 use super::field::Small;
 use super::weights::{FAULTS_MAX, offset_limit};
-use crate::{Hash, hash};
+use crate::{Hash, hash, hash_each};
+use alloc::vec::Vec;
 use core::ops::{Deref, Range};
 
 /// The length of a [`Header`].
 pub const HEADER_BYTES: usize = 22;
 /// The most digits of 16 bits that a value has.
 pub(super) const DIGITS_MAX: usize = 2;
+const FRONT: &str = "gridsum/2 front";
+const HIDDEN: &str = "gridsum/2 hidden";
 
 /// The bytes that say who reports, for when, and in which class. All masks and challenges depend on them.
 pub type Header = [u8; HEADER_BYTES];
@@ -26,23 +29,23 @@ pub struct Dealing<B> {
 impl<B: Deref<Target = [u8]>> Dealing<B> {
     /// Reads a report for any size of committee, which it finds from the length.
     pub fn parse(bytes: B, width: Width) -> Option<Self> {
-        let mut shapes = (1..=FAULTS_MAX).map(|faults| Shape::new(width, faults));
-        let shape = shapes.find(|shape| shape.bytes() == bytes.len())?;
-        let are_small = |range: Range<usize>| {
-            bytes[range].as_chunks().0.iter().all(|number| Small::decode(*number).is_some())
+        Shape::of(&bytes, width).map(|shape| Self::unchecked(bytes, shape))
+    }
+
+    /// Reads many, and hashes them side by side. What is `None` stays so.
+    pub fn parse_all(reports: impl Iterator<Item = Option<(B, Width)>>) -> Vec<Option<Self>> {
+        let unhashed = |(bytes, width): (B, Width)| {
+            Some(Self { shape: Shape::of(&bytes, width)?, bytes, front_id: Hash::default() })
         };
-        // The limit is what bounds the witness, so it is part of the proof.
-        let (offsets, limit) =
-            (bytes[shape.range(Part::Offsets)].as_chunks().0, offset_limit(shape.faults()));
-        let is_bounded = offsets.iter().all(|offset| u64::from_le_bytes(*offset) < limit)
-            && are_small(shape.range(Part::Norms))
-            && are_small(shape.span(Part::Tag, Part::Claims));
-        is_bounded.then(|| Self::unchecked(bytes, shape))
+        let mut all = Vec::from_iter(reports.map(|report| unhashed(report?)));
+        let ids =
+            hash_each(FRONT, all.iter().flatten(), |it, message| _ = message.put(it.shape.front(&it.bytes)));
+        all.iter_mut().flatten().zip(ids).for_each(|(it, id)| it.front_id = id);
+        all
     }
 
     pub(super) fn unchecked(bytes: B, shape: Shape) -> Self {
-        let front_id = hash("gridsum/2 front", &[&bytes[shape.span(Part::Header, Part::Norms)]]);
-        Self { bytes, shape, front_id }
+        Self { front_id: hash(FRONT, &[shape.front(&bytes)]), bytes, shape }
     }
 
     /// The whole report.
@@ -79,10 +82,19 @@ impl<B: Deref<Target = [u8]>> Dealing<B> {
 
     /// Stands for all of the report but its signature.
     pub fn hidden(&self) -> Hash {
-        hash(
-            "gridsum/2 hidden",
-            &[&self.front_id.0, &self.bytes[self.shape.span(Part::Offsets, Part::Claims)]],
-        )
+        hash(HIDDEN, &self.hidden_parts())
+    }
+
+    /// The same for many, side by side.
+    pub fn hidden_all<'a>(all: impl Iterator<Item = &'a Self>) -> Vec<Hash>
+    where
+        B: 'a,
+    {
+        hash_each(HIDDEN, all, |it, message| message.put_all(&it.hidden_parts()))
+    }
+
+    fn hidden_parts(&self) -> [&[u8]; 2] {
+        [&self.front_id.0, &self.bytes[self.shape.span(Part::Offsets, Part::Claims)]]
     }
 }
 
@@ -146,6 +158,27 @@ pub(super) struct Shape {
 impl Shape {
     pub const fn new(width: Width, faults: usize) -> Self {
         Self { width, faults: faults as u8 }
+    }
+
+    /// That of a report, if it has the length of one and every number is within its bounds.
+    fn of(bytes: &[u8], width: Width) -> Option<Self> {
+        let mut shapes = (1..=FAULTS_MAX).map(|faults| Self::new(width, faults));
+        let shape = shapes.find(|shape| shape.bytes() == bytes.len())?;
+        let are_small = |range: Range<usize>| {
+            bytes[range].as_chunks().0.iter().all(|number| Small::decode(*number).is_some())
+        };
+        // The limit is what bounds the witness, so it is part of the proof.
+        let (offsets, limit) =
+            (bytes[shape.range(Part::Offsets)].as_chunks().0, offset_limit(shape.faults()));
+        let is_bounded = offsets.iter().all(|offset| u64::from_le_bytes(*offset) < limit)
+            && are_small(shape.range(Part::Norms))
+            && are_small(shape.span(Part::Tag, Part::Claims));
+        is_bounded.then_some(shape)
+    }
+
+    #[inline]
+    fn front(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.span(Part::Header, Part::Norms)]
     }
 
     pub const fn digits(self) -> usize {

@@ -23,6 +23,7 @@ mod verifier;
 mod weights;
 
 pub use field::Small;
+pub(crate) use lanes::{FIRST, IV, LANES, LAST, round};
 pub use layout::{Dealing, HEADER_BYTES, Header, Nonce, Part, Width};
 pub use proof::MeterKeys;
 pub use prover::{Draft, Prover};

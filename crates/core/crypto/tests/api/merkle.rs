@@ -1,6 +1,6 @@
 //! Merkle paths of every small shape.
 
-use gridsum_crypto::merkle::{climb, path, root};
+use gridsum_crypto::merkle::{climb, path, root, roots};
 use gridsum_crypto::{Hash, hash};
 
 fn leaves(count: usize) -> Vec<Hash> {
@@ -22,6 +22,13 @@ fn a_path_proves_one_leaf_at_one_place() {
             }
         }
     }
+}
+
+#[test]
+fn trees_of_every_size_hashed_side_by_side_have_their_own_roots() {
+    let mut trees = Vec::from_iter((0..=33).map(leaves));
+    let alone = Vec::from_iter(trees.iter().map(|leaves| root(leaves)));
+    assert_eq!(roots(trees.iter_mut().map(Vec::as_mut_slice).collect()), alone);
 }
 
 #[test]

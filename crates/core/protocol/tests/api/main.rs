@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod billing;
+mod bulk;
 mod committee;
 mod datagrams;
 mod decoders;

@@ -37,7 +37,7 @@ impl Envelope {
 fn relay_cost_us(message: &RelayMessage) -> u64 {
     let cost = match message {
         RelayMessage::Forward(forward) => {
-            forward.groups.iter().map(|group| 20 + 2 * group.members.len()).sum()
+            forward.groups.iter().map(|group| 20 + 2 * group.tickets.len()).sum()
         }
         RelayMessage::Received(_) => 0,
         RelayMessage::Verdicts(signatures) => 40 * signatures.len(),

@@ -61,7 +61,7 @@ fn largest_of_relay(kind: RelayMessage) -> Vec<RelayMessage> {
     vec![match kind {
         RelayMessage::Forward(forward) => {
             let member = (Forwarded::Report(vec![0; REPORT_BYTES_MAX].into()), Default::default());
-            let group = ForwardedGroup { serial: Some(0), members: vec![member; GROUP_REPORTS] };
+            let group = ForwardedGroup::new(Some(0), vec![member; GROUP_REPORTS]);
             RelayMessage::Forward(Forward { groups: vec![group; FORWARD_GROUPS_MAX], ..forward })
         }
         RelayMessage::Verdicts(_) => {

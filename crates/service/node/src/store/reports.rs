@@ -3,16 +3,13 @@
 use super::interval_store::IntervalStore;
 use super::{Extent, ReportLog, StoreError};
 use crate::Runtime;
-use futures::future::join_all;
+use gridsum_aggregator::Chunk;
 use gridsum_protocol::Interval;
 use gridsum_protocol::report::Stub;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-
-/// Few enough to leave most of the runtime's threads for files to the open rounds.
-const READS_AT_ONCE: usize = 4;
 
 /// For each chunk of a report log that has listed reports: where it is, and which those are.
 type ListedChunks = Vec<(Extent, u32)>;
@@ -65,16 +62,10 @@ impl<E: Runtime> Reports<E> {
         let (listed, report_log) =
             open.ok_or_else(|| StoreError::unreadable("the report log is not open"))?;
         let wanted = listed.get(chunks.start..chunks.end.min(listed.len())).unwrap_or_default();
-        let mut stubs = Vec::new();
-        // Each read is handed to another thread. With several under way, neither thread is woken for each.
-        for wanted in wanted.chunks(READS_AT_ONCE) {
-            let chunks = join_all(wanted.iter().map(|(extent, _)| report_log.read_extent(*extent))).await;
-            for (chunk, (_, members)) in chunks.into_iter().zip(wanted) {
-                let Some(more) = chunk?.and_then(|chunk| chunk.stubs(*members)) else { return Ok(None) };
-                stubs.extend(more);
-            }
-        }
-        Ok(Some(stubs))
+        let (extents, members): (Vec<_>, Vec<_>) = wanted.iter().copied().unzip();
+        let chunks = report_log.read_extents(&extents).await?.into_iter().zip(members);
+        let chunks: Option<Vec<_>> = chunks.map(|(chunk, members)| Some((chunk?, members))).collect();
+        Ok(chunks.and_then(|chunks| Chunk::stubs(&chunks)))
     }
 
     pub fn add(&self, interval: Interval, listed: ListedChunks, report_log: Arc<ReportLog<E>>) {
@@ -121,13 +112,10 @@ impl<E: Runtime> Reports<E> {
         self.store.remove_if(is_old).await
     }
 
-    /// A write that fails leaves a report log unreadable until it is opened again.
+    /// Opens the report logs that are needed and not open. One that cannot be is tried again next time.
     async fn reopen_report_logs(&self) {
         let storage = self.storage.lock().await;
-        let is_useless =
-            |report_log: &Arc<ReportLog<E>>| report_log.is_broken() && Arc::strong_count(report_log) == 1;
-        for interval in self.select(|kept| kept.report_log.as_ref().is_none_or(is_useless)) {
-            self.replace_report_log(interval, None);
+        for interval in self.select(|kept| kept.report_log.is_none()) {
             let _ = self.open_report_log(&storage, interval).await;
         }
     }

@@ -102,7 +102,7 @@ fn each_reason_for_dropping_a_message_is_counted_alone() {
                 DropReason::ForgedTotals => peer
                     .send(Envelope::Archive(ArchiveMessage::Totals(TotalsPiece::of(&unsigned_totals(), 0)))),
                 DropReason::MalformedRelay => {
-                    let groups = vec![ForwardedGroup { serial: None, members: Vec::new() }];
+                    let groups = vec![ForwardedGroup::new(None, Vec::new())];
                     peer.send(Envelope::Relay(RelayMessage::Forward(Forward {
                         number: 1,
                         interval: 0,

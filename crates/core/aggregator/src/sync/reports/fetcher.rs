@@ -95,14 +95,9 @@ impl ReportFetcher {
     ///
     /// If the link is so full that the lanes are late too, peers' passes cannot show that a report was overtaken. All
     /// are then taken to be.
-    pub(in crate::sync) fn note_admitted(
-        &mut self,
-        reports: &[(Key, Bytes)],
-        are_lanes_late: bool,
-        table: &Table,
-    ) {
+    pub(in crate::sync) fn note_admitted(&mut self, reports: &[Key], are_lanes_late: bool, table: &Table) {
         let is_overtaken = |key: Key| are_lanes_late || !table[key].attesters().is_empty();
-        self.congestion.note(reports.len(), reports.iter().filter(|(key, _)| is_overtaken(*key)).count());
+        self.congestion.note(reports.len(), reports.iter().filter(|key| is_overtaken(**key)).count());
     }
 
     pub(in crate::sync) fn tick(&mut self, cx: &Context) {

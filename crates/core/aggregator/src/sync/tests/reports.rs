@@ -10,7 +10,7 @@ fn is_congested(rig: &Rig) -> bool {
 
 /// Has these meters' reports admitted, and then ends the period in which they are counted.
 fn admit(rig: &mut Rig, slots: Range<Slot>, period: u64) {
-    let reports: Vec<_> = slots.map(|slot| (rig.table.intern(&entry(slot, 1)), Bytes::new())).collect();
+    let reports: Vec<_> = slots.map(|slot| rig.table.intern(&entry(slot, 1))).collect();
     reports.chunks(2).for_each(|reports| rig.sync.note_admitted(reports, &rig.lanes, &rig.table, &rig.cx));
     rig.run_to(period * rig.cx.tuning.fetch_delay_ms);
 }

@@ -7,7 +7,7 @@
 use super::pace::Throughput;
 use crate::worker::clock::MonotonicMs;
 use gridsum_aggregator::relay::RelayMarks;
-use gridsum_aggregator::{Arrival, Phase, Progress, RequestId, Seat};
+use gridsum_aggregator::{Arrival, Arrivals, Phase, Progress, RequestId, Seat};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
@@ -45,7 +45,7 @@ pub(crate) struct AdmissionQueue {
     /// For each slot, the meter's last fresh datagram. The low 32 bits are its counter, and the high 32 bits are the
     /// period of [`POLL_SPACING_MS`] in which it came.
     polled: Vec<AtomicU64>,
-    queue: Mutex<Vec<Submission>>,
+    queue: Mutex<(Vec<OpenRequest>, Arrivals)>,
     repeats_queued: AtomicUsize,
     requests: AtomicU64,
     late_arrivals: AtomicU64,
@@ -58,6 +58,13 @@ pub(crate) struct AdmissionQueue {
 pub(crate) struct Submission {
     pub request: RequestId,
     pub arrivals: Vec<Arrival>,
+    pub answers: AnswerSender,
+}
+
+/// What is left of a submission once its arrivals have joined the others.
+pub(crate) struct OpenRequest {
+    pub request: RequestId,
+    pub reports: usize,
     pub answers: AnswerSender,
 }
 
@@ -118,6 +125,13 @@ impl AdmissionQueue {
         self.reported[slot as usize].load(Relaxed) == 2
     }
 
+    /// Brings what is known of these meters into the processor's cache. In a loop this tight, the waits for memory overlap.
+    pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
+        std::hint::black_box(
+            slots.filter(|&it| self.has_report(it) ^ self.relayed.was_forwarded(it)).count(),
+        );
+    }
+
     /// Which of its meter's slots a report or a question is for. `key` is its good ticket's.
     ///
     /// Rows that differ only in their class have one key. A question is then about the one that has reported.
@@ -167,16 +181,19 @@ impl AdmissionQueue {
         RequestId(self.requests.fetch_add(1, Relaxed))
     }
 
-    pub fn submit(&self, submission: Submission) {
-        if !submission.arrivals.is_empty() {
-            let late = submission.arrivals.iter().filter(|arrival| !arrival.on_time);
+    /// Queues arrivals. Their reports are copied into the chunks that will be logged, which is all that the lock is held for.
+    pub fn submit(&self, Submission { request, arrivals, answers }: Submission) {
+        if !arrivals.is_empty() {
+            let late = arrivals.iter().filter(|arrival| !arrival.on_time);
             self.late_arrivals.fetch_add(late.count() as u64, Relaxed);
-            self.queue.lock().push(submission);
+            let (requests, queued) = &mut *self.queue.lock();
+            requests.push(OpenRequest { request, reports: arrivals.len(), answers });
+            arrivals.iter().for_each(|arrival| queued.push(self.seat.line(arrival.entry.slot), arrival));
         }
     }
 
     /// Empties the queue.
-    pub fn take(&self) -> Vec<Submission> {
+    pub fn take(&self) -> (Vec<OpenRequest>, Arrivals) {
         self.repeats_queued.store(0, Relaxed);
         std::mem::take(&mut self.queue.lock())
     }

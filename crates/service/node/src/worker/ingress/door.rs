@@ -7,7 +7,6 @@
 use super::admission::{Novelty, UNANSWERED};
 use super::{AdmissionQueue, ShownTicket};
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use gridsum_aggregator::{Arrival, Asker, Relaying, Seat};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::Subject;
@@ -15,6 +14,9 @@ use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Interval, Operator, UnixMs};
+
+/// How many are looked up together: few enough that their rows stay in the processor's nearest cache.
+const CHECKED_AT_ONCE: usize = 128;
 
 /// A report, or a question about one, as it came.
 #[derive(Clone, Copy)]
@@ -75,7 +77,12 @@ impl<'a> Incoming<'a> {
     /// A short ticket that is good under a former row is no wrong try, so whoever has that row's key can guess freely at the
     /// present row's. Beside a former row, a forwarded report therefore needs its signature too.
     pub fn key(&self, seat: &Seat, slot: Slot) -> Result<TicketKey, Notice> {
-        let key = self.ticketed.ticket.check(seat, slot, &self.subject.id)?;
+        self.key_given(seat, slot, None)
+    }
+
+    /// The same, where the ticket may be known already to have been made with the key of the meter's present row.
+    fn key_given(&self, seat: &Seat, slot: Slot, known: Option<TicketKey>) -> Result<TicketKey, Notice> {
+        let key = known.map_or_else(|| self.ticketed.ticket.check(seat, slot, &self.subject.id), Ok)?;
         let may_be_guessed = matches!(self.ticketed.ticket, ShownTicket::Forwarded(..))
             && seat
                 .former_row(slot)
@@ -89,6 +96,29 @@ impl<'a> Incoming<'a> {
 impl AdmissionQueue {
     /// Checks what has come under the round's terms, and returns it with its ticket's key.
     pub(super) fn check<'a>(&self, incoming: Incoming<'a>) -> Result<(Checked<'a>, TicketKey), Notice> {
+        self.check_given(incoming, None)
+    }
+
+    /// The same for many, each as it is taken from the iterator. Their meters are looked up, and their tickets hashed, side by side.
+    pub(super) fn check_all<'a>(
+        &self,
+        all: &[Incoming<'a>],
+    ) -> impl Iterator<Item = Result<(Checked<'a>, TicketKey), Notice>> {
+        all.chunks(CHECKED_AT_ONCE).flat_map(move |some| {
+            let slots = Vec::from_iter(some.iter().map(|it| self.seat.roster.slot(it.subject.meter)));
+            let mut keys = Vec::from_iter(slots.iter().map(|slot| self.seat.keyring.ticket_key((*slot)?)));
+            self.prefetch(slots.into_iter().flatten());
+            ShownTicket::keep_makers(some.iter().map(|it| (&it.ticketed.ticket, &it.subject.id)), &mut keys);
+            some.iter().zip(keys).map(move |(incoming, known)| self.check_given(*incoming, known))
+        })
+    }
+
+    #[inline]
+    fn check_given<'a>(
+        &self,
+        incoming: Incoming<'a>,
+        known: Option<TicketKey>,
+    ) -> Result<(Checked<'a>, TicketKey), Notice> {
         let (Incoming { subject, report, ticketed }, slot) = (incoming, incoming.screen(&self.seat)?);
         let key = match ticketed.ticket {
             ShownTicket::Forwarded(relay, _) if self.relayed.has_guessed(slot, relay) => {
@@ -97,9 +127,11 @@ impl AdmissionQueue {
             ShownTicket::Forwarded(relay, _) => {
                 // After this, `Busy` means that it is wrong for the meter's row, and cannot yet be checked for the former one.
                 self.seat.keyring.get(slot).ok_or(Notice::Busy)?;
-                incoming.key(&self.seat, slot).inspect_err(|_| self.relayed.note_guess(slot, relay))
+                incoming
+                    .key_given(&self.seat, slot, known)
+                    .inspect_err(|_| self.relayed.note_guess(slot, relay))
             }
-            _ => incoming.key(&self.seat, slot),
+            _ => incoming.key_given(&self.seat, slot, known),
         }?;
         let entry = Entry { slot: self.place(slot, report, key), id: subject.id };
         Ok((Checked { entry, report, on_time: ticketed.arrived_ms <= self.cutoff }, key))
@@ -127,9 +159,7 @@ impl AdmissionQueue {
             Source::Upload { is_late } => {
                 // Anyone who has seen a ticket can send a late upload, so it must not count as the first report on time.
                 let is_admitted = self.is_first(slot, on_time && !is_late) || self.has_room_for_repeat();
-                // The bytes are copied, since a slice of the upload would keep all of it in memory.
-                it.report =
-                    it.report.filter(|_| is_admitted && !is_late).map(|it| Bytes::copy_from_slice(&it));
+                it.report = it.report.filter(|_| !is_late);
                 it.waits = true;
                 is_admitted
             }

@@ -41,6 +41,29 @@ impl ShownTicket {
         self.check(former, slot, id)
     }
 
+    /// Leaves in `keys` only those that their tickets were made with, at a fraction of the cost of a check each. Only the
+    /// forms that come in bulk are tried, so a ticket whose key is gone is still to be checked.
+    pub fn keep_makers<'a>(
+        all: impl Iterator<Item = (&'a Self, &'a ReportId)> + Clone,
+        keys: &mut [Option<TicketKey>],
+    ) {
+        let keyed = || all.clone().zip(&*keys).filter_map(|((it, id), key)| Some((it, key.as_ref()?, id)));
+        let long = TicketKey::tickets(keyed().filter_map(|(it, key, id)| match it {
+            Self::Report(it) => Some((key, id, it.counter)),
+            _ => None,
+        }));
+        let forwarded = keyed().filter(|(it, ..)| matches!(it, Self::Forwarded(..)));
+        let short = TicketKey::short_tickets(forwarded.map(|(_, key, id)| (key, id)));
+        let (mut long, mut short) = (long.iter(), short.iter());
+        for ((shown, _), key) in all.zip(keys) {
+            *key = key.filter(|_| match shown {
+                Self::Report(it) => long.next() == Some(&it.ticket),
+                Self::Forwarded(_, ticket) => short.next() == Some(ticket),
+                _ => false,
+            });
+        }
+    }
+
     fn is_made_with(&self, key: &TicketKey, id: &ReportId) -> bool {
         match self {
             Self::Report(it) => it.ticket == key.ticket(id, it.counter),

@@ -8,13 +8,13 @@ use super::{
 use crate::Runtime;
 use crate::background::BackgroundWork;
 use gridsum_aggregator::{Asker, Seat};
+use gridsum_protocol::Interval;
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice};
 use gridsum_protocol::datagram::Subject;
 use gridsum_protocol::manifest::{Item, Manifest, Objections};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::Upload;
-use gridsum_protocol::{Hash, Interval};
 use std::sync::Arc;
 
 impl<E: Runtime> Ingress<E> {
@@ -23,14 +23,7 @@ impl<E: Runtime> Ingress<E> {
     /// An upload for an open interval waits for nothing. One for a past interval is answered in the background, where
     /// senders take turns.
     pub async fn upload(self: &Arc<Self>, party: u64, arrived: Stamp, upload: Upload) -> Reply<E> {
-        let leaf = |report: &Option<Report>| {
-            report.as_ref().map_or(Hash::default(), |report| Group::leaf(report.header().meter, &report.id()))
-        };
-        let group = |reports: &[Option<Report>]| {
-            Group::new(upload.interval, &Vec::from_iter(reports.iter().map(leaf)))
-        };
-        let (answers, reply) =
-            Reply::new(self, upload.interval, upload.reports.chunks(GROUP_REPORTS).map(group));
+        let (answers, reply) = Reply::new(self, upload.interval, groups(&upload).into_iter());
         match self.route(upload.interval) {
             Ok(Route::Round(admission)) => self.admit(&admission, &arrived, upload, answers),
             Ok(Route::List) => {
@@ -80,17 +73,22 @@ impl<E: Runtime> Ingress<E> {
         // What was read by the cutoff is on time, whatever its sender's clock says. Of what may only have lain in the
         // socket since then, its sender knows more than this worker does.
         let late = late && arrived.read_ms() > admission.cutoff;
-        let arrival = |report: Option<Report>, ticket, position| {
-            let report = report.ok_or(Notice::Malformed)?;
+        let incoming = |(report, &ticket)| {
             let ticketed = TicketedArrival { arrived_ms, ticket: ShownTicket::uploaded(ticket) };
-            let (checked, _) = admission
-                .check(Incoming::report(interval, &report, ticketed))
-                .inspect_err(|notice| self.keep_uploaded(*notice, &report, ticket, (arrived, late)))?;
+            Some(Incoming::report(interval, Option::as_ref(report)?, ticketed))
+        };
+        let all = Vec::from_iter(reports.iter().zip(&tickets).filter_map(incoming));
+        let mut checks = admission.check_all(&all);
+        let mut arrival = |report: &Option<Report>, ticket, position| {
+            let (report, checked) =
+                report.as_ref().and_then(|it| Some((it, checks.next()?))).ok_or(Notice::Malformed)?;
+            let (checked, _) =
+                checked.inspect_err(|notice| self.keep_uploaded(*notice, report, ticket, (arrived, late)))?;
             let asker = Asker::new(request, position);
             admission.admit(checked, Source::Upload { is_late: late }, Some(asker)).ok_or(Notice::Busy)
         };
         let (mut arrivals, mut at_once) = (Vec::with_capacity(reports.len()), Vec::new());
-        for ((report, ticket), position) in reports.into_iter().zip(tickets).zip(0..=u16::MAX) {
+        for ((report, &ticket), position) in reports.iter().zip(&tickets).zip(0..=u16::MAX) {
             match arrival(report, ticket, position) {
                 Ok(arrival) => arrivals.push(arrival),
                 Err(notice) => at_once.push((position, Answer::Notice(notice))),
@@ -141,4 +139,12 @@ impl<E: Runtime> Ingress<E> {
         }
         Ok((&report).into())
     }
+}
+
+/// The groups in which an upload is answered.
+fn groups(Upload { interval, reports, .. }: &Upload) -> Vec<Group> {
+    let mut hashed =
+        Group::leaves(reports.iter().flatten().map(|it| (it.header().meter, it.id()))).into_iter();
+    let leaves = reports.iter().map(|it| it.as_ref().and_then(|_| hashed.next()).unwrap_or_default());
+    Group::all(*interval, leaves.collect(), &Vec::from_iter(reports.chunks(GROUP_REPORTS).map(<[_]>::len)))
 }

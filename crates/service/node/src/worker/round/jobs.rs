@@ -54,11 +54,11 @@ impl<E: Runtime> Jobs<E> {
             self.context.child("job").spawn(async move |context| {
                 // A read that the system refuses is tried again. If the job ran without that chunk, the round would
                 // treat its reports as lost.
-                let mut read = report_log.read(missing.clone()).await;
+                let mut read = report_log.read(&missing).await;
                 while let Err(error) = read {
                     services.round_alarm.raise(None, &error);
                     context.sleep(REREAD).await;
-                    read = report_log.read(missing.clone()).await.inspect(|_| services.round_alarm.clear());
+                    read = report_log.read(&missing).await.inspect(|_| services.round_alarm.clear());
                 }
                 chunks.extend(read.unwrap_or_default());
                 let _ = finish.send(services.cores.run(move || job.run(&chunks)).await).await;

@@ -154,7 +154,7 @@ impl Site {
         let mut ticket = self.meters[meter].ticket_keys()[0].short_ticket(&report.id());
         ticket.0[3] ^= u8::from(!is_right);
         let members = vec![(Forwarded::Report(report.bytes().clone()), ticket)];
-        let forward = Forward { number: 1, interval, groups: vec![ForwardedGroup { serial: None, members }] };
+        let forward = Forward { number: 1, interval, groups: vec![ForwardedGroup::new(None, members)] };
         let peer = self.worker.membership.peer_keys()[peer];
         self.worker.ingress.receive_relayed(peer, RelayMessage::Forward(forward)).await.unwrap();
     }

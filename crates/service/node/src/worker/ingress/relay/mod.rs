@@ -2,6 +2,7 @@
 //! verdicts, and sends what they have to say. `receiving` checks peers' messages first, in their senders' tasks.
 
 mod receiving;
+mod unpacking;
 
 use super::{AnswerReceiver, Ingress};
 use crate::Runtime;

@@ -43,7 +43,7 @@ fn a_meter_gets_its_verdict_though_a_strangers_copies_overtake_its_report() {
         let copy = rig.copy(&rig.report(0, OPEN), 1);
         rig.send(ATTACKER, &copy, 2 * REPLAYS);
         rig.send(0, &copy, 1);
-        for submission in rig.admission.take() {
+        for submission in rig.submissions() {
             let positions = 0..submission.arrivals.len() as u16;
             let _ =
                 submission.answers.send(positions.map(|it| (it, Answer::Verdict(Verdict::Saved))).collect());
@@ -59,7 +59,7 @@ impl Rig {
     async fn save_for_a_second(&mut self) {
         for _ in 0..50 {
             self.intake.flush();
-            for submission in self.admission.take() {
+            for submission in self.submissions() {
                 let saved =
                     (0..submission.arrivals.len() as u16).map(|it| (it, Answer::Verdict(Verdict::Saved)));
                 let _ = submission.answers.send(saved.collect());
@@ -185,7 +185,7 @@ fn a_request_is_answered_in_time_and_a_slow_verdict_follows_unasked() {
     play(async |mut rig| {
         let reports = [0, 1].map(|meter| rig.report(meter, OPEN));
         (0..2).for_each(|meter| rig.send(meter, &rig.copy(&reports[meter], 7), 1));
-        let submissions = rig.admission.take();
+        let submissions = rig.submissions();
         (0..2).for_each(|_| submissions[0].answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]).unwrap());
         rig.wait(HOLD_MS).await;
         assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved]);
@@ -205,7 +205,7 @@ fn a_request_is_answered_in_time_and_a_slow_verdict_follows_unasked() {
 fn a_request_whose_round_never_answers_is_forgotten() {
     play(async |mut rig| {
         rig.send(0, &rig.copy(&rig.report(0, OPEN), 7), 1);
-        let submissions = rig.admission.take();
+        let submissions = rig.submissions();
         rig.wait(31_000).await;
         assert_eq!(rig.responses(0).len(), 1);
         assert!(submissions[0].answers.is_closed());
@@ -302,7 +302,7 @@ fn a_damaged_datagram_brings_in_no_other_report_and_draws_no_longer_response() {
             let bytes_max = [100, 10_000][rng.random_range(0..2)];
             datagram.truncate(rng.random_range(0..bytes_max));
             rig.send(datagram.len(), &datagram, 1);
-            for submission in rig.admission.take() {
+            for submission in rig.submissions() {
                 assert!(submission.arrivals.iter().all(|arrival| arrival.entry.id == open.id()));
                 let _ = submission.answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]);
             }

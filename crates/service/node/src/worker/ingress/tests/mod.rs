@@ -4,7 +4,7 @@ mod datagrams;
 mod relay;
 mod uploads;
 
-use super::{AdmissionQueue, DatagramIntake, Relay};
+use super::{AdmissionQueue, DatagramIntake, OpenRequest, Relay, Submission};
 use crate::net::{Envelope, Transport};
 use crate::worker::round::{RoundHandle, Rounds};
 use crate::worker::{Ingress, MembershipWriter, Worker, tests::start_with};
@@ -143,7 +143,23 @@ impl Rig {
 
     /// Empties the queue, as the round does, and answers nothing.
     fn arrivals(&self) -> Vec<Arrival> {
-        self.admission.take().into_iter().flat_map(|submission| submission.arrivals).collect()
+        self.submissions().into_iter().flat_map(|submission| submission.arrivals).collect()
+    }
+
+    /// Empties the queue, and sorts its arrivals by request again.
+    fn submissions(&self) -> Vec<Submission> {
+        let (requests, arrivals) = self.admission.take();
+        let mut by_request = std::collections::BTreeMap::<_, Vec<_>>::new();
+        arrivals
+            .unpack()
+            .into_iter()
+            .for_each(|it| by_request.entry(it.asker.request()).or_default().push(it));
+        let submission = |OpenRequest { request, reports, answers }| {
+            let mut arrivals = Vec::from_iter(by_request.get_mut(&request).unwrap().drain(..reports));
+            arrivals.sort_by_key(|it| it.asker.position());
+            Submission { request, arrivals, answers }
+        };
+        requests.into_iter().map(submission).collect()
     }
 
     async fn wait(&self, ms: u64) {

@@ -40,7 +40,7 @@ impl Rig {
     /// Takes what has been sent to a peer, and counts the members of its forwards.
     fn forwarded(&self) -> usize {
         let members = |message| match message {
-            RelayMessage::Forward(forward) => forward.groups.iter().map(|group| group.members.len()).sum(),
+            RelayMessage::Forward(forward) => forward.groups.iter().map(|group| group.tickets.len()).sum(),
             _ => 0,
         };
         self.relay_messages().into_iter().map(members).sum()
@@ -150,7 +150,7 @@ fn a_ticket_is_good_for_no_other_interval_or_kind_of_request_than_its_own() {
 fn a_peer_cannot_make_a_worker_read_its_lists_and_a_late_meter_still_gets_a_verdict() {
     play(async |mut rig| {
         let question = (Forwarded::Question(0, rig.report(0, PAST).id()), Default::default());
-        let groups = vec![ForwardedGroup { serial: Some(0), members: vec![question] }];
+        let groups = vec![ForwardedGroup::new(Some(0), vec![question])];
         let liar = rig.admission.seat.committee.worker(PEER, 0).unwrap().link_key;
         rig.send(METER, &rig.relay_poll(PAST), 1);
         for number in 0..2_000 {
@@ -173,7 +173,7 @@ fn a_round_is_told_when_a_liars_copy_keeps_a_report_out_of_the_forwards() {
             Forwarded::Report(parcel.report().clone()),
             rig.meters[0].ticket_keys()[0].short_ticket(&parcel.id()),
         );
-        let groups = vec![ForwardedGroup { serial: None, members: vec![copy; 2] }];
+        let groups = vec![ForwardedGroup::new(None, vec![copy; 2])];
         let forward = RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
         let liar = rig.admission.seat.committee.worker(Operator(3), 0).unwrap().link_key;
         rig.ingress.receive_relayed(liar, forward).await.unwrap();
@@ -182,7 +182,7 @@ fn a_round_is_told_when_a_liars_copy_keeps_a_report_out_of_the_forwards() {
 
         rig.wait(200).await;
         let [RelayMessage::Forward(forward)] = &rig.relay_messages()[..] else { panic!("one forward") };
-        assert!(matches!(forward.groups[0].members[..], [(Forwarded::Question(..), _)]));
+        assert!(matches!(Vec::from_iter(forward.groups[0].members.iter())[..], [Forwarded::Question(..)]));
     });
 }
 
@@ -214,7 +214,7 @@ fn a_relay_tells_its_meter_that_the_report_is_not_signed_with_the_enrolled_key()
     play(async |mut rig| {
         rig.send(METER, &rig.relay(OPEN, 1), 1);
         rig.wait(200).await;
-        let submissions = rig.admission.take();
+        let submissions = rig.submissions();
         assert!(!submissions.is_empty());
         for submission in submissions {
             let _ = submission.answers.send(vec![(0, Answer::Notice(Notice::BadSignature))]);
@@ -237,7 +237,7 @@ fn a_peer_that_guesses_at_short_tickets_cannot_take_a_meter_s_place() {
             let mut ticket = rig.meters[meter].ticket_keys()[0].short_ticket(&report.id());
             ticket.0[3] ^= u8::from(!is_right);
             let members = vec![(Forwarded::Report(report.bytes().clone()), ticket)];
-            let groups = vec![ForwardedGroup { serial: None, members }];
+            let groups = vec![ForwardedGroup::new(None, members)];
             let forward = RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
             let peer = rig.admission.seat.committee.worker(Operator(peer), 0).unwrap().link_key;
             rig.ingress.receive_relayed(peer, forward).await.unwrap();

@@ -1,0 +1,78 @@
+//! Reads a forward. All its groups are hashed together, so small groups fill the lanes as well as large ones.
+
+use crate::worker::ingress::{Incoming, ShownTicket, TicketedArrival};
+use gridsum_aggregator::relay::message::{FORWARD_GROUPS_MAX, Forward, Forwarded};
+use gridsum_protocol::answer::{GROUP_REPORTS, Group};
+use gridsum_protocol::datagram::Subject;
+use gridsum_protocol::report::Report;
+use gridsum_protocol::{Operator, UnixMs};
+
+/// A forward that is well formed.
+pub(super) struct Unpacked<'a> {
+    forward: &'a Forward,
+    /// What each member of each group is about, and whether it is a report.
+    members: Vec<(Subject, bool)>,
+    /// Those reports. None is `None`.
+    reports: Vec<Option<Report>>,
+}
+
+impl<'a> Unpacked<'a> {
+    pub fn new(forward: &'a Forward) -> Option<Self> {
+        let (interval, groups) = (forward.interval, &forward.groups);
+        let sizes = groups.iter().map(|group| group.tickets.len());
+        if groups.len() > FORWARD_GROUPS_MAX || sizes.clone().any(|size| !(1..=GROUP_REPORTS).contains(&size))
+        {
+            return None;
+        }
+        let count = sizes.sum();
+        let (mut members, mut encoded) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        for group in groups {
+            let end = members.len() + group.tickets.len();
+            members.extend(group.members.iter().take(GROUP_REPORTS + 1).map(|member| match member {
+                Forwarded::Question(meter, id) => (Subject { interval, meter, id }, false),
+                Forwarded::Report(bytes) => {
+                    encoded.push(bytes);
+                    (Subject { interval, meter: 0, id: Default::default() }, true)
+                }
+            }));
+            if members.len() != end {
+                return None;
+            }
+        }
+        let reports = Report::decode_all(encoded);
+        for ((subject, _), report) in members.iter_mut().filter(|(_, is_report)| *is_report).zip(&reports) {
+            *subject = report.as_ref().filter(|it| it.header().interval == interval)?.into();
+        }
+        Some(Self { forward, members, reports })
+    }
+
+    /// Every member, for the door.
+    pub fn incoming(&self, relay: Operator, arrived_ms: UnixMs) -> Vec<Incoming<'_>> {
+        let (mut all, mut reports) = (Vec::with_capacity(self.members.len()), self.reports.iter().flatten());
+        let tickets = self.forward.groups.iter().flat_map(|group| &group.tickets);
+        all.extend(self.members.iter().zip(tickets).map(|(&(subject, is_report), &ticket)| Incoming {
+            subject,
+            report: if is_report { reports.next() } else { None },
+            ticketed: TicketedArrival { arrived_ms, ticket: ShownTicket::Forwarded(relay, ticket) },
+        }));
+        all
+    }
+
+    /// For every member, where its answer goes in the reply, if its group wants verdicts.
+    pub fn positions(&self) -> impl Iterator<Item = Option<u16>> {
+        let mut firsts = (0..).step_by(GROUP_REPORTS);
+        self.forward.groups.iter().flat_map(move |group| {
+            let first = group.serial.and_then(|_| firsts.next());
+            (0..group.tickets.len()).map(move |member| first.map(|first| (first + member) as u16))
+        })
+    }
+
+    /// For each group that wants verdicts, its serial number and what is to be signed.
+    pub fn asked(&self) -> (Vec<u64>, Vec<Group>) {
+        let asked = self.forward.groups.iter().filter_map(|group| Some((group.serial?, group.tickets.len())));
+        let (serials, sizes): (Vec<_>, Vec<_>) = asked.unzip();
+        let members = self.members.iter().zip(self.positions()).filter(|(_, position)| position.is_some());
+        let leaves = Group::leaves(members.map(|((subject, _), _)| (subject.meter, subject.id)));
+        (serials, Group::all(self.forward.interval, leaves, &sizes))
+    }
+}
