@@ -183,6 +183,8 @@ pub enum Record {
     Telling(gridsum_protocol::Slice, crate::message::DisownedPiece),
     /// The totals that a lead worker has signed, if its operator has other workers too.
     Signed(gridsum_protocol::totals::Summary),
+    /// As [`Self::Followed`], for a long batch of attestations.
+    Abridged(Box<crate::AbridgedBatch>),
 }
 
 /// What the engine decided.

@@ -1,6 +1,8 @@
 //! Jobs: a round's cryptography on reports, packaged with its inputs so that it can run on any thread.
 
+use crate::lanes::CheckedBatch;
 use crate::reports::CHUNK_REPORTS;
+use crate::sync::BatchChecks;
 use crate::totals::{Accumulator, Step, StepOutcome, Sum};
 use crate::verify::checks::{Checks, Finding, Loaded, authenticate, extract_sums};
 use crate::{Chunk, ChunkId, Key, Located, Seat};
@@ -40,6 +42,8 @@ pub(crate) enum Task {
     Serve { to: Operator, request: u32, reports: Vec<Located> },
     /// Take a piece of the districts one step towards its totals.
     Total(Step),
+    /// Check a peer's batches.
+    CheckBatches(BatchChecks),
 }
 
 /// The result of a [`Job`].
@@ -60,6 +64,7 @@ pub(crate) enum JobOutcome {
     Recounted { summed: Vec<Key>, accumulator: Accumulator },
     ConflictProved(Option<Evidence>),
     Totalled(Box<StepOutcome>),
+    BatchesChecked(Operator, Vec<CheckedBatch>),
     Served { to: Operator, request: u32, reports: Vec<Bytes> },
 }
 
@@ -109,6 +114,9 @@ impl Job {
                 JobOutcome::ConflictProved(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
             }
             Task::Total(step) => JobOutcome::Totalled(Box::new(step.run(&seat, interval, &mut rng))),
+            Task::CheckBatches(checks) => {
+                JobOutcome::BatchesChecked(checks.author, checks.run(&seat.committee))
+            }
             Task::Serve { to, request, .. } => {
                 let reports = loaded.iter().map(|(_, report)| report.bytes().clone()).collect();
                 JobOutcome::Served { to, request, reports }
@@ -127,7 +135,7 @@ impl Task {
             | Self::Recount(reports, _)
             | Self::ProveConflict(reports)
             | Self::Serve { reports, .. } => reports,
-            Self::Receive { .. } | Self::Total(_) => &[],
+            Self::Receive { .. } | Self::Total(_) | Self::CheckBatches(_) => &[],
         }
     }
 }

@@ -150,6 +150,9 @@ pub struct Tuning {
     pub window_floor_bytes: usize,
     /// The most entries of a batch that is announced with all its ids because the cutoff is near. By default they take 4 KB.
     pub whole_entries_max: usize,
+    /// A batch of this many entries is *long*: a job checks it, and its record leaves out the ids that the log has. For a shorter
+    /// one, waking another thread would cost more than it spares.
+    pub long_entries: usize,
 }
 
 impl Tuning {
@@ -176,6 +179,7 @@ const DEFAULT: Tuning = Tuning {
     lead_entries: 1 << 17,
     window_floor_bytes: 128 << 10,
     whole_entries_max: 128,
+    long_entries: 1024,
 };
 
 impl Default for Tuning {

@@ -100,10 +100,7 @@ impl CompactBatch {
             return None;
         }
         let slot_mask = u32::MAX >> passes.iter().fold(1, |bits, entry| bits | entry.slot).leading_zeros();
-        let mut parities = vec![Hash::default(); grid.len()];
-        for (position, entry) in passes.iter().enumerate() {
-            grid.toggle(&mut parities, position, entry.id);
-        }
+        let parities = grid.toggled(vec![Hash::default(); grid.len()], passes);
         let Batch { author, previous, signature, .. } = *batch;
         let passes = passes.iter().map(|entry| shorten(entry, slot_mask, &signature)).collect();
         Some(Self { author, previous, slot_mask, passes, ids, parities, fails: fails.clone(), signature })
@@ -118,31 +115,32 @@ impl CompactBatch {
         &self,
         candidates: impl Fn(Slot) -> I,
     ) -> Option<Reconstruction> {
-        let Self { author, previous, slot_mask, passes: shortened, ids, mut parities, fails, signature } =
-            self.clone();
+        let &Self { author, previous, slot_mask, passes: ref shortened, ref ids, signature, .. } = self;
+        let (parities, fails) = (&self.parities, self.fails.clone());
         let grid = Grid::new(shortened.len());
         if shortened.len() + fails.len() > BATCH_ENTRIES_MAX || parities.len() != grid.len() {
             return None;
         }
         let mut given = vec![None; if ids.is_empty() { 0 } else { shortened.len() }];
-        for (position, id) in ids {
+        for &(position, id) in ids {
             *given.get_mut(usize::from(position))? = Some(id);
         }
         let (mut passes, mut gaps) = (Vec::with_capacity(shortened.len()), Vec::new());
-        for (position, pass) in shortened.into_iter().enumerate() {
+        for (position, &pass) in shortened.iter().enumerate() {
             let slot = pass & slot_mask;
             let mut fitting =
                 candidates(slot).filter(|&id| shorten(&Entry { slot, id }, slot_mask, &signature) == pass);
             // Where two fit, the parities say which.
             let only = || fitting.next().filter(|_| fitting.next().is_none());
             let id = given.get(position).copied().flatten().or_else(only);
-            match id {
-                Some(id) => grid.toggle(&mut parities, position, id),
-                None => gaps.push(position as u16),
+            if id.is_none() {
+                gaps.push(position as u16);
             }
             passes.push(Entry { slot, id: id.unwrap_or_default() });
         }
-        grid.solve(parities, &mut passes, &mut gaps);
+        if !gaps.is_empty() {
+            grid.solve(grid.toggled(parities.clone(), &passes), &mut passes, &mut gaps);
+        }
         Some(Reconstruction {
             batch: Batch { author, previous, body: Body::Attested { passes, fails }, signature },
             gaps,
@@ -159,6 +157,7 @@ pub struct Reconstruction {
 }
 
 /// The tag is a multiply-shift hash keyed by the signature, so a meter cannot make two reports that share one.
+#[inline]
 fn shorten(entry: &Entry, slot_mask: u32, signature: &Signature) -> u32 {
     let words = entry.id.0.as_chunks().0.iter().map(|word| u64::from(u32::from_le_bytes(*word)));
     let keys = signature.0.as_chunks().0.iter().map(|key| u64::from_le_bytes(*key));
@@ -189,11 +188,14 @@ impl Grid {
         [position % width, width + position % (width + 1), 2 * width + 1 + position % (width + 2)]
     }
 
-    /// Adds an id to its parities, or takes it out again.
-    fn toggle(self, parities: &mut [Hash], position: usize, id: ReportId) {
-        for cell in self.cells(position) {
-            parities[cell].0.iter_mut().zip(id.0).for_each(|(byte, other)| *byte ^= other);
+    /// Adds every pass's id to its parities, or takes it out again.
+    fn toggled(self, mut parities: Vec<Hash>, passes: &[Entry]) -> Vec<Hash> {
+        for (first, width) in self.cells(0).into_iter().zip(self.width..) {
+            for lap in passes.chunks(width) {
+                parities[first..].iter_mut().zip(lap).for_each(|(parity, entry)| toggle(parity, entry.id));
+            }
         }
+        parities
     }
 
     /// With the known ids taken out, a parity that covers only one gap is that gap's id. Taking that out in turn
@@ -207,14 +209,18 @@ impl Grid {
         while let Some(cell) = promising.pop() {
             let [position] = covered[cell][..] else { continue };
             passes[position].id = parities[cell].into();
-            self.toggle(&mut parities, position, passes[position].id);
             for cell in self.cells(position) {
+                toggle(&mut parities[cell], passes[position].id);
                 covered[cell].retain(|&other| other != position);
                 promising.push(cell);
             }
         }
         *gaps = covered[..self.width].iter().flatten().map(|&position| position as u16).collect();
     }
+}
+
+fn toggle(parity: &mut Hash, id: ReportId) {
+    parity.0 = std::array::from_fn(|index| parity.0[index] ^ id.0[index]);
 }
 
 #[cfg(test)]

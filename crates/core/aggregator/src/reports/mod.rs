@@ -8,7 +8,7 @@ pub use arrivals::Arrivals;
 pub(crate) use arrivals::Packed;
 pub(crate) use chunk::{CHUNK_REPORTS, Location, select, split, write};
 pub use chunk::{Chunk, ChunkId};
-pub(crate) use table::{Inclusion, Key, Located, Table, Verification};
+pub(crate) use table::{FirstIds, Inclusion, Key, Located, Table, Verification};
 
 use crate::{Action, Context, Origin, Record};
 use bytes::Bytes;

@@ -16,8 +16,9 @@ use std::sync::Arc;
 pub(crate) struct Draft {
     roster: Arc<ServedRoster>,
     districts: Vec<DistrictDraft>,
-    /// Districts that have had new certificates since they were drawn.
-    stale: BTreeSet<usize>,
+    /// Districts that have had new certificates since they were drawn. Until drafting begins that is any district, and
+    /// there is no set, so that a burst does not pay for finding each report's.
+    stale: Option<BTreeSet<usize>>,
 }
 
 #[derive(Clone, Default)]
@@ -41,23 +42,24 @@ pub(crate) struct Finished {
 
 impl Draft {
     pub fn new(roster: Arc<ServedRoster>) -> Self {
-        Self {
-            districts: vec![DistrictDraft::default(); roster.districts().len()],
-            roster,
-            stale: BTreeSet::new(),
-        }
+        Self { districts: vec![DistrictDraft::default(); roster.districts().len()], roster, stale: None }
     }
 
     /// Hears that a meter's report has been certified.
     pub fn mark_stale(&mut self, slot: Slot) {
-        self.stale.insert(self.roster.district_of(slot));
+        if let Some(stale) = &mut self.stale {
+            stale.insert(self.roster.district_of(slot));
+        }
     }
 
     /// Brings some of the draft up to date.
     pub fn step(&mut self, table: &mut Table, certified: impl Fn(&Table, Key) -> bool) {
-        let mut meters = 0;
+        if table.len() == 0 {
+            return;
+        }
+        let (mut meters, all) = (0, 0..self.districts.len());
         while meters < DRAFT_STEP_METERS
-            && let Some(index) = self.stale.pop_last()
+            && let Some(index) = self.stale.get_or_insert_with(|| all.clone().collect()).pop_last()
         {
             self.draw(index, table, &certified);
             meters += self.roster.districts()[index].slots.len();

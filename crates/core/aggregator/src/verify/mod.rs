@@ -8,7 +8,7 @@ use crate::params::CONFLICTS_EXPOSED_MAX;
 use crate::{Context, Key, Located, Table, Task, Verification};
 use checks::{Checks, Finding};
 use gridsum_protocol::Operator;
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry};
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body};
 use queue::{LaneProgress, VerificationQueue};
 use std::collections::VecDeque;
 
@@ -26,8 +26,8 @@ pub(crate) struct Verifier {
     /// How many reports are *due*, which means that they must be verified before this operator's lane may end.
     backlog: usize,
     /// Attestations for the next batch of this operator's lane.
-    passes: Vec<Entry>,
-    fails: Vec<Entry>,
+    passes: VecDeque<Key>,
+    fails: VecDeque<Key>,
     /// Pairs of different reports that one meter signed, which wait for a job to turn them into evidence.
     conflicts_to_prove: VecDeque<Vec<Located>>,
     /// How many such pairs have been queued in this round, which is limited.
@@ -40,8 +40,8 @@ impl Verifier {
             queue: VerificationQueue::new(cx.threshold, cx.me, cx.scope.interval),
             deferred: Vec::new(),
             backlog: 0,
-            passes: Vec::new(),
-            fails: Vec::new(),
+            passes: VecDeque::new(),
+            fails: VecDeque::new(),
             conflicts_to_prove: VecDeque::new(),
             exposed: 0,
         }
@@ -144,7 +144,7 @@ impl Verifier {
             Finding::Good if table.has_passed(table.slot(key)) => {}
             Finding::Good => {
                 self.choose(key, table);
-                self.passes.push(table.entry(key));
+                self.passes.push_back(key);
             }
             Finding::Bad => {
                 cx.counters.invalid += 1;
@@ -156,6 +156,7 @@ impl Verifier {
     }
 
     /// Notes that operator `by` has passed a report, which now has this many `passes`.
+    #[inline]
     pub fn note_pass(&mut self, by: Operator, key: Key, passes: u8, table: &mut Table, cx: &mut Context) {
         // When its own lane is replayed after a restart, this is how an operator learns which reports it had passed.
         if by == cx.me {
@@ -172,10 +173,14 @@ impl Verifier {
         }
     }
 
-    /// The next batch of what has been verified and not yet attested.
-    pub fn next_attestations(&mut self) -> Option<Body> {
-        let take =
-            |entries: &mut Vec<Entry>| entries.drain(..entries.len().min(BATCH_ENTRIES_MAX / 2)).collect();
+    /// The next batch of what has been verified and not yet attested. It is sorted, so that peers check it sooner and
+    /// keep it in half the room.
+    pub fn next_attestations(&mut self, table: &Table) -> Option<Body> {
+        let take = |waiting: &mut VecDeque<Key>| {
+            let mut keys: Vec<_> = waiting.drain(..waiting.len().min(BATCH_ENTRIES_MAX / 2)).collect();
+            keys.sort_unstable();
+            keys.into_iter().map(|key| table.entry(key)).collect()
+        };
         let has_any = !(self.passes.is_empty() && self.fails.is_empty());
         has_any.then(|| Body::Attested { passes: take(&mut self.passes), fails: take(&mut self.fails) })
     }
@@ -200,6 +205,7 @@ impl Verifier {
 
     /// Takes a report out of the deferred state. Returns whether it was in it, in which case the caller must enqueue
     /// it.
+    #[inline]
     pub fn resume(key: Key, table: &mut Table) -> bool {
         let was_deferred = table[key].verification == Verification::Deferred;
         if was_deferred {
@@ -234,13 +240,14 @@ impl Verifier {
     /// Up to `f` shares can fit a bad report, so honest operators may have passed it, and their passes settle only when
     /// others fail it. One fail for each meter is enough. An operator that passed another report of the meter will
     /// fetch this one, and so see the conflict.
+    #[inline]
     fn fail_if_passed(&mut self, key: Key, table: &mut Table, me: Operator) {
         let candidate = &table[key];
         if candidate.verification == Verification::Bad
             && !candidate.passes.is_empty()
             && table.may_fail_or_lose(me, table.slot(key))
         {
-            self.fails.push(table.entry(key));
+            self.fails.push_back(key);
             table.set_verification(OWNER, key, Verification::Failed);
         }
     }

@@ -1,7 +1,7 @@
 use super::*;
 use crate::Origin;
 use crate::testing::{METERS, context, entry, operators, store};
-use gridsum_protocol::lane::Slot;
+use gridsum_protocol::lane::{Entry, Slot};
 
 struct Rig {
     verifier: Verifier,
@@ -71,7 +71,7 @@ fn of_two_good_reports_from_one_meter_one_is_passed_and_the_pair_is_exposed() {
     let mut rig = Rig::with([entry(0, 1), entry(0, 2)]);
     rig.run();
     let attested = Body::Attested { passes: vec![entry(0, 1)], fails: Vec::new() };
-    assert_eq!([(); 2].map(|()| rig.verifier.next_attestations()), [Some(attested), None]);
+    assert_eq!([(); 2].map(|()| rig.verifier.next_attestations(&rig.table)), [Some(attested), None]);
     assert!(matches!(rig.verifier.next_conflict_proof(), Some(Task::ProveConflict(pair)) if pair.len() == 2));
 }
 
@@ -80,12 +80,12 @@ fn a_bad_report_is_failed_only_once_another_lane_passes_it_and_a_forged_one_neve
     let mut rig = Rig::with([entry(0, 1), entry(1, 1)]);
     rig.conclude(entry(0, 1), Finding::Bad);
     rig.conclude(entry(1, 1), Finding::Forged);
-    assert_eq!((rig.verifier.next_attestations(), rig.verifier.backlog()), (None, 0));
+    assert_eq!((rig.verifier.next_attestations(&rig.table), rig.verifier.backlog()), (None, 0));
     for (slot, passes) in [(0, 1), (0, 2), (1, 1)] {
         rig.hear_passes(entry(slot, 1), passes);
     }
     let attested = Body::Attested { passes: Vec::new(), fails: vec![entry(0, 1)] };
-    assert_eq!(rig.verifier.next_attestations(), Some(attested));
+    assert_eq!(rig.verifier.next_attestations(&rig.table), Some(attested));
 }
 
 #[test]
@@ -118,8 +118,9 @@ fn signatures_and_bad_reports_are_counted() {
 #[test]
 fn a_backlog_of_attestations_is_cut_into_batches_that_peers_will_take() {
     let mut verifier = Verifier::new(&context());
-    (verifier.passes, verifier.fails) =
-        (vec![entry(0, 1); BATCH_ENTRIES_MAX], vec![entry(0, 2); BATCH_ENTRIES_MAX]);
-    let entries = std::iter::from_fn(|| verifier.next_attestations()).map(|body| body.entries());
+    let mut table = Table::new(1);
+    [verifier.passes, verifier.fails] =
+        [1, 2].map(|it| vec![table.intern(&entry(0, it)); BATCH_ENTRIES_MAX].into());
+    let entries = std::iter::from_fn(|| verifier.next_attestations(&table)).map(|body| body.entries());
     assert_eq!(entries.collect::<Vec<_>>(), [BATCH_ENTRIES_MAX; 2]);
 }

@@ -75,6 +75,7 @@ impl Event {
                 seals: proposal.seals.iter().map(batch).collect(),
             },
             Record::Decided(decision) => Self::Decided { proposal: decision.proposal },
+            Record::Abridged(_) => unreachable!("no batch is long in a recorded run"),
             // The model has no cover.
             Record::Telling(..) | Record::Signed(_) => return None,
         })

@@ -11,6 +11,7 @@ use crate::plan::{Effect, Fault, Hosts, Plan, Role, Start};
 use crate::stock::{Kind, Pick, Stock};
 use crate::{Rng, Violation};
 use event::{Event, ReportName};
+use gridsum_aggregator::Tuning;
 use gridsum_protocol::{Interval, OperatorSet, Slice};
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
@@ -48,6 +49,8 @@ struct Truth {
 /// Plays a plan that has no handover. Returns what the judge found, and the history of each slice of each interval.
 pub fn record(plan: &Plan) -> (Option<Violation>, Vec<History>) {
     assert!(plan.handover.is_none(), "the model has one committee");
+    // Each event is made from one record, which must therefore have all its ids.
+    let plan = &Plan { tuning: Tuning { long_entries: usize::MAX, ..plan.tuning }, ..plan.clone() };
     let (stock, honest) = (Stock::get(plan), plan.operators(|role| role == Role::Honest));
     let (outcome, recording) = recorder::record(stock.clone(), honest, || crate::run(plan, false));
 

@@ -172,6 +172,10 @@ impl Table {
         Self { slots, twins, ..Self::new(meters) }
     }
 
+    pub fn meters(&self) -> usize {
+        self.meters
+    }
+
     pub fn slots(&self) -> usize {
         self.slots
     }
@@ -313,6 +317,13 @@ impl Table {
     /// One meter's candidates.
     pub fn of(&self, slot: Slot) -> impl Iterator<Item = &Candidate> {
         self.keys_of(slot).map(|key| &self[key])
+    }
+
+    /// A meter's one candidate that a lane has passed, unless it has none or several.
+    #[inline]
+    pub fn only_passed(&self, slot: Slot) -> Option<Key> {
+        let mut passed = self.keys_of(slot).filter(|&key| !self[key].passes.is_empty());
+        passed.next().filter(|_| passed.next().is_none())
     }
 
     /// The meters that have more than one candidate. One comes up once for each beyond its first.

@@ -68,8 +68,9 @@ pub(in crate::sync) fn own_ids(
     let (count, mut ids) = (gaps.iter().map(Vec::len).sum::<usize>(), Vec::new());
     ensure(count <= WANT_IDS_MAX, Misbehaviour::MalformedRequest)?;
     for (batch, gaps) in lanes.followed(cx.me, after).zip(gaps).take(RUN_BATCHES_MAX) {
+        let passes = if gaps.is_empty() { continue } else { batch.passes.unpack() };
         for &position in gaps {
-            let key = batch.passes.get(usize::from(position)).ok_or(Misbehaviour::MalformedRequest)?;
+            let key = passes.get(usize::from(position)).ok_or(Misbehaviour::MalformedRequest)?;
             ids.push(table.id(*key));
         }
     }

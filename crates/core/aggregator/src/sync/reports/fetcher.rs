@@ -53,7 +53,7 @@ impl ReportFetcher {
     pub fn want_mentioned(&mut self, batch: Option<&KnownBatch>, table: &Table, cx: &Context) {
         let Some(KnownBatch { author, passes, fails, .. }) = batch else { return };
         let author = [*author].into_iter().collect();
-        passes.iter().chain(fails).for_each(|&key| self.want(author, key, table, cx));
+        passes.unpack().iter().chain(fails).for_each(|&key| self.want(author, key, table, cx));
     }
 
     /// Has a report fetched from any of these peers, if it is lacking.

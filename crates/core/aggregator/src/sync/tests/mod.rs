@@ -1,6 +1,7 @@
 //! Operator 1's synchronizer, with messages from its peers made by hand.
 
 mod branches;
+mod checking;
 mod lanes;
 mod race;
 mod reports;
