@@ -5,6 +5,8 @@ mod early;
 #[cfg(feature = "std")]
 mod prepared;
 mod terms;
+#[cfg(feature = "std")]
+mod verified;
 
 pub use terms::{Member, OPEN_INTERVALS_MAX, Terms, WORKERS_MAX, Worker, authority_hash, default_notice};
 
@@ -26,6 +28,8 @@ pub struct Committee {
     keyset: Hash,
     #[cfg(feature = "std")]
     prepared: std::sync::OnceLock<std::sync::Arc<[prepared::PreparedKey]>>,
+    #[cfg(feature = "std")]
+    verified: std::sync::OnceLock<std::sync::Arc<verified::Verified>>,
 }
 
 impl Committee {
@@ -49,6 +53,8 @@ impl Committee {
             fingerprint,
             #[cfg(feature = "std")]
             prepared: Default::default(),
+            #[cfg(feature = "std")]
+            verified: Default::default(),
         })
     }
 
@@ -151,6 +157,23 @@ impl Committee {
         self.prepared.get_or_init(|| {
             self.terms().members.iter().map(|member| prepared::PreparedKey::new(member.key)).collect()
         });
+    }
+
+    /// Has the signatures of each short receipt verified once from now on, with a memory for so many groups. It is for a
+    /// process that plays many meters.
+    #[cfg(feature = "std")]
+    pub fn remember_receipts(&self, groups: usize) {
+        self.verified.get_or_init(|| verified::Verified::new(groups).into());
+    }
+
+    /// Runs a check of signatures, unless it is remembered to hold. `digest` must cover all that the check reads.
+    #[cfg_attr(not(feature = "std"), expect(unused_variables))]
+    pub(crate) fn verify_once(&self, digest: impl FnOnce() -> Hash, check: impl FnOnce() -> bool) -> bool {
+        #[cfg(feature = "std")]
+        if let Some(verified) = self.verified.get() {
+            return verified.holds(digest(), check);
+        }
+        check()
     }
 
     /// The members whose endorsements of `digest` verify. A list longer than the committee is not read further.

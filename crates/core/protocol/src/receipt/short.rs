@@ -93,8 +93,10 @@ impl ShortReceipt {
         if let Some(ack) = self.acks.iter().find(|ack| ack.members >> self.position & 1 == 0) {
             return Err(ReceiptError::Signature(ack.operator));
         }
-        let remainder = self.remainder(&signed(committee, &group, &self.acks)?);
-        remainder.filter(EdwardsPoint::is_small_order).map(drop).ok_or(ReceiptError::Joined)
+        let signed = signed(committee, &group, &self.acks)?;
+        let digest = || hash("gridsum/2 verified acks", &[&self.sum, signed.as_flattened().as_flattened()]);
+        let check = || self.remainder(&signed).is_some_and(|remainder| remainder.is_small_order());
+        committee.verify_once(digest, check).then_some(()).ok_or(ReceiptError::Joined)
     }
 
     /// The sum of `weight (R + k A)` over the signers, less `sum` times the base point.

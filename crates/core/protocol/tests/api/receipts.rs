@@ -92,13 +92,17 @@ fn a_short_receipt_has_these_lengths_and_no_byte_of_it_can_change() {
             let receipt = world.short_receipt(&group, 2, members);
             let response = wire::encode_datagram(&Response::from(receipt.clone()));
             assert_eq!((response[1], response.len()), (8, length));
-            let bytes = wire::encode(&receipt);
+            let (bytes, remembering) = (wire::encode(&receipt), world.committee.clone());
+            remembering.remember_receipts(1);
+            assert_eq!(receipt.verify(&remembering), Ok(Saved));
             for (position, flip) in (0..bytes.len()).flat_map(|position| [(position, 0x01), (position, 0x80)])
             {
                 let mut changed = bytes.clone();
                 changed[position] ^= flip;
-                let receipt = wire::decode::<Receipt>(&changed);
-                assert!(!receipt.is_ok_and(|it| it.verify(&world.committee).is_ok()), "byte {position}");
+                for committee in [&world.committee, &remembering] {
+                    let receipt = wire::decode::<Receipt>(&changed);
+                    assert!(!receipt.is_ok_and(|it| it.verify(committee).is_ok()), "byte {position}");
+                }
             }
         }
     }

@@ -50,6 +50,8 @@ impl Datagrams {
         gauge::allow_many_files();
         fates.committee.prepare_keys();
         let (cores, sends) = (thread::available_parallelism()?.get(), timetable.len());
+        // Enough for the receipts of several seconds, since the verifiers of two shards may be that far apart.
+        fates.committee.remember_receipts(sends.min(1 << 20));
         let threads = |most: usize| most.min(sends / SENDS_A_THREAD).max(1);
         let count = threads((cores / 2).min(SHARDS_MAX));
         // A small fleet costs the nodes nothing, and on a busy machine would only starve.
