@@ -28,7 +28,8 @@ def prove(operation):
     if operation.name == "least":
         return prove_least(operation)
     a, b = (whole([values.input(name, index, most) for index, (_, most) in enumerate(form)], form) for name in "ab")
-    expected = {"add": a + b, "sub": a - b, "mul": a * b, "square": a * a}[operation.name]
+    loose = {"loose_sums": (a + b) * (a + b), "loose_differences": (a - b) * (b - a)}
+    expected = {"add": a + b, "sub": a - b, "mul": a * b, "square": a * a, **loose}[operation.name]
     error = whole(limbs, form) - expected
     require(all(coefficient % P == 0 for coefficient in error.terms.values()), "the value is wrong modulo p")
 

@@ -87,6 +87,11 @@ fn main() {
     row("operator: hold the share to the commitments", READINGS, || {
         items.chunks(batch).for_each(|items| assert!(!check::shares(ME, items, rng).contains(&false)));
     });
+    row("operator: add the commitments to a sum", READINGS, || {
+        let mut sum = Commitments::default();
+        dealt.iter().for_each(|(_, commitments)| sum += commitments);
+        black_box(sum);
+    });
     for (bad_percent, case) in [(0, "all good"), (1, "1% bad"), (10, "10% bad"), (100, "all bad")] {
         let reports: Vec<_> = (0..READINGS).map(|i| submit(i, rng.next_u32() % 100 < bad_percent)).collect();
         let check = row(&format!("operator: all but the signature, {case}"), READINGS, || {
@@ -114,7 +119,7 @@ fn row(name: &str, count: usize, mut work: impl FnMut()) -> f64 {
         samples.sort_by(f64::total_cmp);
         samples[ROUNDS / 2]
     });
-    println!("{name:52} {cost:8.1} {units:7.3}");
+    println!("{name:52} {cost:8.2} {units:7.3}");
     units
 }
 

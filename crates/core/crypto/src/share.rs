@@ -150,11 +150,11 @@ impl Commitments {
         if self.offset == 0 { element } else { element + bases::sum(&[(VALUE, self.offset())]) }
     }
 
-    fn aligned<'a>(&'a mut self, other: &'a Self) -> impl Iterator<Item = (&'a mut Element, &'a Element)> {
+    fn with_room_for(&mut self, other: &Self) -> &mut [Element] {
         if self.elements.len() < other.elements.len() {
             self.elements.resize(other.elements.len(), Element::IDENTITY);
         }
-        self.elements.iter_mut().zip(&other.elements)
+        &mut self.elements
     }
 }
 
@@ -174,14 +174,14 @@ impl SubAssign<&Share> for Share {
 
 impl AddAssign<&Commitments> for Commitments {
     fn add_assign(&mut self, other: &Commitments) {
-        self.aligned(other).for_each(|(mine, theirs)| *mine += theirs);
+        Engine::fastest().add_each(self.with_room_for(other), &other.elements);
         self.offset += other.offset;
     }
 }
 
 impl SubAssign<&Commitments> for Commitments {
     fn sub_assign(&mut self, other: &Commitments) {
-        self.aligned(other).for_each(|(mine, theirs)| *mine -= theirs);
+        self.with_room_for(other).iter_mut().zip(&other.elements).for_each(|(mine, theirs)| *mine -= theirs);
         self.offset -= other.offset;
     }
 }

@@ -6,6 +6,7 @@ use crate::constants::{ONE, TWICE_D, ZERO};
 use crate::field::{Field, Lanes, Mask, Serial};
 use crate::ristretto::power_p_minus_5_over_8;
 use alloc::vec::Vec;
+use core::ops::Mul;
 
 /// A point in each lane: `(x / z, y / z)`, with `t = x y / z`.
 #[derive(Clone, Copy, Debug)]
@@ -72,11 +73,11 @@ impl<F: Field> Point<F> {
     #[inline(always)]
     fn add_parts(&self, [sum, difference, twice_dt]: [&F; 3], d: F, negate: Mask) -> Self {
         // Negating a point swaps its sum and difference and changes the sign of `c`, which swaps `f` and `g`.
-        let a = (self.y - self.x) * difference.select(*sum, negate);
-        let b = (self.y + self.x) * sum.select(*difference, negate);
-        let c = self.t * *twice_dt;
-        let (f, g) = (d - c, d + c);
-        Self::complete(b - a, f.select(g, negate), g.select(f, negate), b + a)
+        let (own_sum, own_difference) = self.y.plus_minus(self.x);
+        let a = own_difference.times(difference.select(*sum, negate));
+        let b = own_sum.times(sum.select(*difference, negate));
+        let ((h, e), (g, f)) = (b.plus_minus(a), d.plus_minus(self.t * *twice_dt));
+        Self::complete(e, f.select(g, negate), g.select(f, negate), h)
     }
 
     /// Multiplies by `2^count`.
@@ -113,7 +114,7 @@ impl<F: Field> Point<F> {
     }
 
     #[inline(always)]
-    fn complete(e: F, f: F, g: F, h: F) -> Self {
+    fn complete<T: Copy + Mul<Output = F>>(e: T, f: T, g: T, h: T) -> Self {
         Self { x: e * f, y: g * h, z: f * g, t: e * h }
     }
 }

@@ -1,7 +1,7 @@
 //! One element of the group.
 
 use crate::edwards::Point;
-use crate::field::{Field, Mask, OneLane, Serial};
+use crate::field::{Field, LANES_MAX, Lanes, Mask, OneLane, Serial};
 use core::ops::{Add, AddAssign, Sub, SubAssign};
 
 /// An element of ristretto255. Operations on single elements take constant time.
@@ -29,6 +29,19 @@ impl Element {
 
     fn add_signed(&self, other: &Self, negate: Mask) -> Self {
         Self(self.0.add(&other.0.addend(OneLane), negate))
+    }
+}
+
+/// Adds each term to the sum in its place. The lanes are pairs.
+#[inline(always)]
+pub(crate) fn add_each<L: Lanes>(lanes: L, sums: &mut [Element], terms: &[Element]) {
+    for (sums, terms) in sums.chunks_mut(L::COUNT).zip(terms.chunks(L::COUNT)) {
+        let (last, mut added) = (terms.len() - 1, [Point::IDENTITY; LANES_MAX]);
+        let terms = Point::gather(lanes, |lane| &terms[lane.min(last)].0).addend(lanes);
+        Point::gather(lanes, |lane| &sums[lane.min(last)].0).add(&terms, 0).scatter(&mut added, |lane| lane);
+        for (sum, added) in sums[..=last].iter_mut().zip(&added) {
+            sum.0 = *added;
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use crate::edwards::Affine;
 use crate::field::OneLane;
 #[cfg(target_arch = "x86_64")]
 use crate::field::{EightLanes, FourLanes, Lanes};
-use crate::{Element, Factor, SharedBases, ShortSum, horner, ristretto, secret, straus};
+use crate::{Element, Factor, SharedBases, ShortSum, element, horner, ristretto, secret, straus};
 use alloc::{boxed::Box, vec::Vec};
 
 /// Does the work that gains from having many elements at hand. Every engine gives the same answers.
@@ -84,6 +84,11 @@ impl Engine {
     /// Encodes each, in constant time.
     pub fn encode(self, elements: &[Element]) -> Vec<[u8; 32]> {
         with_lanes!(self, |lanes| ristretto::encode_all(lanes, elements))
+    }
+
+    /// Adds each term to the sum in its place. There must be a sum for each.
+    pub fn add_each(self, sums: &mut [Element], terms: &[Element]) {
+        with_lanes!(self, |lanes| element::add_each(lanes, &mut sums[..terms.len()], terms));
     }
 
     /// Adds up multiples. **The time taken reveals the factors**; for secret ones use [`crate::Bases`].

@@ -181,6 +181,18 @@ fn polynomials_of_mixed_lengths() {
 }
 
 #[test]
+fn each_term_goes_to_its_own_sum_and_other_sums_stay() {
+    let points = points(40);
+    let elements = elements(&points);
+    for (count, engine) in (0..=20).flat_map(|count| Engine::available().map(move |it| (count, it))) {
+        let (mut sums, mut expected) = (elements[..20].to_vec(), points[..20].to_vec());
+        engine.add_each(&mut sums, &elements[20..][..count]);
+        expected.iter_mut().zip(&points[20..][..count]).for_each(|(sum, term)| *sum += term);
+        assert_same(engine, &sums, &expected);
+    }
+}
+
+#[test]
 fn factors_are_scalars() {
     for bytes in random(6).take(500).chain([[0; 64], [0xff; 64]]) {
         assert_eq!(Factor::reduce(&bytes).to_bytes(), Scalar::from_bytes_mod_order_wide(&bytes).to_bytes());

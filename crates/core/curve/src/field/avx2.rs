@@ -1,11 +1,12 @@
 //! Four lanes, with AVX2. It multiplies only 32-bit numbers, so each limb is split into 26 and 25 bits.
 //!
-//! Every operation leaves each of the ten short limbs less than 2^16 above its width's limit.
+//! Every operation leaves each of the ten short limbs less than 2^16 above its width's limit. A [`Loose`] limb
+//! may be three times that limit.
 
 // Indices name columns here, and iterator adaptors are not reliably inlined.
 #![allow(clippy::needless_range_loop)]
 
-use super::{Field, Lanes, Mask, Serial};
+use super::{Field, Lanes, Loose, Mask, Serial};
 use core::arch::x86_64::__m256i as Vector;
 use core::ops::{Add, Mul, Sub};
 use pulp::bytemuck::cast;
@@ -48,6 +49,13 @@ impl FourLanes {
         self.avx2._mm256_mul_epu32(a, b)
     }
 
+    /// Adds `2p` first, so that short limb `i` does not go below zero.
+    #[inline(always)]
+    fn sub(self, a: Vector, b: Vector, i: usize) -> Vector {
+        let p = if i == 0 { EVEN_MASK - 18 } else { [EVEN_MASK, ODD_MASK][i % 2] };
+        self.avx2._mm256_sub_epi64(self.add(a, self.all(2 * p)), b)
+    }
+
     /// What fits in short limb `i`, and the rest.
     #[inline(always)]
     fn split(self, limb: Vector, i: usize) -> (Vector, Vector) {
@@ -59,7 +67,7 @@ impl FourLanes {
         }
     }
 
-    /// Takes limbs below 2^61, in two interleaved chains. Limbs 1 and 5 keep a last carry below 2^16.
+    /// Takes the columns of a product, or less, in two interleaved chains. Limbs 1 and 5 keep a last carry below 2^16.
     #[inline(always)]
     fn carry(self, mut limbs: [Vector; 10]) -> Quad {
         unrolled!(i in [0, 4, 1, 5, 2, 6, 3, 7, 4, 8, 9, 0] {
@@ -73,27 +81,28 @@ impl FourLanes {
         Quad { cpu: self, limbs }
     }
 
-    /// The schoolbook product. For a square, only half of the pairs are taken, twice each.
+    /// The schoolbook product. For a square, only half of the pairs are taken, twice each. The last `WRAPPED`
+    /// limbs of `b` are in pairs that lie beyond `2^255`.
     ///
     /// A pair counts double if both limbs are odd, as their places are each rounded up by half a bit, and 19
-    /// times if it lies beyond `2^255`. No term reaches 2^58, so no column reaches 2^61.
+    /// times if it lies beyond `2^255`. Even with loose limbs no factor reaches 2^32, and no column 2^63.
     #[inline(always)]
-    fn product<const SQUARE: bool>(self, a: [Vector; 10], b: [Vector; 10]) -> Quad {
+    fn product<const SQUARE: bool, const WRAPPED: usize>(self, a: [Vector; 10], b: [Vector; 10]) -> Quad {
         // If the compiler can see that these fit in 32 bits, it forgets again later and multiplies all 64.
-        let a = core::hint::black_box(a);
-        let b = if SQUARE { a } else { core::hint::black_box(b) };
-        let mut wrapped = b;
-        for j in 1..10 {
-            wrapped[j] = self.mul(b[j], self.all(19));
+        let a = core::hint::black_box(&a);
+        let b = if SQUARE { a } else { core::hint::black_box(&b) };
+        let mut wrapped = [self.all(0); WRAPPED];
+        for j in 10 - WRAPPED..10 {
+            wrapped[j + WRAPPED - 10] = self.mul(b[j], self.all(19));
         }
-        let wrapped = core::hint::black_box(wrapped);
+        let wrapped = core::hint::black_box(&wrapped);
         let mut columns = [self.all(0); 10];
         unrolled!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
             let twice = self.add(a[i], a[i]);
             let multiples = [a[i], twice, self.add(twice, twice)];
             for j in if SQUARE { i } else { 0 }..10 {
                 let left = multiples[(i & j & 1) + usize::from(SQUARE && i != j)];
-                let right = if i + j < 10 { b[j] } else { wrapped[j] };
+                let right = if i + j < 10 { b[j] } else { wrapped[j + WRAPPED - 10] };
                 columns[(i + j) % 10] = self.add(columns[(i + j) % 10], self.mul(left, right));
             }
         });
@@ -145,7 +154,7 @@ impl Quad {
 impl Field for Quad {
     #[inline(always)]
     fn square(self) -> Self {
-        self.cpu.product::<true>(self.limbs, self.limbs)
+        self.cpu.product::<true, 5>(self.limbs, self.limbs)
     }
 
     #[inline(always)]
@@ -180,6 +189,16 @@ impl Field for Quad {
             put(lane, Serial::carry([a[lane], b[lane], c[lane], d[lane], e[lane]]));
         }
     }
+
+    #[inline(always)]
+    fn plus_minus(self, other: Self) -> (Loose<Self>, Loose<Self>) {
+        let (mut sum, mut difference) = (self, self);
+        for i in 0..10 {
+            sum.limbs[i] = self.cpu.add(self.limbs[i], other.limbs[i]);
+            difference.limbs[i] = self.cpu.sub(self.limbs[i], other.limbs[i], i);
+        }
+        (Loose(sum), Loose(difference))
+    }
 }
 
 impl Add for Quad {
@@ -202,8 +221,7 @@ impl Sub for Quad {
     fn sub(self, other: Self) -> Self {
         let Self { cpu, mut limbs } = self;
         for i in 0..10 {
-            let p = if i == 0 { EVEN_MASK - 18 } else { [EVEN_MASK, ODD_MASK][i % 2] };
-            limbs[i] = cpu.avx2._mm256_sub_epi64(cpu.add(limbs[i], cpu.all(2 * p)), other.limbs[i]);
+            limbs[i] = cpu.sub(limbs[i], other.limbs[i], i);
         }
         cpu.carry(limbs)
     }
@@ -214,7 +232,7 @@ impl Mul for Quad {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        self.cpu.product::<false>(self.limbs, other.limbs)
+        self.cpu.product::<false, 9>(self.limbs, other.limbs)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The integers modulo `p = 2^255 - 19`, in one lane, four or eight.
 //!
 //! Values rest as [`Serial`]: five limbs of 51 bits, each below `2^51 + 2^15`. Every operation of every form
-//! restores its bounds, so results can be combined freely. Nothing here branches on a value.
+//! restores its bounds, unless its result is [`Loose`]. Nothing here branches on a value.
 //! On a 32-bit processor, `Serial` names the eight words of `narrow.rs` instead.
 //!
 //! The compiler only emits vector instructions for code that is inlined into [`Lanes::enter`]. That is why
@@ -63,6 +63,37 @@ pub(crate) trait Field:
     fn is_negative(self) -> Mask;
     /// Hands out each lane.
     fn scatter(self, put: impl FnMut(usize, Serial));
+
+    /// The sum and the difference, for a product to take.
+    #[inline(always)]
+    fn plus_minus(self, other: Self) -> (Loose<Self>, Loose<Self>) {
+        (Loose(self + other), Loose(self - other))
+    }
+}
+
+/// A sum or a difference whose limbs may not have been carried. Only a product restores their bounds.
+#[derive(Clone, Copy)]
+pub(crate) struct Loose<F>(F);
+
+impl<F: Field> Loose<F> {
+    #[inline(always)]
+    pub fn select(self, other: Self, mask: Mask) -> Self {
+        Self(self.0.select(other.0, mask))
+    }
+
+    #[inline(always)]
+    pub fn times(self, other: F) -> F {
+        self.0 * other
+    }
+}
+
+impl<F: Field> Mul for Loose<F> {
+    type Output = F;
+
+    #[inline(always)]
+    fn mul(self, other: Self) -> F {
+        self.0 * other.0
+    }
 }
 
 /// For any processor.
