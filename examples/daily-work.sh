@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The tasks of docs/daily-work.md, on one small committee. Each is a script in daily-work/, and checks its own result.
+# The daily work of docs/runbooks.md, on one small committee. Each is a script in daily-work/, and checks its own result.
 # gridsum and gridsum-meter come from the path, or else from this repository's release build.
 #
 #   examples/daily-work.sh [TASK...]    by default every task, which takes a minute or so

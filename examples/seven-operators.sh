@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Seven operators who share no secret set up a committee. With no code typed and no folder passed after that, it then
 # enrols more meters, rotates its keys twice, restarts, and bills four weeks. Meanwhile it replaces an operator and a
-# lost utility key. No total is missed. It follows docs/ceremony.md, docs/epochs.md, docs/billing.md and docs/office.md.
+# lost utility key. No total is missed. It follows docs/start.md, docs/runbooks.md and docs/billing.md.
 #
 # Each party has a folder of its own here, where it would have a machine. An interval lasts a second, and stands for
 # three hours. So a week passes in 56 s, and all of this takes four and a half minutes.

@@ -67,3 +67,65 @@ Announcing does nothing for rows: new keys are another device, which a person st
 In such a stall each operator keeps two reports for each meter, so its disk fills in half the time. A replaced meter that has not been switched over gets its receipt after the cutoff, and sends to all operators. Each report of a meter with a former row takes up to three more signature checks, one at a time.
 
 The Cortex-M4's image grew by 9 KB. The M0's has no room for that, so it leaves the feature `announcements` out.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/operating.md#epochs) has what a user needs of them.
+
+### From a ceremony to a handover
+
+1. Hold [a ceremony](../docs/start.md#host-the-ceremony), [after the committee that was adopted last](roll-call.md#where-a-later-ceremony-starts). Finishing it approves the new committee.
+   If only the keys change, [a rotation](../docs/operating.md#rotation) does the same with one command each.
+   A newcomer [sets up](../docs/start.md#set-up-each-node) as for a first ceremony.
+
+2. Newcomers, and new workers, start their nodes. They fetch the history and all earlier totals from the others, and
+   are ready once they have. Running nodes find their new keys by themselves. A worker on another machine has had
+   [its keys during the ceremony](../docs/runbooks.md#change-the-committee); copy the new committee file in `keys/` to it too. Gateways need a newcomer's certificate authority in their `--ca` file and its token in
+   `--tokens`, on a line with its public key in place of a number. They read both files again for each epoch.
+
+3. Each node of the old committee signs for its *announcement*, once every worker that its operator has in the new one is running and has [its pads](certified-changes.md#a-change-waits-for-its-pads), and so has every newcomer.
+   That takes minutes for two million meters. The announcement is for good, and replaces the utility's key.
+
+4. When they have served the announcement for a notice, the nodes adopt the *handover* by themselves. The new committee takes over a notice after that, so about six and a half hours after the ceremony. Anyone can watch:
+
+       gridsum epoch wait epoch1/committee.toml
+
+5. Ten seconds after the old epoch's last total, each node erases that epoch's secrets and pad cache, and stops
+   hearing operators that have left. A node that restarts in those seconds first finishes its last round.
+
+The announcement takes five signatures of the old seven. If more than two are leaving or down, those who leave must approve:
+
+    runuser -u gridsum -- gridsum epoch approve epoch1/committee.toml --fingerprint HEX
+
+Approving a committee ends the approval of any other for the same epoch. One that lacks the signatures is never proposed, and delays nothing. A second committee can be announced only once the first has taken over.
+
+### Operators that leave, and workers that are dropped
+
+Such a node serves its epoch to the end, erases its secrets, and then says `retired` at `/readyz`. It still serves the
+lists and reports that it has. A dropped worker's slice of them is nowhere else, so keep it up for as long as those
+intervals may be audited, or export them first. Keep it up, too, until the newcomers are ready, since they fetch the
+history from it. Then stop it and delete its folder. A node that was down at the end of its
+last epoch is not told, and its operator must delete its keys by hand. A dropped worker is told by its own lead, until the next epoch is over too.
+
+### Meters, gateways and readers
+
+They need no new file. Each handover is signed by the committee before it, and is served at `GET /v1/epochs/{e}` by
+every node and gateway, with no token. They also serve it [in datagrams](../docs/wire-format.md#requests-and-responses), for meters without HTTP.
+
+- `gridsum-meter run` asks one source at a time, in turn, `f + 2` times in each period of notice and once more for each gateway: every 45 minutes in production, with none.
+  So it reaches an honest operator before a handover takes effect. It keeps what it learns in the file `epochs`. A meter
+  that is taken by surprise is refused, finds the handover, and sends the same reading to the new committee.
+- Meters and gateways follow an announcement in the same way. If a stall then hides the handover, a meter that has no answer after a third of its time deals the same reading
+  to the announced committee too. Both keep their report, and the one in charge counts it. [The journal](announced-handovers.md) says why.
+- `totals`, `audit`, `export` and `status` follow the chain each time. An old total or receipt is checked against the
+  committee of its own interval. A bundle carries the handovers, so it too audits from the first file.
+
+Retired keys could sign a handover too, so one that verifies is not enough:
+
+| who | follows a handover once |
+|---|---|
+| a reader, or a gateway | `f + 1` of the outgoing operators serve the same one. A gateway keeps it in the file `--handovers`. |
+| a meter | the same; or a gateway serves it before and after every other source is asked, and none has a rival that verifies. One operator's word counts so too, once the meter has looked for more for a day and 32 rounds. |
+
+So a reader or a gateway needs three members of each committee since the given file to be still at their addresses. A meter needs one, and then a day for each handover, or a gateway that has kept its handovers. Give new meters and readers
+a recent file: `gridsum history --newest-committee`. A total from before that epoch needs an earlier one. A gateway serves no handover from before its own file, so give a new one the oldest that its meters may have, and a copy of another gateway's `--handovers`.

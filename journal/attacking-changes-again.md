@@ -18,7 +18,7 @@ Of an approved move of all 1,000 homes, the utility applied for 950. The new dis
 | Warn of every district that is emptied. | The warning would be there for each rename, and be ignored. |
 | **A district that was shown as empty must be emptied.** | For any other size the review's figure is a true lower bound. Zero was the only size at which more meters meant less privacy. |
 
-So a district can no longer be closed in several runs on one approval. The utility still chooses which homes stay in a district that was shown as small, and [the limits](../docs/epochs.md#limits) now say so.
+So a district can no longer be closed in several runs on one approval. The utility still chooses which homes stay in a district that was shown as small, and [the limits](certified-changes.md#limits-of-changes) now say so.
 
 ## A meter was given another's pads
 

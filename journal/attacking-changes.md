@@ -2,7 +2,7 @@
 
 **Current.**
 
-**Problem.** [The rules for changes](../docs/epochs.md) were new, and earlier designs for them had holes that were built faithfully. So someone who wrote none of their code modelled them, and then read
+**Problem.** [The rules for changes](../docs/operating.md#the-roster) were new, and earlier designs for them had holes that were built faithfully. So someone who wrote none of their code modelled them, and then read
 the code as the utility, a register that it feeds, and two operators would. The aim was to read a home, stop a district or the totals, or keep a change out for good.
 
 ## The model

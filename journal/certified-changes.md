@@ -6,7 +6,7 @@ The utility is both the roster's keeper and the party that most wants the readin
 enrolled a new meter among 50 of the utility's and read it. A leader also took its peers' word that they would vote for a change, so liars could delay a handover with no bound shown:
 in the simulator's seed 1,000,001,602, by twelve intervals. And nothing looked at the clock, so an outage could leave a change with a negative notice.
 
-The rule now is that [nothing changes without five operators](../docs/epochs.md). The first design for it was attacked on paper before it was built. These are the places where it was changed.
+The rule now is that [nothing changes without five operators](../docs/operating.md#the-roster). The first design for it was attacked on paper before it was built. These are the places where it was changed.
 
 ## Getting a certificate to the voters
 
@@ -44,7 +44,7 @@ In production the two rules are the same. The round checks it itself, since afte
 
 ## The 5%
 
-Nothing is counted on disk. A node plays the history again with its operator's approvals, so a lost data folder gives no allowance back. Simpler rules than those [in the guide](../docs/epochs.md#what-a-node-never-signs-by-itself) each had a hole:
+Nothing is counted on disk. A node plays the history again with its operator's approvals, so a lost data folder gives no allowance back. Simpler rules than those [in the guide](../docs/operating.md#what-a-node-never-signs-by-itself) each had a hole:
 
 | simpler rule | what the utility does | so |
 |---|---|---|
@@ -119,7 +119,7 @@ Rows had the same hole, and no notice would have closed it: their pads were begu
 | Vote for a change only with its pads. | A voter that refuses a proposal holds up the totals. |
 | **Sign for a change only with its pads on disk.** | Chosen. Nothing waits but the change, and the history, its formats and the model's rules stay as they were. |
 
-[The guide](../docs/epochs.md#a-change-waits-for-its-pads) has the rules. Each answers one way in which the simple form fails:
+[The guide](#a-change-waits-for-its-pads) has the rules. Each answers one way in which the simple form fails:
 
 | with only "sign once you have the pads" | so |
 |---|---|
@@ -167,3 +167,153 @@ The default lets a pilot grow to the two million meters that a node is sized for
 A rehearsal's interval stood for a quarter of an hour, so three weeks were 2,016 intervals. [The lab's week](a-week-in-a-minute.md) winds the nodes' clocks on, but the example is there to run the real programs on the real clock.
 A rehearsal's interval may now stand for some hours. A band needs 50 intervals, so the shortest week is 56 of three hours, with one band. With intervals of a second, three weeks end in under four minutes.
 The test plays two, which end while the rotations and the replacement are played.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/operating.md#the-roster) has what a user needs of them.
+
+A *change* is a run of roster rows that the utility has signed, or the next committee. Each operator's node signs for it if it has *grounds*, and five signatures
+make a *certificate*. A certified change is adopted with the totals of some interval `k`, normally the next, and holds from interval `k + notice`: three hours
+later by default. Adopted changes are kept as *amendments*, which are public. Anyone can verify all of them from the first committee file.
+
+### What a register confirms
+
+| the register | confirms |
+|---|---|
+| gives a meter's district, class and both keys | exactly that row |
+| says `removed` | the meter's removal |
+| has a second line for an installed meter, in its district, that says `planned` | that row too, which is disowned until it is installed, but pages nobody |
+| lacks a field, or the whole meter | nothing. A file that was cut short lacks meters too. |
+| has one bad line, names a meter twice, or cannot be fetched whole | nothing at all. The node logs why, and `GridsumRegisterFailing` fires. |
+
+The node reads it at its start, and then daily, or at most once an interval while rows wait. `gridsum node --check` tries it out. Replace a file by renaming a new one over it.
+It may have four million lines that are removed or incomplete. A URL must answer 200 with at most 1 GiB, under a certificate that the system trusts.
+
+### What a node never signs by itself
+
+These hold whatever a register says, so that a register that is wrong or stolen does bounded harm.
+
+| row | why it waits for a person |
+|---|---|
+| a move, also of a meter that was removed earlier | It could put a home among the attacker's meters. |
+| any row for a new district, or for one with fewer meters than a total needs | Homes hide worst there. And one that outgrows [the pool](../docs/protocol.md#cover) can leave the other small districts in no total. |
+| removals, new keys and new classes, beyond 5% of a district since the operator last approved a row of it | Each takes cover from the neighbours. On the utility's word, additions count too. |
+| on the utility's word, any row once the keys that a district has ever had on that word are half of what its coverage asks for | No approval of other rows makes those keys real, and they add up. A key that is moved counts in its new district too, from the approval of its move. |
+| removals, new keys and new classes that would leave fewer untouched meters than a total needs | They could stop the district's totals. |
+
+The 5% is of the district as the operator's last approval left it, or else as in the first roster. Rows that five others signed for count as well. Nobody can approve a row that changes nothing,
+a meter that is named twice, or rows past the roster's limits.
+
+### Meters that the register disowns
+
+A register *disowns* an enrolled meter if it says `removed`, or gives other keys or another district. Such a meter lies in a depot, is fitted elsewhere, or has a stolen key. It hides no home from whoever holds it.
+
+- Your first worker holds the whole roster against the register at its start, daily, and after each change. It [pages you](../docs/runbooks.md#the-roster-and-the-register-differ) for disowned meters, and opens a ticket for those that the register lacks.
+- It signs for no addition, move or planned device that leaves over 5% of a district disowned, even if you approve it. So new meters come in only as those that they replace go out. Removals and installed keys never wait for this.
+  Where the coverage is under 10%, the limit is lower: half of what an attacker needs.
+- A district that is over that limit is *exposed*. Exposed or not, a district [needs its cover beside those of its disowned meters that report](../docs/protocol.md#cover). Otherwise its total is refused as `disowned`.
+  That takes no command. It holds once five operators' registers agree, and beside two liars those must be all the honest ones. It ends when the meters' removal takes effect, or the registers are put right.
+- With several workers, the first tells the others which meters are disowned as each interval opens. [One that is not told before it seals](bugs/bug-unnamed-disowned-refuse-district.md) takes any listed meter of its slice to be disowned, up to the district's count.
+- You can approve a move that your register has yet to hear of. That meter is then disowned until the register has it right.
+
+### The ceiling
+
+Additions that a register confirms have no 5%, since a roll-out adds meters by the million. But a node keeps every adopted row for good. So each operator has a ceiling on the rows that were
+*ever enrolled*: those of the first roster, and each later addition, move, new key or new class. Removals always pass, and give no room back.
+
+    roster_rows_max = 3000000
+
+By default it is three million, or one and a half times the first roster if that is more. It also bounds the memory that an application takes, so give a small machine a low one.
+`GridsumCeilingNear` fires at 90%, or half a year ahead at the last day's pace. Raise it once your machines are sized for that many meters, and restart the first worker.
+Rows past a ceiling that three honest operators keep wait, whoever approves them, and `gridsum roster review` says what number would admit them.
+
+### What an approval covers
+
+`gridsum roster review` only shows them, with a fingerprint that `approve --fingerprint` takes in place of the code:
+
+    Waiting for you: 2 row(s)
+      meter 17 moved from "Harbour" to "Hill", household, key 42748fd826ddd3a5: a move needs approval
+      meter 502 added to "Harbour", household, key e6a03ee9fd8dd89d: NOT IN THE REGISTER
+
+      added  changed  removed  moved in  moved out  unattended         size         attacker needs  district
+          1        0        0         0          1          12      400 -> 400         99 -> 99     "Harbour"
+          0        0        0         1          0           0       60 -> 61          49 -> 49     "Hill"
+
+    To single out a home in the weakest districts, an attacker needs this many enrolled meters:
+          49 in "Hill", of size 61
+          99 in "Harbour", of size 400
+    WARNING: no register confirms 1 of these meters. An invented meter looks like any other, ...
+    WARNING: 1 home(s) would move to where an attacker needs half as many meters, or fewer.
+    To approve them all, run `gridsum roster approve --fingerprint fb806844...`.
+
+*Unattended* rows are those that have counted towards the 5%. Approving any row of a district starts that count again, so look at it first.
+`--leave-out FILE`, given to both commands, keeps the meters in that file waiting. Each must have a row that waits. If the rows or their districts have changed since the review, `approve` refuses.
+
+An approval is a file in `keys/approved-rows`, and needs no word to the other operators. It covers its rows exactly. Each holds until a row for that meter is adopted, and no other change voids it. A planned device's holds only while your register confirms it.
+But the utility chooses which of them it applies for, and could pick one home and 49 empty ones out of a move of thousands. So a node signs for an approved row only if the run leaves that row's districts
+within 5% of the sizes that the review showed, and takes every meter that was shown to leave out of one that is to lose over half its meters. Otherwise the rows wait again, with their true figures.
+Remove the file to take it back, but otherwise keep the folder and back it up: the 5% is worked out from it.
+
+### How a change is adopted
+
+1. The utility hands its application to the operators, and nodes pass it on. A committee needs no handing in, since each node that approves it has its file.
+2. In each interval, a node signs for the committee that its operator approved last, and for one run of rows that it had on disk by the close. A signature names the committee in charge, the change, the end of
+   the history, the interval and the ground. It lapses with the interval, so a node whose grounds are gone just stops signing.
+3. A leader proposes only a certified change, and a committee before rows. A voter needs the certificate and the change on its disk, and the totals of every earlier interval. It needs no grounds of its own.
+4. Nobody signs, proposes or votes for a change from 30 s after the cutoff. So a voter that lacks it cannot make the totals overdue, and its notice is not cut short. The change is then signed again for a later interval.
+   Where intervals are short the limit comes sooner, once the next has opened and this one's totals are due.
+5. The interval's signed summary names the change. **Only that proves an adoption.** A certificate does not, as its interval may have decided otherwise.
+6. Each node writes the adoption. If its disk refuses, it keeps the files of the change, and tries again every 5 s.
+
+A liar that leads can leave a change out, but each interval has another first leader. So once the honest operators are connected and all sign, a change is adopted within `f + 1` intervals: three, with seven operators.
+It takes [up to two more](../formal/README.md#changes) for each view that an honest leader loses to slow links.
+
+### A change waits for its pads
+
+A *pad* is what a worker derives from a meter's key and the epoch's secrets, so that it can take its share of a report. One that lacks a meter's pads derives them as the report arrives, which costs
+ten times as much as judging it. In a burst that loses readings. So pads are derived first, at the lowest priority, and the change waits for them, however short its notice.
+
+| change | which pads | a worker begins when |
+|---|---|---|
+| rows | those of the meters that the rows enrol | its operator has grounds for the rows, or three others say that they have, or the rows are adopted |
+| a committee | those of every meter, after all adopted changes | its operator has approved the committee, and it has the secrets |
+
+A node signs when all of these hold:
+
+1. Each worker that its operator has in the coming committee has the pads on disk. One that cannot write them logs an error, and tries again when there is room. A restart reads them back.
+2. The other members of that committee say the same, or it has waited for them as long again as its own pads took. So honest operators that are slower get time, and no liar gets a veto.
+3. For a committee, every newcomer is ready. One that first started after its epoch had would use up one of the two faults, and each could have blocked the ceremony anyway. For rows, at most two are unready.
+4. For rows, it is not deriving a handover's pads. A thief of the utility's key could otherwise keep adding to those.
+5. For rows, fewer than three adopted changes have yet to hold. In a stall a node needs a roster with its pads for each. So there are at most three changes of rows in each period of notice.
+
+A worker derives for one application and one committee at a time, and erases the pads of those that are withdrawn. Rows that nobody confirms cost it no deriving.
+
+### Limits of changes
+
+- Two of the five signatures may be liars', so a change rests on the grounds of three honest operators.
+- A register that takes its facts from the utility protects nothing, and one that all operators share is as trusted as five of them. It can add invented meters up to [the ceiling](../docs/operating.md#the-ceiling).
+  The [threat model](../docs/threat-model.md#how-well-a-total-hides-a-home) has the bound.
+- Where three operators take the utility's word, it can put a home's new meter in any district that has room under the 5%. The home's audit then warns of it.
+- The utility can leave an approved move out, where the home's district keeps half its meters or more.
+- Only the utility can apply for a removal. If it takes meters away and enrols none in their place, or has enrolled the new ones first, the old ones are [discounted](../docs/operating.md#meters-that-the-register-disowns). The exception is [a mass disowning](../docs/protocol.md#cover).
+  A register that drops a meter's line, in place of saying `removed`, holds no addition back, discounts nothing, and opens only a ticket.
+- Firmware follows only handovers of up to [the length that it was built for](../docs/meters.md), which is 8,192 bytes or more. Operators that allow a longer one with `--allow-long-handover` must know the fleet's limit themselves.
+- The utility can leave rows unapplied for, and whoever steals its key can keep replacing its application until a handover replaces the key.
+- A newcomer that never starts keeps its handover waiting. Hold the ceremony again without it.
+- Two honest operators need not be among the signers. If one needs longer for its pads than twice the signers' time and the notice together, it counts as a fault until it has them.
+- A signature cannot be taken back within its interval.
+- A stall that hides a change for longer than its notice loses the readings of [meters that follow no announcements, and of rows that were changed `--at-once`](bugs/bug-short-notice.md). Meters that the change enrols count only once they are started.
+- In such a stall, three members of the announced committee could open readings from before their epoch.
+- With rows that three honest operators confirm, the utility and two liars can keep the other two fetching them at the cutoff. Peers then serve 2 MiB a second, so that takes a very large run. It delays that interval's totals by up to 30 s.
+- A meter that is kept from hearing of a handover goes on sealing its readings to the old keys. They are not counted,
+  but three operators who kept those keys could open them.
+- Whoever has the identities of five operators of an old epoch can forge a chain from there, for anyone who has not yet seen
+  the real one and [hears no honest operator of that epoch](bugs/bug-rival-handover-on-the-only-route.md), or three false ones. Destroy `operator.key` on leaving.
+- Erasing overwrites a file and removes it. Backups, snapshots, swap and a flash disk's spare blocks are up to you.
+- An amendment is adopted only in an interval whose predecessors are all published. A committee that is catching up
+  adopts nothing until it has, and neither does one that always takes over 30 s from the cutoff to decide.
+- A node that is over 32 intervals behind takes the adopted changes from its peers, and three operators' word that there are no more. It backs no change until it has checked that against every total.
+- A node keeps every adopted amendment in memory and on disk, at 73 bytes a row, and holds two rosters with their pads for
+  about two intervals around a change, and from a committee's approval until it takes over. In a stall it holds one more for each adopted change that has yet to hold.
+- Daily, and in every interval while rows wait, an operator's first worker reads the first roster and its register, and plays the history again.
+- A scenario of the lab has one roster and one epoch. Only [a benchmark](../docs/lab.md#benchmarks-and-the-campaign) plays changes under load, and it strikes no faults.

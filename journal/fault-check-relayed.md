@@ -18,7 +18,7 @@ Of six changes to the simulator's tests, [one is weaker](#changes-to-the-simulat
 | With two faulty, totals come within 120 s, and what was sent 3 s before the cutoff counts. | P6 | The times, and no living meter unsaved. |
 | Every living meter is answered, and a rejected reading is not counted. | P7 | No `none` from a living meter, and no `late` on a list. |
 | Kills, pauses, partitions and restarts cost only time. All seven may restart at once. | P9, [protocol](../docs/protocol.md#restarts), [README](../README.md#what-you-can-rely-on) | Totals come with nobody's help, and every honest node serves them. |
-| A wiped node sits out, counts as one fault, and fetches the totals. A torn file needs no person. | P9, [operating](../docs/operating.md#a-lost-disk) | The same, with no `rejoin`. |
+| A wiped node sits out, counts as one fault, and fetches the totals. A torn file needs no person. | P9, [operating](../docs/runbooks.md#a-lost-disk) | The same, with no `rejoin`. |
 | Liars cannot drop what reached three honest nodes. Lying relays keep no living meter out. | P10, [protocol](../docs/protocol.md#relaying) | Whatever three honest nodes acked, or a dying meter sent to three faultless ones, is listed. |
 
 ## The runs

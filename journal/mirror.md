@@ -5,7 +5,7 @@
 **Problem.** One process held an operator's keys, had to meet the deadline, and answered anyone on 27 routes. [To make that safe](strangers.md) it had its own executor, an accountant of memory, an evictor, eight pools of threads
 and a second runtime. An auditor of the keys had to read all of it, and a flaw in any HTTP parser was a flaw beside them. Under a siege the node still grew by 818 MB.
 
-All that readers want is signed, or is a status for people. So the node now writes it to a folder, and [a second process](../docs/mirror.md) serves that under another user. The node answers HTTP only to holders of tokens.
+All that readers want is signed, or is a status for people. So the node now writes it to a folder, and [a second process](../docs/operating.md#the-mirror) serves that under another user. The node answers HTTP only to holders of tokens.
 
 ## What the first design got wrong
 
@@ -100,3 +100,88 @@ These were played by their tests, and not again at full size.
 - A node forgets familiar addresses when it restarts.
 - The mirror has no metrics of its own, and shares the node's certificate.
 - The units' sandboxes have not been run under systemd. The test of the packages shows that the files' modes alone keep the mirror's user out.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/operating.md#the-mirror) has what a user needs of them.
+
+A node holds its operator's keys, and must meet a deadline. Readers want neither: all that they ask for is signed, or is a status for people.
+So an operator runs two processes. The node writes what it has published to a folder, and `gridsum mirror` serves [the API](../docs/api.md) and the page from that folder.
+A flaw in the mirror reaches no key, and a crowd of readers takes nothing that a round needs. The idea is privilege separation (Provos, Friedl and Honeyman, 2003).
+
+| process | user | holds | listens for | limited by |
+|---|---|---|---|---|
+| `gridsum node` | `gridsum` | keys, pads, reports | meters' datagrams at `listen`, peers at `peer_listen`, holders of tokens at `upload_listen` | [fixed quotas](../docs/resource-bounds.md) |
+| `gridsum mirror` | `gridsum-mirror` | the certificate's key | readers, over TCP at `listen` | [fair shares](../docs/resource-bounds.md#mirrors-and-gateways), and its unit's limits on memory, CPU and disk |
+
+It uses `data_dir`, `listen`, `[tls]`, `[access]` and `[limits]`, and the same `GRIDSUM_NODE_` variables. Each worker has a mirror of its own. It starts to listen once its node has written the folder.
+A node notices within a minute that its mirror does not answer, and `gridsum_reachable{path="tcp"}` then falls to 0.
+
+**Its user** is in the node's group. That group may pass through the data folder, and read `public/` in it. It cannot enter `keys/`, `pads/` or `store/`, and can write nowhere.
+It can read the node's settings, so put a register's URL that holds a password in the node's environment, as `GRIDSUM_NODE_REGISTER`.
+
+**What a mirror that is broken into can do.** It can serve false tables, as a lying operator can, and read the tokens that readers show it. With the certificate's key and a place on the network, it can pose as the node to a gateway.
+It can keep deleted files open, and so fill the disk slowly. It cannot read a reading, sign anything, or change what the node does.
+
+### When the node is down
+
+The mirror goes on serving what it has, since signed totals stay true. But readers also [rely on denials](../docs/api.md#the-latest-and-other-things-that-no-signature-proves), such as that there is no later epoch,
+and a folder that nobody writes proves none. So the node rewrites its status four times a second, and only when all else in the folder is up to date. If the mirror has seen no new status for 5 s,
+it answers 503 in place of every 404 under `/v1/`, and at `/v1/status` and `/readyz`. It judges this by its own monotonic clock, so no wall clock has to be right.
+After each start of the node it also answers 503 in place of 404 until the index says `has_caught_up`: the folder has had all the totals and adoptions that four peers claimed.
+
+The same happens while the node cannot write, as on a full disk. The node then logs why, and counts `publishing_errors_total`. Its rounds never wait for the public folder.
+
+### The public folder
+
+It is `public/` in the data folder. All but the stubs is a copy or a link, which the node makes again at its next start if it is lost.
+
+| path | holds | written |
+|---|---|---|
+| `index` | which of the files below there are, and which are on their way | after each change |
+| `status.json` | the answer to `/v1/status`, as it is | four times a second |
+| `refused` | nothing. While it is there, all of `/v1/` is answered with 503. | when the node refuses the data folder as another's; the next start that accepts it removes this |
+| `charter` | the first committee file, and each handover | at a handover |
+| `totals/K`, `names/DIGEST` | interval K's totals, and the districts' names that intervals share. Both become hard links to the node's own files. | the moment that the node has them |
+| `lists/K` | this worker's part of the inclusion list. It is a hard link to the node's own file. | once it is on disk and its totals are signed |
+| `stubs/K` | the stubs of the reports on that list, as [a run](../docs/wire-format.md#report-and-stub) | after the totals, at a low priority |
+| `evidence/K`, `adoptions/N`, `calendars/END` | evidence about interval K, adoption N, and the calendar whose period ends at interval END | as they come |
+| `rosters/DIGEST` | the first roster's file, as it is | at a start |
+| `opinion`, `rotation/E.NAME` | what the API serves under those names | as they change |
+
+A reader who asks for a list, stubs or an adoption that is on its way waits up to 10 s for it. Once an interval's stubs are on disk and its round is retired, the node deletes the reports, which three operators' keys could open.
+
+**Formats.** A file is written under a name that starts with a dot, and then renamed. But for the status and the roster, its contents are cut into *blocks*: 4,080 bytes, followed by the first 16 bytes of the BLAKE3 hash of those bytes and
+the block's number, a little-endian `u64` from 0. The last block is shorter and may be empty, which shows that the file is whole. Contents other than totals, names, stubs, lists and a rotation's files are [versioned](../docs/wire-format.md).
+Vector: [`public.json`](../docs/vectors/public.json).
+
+```text
+Index   slice: u16, link_key: Key, newest_committee: Hash, has_caught_up: bool, totals_below: u64, other_totals: [u64],
+        lists_floor: u64, stubs_floor: u64, lists_pending: [u64], stubs_pending: [u64],
+        adoptions: u32, adoptions_written: u32, calendars: [u64], evidence: [u64]
+```
+
+A list starts with 4,096 bytes that a reader skips. Its blocks follow, and the last is filled with zeros. Their contents are these sections, so that finding one meter takes two small reads:
+
+| section | holds |
+|---|---|
+| head | the version, the `u32` length of the rest of the head, each district's count as `[u32]`, and every 256th meter of the index as `[u64]` |
+| entries | each meter and the id of its report, district after district |
+| leaves | the Merkle leaf of each page of each district |
+| index | every meter in order, as a `u64`, with its position among the entries as a `u32` |
+
+Totals and names start with those 4,096 bytes too. Their contents are the byte 4, the `u32` length of a head, the head, and pieces of 512 statements, so that one district is proved from one piece.
+A file of totals may also be of format 3: a versioned `Publication`, with nothing before its blocks.
+
+| file | head | a piece |
+|---|---|---|
+| names | each piece's first name as `[option<string>]`, and the pieces' lengths as `[u32]` | its names, as `[option<string>]` |
+| totals | the `SignedSummary`, the BLAKE3 hash of the names' blocks, each piece's Merkle root as `[Hash]`, and the lengths | for each statement: flags, `counted`, `enrolled`, the outcome and the list |
+
+Numbers in a piece of totals are LEB128. With flag 1 the outcome is `wh` in zigzag form and the blinding, and otherwise the refusal's byte. With flag 2 the list is one root, of `counted` entries;
+with flag 4 it is empty; otherwise it is a `[Part]`. A file with no pieces keeps only the summary.
+
+Of the copies only stubs are synced, since totals must not wait for a disk. A power cut can tear the rest, so after each start the node checks those files and writes again any that are damaged.
+It then goes round them for good, since a mirror cannot ask for a repair: at 1 MB a second, and four files of totals at most. A year of 400 districts takes two and a half hours,
+and two days' lists of two million meters under six. Stubs are a copy of nothing, so damaged ones must be had from another operator.
+Totals stay in the index until they are repaired, so they are not denied meanwhile. The first roster is written again from the operator's own file, and the node logs an error if that is damaged too.

@@ -57,7 +57,7 @@ Most mistakes already met a good error. The ones that mattered met none.
 | A spreadsheet's CSV failed in five ways: semicolons, `Signing key`, a last row of commas, UTF-16 and Latin-1. Four readers each had their own rules. | They share `crates/edge/sheet`, which reads the first three and explains the others. |
 | `gridsum-meter run --csv` exited with 0 when every row was bad. | It exits with 3. |
 | In Python, a slip in `ca=` read as seven unreachable operators. | It raises `FileNotFoundError`. |
-| The steps were on six pages, and none had their order. `march.toml` was both a calendar and a tariff. | [One page](../docs/pilot.md) has the order, and who sends what. |
+| The steps were on six pages, and none had their order. `march.toml` was both a calendar and a tariff. | [One page](../docs/start.md) has the order, and who sends what. |
 | `scripts/package` failed in a checkout that had moved, and the package lacked the Python guide. | Both are mended. |
 
 Semicolons could have been refused with a clearer message, which is less code. But where they are the default, a spreadsheet offers no easy way

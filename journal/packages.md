@@ -62,3 +62,19 @@ All on one busy machine with Debian 12 and Rust 1.95.0.
 - There is no earlier release, so the upgrade has only been from one build of 0.2.0 to another. Nothing but that test, run against the last release, notices a
   change of messages that forgot to raise `PEER_PROTOCOL`.
 - The workflows have not run on a forge. The packages are not signed, there is no apt repository, and their `Maintainer` has no real address.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/start.md#install) has what a user needs of them.
+
+### What is tested
+
+`tests/packages` runs the manual's commands as they are written. Each of eight machines is a set of namespaces over a throwaway copy
+of the root folder. That needs Debian and root; elsewhere those tests skip, and say so.
+
+| not tried | tried in its place |
+|---|---|
+| systemd starting the units, so their sandboxes are untested | `systemd-analyze verify`, and a stand-in that starts each unit's command with its user, groups, environment and folder's mode |
+| Docker, and the Compose file | the image, unpacked and run in a chroot as its own user |
+| aarch64 hardware | the programs under QEMU, once |
+| the workflows, on a forge | the scripts that they call, by hand |

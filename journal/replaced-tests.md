@@ -97,7 +97,7 @@ The third check covers the switch to relays, [certified changes](certified-chang
 
 | open | why it is not only a matter of the test |
 |---|---|
-| A late newcomer beside two liars needs a person. | Seed 1,000,000,004 was not wrong: it shows totals that stop until someone runs `rejoin`, where they once resumed by themselves. That is the price of [sitting out](forgetful-disks.md), and [the guide](../docs/epochs.md) states it. |
+| A late newcomer beside two liars needs a person. | Seed 1,000,000,004 was not wrong: it shows totals that stop until someone runs `rejoin`, where they once resumed by themselves. That is the price of [sitting out](forgetful-disks.md), and [the guide](../docs/operating.md#the-roster) states it. |
 | Forged answers can keep `gridsum-meter` from turning to HTTP. | `spoofed_answers_change_nothing…` and `no_receipt_is_believed…` demanded that a forged notice, verdict or receipt does not end a server's silence. The uplink now times that silence, and ends it at any such response with the right token, unverified. The assertions went with the code that they tested. It takes someone who sees a meter's datagrams and can forge their answers, where UDP does not get through. This was found by reading. **Fixed:** the device now says whether it believed a datagram, and only then does a silence end. `forged_notices_do_not_keep_a_meter_from_http` fails without that. A gateway shares no key with the meter, so its hints can still be forged, as they always could. The meter then goes on to its next route. |
 
 | test | verdict |
@@ -129,7 +129,7 @@ Each of the 66 was then played once more with its seed. With the narrower `rejoi
 
 ## The mirror, tokens and slower ticks
 
-The fourth check covers what changed after `e467a3e`: the [mirror](../docs/mirror.md), uploads only with a token, slower ticks, spaced jobs, and changes that wait for their pads. It was by someone who wrote none of them,
+The fourth check covers what changed after `e467a3e`: the [mirror](../docs/operating.md#the-mirror), uploads only with a token, slower ticks, spaced jobs, and changes that wait for their pads. It was by someone who wrote none of them,
 by reading the differences and the 21 names that had gone. The checker, the campaign and its scenarios have not changed.
 
 **Result.** **Three changes were weaker, and are mended.** All three pass as mended, so none hid a bug. One more was a little weaker, and was [mended later](#what-was-left-weaker-or-never-read).
@@ -452,7 +452,7 @@ These were read by someone who wrote none of them. **Two tests of dips had becom
 | The node's `Drop` in `operating/site.rs` | No. | It changes only what a failed test prints. |
 
 **The two removals that wait** are no bug. Of 49 among 150, seven need nobody, so a person is shown 42. Approving those lowers the allowance to five, and two wait. If the 47 are adopted first, a second approval ends it.
-If not, the second was shown a district of 148 and the first one of 108, and the run leaves 101. So both are shown again, as [the guide](../docs/epochs.md#approving-rows) says, and a third approval passes all 49. None is displaced. `removals_that_are_approved_in_parts_all_pass_in_the_end` has both orders.
+If not, the second was shown a district of 148 and the first one of 108, and the run leaves 101. So both are shown again, as [the guide](../docs/runbooks.md#rows-wait) says, and a third approval passes all 49. None is displaced. `removals_that_are_approved_in_parts_all_pass_in_the_end` has both orders.
 
 ## The mends themselves
 

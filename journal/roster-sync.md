@@ -54,3 +54,26 @@ So rows of the next four days are left after one. That needed no change to nodes
 ## Not done
 
 A successor under another id. Its row could not overlap, and the office would need a link that only the utility vouches for. Under one id, the office already makes one invoice of both devices, and the display settles the old one's last days.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/runbooks.md#change-the-roster) has what a user needs of them.
+
+`gridsum roster sync --follow` is the service.
+
+Without `--follow` it runs once, and exits with 1 if rows wait. It refuses a file that lacks over 1% of the meters (`--absent-max`), or that would bring back a former key.
+
+In a swap:
+
+The two rows *overlap* for a notice, or until the next change holds: a report under the old one counts unless one under the new one does, and has its receipt only with the totals. So a lone visit may be an hour early or two late, and other rows are held back meanwhile.
+On a day full of swaps, one overlap ends as the next begins, and a visit near that moment has no such slack. Any other line with a time in `from` holds from that time. Once the roster has it, the meter's undated line is ignored.
+
+### A few rows, or a stolen key
+
+    gridsum roster change --utility-key utility.key --enrol changes.csv --remove gone.csv
+
+For an enrolled meter an empty field keeps its value, so `17,Hill` is a move. `gone.csv` lists ids. Stop `gridsum-roster` first, and put the same in its file before you start it again.
+
+- For a stolen key give `--at-once`, which leaves no overlap, and again in each run while that row waits. The key still counts for a notice.
+- Rows that wait are adopted once five operators have approved them all. If they approve only some, or another change comes first, run the command again.
+- Each later change carries them on, up to about 2.7 million. A new row for the same meter replaces one, and `--drop-waiting` gives all up.

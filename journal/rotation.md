@@ -32,3 +32,17 @@ The timer goes by the calendar and not by the epoch's age. An age needs the hist
 
 One operator can stop rotation, and a thief of an identity keeps its place through one. Each has an alert, and a ceremony with a roll call is the remedy for both.
 An operator with workers on several machines must still copy the new secrets to them.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/operating.md#rotation) has what a user needs of them.
+
+It leaves the operator's signed files where its node serves them, and fetches the others' from their nodes. Each operator makes the plan for itself, and takes only cards that
+match the committee file. The nodes then [hand over](../docs/operating.md#epochs) by themselves. The utility has no part in it.
+
+| if | then |
+|---|---|
+| a ceremony is open, or its committee is not adopted yet | A rotation neither starts nor finishes, since it would void that one. The message names the file to remove if the ceremony was given up. Nor does a node sign for a finished one while its operator has a ceremony open. A rotation that is open holds up no ceremony. |
+| an operator has workers on other machines | `rotate` says when to copy the new `keys/epoch-N-*` files to them, and gives its signature only once each has the secrets. So no rotation leaves a worker behind. Copy them again when it has finished, for the committee file: the node signs for the handover once each worker has derived its pads. |
+| one operator lies, or stays away | There is no rotation, and the others see whom they wait for, or who signed two cards. `GridsumEpochOld` fires after 45 days. [Replace it](../docs/runbooks.md#change-the-committee). |
+| a thief has an operator's identity, and can answer at its address | It can take that operator's place unheard. The true node is then a member of an epoch whose secrets it lacks, and `GridsumSecretsMissing` pages. |

@@ -80,3 +80,31 @@ The seal was first sent again as if it were a new batch. In 2 of the simulator's
 A peer could not tell the two apart either, so the seal now has a message of its own, which a node that has not been forced drops unread.
 
 **Still open.** A node that is `recovering` refuses the command, since it cannot know what it has signed. If it has forked its lane, restarts, and is needed as the fifth, only an absent operator's return helps.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/runbooks.md#an-interval-stays-overdue) has what a user needs of them.
+
+Later intervals are published meanwhile, but only until `notice_intervals` are open, which is three hours by default, or [fewer short ones](../docs/scaling.md#short-intervals). Then all totals wait, and readings wait on the nodes' disks with no receipt. Until it ends no change to the roster or the
+committee is adopted. An interval cannot be skipped, so it must be brought to its totals. `GridsumIntakeWillStop` pages when an hour's intervals or fewer can still open, and after the last the node is not ready.
+
+1. **Bring back an absent operator** if you can. That ends the stall, and costs no readings.
+2. If one of the five that are left **sits the interval out**, see [a lost disk](../docs/runbooks.md#a-lost-disk).
+3. If five operators take part and `gridsum status` has shown them at `settling` or `sealed` for minutes, they are waiting for something that no longer exists. A report that one disk
+   lost is [dealt with by itself](../docs/protocol.md#a-lost-report), some seconds after the cutoff. For any other cause, each of the five **forces its seal**, on the node's machine and for each worker that is stuck:
+
+```console
+$ runuser -u gridsum -- gridsum force-seal --config /etc/gridsum/node.toml --interval 812 --accept-risk
+Forcing the seal of interval 812 cannot be undone.
+Every saved reading still counts, the totals stay exact, and no home is exposed.
+A reading that arrived on time and is not yet saved may be left out. Its meter is then told `late`.
+If an absent operator can be brought back instead, that costs no readings.
+Worker 0 has sealed interval 812. The totals follow once a quorum of operators has sealed.
+```
+
+Without `--accept-risk` it only prints the cost. Run it on nodes that have sealed already as well, and again on one that restarts before the totals are out, since it also makes
+nodes [exchange seals](../docs/protocol.md#a-forced-seal) that a broken lane would hide. Take the oldest overdue interval first. Never run it from a script or an alert: a node that is
+merely cut off would then give up readings that it could have saved.
+
+The command goes to `admin_listen`, and is signed with the node's key, so reaching that port is not enough to give it. If the log names another `admin` address than the settings do, pass it with `--admin`.
+The node refuses, and says why, before its cutoff, while it is `recovering`, and once the interval is decided. Those steps, and any stall with fewer than five operators, need an absent operator back.

@@ -70,3 +70,29 @@ We did not find out when the honest reader's longest wait falls, or why.
 | waking another only after a long step, or when several parties wait | 25 to 42 |
 
 So a request costs about twice what it does in plain axum. Meters now send datagrams and gateways send batches, so few reports pay it.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/operating.md#tokens-and-limits) has what a user needs of them.
+
+With `anonymous_reads = false`, everything under `/v1/` needs a token, but for the committee files and handovers. The other six operators hold the same data and decide for themselves.
+At a mirror, a token also gets its holder memory that strangers cannot touch, and as much of the threads' time as 1,000 addresses.
+
+**`[limits]`** bound what anyone can hold. At the node, each token has a fixed share of memory, and one connection for each 128 KiB of it:
+
+| limit of the node's | default | past it |
+|---|--:|---|
+| an upload's size (fixed) | 4,096 reports | 413 |
+| `upload_s`, for a body to arrive | 200 | 408 |
+| `upload_memory_mib`. The utility has 32, and the tokens that may upload share the rest equally. | 768 | 503 for that token. The node does not start unless each gets 8, so raise it for more than 92 gateways. |
+| `streams_per_connection` | 65,536 | the client waits |
+| `idle_s` without a new request | 120 | closed within twice that |
+
+A mirror and a gateway answer strangers, so they share what they have among whoever comes. The last two limits above hold for them too, and so do these:
+
+| limit of a mirror's or a gateway's | default | past it |
+|---|--:|---|
+| `read_memory_mib`, for strangers and again for holders of tokens; one caller gets a quarter | 192 | 503 for that caller; if all is taken, the most stalled are closed |
+| `upload_memory_mib`, likewise, for meters' requests to a gateway | 768 | the same |
+| `connections`; readers get a quarter, and 4,096 at most | 50,000, and a mirror takes 16,384 at most | those who have most lose theirs, or else the oldest do |
+| `connections_per_address` (IPv4 address or IPv6 /64) | 4,096 | closed at once |

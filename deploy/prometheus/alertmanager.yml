@@ -1,5 +1,5 @@
 # Sends each severity to a webhook of its own. Put your pager's, your ticket system's and your dead man's switch's URLs
-# below, or any other kind of receiver. docs/operating.md, "Alerts", says how to try them.
+# below, or any other kind of receiver. docs/runbooks.md, "Alerts", says how to try them.
 route:
   receiver: ticket
   # An outage of 400 districts is one message.

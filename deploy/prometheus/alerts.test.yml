@@ -131,7 +131,7 @@ tests:
           - exp_labels: {instance: a, severity: ticket}
             exp_annotations:
               summary: "The node's settings neither name an anchor nor decline one."
-              runbook: The anchor
+              runbook: Add or move an anchor
 
   - name: a register that stays unreadable and rows that stay waiting each open a ticket
     interval: 1m

@@ -1,5 +1,5 @@
 # For the utility's own Prometheus, which scrapes the office's port 7590 once a minute as the job "gridsum-office".
-# Each runbook is a row of the table of alerts in docs/office.md.
+# Each runbook is a row of the table of alerts in docs/runbooks.md.
 groups:
   - name: gridsum-office
     rules:

@@ -1,4 +1,4 @@
-# An operator backs its node up, loses the machine, and restores it. It follows docs/operating.md.
+# An operator backs its node up, loses the machine, and restores it. It follows docs/runbooks.md.
 
 say "Operator 4 makes its first backup"
 mkdir safe

@@ -1,4 +1,4 @@
-# The utility keeps the roster from one file. It follows docs/epochs.md.
+# The utility keeps the roster from one file. It follows docs/runbooks.md.
 
 say "The utility's file is the roster as it is, so there is nothing to do"
 gridsum roster show | sed '1s/$/,status,from/' >utility/wanted.csv

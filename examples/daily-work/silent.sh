@@ -1,4 +1,4 @@
-# The office finds the meters that are not counted. It follows docs/office.md.
+# The office finds the meters that are not counted. It follows docs/runbooks.md.
 
 say "The office starts. Meter $METERS has stopped after three readings"
 export GRIDSUM_DATABASE=$PWD/utility/office.sqlite

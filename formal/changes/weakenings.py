@@ -97,6 +97,6 @@ class AdoptACommitteeDuringANotice(Weakening):
 
 
 class FinishLate(Weakening):
-    """This one keeps the rules. Its run can happen, and docs/epochs.md admits it."""
+    """This one keeps the rules. Its run can happen, and journal/certified-changes.md admits it."""
 
     breaks = "published_before_it_holds"

@@ -25,7 +25,7 @@ A browser cannot be told whom to trust for one host, so the page is as before, a
 In the first reproduction the liar now gets no token, and the reader says that the certificate is from an unknown authority.
 
 **Cost.** A member takes 33 bytes more in a committee file and a handover, or 1 with a public certificate. That is 231 of the 8,192 for seven, and the ceremony counts them. Every fingerprint changes.
-An operator makes its certificate before the ceremony, and all its workers have one authority. [A new authority](../../docs/operating.md#a-new-authority) takes a ceremony, as a new URL does.
+An operator makes its certificate before the ceremony, and all its workers have one authority. [A new authority](../../docs/runbooks.md#a-new-authority) takes a ceremony, as a new URL does.
 Once five operators have replaced theirs, a reader needs a later committee file.
 
 **Attack.** Another reader went through each client's choice of authority and token, and the cards in a ceremony and a rotation, and found no way to pose as an operator whose card names its own. That was only read.

@@ -42,7 +42,7 @@ def main():
 
 
 def trial(folder):
-    enrol, play = (block for block in blocks("pilot.md", "sh") if "for home in" in block)
+    enrol, play = (block for block in blocks("start.md", "sh") if "for home in" in block)
     run(enrol)
     for name, number in METERS.items():
         run(f"gridsum-meter init --dir {name} --meter {number} --district North >>meters.csv")

@@ -11,8 +11,8 @@ import pytest
 from machines import HOSTS, at_once, commands, filled_in, network
 from release import VERSION, compatibility, release
 
-INSTALL, CERTIFY, JOIN, START, TRUST = commands("docs/operating.md", "Setting up")
-(START_ANCHOR,) = commands("docs/operating.md", "The anchor")
+(INSTALL,) = commands("docs/start.md", "Install")
+CERTIFY, JOIN, START_ANCHOR, START, TRUST = commands("docs/start.md", "Set up each node")
 (UPGRADE,) = commands("docs/operating.md", "Upgrades and formats")
 READY = "curl --fail --silent --retry 200 --retry-delay 1 --retry-all-errors http://127.0.0.1:7390/readyz"
 METERS = 52
@@ -35,7 +35,7 @@ def install_from_the_archive(machine):
     machine.download(release(), "*-linux.tar.gz")
     # The kernel's settings are not the machine's own, so it may not change them.
     machine.run("ln -sf /bin/true /usr/sbin/sysctl")
-    machine.run(*commands("docs/installing.md", "On any other Linux"))
+    machine.run(*commands("docs/operating.md", "On any other Linux"))
     # It is also a neighbour's anchor, which the guide has set up in the same way under its own name.
     machine.run(
         "useradd --system --user-group gridsum-anchor\n"
@@ -46,7 +46,6 @@ def install_from_the_archive(machine):
 
 def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     utility, *operators = machines
-    assert commands("docs/installing.md", "On Debian or Ubuntu") == [INSTALL]
     at_once(lambda it: install_from_the_archive(it) if it is operators[-1] else install(it, release()), machines)
     utility.download(release(), "gridsum-meter_*.deb")
     install_meter, enrol_meter, start_meter = commands("docs/meters.md", "On a Raspberry Pi")[:3]
@@ -78,7 +77,7 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     operators[0].run(TRUST)
     utility.run("cp epoch0/committee.toml .")
     assert "as --ca" in utility.run("gridsum totals --committee committee.toml", code=3)
-    (check_fingerprint,) = commands("docs/pilot.md", "Checking the committee file")
+    (check_fingerprint,) = commands("docs/start.md", "Start the meters")
     fingerprint = operators[0].shows("join.log", r"committee.toml, with fingerprint (\w+)")
     assert fingerprint in utility.run(check_fingerprint)
     trusting = "export GRIDSUM_COMMITTEE=committee.toml GRIDSUM_CA=authorities.pem\n"
@@ -86,7 +85,7 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     assert 'new district; is it "Harbour"?' in utility.run(f"{change} utility.key")
     assert "utilty.key" in utility.run(f"{change} utilty.key", code=3)
     utility.run("gridsum key office office.key")
-    make_token, start_gateway = commands("docs/installing.md", "A gateway")
+    make_token, start_gateway = commands("docs/start.md", "Start a gateway")
     tokens = []
     for operator in operators:
         operator.run(make_token + READY)
@@ -95,7 +94,7 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     (utility.home / "tokens.toml").write_text("".join(tokens))
     # Each service's section installs the committee file anew, so let the one before finish reading it.
     utility.run(start_gateway + READY.replace("7390/readyz", "7300/healthz"))
-    start_office, office_status = commands("docs/installing.md", "An office")
+    start_office, office_status = commands("docs/start.md", "Start the office")
     utility.run(start_office + READY.replace("7390", "7590"))
     utility.run(start_meter)
 
@@ -136,7 +135,7 @@ def check_what_the_mirror_may_open(operator):
 
 def hold_the_ceremony(utility, operators):
     """Returns the first close. The intervals are short, so that a total comes soon."""
-    (host,) = (block for block in commands("docs/ceremony.md", "The steps") if "ceremony host" in block)
+    (host,) = commands("docs/start.md", "Host the ceremony")
     first_close = int(time.time()) // 2 * 2 + 6
     terms = f"{datetime.fromtimestamp(first_close, UTC):%FT%TZ} --interval 2s --cutoff 8s --window 1s"
     relay = utility.start(filled_in(host, {"2027-03-01T00:15:00Z": terms}), log="host.log")

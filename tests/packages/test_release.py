@@ -1,4 +1,4 @@
-"""Each file of a release is what docs/installing.md says."""
+"""Each file of a release is what CONTRIBUTING.md says."""
 
 import hashlib
 import json
@@ -38,7 +38,7 @@ def test_everything_names_one_version_and_the_changelog_has_its_formats():
     for path, pattern in {
         "python/pyproject.toml": r'^version = "(.*)"',
         "deploy/docker/compose.yaml": r"localhost/gridsum:(\S+)",
-        "docs/installing.md": r"localhost/gridsum:(\S+)",
+        "docs/operating.md": r"localhost/gridsum:(\S+)",
         "CHANGELOG.md": r"^## (\d\S+)",
     }.items():
         assert re.search(pattern, (ROOT / path).read_text(), re.MULTILINE)[1] == VERSION, path

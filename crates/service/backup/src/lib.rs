@@ -1,4 +1,4 @@
-//! An encrypted backup of all that a node cannot get from its peers, and its restore. `docs/operating.md` has the steps.
+//! An encrypted backup of all that a node cannot get from its peers, and its restore. `docs/runbooks.md` has the steps.
 //!
 //! A backup is sealed to a public key, so the node's machine cannot open its own old backups. Those hold the secrets
 //! of past epochs, which it has erased.

@@ -1,7 +1,7 @@
 //! A mirror: the process that answers readers, so that the one which holds the keys need not.
 //!
 //! It reads a node's [public folder](gridsum_public), and has no other tie to the node. It can run as another user, with
-//! its own limits on memory and CPU, and be killed at any time. `docs/mirror.md` gives the reasons.
+//! its own limits on memory and CPU, and be killed at any time. `docs/operating.md` gives the reasons.
 //!
 //! - `watcher` follows the folder's index, and judges whether the node is still writing it.
 //! - `archive` gives the folder to [`gridsum_api`], which has most of the routes.

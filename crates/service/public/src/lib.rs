@@ -1,7 +1,7 @@
 //! The public folder: all that a worker has published, as plain files.
 //!
 //! A node writes the folder, and `gridsum mirror` serves it from another process that holds no secret. The folder is
-//! the only thing that the two share, and nothing in it flows back into a round. `docs/mirror.md` specifies it.
+//! the only thing that the two share, and nothing in it flows back into a round. `journal/mirror.md` specifies it.
 //!
 //! - [`Folder`] and [`Item`] say where each file is, and read and write it.
 //! - [`Index`] says which files there are.

@@ -112,7 +112,7 @@ fn a_real_prometheus_scrapes_a_node_and_has_data_for_every_panel_and_alert() {
 
 #[test]
 fn every_alert_names_a_section_of_the_operating_guide() {
-    let guide = fs::read_to_string(deploy("../docs/operating.md")).unwrap();
+    let guide = fs::read_to_string(deploy("../docs/runbooks.md")).unwrap();
     for file in ["prometheus/alerts.yml", "prometheus/gateway-alerts.yml"] {
         let rules = fs::read_to_string(deploy(file)).unwrap();
         let runbooks: Vec<_> =

@@ -105,7 +105,7 @@ fn report_wait(node: &Node) {
     if !peers.is_empty() && gauge.get() != peers.len() as i64 {
         tracing::warn!(
             ?peers,
-            "a calendar waits for these operators; if they stay away, see \"A calendar waits\" in docs/operating.md"
+            "a calendar waits for these operators; if they stay away, see \"A calendar waits\" in docs/runbooks.md"
         );
     }
     gauge.set(peers.len() as i64);

@@ -13,7 +13,7 @@ use std::collections::HashMap;
 pub(super) const SCHEMA: &str = include_str!("silences.sql");
 const METERS_AT_ONCE: usize = 4096;
 
-/// One row of the view `silent_meters`, which `docs/office.md` describes.
+/// One row of the view `silent_meters`, which `docs/runbooks.md` describes.
 #[derive(Debug, Serialize)]
 #[allow(missing_docs, reason = "they are the view's columns")]
 pub struct Silent {
