@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A week of 104 homes is billed without the utility seeing a reading, and every invoice is then checked against the plain
-# readings. It follows docs/billing.md and docs/office.md, and takes about a minute on 8 cores.
+# readings. It follows docs/billing.md, and takes about a minute on 8 cores.
 #
 # gridsum and gridsum-lab come from the path, or else from this repository's release build. The check needs Python 3.11.
 #

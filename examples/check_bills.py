@@ -1,6 +1,6 @@
 """Works out the bills of `gridsum-lab week` from the plain readings, and compares the office's with them.
 
-Run it in the week's folder, as bills.sh does. It follows docs/billing.md and docs/office.md, in exact arithmetic, and
+Run it in the week's folder, as bills.sh does. It follows docs/billing.md and journal/office.md, in exact arithmetic, and
 reads nothing that a meter, a node or the office made, except the two files that it judges.
 """
 

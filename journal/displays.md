@@ -20,3 +20,17 @@ A silent meter's days are simply cut there.
 Means, balances and the series make no use of it. A typing slip would otherwise move the neighbours' bills, and a reconciliation is to compare what meters have signed.
 
 A household's only stay of under six days stays a marked estimate: the office keeps no figure that a meter would not state.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/billing.md#settle-by-the-display) has what a user needs of them.
+
+What the display moved beyond the statements of those days is shared evenly over the intervals that no statement covers. The invoices then add up to the display, and stay marked. The reconciliation,
+the series, the losses and other homes' estimates make no use of it. In JSON, an invoice's `display` is `settled`, or says why its estimate stands:
+
+| `display` | the figures |
+|---|---|
+| `days_not_billed` | span a day without a calendar, or on which the meter was not enrolled |
+| `cuts_statement` | begin or end among a statement's days, at neither a move nor a change of key. If one key read two displays, add both up in one row |
+| `below_statements` | come to less than the statements, by more than their rounding |
+| `beyond_class` | leave more energy than the meter's class allows |

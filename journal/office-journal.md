@@ -9,7 +9,7 @@ Both bugs had been argued to be unfixable, and the argument was right about what
 
 ## What was chosen
 
-One file, to which every write that nobody else could repeat is appended. The database holds the journal's position in one setting, so the position goes back with it. [The manual](../docs/office.md#the-journal) has the procedures.
+One file, to which every write that nobody else could repeat is appended. The database holds the journal's position in one setting, so the position goes back with it. [The manual](../docs/billing.md#the-journal) has the procedures.
 
 | question | options | chosen |
 |---|---|---|
@@ -35,3 +35,28 @@ A replay checks each signature again. It waits until the database has the calend
 
 If the database and the journal go back together, nobody can tell, and the meters' last six statements are all that comes back. An empty database beside a volume that is not mounted starts a new journal, unless the journal's folder is inside the volume.
 The journal is never shortened. Its cost at two million meters, and on a network file system, has not been measured.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/billing.md#the-journal) has what a user needs of them.
+
+The journal is a file to which the office appends all that only it knows: statements, moves, display figures, days that were given up, and the peers' means. A statement gets its receipt only once it is synced in
+both the database and the journal. A database that has gone back is brought level from the journal before any meter is called or any figure is billed.
+
+The office reads all of the journal at its start and each day, and is not ready if it is damaged.
+
+### What survives
+
+| event | outcome |
+|---|---|
+| The office is killed, or PostgreSQL crashes or fails over to a standby that lagged. | No statement with a receipt is lost. Meters send the others again, and a repeat gets a receipt and no second row. |
+| The database is lost, or the journal. | Nothing is lost. [Restore it](../docs/runbooks.md#restore-the-office). |
+| The office is down, for any length of time. | Operators keep totals for good. Meters keep their statements, and [some 68 days](../docs/billing.md#send-statements) of profile. |
+| The committee is out of reach. | Statements are still taken for the calendars that are known, if five operators were last heard near or after the period's end. Others wait, since their keys may have been replaced. |
+| The database or the journal is out of reach, or full. | Meters are told to wait. An office that is only starting exits with 3. |
+| A connection to PostgreSQL falls silent. | Others go on. It is given up after a minute, or after ten if it was storing what the committee has signed. |
+| An operator serves a false total. | Another is asked. Nothing is stored that does not verify. |
+| A stored row is damaged. | Whatever reads it stops, and names it. [Restore](../docs/runbooks.md#restore-the-office), and copy no single row back. A meter whose enrolment or move is damaged waits meanwhile. The [SQL views](../docs/billing.md#sql-views) check nothing. |
+| A table or an index has lost a row, or gives one twice. | Moves and means are stored twice, and are still found. A run that has missed a meter or would bill one twice fails, perhaps only at its end, so discard its output and restore. A lost statement counts as not sent. |
+| A statement is damaged, forged, misshapen, early, or at odds with one that is held. | It is refused, and [the database names its meter](office.md#which-meter-a-warning-is-about). The rest of its batch is taken. |
+| A flood. | 65,536 requests by HTTP and 4,096 by datagram may wait, and further ones are turned away. It can delay bills, and lose none. |

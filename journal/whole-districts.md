@@ -66,3 +66,50 @@ The estimate tells nobody anything: it is a function of signed figures. The seri
 - A meter's tariff is in a file that the tariff names, and not in the database. Invoices are worked out afresh, so there is no second state to back up or to undo, and the view needed no new option.
 - A backup has no command of its own, since both databases have a safe one. It cannot be complete: a meter with a receipt never sends again. Asking meters to would be a new power for the office, and a change to firmware.
 - The calendar's alert waits 37 days, since a calendar of spot bands cannot come before its period ends.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/billing.md#the-final-series) has what a user needs of them.
+
+### How the series is made
+
+```console
+$ gridsum office series --period 2027-03-01
+interval,start_utc,district,band,net_wh,counted_meters,enrolled_meters,final_wh,residual_wh,basis,caveats
+5664,2027-02-28T23:00:00Z,Harbour,night,2612480,4752,5000,2755310,12,scaled,
+```
+
+`net_wh` is the signed total. `final_wh` is the same if that counted every meter, and otherwise an estimate that nobody has signed. `residual_wh` is what the bills have beyond it: their rounding, the error of their
+estimates, or a lie. Over the period the two add up to exactly what is stated and estimated in the district, before any [display](../docs/billing.md#settle-by-the-display) settles an estimate. A meter that changed district is shared by its intervals in each. `--areas FILE` [rolls districts up](../docs/areas.md). With several levels, each name begins with its level.
+
+| `basis` | `final_wh` is |
+|---|---|
+| `signed` | a total that counted every meter |
+| `scaled` | an estimate from a total that lacks some |
+| `refused` | an estimate from the totals around one that was refused |
+| `outage` | an estimate, where under 90% were counted. A period with both a power cut and a network's outage gets the mean of the two |
+
+1. Each total is scaled to all enrolled meters. One that was refused is put on the line between the nearest two, if each is within two hours or 8 intervals, and else is the band's mean.
+2. Homes in a power cut use nothing, so what the bills lack is first taken from what step 1 added to outages.
+3. What is left of the gap is shared in proportion to the energy that step 1 added, whatever its sign. A part as large as the bills' rounding and estimates is spread evenly. The estimates' part, and all that falls to a complete total, is the residual.
+4. Each band then adds up to its bills. Where meters have merged bands, the bills only bound a band's energy, and the totals decide within those bounds. So solar export is not moved into the night.
+
+| 5,000 resampled Swiss homes, with 5% missing | error of the total | of the live estimate | of the final series |
+|---|--:|--:|--:|
+| at random | 5.2% | 0.5% | 0.5% |
+| and two in five have solar panels | 6.1% | 0.7% | 0.7% |
+| large homes more often | 9.9% | 5.0% | 1.0% |
+| at random, with three industrial meters of 1 MW | 5.4% | 2.5% | 2.5%, with a warning |
+
+| a district that | gets | in each row's `caveats` | exit code |
+|---|---|---|---|
+| never had 50 meters in the period | no final figures, and nor does its area | `too_small` | 0 |
+| has statements from fewer than 50 meters, or from no more than half | no final figures, and nor does its area. The sum of a few statements would hide none of them | `too_few_statements`, `statements_to_come` | 1 |
+| [does not close](../docs/billing.md#reconcile) | figures and a warning, since a false statement would be in every interval that lacks a meter | `does_not_close` | 1 |
+| has over a tenth of its meters silent | figures and a warning, since the bills then say little of the readings that were missed | `many_estimates` | 1 |
+| is billed for other meters than it counted, in over 1% of its readings | figures and a warning. A statement does not say how much was used in which district | `other_meters` | 1 |
+| counted under 90% of its meters in some intervals | figures and a warning | `outage` | 0 |
+| has industrial meters | figures and a warning. Energy that one of them missed is in the right band, but is spread over it | `industrial` | 0 |
+
+**Do not publish the series.** It tells the office nothing new. But with the public totals it gives its reader each band's gap, as the reconciliation does, and that is the energy of the homes that the public lists show as missing,
+blurred only by rounding. Two runs also differ by the statements that came between them. So hand it only to those who may see bills.

@@ -14,7 +14,7 @@ went into the settlement as a fact.
 | The utility's key gives a meter a new key. | That key stated the meter's past. | the newest key |
 | A meter is removed. | It went on stating, and was billed. | the same |
 
-Each is now a test in [`hacked.rs`](../crates/bin/gridsum/tests/office/hacked.rs), which failed on the office as it was. [The manual](../docs/office.md#how-far-a-statement-is-believed) has the rules.
+Each is now a test in [`hacked.rs`](../crates/bin/gridsum/tests/office/hacked.rs), which failed on the office as it was. [The manual](office.md#how-far-a-statement-is-believed) has the rules.
 
 ## Unmetered intervals
 

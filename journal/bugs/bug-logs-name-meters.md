@@ -8,7 +8,7 @@
 
 **Tried.** A node also logged the first ten meters that its register disowns. That is mended: it logs their count, and lists them all in `disowned-meters.txt` in its data folder.
 
-The office's log named a meter that exceeded its class, or whose statement was refused, damaged or set aside. That is mended too: the log says what is wrong, and [the database says with which meter](../../docs/office.md#which-meter-a-warning-is-about).
+The office's log named a meter that exceeded its class, or whose statement was refused, damaged or set aside. That is mended too: the log says what is wrong, and [the database says with which meter](../office.md#which-meter-a-warning-is-about).
 Two of those were in it already. The others go in a new table, `meter_notices`. Anyone can have a statement refused, so it is written apart from the answers, at most once a second, and keeps the newest 10,000 of each kind.
 
 The errors stay. A command stops at a bad row and writes nothing, so its error is the only place that says which row to mend.

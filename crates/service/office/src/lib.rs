@@ -1,4 +1,4 @@
-//! The utility's side of billing. `docs/office.md` describes it for those who run it.
+//! The utility's side of billing. `docs/billing.md` describes it for those who run it.
 //!
 //! A running office does two things, which share only the [`Store`]. It [`follow`]s the committee, for verified totals,
 //! lists, calendars and meters' keys. And it [`serve`]s meters: it calls for their statements, and signs for each once it is on

@@ -1,4 +1,4 @@
--- Runs on PostgreSQL as it is, and on SQLite with BLOB for BYTEA. docs/office.md describes the views.
+-- Runs on PostgreSQL as it is, and on SQLite with BLOB for BYTEA. docs/billing.md describes the views.
 
 CREATE TABLE settings (
     name     TEXT PRIMARY KEY,

@@ -16,7 +16,7 @@ const CHUNK_BILLS: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The prices, as docs/office.md describes them
+    /// The prices, as docs/billing.md describes them
     #[arg(long, value_name = "FILE", env = "GRIDSUM_TARIFF")]
     tariff: PathBuf,
     #[command(flatten)]

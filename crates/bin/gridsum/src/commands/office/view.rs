@@ -10,7 +10,7 @@ use std::process::ExitCode;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The prices, as docs/office.md describes them. A change to the file shows without a restart
+    /// The prices, as docs/billing.md describes them. A change to the file shows without a restart
     #[arg(long, value_name = "FILE", env = "GRIDSUM_TARIFF")]
     tariff: PathBuf,
     /// Where to serve the page. Beyond loopback it needs --config
