@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Districts from a network's export, and again a month later. It follows docs/areas.md, needs no committee, and takes a second.
+# Districts from a network's export, and again a month later. It follows docs/reading.md, needs no committee, and takes a second.
 #
 #   examples/districts.sh [METERS]    how many meters the made-up network has (default: 20000)
 set -euo pipefail

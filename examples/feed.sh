@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Verified totals reach a control room by Prometheus, MQTT and Modbus TCP. It follows docs/feed.md, and takes a few seconds.
+# Verified totals reach a control room by Prometheus, MQTT and Modbus TCP. It follows docs/reading.md, and takes a few seconds.
 #
 # It needs curl, Mosquitto with its clients, and Python with pymodbus. The totals are made up, by `gridsum-lab past`.
 set -euo pipefail

@@ -48,3 +48,102 @@ Twenty times these figures is 62 CPU-seconds, and about 10 s on 8 free cores. **
 
 **Left out: range proofs.** They would take the download from 262 to 680 bytes a meter, and cost several times all
 the rest. They would catch only a quorum that vouched for a reading outside its class. The docs say so.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/reading.md#auditing) has what a user needs of them.
+
+### Each check
+
+| what | so that nobody can |
+|---|---|
+| A quorum signed exactly these statements, one for each district of the signed roster | change or drop a total |
+| That roster follows from the first one and the adopted amendments, each with its signatures | enrol a meter, move one or shrink a district off the record |
+| Each list has the signed root, is in order, and names no meter twice | count a meter twice |
+| Each listed meter is enrolled in that district, and served by that worker | invent a meter, or move one |
+| Each listed report has the listed id and its meter's signature, for this epoch, interval and class | forge or replay a reading |
+| The listed reports' commitments add up to each total | be wrong by even 1 Wh |
+| The counts are true, and a total is refused exactly when [the rule](../docs/protocol.md#cover) demands it | expose a small or dark district, or withhold a large one |
+| The system's total covers the published districts, and the pool exactly when that may be opened | expose them by subtraction |
+
+A finding names its place:
+
+    Wrong: district "Farms": the listed reports' commitments do not add up to the total of 1831 Wh.
+    Wrong: meter 7: the listed report was not signed by the meter.
+
+The first 1,000 are shown. A district whose list or reports are at fault is not added up as well, nor is a system
+total that covers it, so one fault does not bury itself in its consequences.
+
+### What it needs
+
+The audit takes one [slice](../docs/scaling.md#how-it-works) at a time, and keeps of each only a sum for each district. So its memory follows one worker's meters, however many
+workers there are. It keeps the first roster in a temporary file, at 73 bytes a meter, and makes each slice from that. Set `TMPDIR` if the usual folder is small, or is itself memory.
+
+- **Range proofs.** The audit sees each report's stub, of 159 bytes, which has only a hash of the proof and of the
+  shares' commitments. That readings are inside their class rests on the five operators who passed each, of whom three are honest.
+
+### Who signed for the roster
+
+Each change of the roster or the committee carries five operators' signatures, and each signature states its ground: the operator's register, its
+approval by hand, or the utility's word. The audit verifies them and counts them by ground, and with `--json` lists each under `changes`.
+
+      changes     2 hold; `gridsum history` shows who signed for each
+                  7 signature(s) by an operator on its register
+                  3 signature(s) by an operator on its own approval
+
+A ground is the operator's own claim, which it cannot later deny. Nodes may keep different sets of five for one change, so an operator that is not shown may have signed too.
+These signatures never show that a change was adopted. Only the signed totals that name it do, and the audit demands both.
+
+### Kinds of evidence
+
+| kind | the culprit signed |
+|---|---|
+| `fork` | two different batches at one place in its lane |
+| `bad_sums` | partial sums that do not fit their commitments |
+| `two_roots`, `false_root` | two sets of totals for one interval, or another than the published one |
+| `two_readings` | as a meter, two reports for one interval |
+
+Evidence does not fail an audit: the totals are right in spite of two liars. An operator that was restored from an old
+disk can fork without malice. `--evidence FILE` checks an answer saved from `/v1/evidence`, whatever its intervals,
+each by its own interval's committee and roster. There a proof that does not hold is a finding. One about a later interval than the
+audited one may rest on keys that the audit does not know, so if it does not hold, the audit stops with exit code 3.
+
+### The threshold for flapping
+
+A *lapse* is an absence from the lists, of any length, between two intervals in which the meter was counted. `--flapping N`
+reads the verified lists of the `N` intervals up to the audited one, 96 by default, and names the meters with at least
+`3 + N / 16` lapses, or `--lapses`. The text shows the worst five of each district, and `--json` all. Chance names few:
+
+| intervals | lapses to be named | of two million meters that each miss one interval in 200, named |
+|--:|--:|--:|
+| 8 | 3 | 2 |
+| 15 | 3 | 40 |
+| 31 | 4 | 15 |
+| 96 | 9 | 0 |
+
+Each interval costs a download of 40 bytes a meter, so a day of two million is 7.7 GB. Memory is one interval's list and 16
+bytes a meter, however long the range. Nodes keep lists for two days by default. If any in the range cannot be read, the
+meters found in the others are named, and the exit code is 3: whoever hides a meter may hide a list too.
+
+### When an operator lies to the auditor
+
+It costs time, and is mentioned in a `note:`. Each piece is verified as it arrives, and what one operator damages,
+leaves out or sends too slowly is taken from another. If no other has it, one that cut the audit off is asked up to three times more. That a listed report does not exist becomes a finding only when
+three operators have served their reports without it. With fewer it may be the liars' doing, and the exit code is 3.
+
+### The format of a bundle
+
+Version 4 is the 15 bytes `gridsum bundle\n`, the byte 4, and these sections. Each is a `u64` length and that many
+bytes, encoded as in [the wire format](../docs/wire-format.md).
+
+| section | holds |
+|---|---|
+| committee | the first `CommitteeFile` |
+| adoptions | a list of `Adoption`, from the first |
+| totals | the `Publication` |
+| roster | the first roster's file |
+| list | for each district, a list of the slice's entries |
+| reports, any number of times | [a run](../docs/wire-format.md#report-and-stub) of the slice's stubs, in any order. An empty one ends them. In version 3, which is still read, each begins with a `u32` count |
+| evidence | a list of `Evidence` against the slice's meters, and with the first slice against operators |
+
+The last three come once for each slice, in order. The audit goes back to the roster for each, so a bundle must be a file and not a pipe.

@@ -1,6 +1,6 @@
 # Districts from the network's own tree
 
-**Current.** [The manual](../docs/areas.md) has the procedures.
+**Current.** [The manual](../docs/reading.md#areas) has the procedures.
 
 Networks want a total for each transformer, but most feed fewer than 50 homes. Joining them by hand does not go for 2.4 million meters.
 
@@ -54,3 +54,21 @@ One core of a busy machine, in a release build of the library, with shuffled row
 | the same, with the roster | 6.8 s | 0.4 s | 1.5 s | 8.7 s |
 
 It runs once a month, so the reading was left as it is.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/reading.md#areas) has what a user needs of them.
+
+Each area has a district's columns, with its name as `district`, and these. Add up rows of one level only.
+
+| column | holds |
+|---|---|
+| `net_wh` | the sum, unless one of its districts is refused |
+| `partial_wh` | the sum of those that have a total. An exact one would give the refused district away. |
+| `missing` | the refused districts |
+| `level`, `parent` | its place in the tree |
+
+Most transformers feed fewer than the 50 homes that a total needs. `gridsum districts` joins small ones on their feeder, in the order of their names, until they have 63 meters. A fifth can then be missing; `--missing-percent` changes that.
+A feeder that is too small is joined with another, as in `F2 +1`, and so are two whose transformers come to share a district. Nothing is joined across substations, so each of those is an exact sum.
+
+A home that moves between districts shows as a step in both totals, so a later run moves none. New meters join their transformer's district, and new transformers a neighbour's or their own. A whole district on another feeder only changes the tree.

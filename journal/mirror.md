@@ -106,7 +106,7 @@ These were played by their tests, and not again at full size.
 These details hold for version 0.3. [The manual](../docs/operating.md#the-mirror) has what a user needs of them.
 
 A node holds its operator's keys, and must meet a deadline. Readers want neither: all that they ask for is signed, or is a status for people.
-So an operator runs two processes. The node writes what it has published to a folder, and `gridsum mirror` serves [the API](../docs/api.md) and the page from that folder.
+So an operator runs two processes. The node writes what it has published to a folder, and `gridsum mirror` serves [the API](../docs/reading.md#the-http-api) and the page from that folder.
 A flaw in the mirror reaches no key, and a crowd of readers takes nothing that a round needs. The idea is privilege separation (Provos, Friedl and Honeyman, 2003).
 
 | process | user | holds | listens for | limited by |
@@ -125,7 +125,7 @@ It can keep deleted files open, and so fill the disk slowly. It cannot read a re
 
 ### When the node is down
 
-The mirror goes on serving what it has, since signed totals stay true. But readers also [rely on denials](../docs/api.md#the-latest-and-other-things-that-no-signature-proves), such as that there is no later epoch,
+The mirror goes on serving what it has, since signed totals stay true. But readers also [rely on denials](../docs/reading.md#stale-totals), such as that there is no later epoch,
 and a folder that nobody writes proves none. So the node rewrites its status four times a second, and only when all else in the folder is up to date. If the mirror has seen no new status for 5 s,
 it answers 503 in place of every 404 under `/v1/`, and at `/v1/status` and `/readyz`. It judges this by its own monotonic clock, so no wall clock has to be right.
 After each start of the node it also answers 503 in place of 404 until the index says `has_caught_up`: the folder has had all the totals and adoptions that four peers claimed.

@@ -239,7 +239,7 @@ The district does not close. Inspect the meter, and if the load is real, [enrol 
 
 ### The settlement view's routes
 
-It shows what homes owe, so it has its own process and port, and is never on the one that meters reach. Unlike [the control room](../docs/control-room.md) it checks no signature: the office has.
+It shows what homes owe, so it has its own process and port, and is never on the one that meters reach. Unlike [the control room](../docs/reading.md#the-control-room-page) it checks no signature: the office has.
 
 | it listens on | with `--config` | who sees bills |
 |---|---|---|

@@ -18,7 +18,7 @@ reader concludes something from an absence, and each trusted whoever was left:
 | no total is late (`gridsum status`) | one answer | `f + 1` |
 | the page is live | one status | the first two rules |
 
-[The API's page](../docs/api.md#the-latest-and-other-things-that-no-signature-proves) has the rules.
+[The API's page](../docs/reading.md#stale-totals) has the rules.
 
 **Why both a count and a clock.** Three answers may be two liars and an honest operator that has been cut off for a week.
 The clock alone lets one liar hide the newest interval until it is overdue, and hide more from a reader whose clock is slow. Our first
@@ -41,3 +41,16 @@ under retired keys never would. It now asks with each interval.
 **The price.** A reader that reaches only one or two operators gets no recent total unless it says `--operator`, and no
 "latest" at all. Meters cannot fail closed in this way, since that would lose readings: one that is kept from hearing of a
 handover still deals to the old keys.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/reading.md#stale-totals) has what a user needs of them.
+
+| reader | when stale |
+|---|---|
+| `gridsum totals`, `audit`, `export`, `history` | says why, prints no totals, and exits with 3. `--wait` asks again until the time is up |
+| `gridsum status` | exits with 3 if fewer than `f + 1` operators answer and none of them admits to a late total |
+| `gridsum totals --follow` | says on standard error that the next interval is overdue, and waits on |
+| Rust, `gridsum_client::reader` | returns `NoTotals::Stale` |
+| Python | raises an error |
+| [the control room](../docs/reading.md#the-control-room-page) | says "Stale" in place of "Live", under an alarm that gives the reason |

@@ -1,6 +1,6 @@
 # Totals into a control room
 
-**Current.** [The manual](../docs/feed.md) has the formats.
+**Current.** [The manual](../docs/reading.md#feed-scada-or-grafana) has the formats.
 
 A trial as a utility found that nothing fed a control room. No metric held a total, and one district of 12 meters made its substation `refused` for ever. The aim: three outputs, a figure out within 1 s of its signatures for 34,000 districts, no gap after a restart, and no late total that passes for a fresh one.
 
@@ -71,3 +71,29 @@ Raising the limit on an answer to fit 131,072 districts would have let a liar se
 
 *Usual* is the median of three same weekdays. Yesterday alone makes every Monday unusual, and a mean is spoilt by one outage. It goes by the load for each counted meter, or a silent gateway would look like a fall in load.
 For all districts that takes three more whole intervals, so they are fetched only for the views that show it. An area has no chart, since a day of it would take every district's proofs. Grafana has that from the feed.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/reading.md#feed-scada-or-grafana) has what a user needs of them.
+
+| metric, by `level`, `name` and `parent` | is there |
+|---|---|
+| `gridsum_load_kilowatts` | if the quality is 1 or 2 |
+| `gridsum_partial_load_kilowatts` | if it is 3 |
+| `gridsum_load_coverage_ratio` | unless it is 0 |
+| `gridsum_load_quality` | always |
+
+| topic | holds |
+|---|---|
+| `gridsum/LEVEL/NAME`, as in `gridsum/system/all` | The present figure, retained. The broker drops it when the next is overdue, even if the feed is dead. In a name, `/ + # %` are percent-encoded. |
+| `gridsum/intervals` | Every interval's `figures`, 250 to a message, with `part` and `parts`. It is at QoS 1, for a historian with a lasting session. |
+| `gridsum/status` | `live`, `stale` or `offline`, retained |
+
+```json
+{"interval":17,"start_utc":"2027-01-01T04:00:00Z","end_utc":"2027-01-01T04:15:00Z","valid_until_utc":"2027-01-01T04:32:00Z",
+ "level":"substation","name":"Harbour","parent":"Coast","kw":241.368,"wh":60342,"quality":"partial","coverage":0.8346,
+ "missing_districts":1,"missing":["Stanton"]}
+```
+
+After a restart or a break, `gridsum/intervals` goes on without a gap, and so does `--json`, which prints a line for each interval. One may come twice, or out of order if it was published so: store it by `interval`.
+These are history, so they are never `stale`. For thousands of districts, raise the broker's limit on a subscriber's queue, which in Mosquitto is `max_queued_messages`.

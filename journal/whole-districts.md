@@ -80,7 +80,7 @@ interval,start_utc,district,band,net_wh,counted_meters,enrolled_meters,final_wh,
 ```
 
 `net_wh` is the signed total. `final_wh` is the same if that counted every meter, and otherwise an estimate that nobody has signed. `residual_wh` is what the bills have beyond it: their rounding, the error of their
-estimates, or a lie. Over the period the two add up to exactly what is stated and estimated in the district, before any [display](../docs/billing.md#settle-by-the-display) settles an estimate. A meter that changed district is shared by its intervals in each. `--areas FILE` [rolls districts up](../docs/areas.md). With several levels, each name begins with its level.
+estimates, or a lie. Over the period the two add up to exactly what is stated and estimated in the district, before any [display](../docs/billing.md#settle-by-the-display) settles an estimate. A meter that changed district is shared by its intervals in each. `--areas FILE` [rolls districts up](../docs/reading.md#areas). With several levels, each name begins with its level.
 
 | `basis` | `final_wh` is |
 |---|---|
@@ -113,3 +113,42 @@ estimates, or a lie. Over the period the two add up to exactly what is stated an
 
 **Do not publish the series.** It tells the office nothing new. But with the public totals it gives its reader each band's gap, as the reconciliation does, and that is the energy of the homes that the public lists show as missing,
 blurred only by rounding. Two runs also differ by the statements that came between them. So hand it only to those who may see bills.
+
+### The live estimate
+
+**It takes the missing meters for homes like the others.** If they are, and the district has only homes, the truth is within the margin at least 9 times in 10. The margin's floor of 1,500 Wh is for solar districts, whose homes
+differ most when their mean is near zero. It makes the margin wider than it need be where homes are small. Both numbers are chosen for quarter hours.
+A few empty homes [give no readings](../docs/meters.md#homes-that-use-nothing), and each makes the estimate too high by one mean.
+
+**A margin is given only if you say that no meter is industrial.** One such meter can use as much as a thousand homes, and a total does not show whether its district has any. Otherwise the margin is null, which is printed
+as `± unknown`, unless nobody is missing and it is 0. The roster is public, and this lists its industrial meters, each with its district:
+
+    gridsum roster show | grep ,industrial,
+
+| reader | says it with |
+|---|---|
+| the API | `homes_only=true` |
+| `gridsum totals` | `--homes-only` |
+| Python | `homes_only=True` |
+| the control room | a box under the estimate |
+
+It goes for every row that you ask for, so name the districts, and say it of the system or an area only if it is true of all their districts. `gridsum totals` holds it against the roster, also when that changes, and refuses if a row has ever had an industrial meter. With `--follow` it warns, and gives no margins, while a new roster cannot be had. Python and the API leave out the margin of such a row. The page gives one only if three operators do.
+
+| there is no estimate if | because |
+|---|---|
+| the total is refused | There is nothing to scale. |
+| under 90% of its meters were counted | That is [an outage](../docs/reading.md#totals). Homes in a power cut use nothing, and scaling would invent their load. |
+| any are missing, and the mean is beyond 4,096 Wh either way | That is no district of homes. A few industrial meters decide its total, which does not say whether they are the missing ones. |
+
+Districts differ, so the system's estimate, or an area's, adds `mean * missing` for each district that has a total, by that district's own figures and to the nearest Wh. The other missing meters are taken at the system's mean.
+Its margin is that of the formula, and grows for each district that is under 90% or beyond 4,096 Wh: by that district's `|mean| * missing`, rounded up. A refused district has the system's mean for this.
+
+| 5,000 resampled Swiss homes, with 5% missing | error of the total | of the estimate | the margin for homes holds |
+|---|--:|--:|--:|
+| at random | 5.2% | 0.5% | 97% of the time |
+| and two in five have 6 kW of solar panels | 6.1% | 0.7% | 94% |
+| at random, with three industrial meters of 1 MW | 5.4% | 2.5% | **33%, and so is not given** |
+| large homes more often | 9.9% | 5.0% | **never** |
+
+Errors are the root mean square over the intervals. Nothing that is public shows the last case. Where industrial meters take most of a district's load, the estimate is too high whenever they are all counted, and can be further off than the total.
+If there are enough of them for a total, give them a district of their own.

@@ -1,4 +1,4 @@
-# For an auditor's Prometheus, which scrapes port 7890 as the job "gridsum-audit". docs/auditing.md says what to do.
+# For an auditor's Prometheus, which scrapes port 7890 as the job "gridsum-audit". docs/reading.md says what to do.
 groups:
   - name: gridsum-audit
     rules:

@@ -1,5 +1,5 @@
 # For the control room's own Prometheus, which scrapes the feed's port 7790 as the job "gridsum-feed".
-# Each runbook is a row of the table of alerts in docs/feed.md.
+# Each runbook is a row of the table of alerts in docs/reading.md.
 groups:
   - name: gridsum-feed
     rules:

@@ -1,4 +1,4 @@
-# An auditor checks every interval, and a home an old receipt. It follows docs/auditing.md.
+# An auditor checks every interval, and a home an old receipt. It follows docs/reading.md.
 
 say "The auditor follows the committee, and goes on where it was after a crash"
 start_auditor() { start auditor gridsum audit --follow --record record --admin-listen "127.0.0.1:${PORTS[14]}"; }

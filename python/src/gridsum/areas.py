@@ -1,4 +1,4 @@
-"""Districts added up into feeders, substations and regions. The file and the columns are those of docs/areas.md."""
+"""Districts added up into feeders, substations and regions. The file and the columns are those of docs/reading.md."""
 
 import csv
 import io

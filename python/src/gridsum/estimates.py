@@ -1,4 +1,4 @@
-"""What all enrolled meters probably used, when a total lacks some of them. The rule is in docs/api.md.
+"""What all enrolled meters probably used, when a total lacks some of them. The rule is in docs/reading.md.
 
 It is arithmetic on rows that have been verified. Nobody signs an estimate.
 """

@@ -1,4 +1,4 @@
-//! What all enrolled meters probably used, when a total lacks some of them. `docs/api.md` gives the rule.
+//! What all enrolled meters probably used, when a total lacks some of them. `docs/reading.md` gives the rule.
 //!
 //! An estimate is arithmetic on signed figures, which anyone could do, so it tells nothing new about a home.
 //! Nobody signs it, and it must never be shown in the place of a total.

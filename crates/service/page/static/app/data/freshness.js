@@ -1,4 +1,4 @@
-// Whether the totals on show are the latest, which no signature proves. The rule is in docs/api.md.
+// Whether the totals on show are the latest, which no signature proves. The rule is in docs/reading.md.
 //
 // It goes by this browser's clock. The nodes' time would be the liars' own once the others are jammed.
 

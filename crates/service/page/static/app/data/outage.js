@@ -1,4 +1,4 @@
-// Whether readings are going missing, as signed figures show it. The rule is in docs/api.md.
+// Whether readings are going missing, as signed figures show it. The rule is in docs/reading.md.
 
 const [OVERALL_LOW_PERCENT, DISTRICT_LOW_PERCENT] = [90, 50];
 
