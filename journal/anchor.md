@@ -121,3 +121,21 @@ The cost is small because a write is a few hundred bytes for each sync, however 
 The permit broke five tests of real processes that the simulator had no reason to doubt. `gridsum-lab lab-node` starts an anchor as its own child if its settings name none, so each kill restarted the anchor too,
 and a restart beside two absent operators then waited for a fifth peer. Such an anchor can never vouch for a spare, so the lab now tells the node to give it no permit. The tests are unchanged.
 A real operator who restarts both processes, beside two absent ones, does meet that wait. It is in the limits.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/threat-model.md#right-totals) has what a user needs of them.
+
+**A node with an old or empty disk [sits out](../docs/protocol.md#restarts) the intervals that it took part in,** also when its machine is restored, resumed or cloned. So it is absent, and does not lie.
+An anchor can only make its own node absent, unless it also vouches falsely. It holds no secret of the protocol. In these cases a node takes part without knowing all that it said, and can contradict itself:
+
+| case | with an anchor |
+|---|---|
+| Its operator runs `gridsum rejoin --accept-risk`. | the same |
+| It [resumes with its memory](bugs/bug-memory-snapshot.md), runs twice, or boots from a snapshot with a clock before the interval's opening. | only if the anchor goes back too |
+| It returns without its key folder from a clone that five peers never heard, or from [a spare that started blank before the first interval](bugs/bug-early-spare.md). | only if that had another anchor, or the anchor has lost its disk since |
+| It is restored, and [other honest machines are restored or boot in the same interval](bugs/bug-booted-together.md). | only if its anchor goes back too |
+| It is still running, or only paused, while [its anchor vouches for a spare](bugs/bug-move-waits.md). | only if the anchor goes back too |
+| It changes or declines its anchor, and a spare still uses the earlier one. | the same |
+| It moves again, with the key folder that it had before an earlier spare. | only if that spare had another anchor, and the first ran on |
+| It is restored, and its anchor is resumed with its memory. | only if the anchor's uptime shows under 2 s of lost time, as when a hypervisor winds it on |

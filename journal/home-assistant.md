@@ -19,7 +19,7 @@ still all night, and one of two tariffs always does.
 | Treat any change of a power sensor as a sign of life. | An energy sensor that updates every five minutes, beside a live power sensor, would then be believed. |
 | **The same, and hold the energy sensors to what the power sensor has shown.** | Chosen. It costs the volunteer one more option, which is required, since the default must be the safe one. |
 
-[The guide](../docs/home-assistant.md#why-it-needs-the-power-and-a-sign-of-life) has the five rules. Three details took thought:
+[The guide](#why-it-needs-the-power-and-a-sign-of-life) has the five rules. Three details took thought:
 
 - **The power is added up for each direction.** With one sum, a rising export sensor would vouch for a frozen import sensor.
 - **Between two values of the power, the lesser counts.** Holding the earlier one would blame the export sensor whenever an oven is switched on just after an update. The meter would then be silent until the next export, perhaps all night.
@@ -75,3 +75,32 @@ The meter and the dashboard carried on through a restart of Home Assistant and a
 | A first close "some minutes ahead" was refused. | It must be on a whole interval. | The guide gives a command for it. |
 
 The two worst were in lines that no test ran. The two about DSMR showed only with the real integration, since made-up sensors behave as their author expects.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/home-assistant.md) has what a user needs of them.
+
+A sign of life is found by itself if its id begins as the other sensors' do, and ends in `_timestamp`, `_voltage`, `_voltage_phase_l1`, `_frequency` or the like.
+
+### Why it needs the power and a sign of life
+
+When a dongle hangs, Home Assistant goes on showing its last values, and a reading made from those would falsify two totals. But an energy sensor also stands still when it has nothing to count,
+and a meter that fell silent then would show which homes stand empty. `gridsum-meter` polls twice a second, and tells the two apart by these rules:
+
+| rule | what it keeps out |
+|---|---|
+| A poll is a [sample](../docs/meters.md#how-registers-become-readings) only within `--tolerance` of a change of the sign of life, and within an eighth of the interval. | a device that has hung |
+| The change before that was at most twice `--tolerance` earlier, which is 60 s. | sensors that update every few minutes |
+| Two polls take 5 s at most. | an answer that was held up |
+| In neither direction has the power shown over 20 Wh and 75 s that no energy sensor counts. | one frozen sensor among live ones, and a missing tariff |
+
+Each report leaves at a fixed moment, just over halfway to the cutoff. A sample is dated by this machine's clock, so Home Assistant's plays no part. These remain:
+
+- A voltage in whole volts may stand for a minute, which costs a reading. Prefer the meter's clock.
+- Values that keep changing, but reach Home Assistant late, cannot be told from fresh ones.
+- If one tariff's sensor freezes alone, and the meter later changes to another tariff, readings resume, and the frozen sensor's energy is counted only when it thaws.
+
+### What is tested
+
+The rules are tested against a made-up home, and the client against a stand-in. `scripts/home-assistant` installs Home Assistant 2024.3.3 from PyPI and runs it beside a committee, with
+the options and the YAML on this page. Its sensors are made up: one set is healthy, one hangs for a while, and one is coarse. The DSMR integration and a dashboard were [tried once by hand](home-assistant.md#a-trial-by-the-guides-alone), on made-up telegrams. No real meter has been tried, and neither has Home Assistant OS.

@@ -40,3 +40,24 @@ goes by an earlier reading's time, or by a clock that has been steady for ten mi
 ## What is left
 Whoever sets the clock still chooses *which* real quarter hour is signed, and can keep the report for weeks. An expiry in the report would be by the same clock. A receipt bounds the true time only until the next boot, which the attacker can cause.
 A fresh value from the operators in each report would close it, at the price of a round trip before every reading. Firmware that formats its storage while the clock is wrong for longer than 4 s is still silent until that date.
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/threat-model.md#clocks-and-power-cuts) has what a user needs of them.
+
+A gateway may answer its meters' time requests, and the utility sets the clock in a P1 meter. So a meter takes from its clock only which interval it is, and
+checks each one's length by its *uptime*, a counter that nobody can set. On Linux that is `CLOCK_MONOTONIC_RAW`, which NTP cannot even slew, with the time in suspends added.
+
+| the attacker | what stops it | what it can still take from 900 s, by default |
+|---|---|--:|
+| sets the clock | The uptime between a reading's two samples must be the interval, less twice the tolerance, and never under three quarters of it. | 60 s |
+| sets the clock ahead, and keeps the report until its time | Three operators' word must show that the interval had about closed at the reading's last sample. | nothing, though it can shift it by 90 s |
+| slows the clock | That uptime must be no more than the interval, twice the tolerance, and a 32nd of the interval. | nothing, though it can add 88 s |
+| restarts the process | The first sample's uptime is stored, with the boot's id. | nothing |
+| cuts the power | Uptimes of two boots cannot be compared, so that interval has no reading. | |
+| sets the P1 meter's clock as well | That clock must be within the tolerance of the host's. | 60 s |
+| holds up the telegrams | A telegram is used only if it [cannot be older](../docs/meters.md#late-telegrams) than twice the tolerance. | 60 s |
+
+Every statement with figures holds six days of timed intervals that no other statement can tell apart, and a band's own figure holds 50, on days that were mostly timed.
+
+- **Whoever sets a clock can [shift a reading](bugs/bug-slightly-early-reading.md) by a tenth of an interval.** Beyond that the meter signs nothing, since it needs [three operators' word on the time](../docs/meters.md#the-operators-word-on-the-time). What retired keys have told a meter that missed a handover is void once it follows that.
