@@ -341,3 +341,10 @@ batches of 1,024 by HTTP. They are played on the same 7 cores, of a shared machi
 
 Each is one run from before 98886d6b, and so without the statements' checksums or the journal, at a load average of 35 to 77, so an idle machine will be faster. Memory is the peak resident size of the process that does the step, without PostgreSQL's own. SQLite's files were on disk, and
 came to 0.8 GB. PostgreSQL 15 had its default settings and the same cores, but its files were in memory, so its commits waited for no disk.
+
+### The losses
+
+`gridsum office losses feeders.csv` gives, for each district, what its feeders delivered less what is stated and estimated there. It goes by the bills, since the totals lack the late energy.
+Rows may be of any length, are net of any flow back, and are passed over if they lie outside the period. A district gets no figure unless each of its feeders has rows for the whole period,
+and the output says where they are lacking. Nor does it while most of its meters have not stated, or one cannot be estimated, and then the exit code is 1.
+Three columns show how much of the billed energy is not exact: `estimated`, with any statement that was [cut down](#how-far-a-statement-is-believed), or may be of other intervals than its meter was enrolled for; `carried`, which is the share by intervals of meters that changed district; and `in gaps`, or `spread_wh`, which meters spread over gaps between samples, and which may belong to another period.

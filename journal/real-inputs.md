@@ -69,3 +69,18 @@ and given to the commands. After the fixes above, none gave another result witho
 | a title above the header | The message says to delete it. A live CSV cannot wait to see whether a header follows. |
 | spaces added to a telegram's lines | Its checksum is then wrong. |
 | a no-break space in TOML | TOML forbids it. The parser's message names the line, but not the character. |
+
+## Reference
+
+These details hold for version 0.3. [The manual](../docs/billing.md#files-from-a-spreadsheet) has what a user needs of them.
+
+In CSV that gridsum writes, text that starts with `=`, `+`, `-` or `@` gets a `'` before it, so that it is no formula. gridsum reads it back without.
+
+| a spreadsheet | is it read? |
+|---|---|
+| writes `Signing key` for `signing_key`, `HOUSEHOLD`, or rows of empty cells | Yes. |
+| has other columns | Yes, unless a heading is like that of a column which a roster lacks. |
+| has a value with no heading above it, or a quotation mark that is not closed | No. |
+| puts semicolons or tabs between cells, and writes `81,20` | Yes. `798.113` between semicolons and `798,113` between tabs are refused, since they may be in thousands. |
+| writes a date as `15/03/2027` | No. Format the column as `2027-03-15`. |
+| turns a long id into `4.3E+13` | No, and its digits are lost. Import that column as text. |

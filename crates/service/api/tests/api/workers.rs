@@ -10,7 +10,7 @@ use gridsum_protocol::wire;
 use serde_json::from_value;
 use std::sync::atomic::Ordering;
 
-/// These are the steps that docs/reading.md gives for any number of workers.
+/// These are the steps that journal/reading-api.md gives for any number of workers.
 #[tokio::test]
 async fn a_meters_page_leads_to_its_slices_part_in_the_systems_statement() {
     let (fixture, client) = Fixture::new([]);
