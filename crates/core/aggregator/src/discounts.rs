@@ -117,7 +117,7 @@ mod tests {
         let (last, key) = (NAMED_SLOTS_MAX as MeterId, Point([1; 32]));
         let row = |meter| Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
         let roster = Roster::new((0..=last).map(|meter| ("Harbour", row(meter)))).expect("it is sound");
-        let (roster, _) = SliceRoster::new(&roster, |_| true).split_off_exchange_keys();
+        let roster = SliceRoster::new(&roster, |_| true);
         let bodies = declaration(&[("Harbour".to_owned(), [3, 600_000, last].into())].into(), &roster);
 
         assert_eq!(bodies[0], Body::Disowned(Declaration { counts: vec![(0, 3)], bitmap: Vec::new() }));

@@ -2,72 +2,69 @@
 //! (Cramer, Damgård and Ishai, TCC 2005).
 
 use crate::Seat;
-use gridsum_crypto::Point;
 use gridsum_crypto::pad::{Pad, operator_pads};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::TicketKey;
-use std::ops::Deref;
+use std::iter::repeat_with;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// An operator of seven is outside 15 coalitions.
+const USUAL_PADS: usize = 15;
 
 /// Each meter's pads, derived on first use. Deriving costs ten times as much as verifying a report, so the
 /// node fills this ahead of time and keeps a copy on disk.
 pub struct Keyring {
-    /// By slot.
-    meters: Vec<OnceLock<MeterKeys>>,
-    /// By slot, the meters' public keys from which pads are derived. Every report's masks depend on its meter's too.
-    exchange_keys: Box<[Point]>,
-}
-
-struct MeterKeys {
     pads: Pads,
-    ticket_key: TicketKey,
+    /// By slot, the halves of each key, which are zero until they are written. Every arrival reads its key, so they are
+    /// apart from the pads, in a table that mostly fits the processor's cache.
+    ticket_keys: Box<[[AtomicU64; 2]]>,
 }
 
-/// These are most of a worker's memory, so the usual number is kept in place. A box for each meter costs 24 bytes more,
-/// and a second wait for memory with each report.
-#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
+/// By slot. These are most of a worker's memory, so the usual number is kept in place. A box for each meter costs 24 bytes
+/// more, and a second wait for memory with each report.
 enum Pads {
-    /// An operator of seven is outside 15 coalitions.
-    OfSeven([Pad; 15]),
-    Other(Box<[Pad]>),
-}
-
-impl From<Box<[Pad]>> for MeterKeys {
-    fn from(pads: Box<[Pad]>) -> Self {
-        let ticket_key = TicketKey::new(&pads);
-        // They are cloned, and not moved, so that the box is wiped.
-        let in_place = <&[Pad; 15]>::try_from(&*pads).ok().cloned();
-        Self { pads: in_place.map_or(Pads::Other(pads), Pads::OfSeven), ticket_key }
-    }
-}
-
-impl Deref for Pads {
-    type Target = [Pad];
-
-    fn deref(&self) -> &[Pad] {
-        match self {
-            Self::OfSeven(pads) => pads,
-            Self::Other(pads) => pads,
-        }
-    }
+    Usual(Box<[OnceLock<Option<[Pad; USUAL_PADS]>>]>),
+    Other(Box<[OnceLock<Box<[Pad]>>]>),
 }
 
 impl Keyring {
-    pub(crate) fn new(exchange_keys: Vec<Point>) -> Self {
-        Self {
-            meters: exchange_keys.iter().map(|_| OnceLock::new()).collect(),
-            exchange_keys: exchange_keys.into(),
+    /// Makes room for this many pads of each meter.
+    pub(crate) fn new(meters: usize, pads: usize) -> Self {
+        fn empty<T: Default>(meters: usize) -> Box<[T]> {
+            repeat_with(T::default).take(meters).collect()
         }
+        let pads = if pads == USUAL_PADS { Pads::Usual(empty(meters)) } else { Pads::Other(empty(meters)) };
+        Self { pads, ticket_keys: empty(meters) }
     }
 
     /// A meter's pads, if they are known. They are empty if its key is not a group element.
     pub fn get(&self, slot: Slot) -> Option<&[Pad]> {
-        self.meters.get(slot as usize)?.get().map(|keys| &*keys.pads)
+        match &self.pads {
+            Pads::Usual(all) => all.get(slot as usize)?.get().map(|pads| pads.as_slice().as_flattened()),
+            Pads::Other(all) => all.get(slot as usize)?.get().map(|pads| &**pads),
+        }
+    }
+
+    /// Whether a meter's pads are known. This seldom has to read them.
+    pub fn knows(&self, slot: Slot) -> bool {
+        self.ticket_key(slot).is_some() || self.get(slot).is_some()
     }
 
     /// The key of a meter's tickets, if its pads are known.
     pub fn ticket_key(&self, slot: Slot) -> Option<TicketKey> {
-        self.meters.get(slot as usize)?.get().filter(|keys| !keys.pads.is_empty()).map(|keys| keys.ticket_key)
+        let kept = self.ticket_keys.get(slot as usize)?;
+        let [low, high] = kept.each_ref().map(|half| u128::from(half.load(Relaxed)));
+        if low != 0 && high != 0 {
+            return Some(TicketKey((low | high << 64).to_le_bytes()));
+        }
+        // Threads that race here write the same halves.
+        let key = TicketKey::new(self.get(slot).filter(|pads| !pads.is_empty())?);
+        for (kept, half) in kept.iter().zip(key.0.as_chunks().0) {
+            kept.store(u64::from_le_bytes(*half), Relaxed);
+        }
+        Some(key)
     }
 
     /// Supplies pads that were derived earlier, for the same meter key and the same keyset.
@@ -75,21 +72,26 @@ impl Keyring {
         self.fill(slot, || pads);
     }
 
-    pub(crate) fn exchange_key(&self, slot: Slot) -> Point {
-        self.exchange_keys[slot as usize]
-    }
-
     pub(crate) fn pads(&self, seat: &Seat, slot: Slot) -> Option<&[Pad]> {
-        let MeterKeys { pads, .. } = self.fill(slot, || {
-            let key = self.exchange_key(slot);
-            let (meter, keyset) = (seat.roster.meter(slot).meter, seat.committee.keyset());
-            operator_pads(&keyset, meter, &key, &seat.secrets.coalitions).unwrap_or_default().into()
-        })?;
-        (!pads.is_empty()).then_some(&**pads)
+        self.fill(slot, || {
+            let (row, keyset) = (seat.roster.meter(slot), seat.committee.keyset());
+            operator_pads(&keyset, row.meter, &row.exchange_key, &seat.secrets.coalitions)
+                .unwrap_or_default()
+                .into()
+        });
+        self.get(slot).filter(|pads| !pads.is_empty())
     }
 
-    /// Gives a meter its pads, unless it has them.
-    fn fill(&self, slot: Slot, pads: impl FnOnce() -> Box<[Pad]>) -> Option<&MeterKeys> {
-        Some(self.meters.get(slot as usize)?.get_or_init(|| pads().into()))
+    /// Gives a meter its pads and its ticket key, unless it has them.
+    fn fill(&self, slot: Slot, pads: impl FnOnce() -> Box<[Pad]>) {
+        if slot as usize >= self.ticket_keys.len() || self.get(slot).is_some() {
+            return;
+        }
+        match &self.pads {
+            // They are cloned, and not moved, so that the box is wiped.
+            Pads::Usual(all) => _ = all[slot as usize].get_or_init(|| pads().first_chunk().cloned()),
+            Pads::Other(all) => _ = all[slot as usize].get_or_init(pads),
+        }
+        self.ticket_key(slot);
     }
 }

@@ -10,7 +10,7 @@ use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::lane::{Scope, Slot};
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Roster;
-use gridsum_protocol::slice_roster::{ServedMeter, SliceRoster};
+use gridsum_protocol::slice_roster::SliceRoster;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Interval, MeterId, Slice, Threshold};
 use rand_chacha::ChaCha20Rng;
@@ -36,8 +36,8 @@ pub struct Seat {
     pub verifier: Verifier,
 }
 
-/// A slice of the roster without its exchange keys. The [`Keyring`] has those.
-pub type ServedRoster = SliceRoster<ServedMeter>;
+/// The slice of the roster that a worker serves.
+pub type ServedRoster = SliceRoster;
 
 impl Seat {
     /// Checks that the secrets are a member's, and picks this worker's meters out of the roster.
@@ -62,8 +62,8 @@ impl Seat {
         if slice >= committee.slices() {
             return Err(CommitteeError::Rule("the committee file lists no worker with this number"));
         }
-        let (roster, exchange_keys) = roster.split_off_exchange_keys();
-        let (roster, keyring) = (Arc::new(roster), Keyring::new(exchange_keys));
+        let (keyring, roster) =
+            (Keyring::new(roster.meters().len(), secrets.coalitions.len()), Arc::new(roster));
         let verifier = Verifier::new(committee.threshold(), committee.keyset(), operator);
         Ok(Self { committee, me: Peer { operator, slice }, secrets, roster, keyring, former: None, verifier })
     }
@@ -192,10 +192,8 @@ impl Seat {
 
     /// A signed report, with the keys and pads of the row in this slot. `None` if its exchange key is no group element.
     pub fn submission<'a>(&'a self, slot: Slot, report: &'a Report) -> Option<Submission<'a>> {
-        let keys = MeterKeys {
-            signing: self.roster.meter(slot).signing_key,
-            exchange: self.keyring.exchange_key(slot),
-        };
+        let row = self.roster.meter(slot);
+        let keys = MeterKeys { signing: row.signing_key, exchange: row.exchange_key };
         Some(Submission { dealing: report.dealing(), keys, pads: self.keyring.pads(self, slot)? })
     }
 }

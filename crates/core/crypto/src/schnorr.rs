@@ -4,14 +4,17 @@
 //! on every input, and nobody but the signer can turn one valid signature into another.
 
 use crate::batch::{self, Equation, Fixed};
+use crate::dealing::{Hasher, LANES, Message};
 use crate::group::{product, to_scalar};
 use crate::hash::hash_to_factor;
 use crate::{Hash, Point, bases, hash_to_scalar};
 use alloc::{vec, vec::Vec};
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use gridsum_curve::{Element, Factor};
+use gridsum_curve::Factor;
 use rand_core::CryptoRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
+
+const CHALLENGE: &str = "gridsum/1 signature";
 
 /// `R || s`.
 pub type Signature = [u8; 64];
@@ -95,17 +98,29 @@ pub fn verify_all(keyset: &Hash, claims: &[Claim], rng: &mut impl CryptoRng) -> 
 /// `R + c A - s G` for each claim.
 fn equations(keyset: &Hash, claims: &[Claim], weights: &[Factor]) -> Vec<Option<Equation>> {
     let points = Point::decode_all(claims.iter().flat_map(|claim| [claim.halves().0, claim.key]));
-    let equation = |((claim, points), &weight): ((&Claim, &[Option<Element>]), &Factor)| {
-        let (r, s) = claim.halves();
-        let c = challenge(&r, &claim.key()?, keyset, &claim.digest);
+    let parts = claims.iter().zip(points.chunks(2)).zip(weights).zip(challenges(keyset, claims));
+    Vec::from_iter(parts.map(|(((claim, points), &weight), c)| {
+        let (_, s) = claim.key().map(|_| claim.halves())?;
         let own = vec![(weight, points[0]?), (weight * c, points[1]?)];
         Some(Equation { own, fixed: vec![-weight * Factor::decode(&s)?] })
-    };
-    claims.iter().zip(points.chunks(2)).zip(weights).map(equation).collect()
+    }))
+}
+
+/// What [`challenge`] gives for each claim.
+fn challenges(keyset: &Hash, claims: &[Claim]) -> impl Iterator<Item = Factor> {
+    let mut hasher = Hasher::new(0);
+    claims.chunks(LANES).flat_map(move |claims| {
+        hasher.begin(claims.iter().map(|_| &[][..]));
+        let outputs = hasher.output::<64>(|lane| {
+            let Claim { key, digest, signature } = &claims[lane];
+            Message { tag: CHALLENGE, parts: [&signature[..32], &key.0, &keyset.0, &digest.0] }
+        });
+        (0..claims.len()).map(move |lane| Factor::reduce(&outputs[lane]))
+    })
 }
 
 fn challenge(r: &Point, key: &Point, keyset: &Hash, digest: &Hash) -> Factor {
-    hash_to_factor("gridsum/1 signature", &[&r.0, &key.0, &keyset.0, &digest.0])
+    hash_to_factor(CHALLENGE, &[&r.0, &key.0, &keyset.0, &digest.0])
 }
 
 #[cfg(test)]

@@ -89,7 +89,7 @@ impl BorshDeserialize for ShortTickets {
 /// It is the hash of all the pads that the two share. Any `f` other operators lack one of those, that of their own
 /// coalition, so they can make no ticket for it.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct TicketKey([u8; 16]);
+pub struct TicketKey(pub [u8; 16]);
 
 impl TicketKey {
     /// The operator's side, from the pads that it shares with the meter.

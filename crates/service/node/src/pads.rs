@@ -8,7 +8,7 @@ use gridsum_ceremony::files::erase;
 use gridsum_crypto::pad::Pad;
 use gridsum_files::Draft;
 use gridsum_protocol::lane::Slot;
-use gridsum_protocol::slice_roster::ServedMeter;
+use gridsum_protocol::roster::Enrolment;
 use gridsum_protocol::{Hash, Operator, Slice, wire};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
@@ -221,10 +221,10 @@ pub(crate) fn carry_over(old: &Seat, new: &Seat) -> usize {
     if old.committee.keyset() != new.committee.keyset() {
         return 0;
     }
-    let carry = |(meter, slot): (&ServedMeter, Slot)| {
+    let carry = |(meter, slot): (&Enrolment, Slot)| {
         let was = old.roster.slot(meter.meter)?;
         let pads = old.keyring.get(was)?;
-        (old.roster.meter(was).exchange_fingerprint == meter.exchange_fingerprint)
+        (old.roster.meter(was).exchange_key == meter.exchange_key)
             .then(|| new.keyring.restore(slot, pads.into()))
     };
     new.roster.meters().iter().zip(0..).filter_map(carry).count()

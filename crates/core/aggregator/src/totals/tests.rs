@@ -13,7 +13,7 @@ fn roster() -> Arc<ServedRoster> {
         (if meter < 35 { "east" } else { "west" }, enrolment)
     };
     let roster = Roster::new((0..METERS as u64).map(enrol)).unwrap();
-    SliceRoster::new(&roster, |_| true).split_off_exchange_keys().0.into()
+    SliceRoster::new(&roster, |_| true).into()
 }
 
 fn sum(value: u64) -> Sum {

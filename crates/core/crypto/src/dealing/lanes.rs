@@ -69,11 +69,16 @@ impl Hasher {
 
     /// What [`Message::hash`] gives for each lane. The messages must be of one length.
     pub fn hash<'a>(&mut self, message: impl Fn(usize) -> Message<'a>) -> [Hash; LANES] {
+        self.output(message).map(Hash)
+    }
+
+    /// Up to 64 bytes of the same hashes.
+    pub fn output<'a, const N: usize>(&mut self, message: impl Fn(usize) -> Message<'a>) -> [[u8; N]; LANES] {
         self.load(message);
         self.run(0);
-        let mut hashes = [Hash::default(); LANES];
+        let mut hashes = [[0; N]; LANES];
         for (lane, hash) in hashes.iter_mut().enumerate() {
-            for (word, row) in hash.0.as_chunks_mut().0.iter_mut().zip(&self.output) {
+            for (word, row) in hash.as_chunks_mut().0.iter_mut().zip(&self.output) {
                 *word = row.0[lane].to_le_bytes();
             }
         }

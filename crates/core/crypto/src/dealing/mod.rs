@@ -23,8 +23,9 @@ mod verifier;
 mod weights;
 
 pub use field::Small;
-pub(crate) use lanes::{FIRST, IV, LANES, LAST, round};
+pub(crate) use lanes::{FIRST, Hasher, IV, LANES, LAST, round};
 pub use layout::{Dealing, HEADER_BYTES, Header, Nonce, Part, Width};
+pub(crate) use proof::Message;
 pub use proof::MeterKeys;
 pub use prover::{Draft, Prover};
 pub use squares::Witness;

@@ -23,7 +23,7 @@ pub struct Message<'a> {
 
 impl<'a> Message<'a> {
     /// For the label, from which the masks, the tags and both challenges start.
-    pub fn label(keyset: &'a Hash, keys: &'a MeterKeys, report: &'a [u8], shape: Shape) -> Self {
+    pub(super) fn label(keyset: &'a Hash, keys: &'a MeterKeys, report: &'a [u8], shape: Shape) -> Self {
         let start = &report[shape.span(Part::Header, Part::Nonce)];
         Self { tag: "gridsum/2 label", parts: [&keyset.0, &keys.signing.0, &keys.exchange.0, start] }
     }
@@ -39,7 +39,7 @@ impl<'a> Message<'a> {
     }
 
     /// For `u`, which follows all but the claims.
-    pub fn second_challenge(bound: &'a Hash, report: &'a [u8], shape: Shape) -> Self {
+    pub(super) fn second_challenge(bound: &'a Hash, report: &'a [u8], shape: Shape) -> Self {
         Self {
             tag: "gridsum/2 u",
             parts: [&bound.0, &report[shape.span(Part::Offsets, Part::Tag)], &[], &[]],

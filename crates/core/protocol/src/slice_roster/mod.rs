@@ -3,11 +3,9 @@
 mod district_hasher;
 mod reader;
 mod scan;
-mod served;
 
 pub use reader::ScanError;
 pub use scan::{check_file, count_meters, districts_with_industry, scan};
-pub use served::{KeyFingerprint, ServedMeter};
 
 use crate::cover::Count;
 use crate::lane::Slot;
@@ -22,26 +20,14 @@ use std::ops::Range;
 
 /// The meters of one slice, in roster order, so that each district is one range of slots.
 #[derive(Clone, Debug)]
-pub struct SliceRoster<R = Enrolment> {
+pub struct SliceRoster {
     digest: Hash,
     districts: Vec<SliceDistrict>,
-    meters: Vec<R>,
+    meters: Vec<Enrolment>,
     /// Each slot, under the hash of its meter's number. Keeping the numbers here too would take three times the room.
     slots: HashTable<Slot>,
     /// The utility chooses the meters' numbers. If it knew their hashes, it could make each lookup search them all.
     hasher: RandomState,
-}
-
-/// What a slice holds for each meter: an [`Enrolment`], or a [`ServedMeter`].
-pub trait Row {
-    /// The meter's number.
-    fn number(&self) -> MeterId;
-}
-
-impl Row for Enrolment {
-    fn number(&self) -> MeterId {
-        self.meter
-    }
 }
 
 /// A district of the whole roster, which may have no meter in the slice.
@@ -107,9 +93,7 @@ impl SliceRoster {
         }
         Ok(Self { digest, districts, meters, slots, hasher })
     }
-}
 
-impl<R: Row> SliceRoster<R> {
     /// The digest of the whole roster.
     pub fn digest(&self) -> Hash {
         self.digest
@@ -121,22 +105,22 @@ impl<R: Row> SliceRoster<R> {
     }
 
     /// The meters, by slot.
-    pub fn meters(&self) -> &[R] {
+    pub fn meters(&self) -> &[Enrolment] {
         &self.meters
     }
 
     /// The meter in a slot, which must be one of this slice's.
-    pub fn meter(&self, slot: Slot) -> &R {
+    pub fn meter(&self, slot: Slot) -> &Enrolment {
         &self.meters[slot as usize]
     }
 
     /// Finds a meter.
     pub fn slot(&self, meter: MeterId) -> Option<Slot> {
-        self.slots.find(self.hasher.hash_one(meter), |&slot| self.meter(slot).number() == meter).copied()
+        self.slots.find(self.hasher.hash_one(meter), |&slot| self.meter(slot).meter == meter).copied()
     }
 
     /// A meter's row.
-    pub fn row(&self, meter: MeterId) -> Option<&R> {
+    pub fn row(&self, meter: MeterId) -> Option<&Enrolment> {
         self.slot(meter).map(|slot| self.meter(slot))
     }
 

@@ -126,7 +126,7 @@ impl AdmissionQueue {
             }
             ShownTicket::Forwarded(relay, _) => {
                 // After this, `Busy` means that it is wrong for the meter's row, and cannot yet be checked for the former one.
-                self.seat.keyring.get(slot).ok_or(Notice::Busy)?;
+                self.seat.keyring.knows(slot).then_some(()).ok_or(Notice::Busy)?;
                 incoming
                     .key_given(&self.seat, slot, known)
                     .inspect_err(|_| self.relayed.note_guess(slot, relay))

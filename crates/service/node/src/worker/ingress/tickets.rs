@@ -32,7 +32,7 @@ impl ShownTicket {
     /// answer is `Busy`, since deriving them here would hold up the socket. A meter whose key gives no pads has no good
     /// ticket. It must not get `Busy`, or anyone could have reports wait in its name at every node.
     pub fn check(&self, seat: &Seat, slot: Slot, id: &ReportId) -> Result<TicketKey, Notice> {
-        seat.keyring.get(slot).ok_or(Notice::Busy)?;
+        seat.keyring.knows(slot).then_some(()).ok_or(Notice::Busy)?;
         let key = seat.keyring.ticket_key(slot).ok_or(Notice::BadTicket)?;
         if self.is_made_with(&key, id) {
             return Ok(key);
