@@ -1,7 +1,7 @@
 """Works out the bills of `gridsum-lab week` from the plain readings, and compares the office's with them.
 
-Run it in the week's folder, as bills.sh does. It follows docs/billing.md and journal/office.md, in exact arithmetic, and
-reads nothing that a meter, a node or the office made, except the two files that it judges.
+Run it in the week's folder, as bills.sh does. It follows docs/billing.md and journal/office.md, in exact arithmetic,
+and reads nothing that a meter, a node or the office made, except the two files that it judges.
 """
 
 import csv
