@@ -19,6 +19,7 @@ use gridsum_node::net::{Inbox, Links};
 use gridsum_node::worker::{MembershipWriter, Parts, Worker, WorkerIdentity};
 use gridsum_node::{BackgroundPool, Cores, Retention};
 use gridsum_protocol::Interval;
+use gridsum_protocol::keys::PublicKey;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -305,10 +306,12 @@ impl Host {
         let context = &self.network.context;
         let machine = Machine::new(context.child("host").with_attribute("host", self.index), process.clone());
         let identity = self.identity(cold, erased);
-        let links = self.plan.links.are_real.then(|| {
-            Links::new(machine.child("links"), &identity.key.link_key(peer.slice), tcp::address(self.index))
-        });
-        let transport = links.as_ref().map(|links| links.transport.clone());
+        let links = self
+            .plan
+            .links
+            .are_real
+            .then(|| Links::new(&identity.key.link_key(peer.slice), tcp::address(self.index)));
+        let transport = links.as_ref().map(Links::transport);
         let owner = Owner {
             deployment: identity.first.fingerprint(),
             operator: identity.key.public(),
@@ -336,7 +339,7 @@ impl Host {
                 Ok((worker, membership_writer, tasks)) => tokio::select! {
                     biased;
                     _ = tasks => ("a task of its worker ended".into(), host.disk.lock().has_failed_sync),
-                    failure = host.receive_over(links, worker.clone()) => (failure, false),
+                    failure = host.clone().receive_over(links, machine.child("links"), worker.clone()) => (failure, false),
                     never = host.serve(&machine, worker, membership_writer) => (never, false),
                 },
                 Err(error) => (error.to_string(), host.disk.lock().failures > 0),
@@ -357,25 +360,20 @@ impl Host {
     }
 
     /// Does what a real node does with its links, if the run has them. Ends only if they fail.
-    async fn receive_over(&self, links: Option<Links<Machine>>, worker: Arc<Worker<Machine>>) -> String {
-        let Some(mut links) = links else { return std::future::pending().await };
-        let host_of = |key: &_| self.network.keys.iter().position(|it| it == key);
-        let mut peers = worker.membership.peers();
-        peers.mark_changed();
-        loop {
-            tokio::select! {
-                biased;
-                Ok(()) = peers.changed() => {
-                    let route = |(key, _): (&_, _)| Some((*key, tcp::address(host_of(key)?).to_string()));
-                    let routes: BTreeMap<_, _> = peers.borrow_and_update().iter().filter_map(route).collect();
-                    links.admit(routes.iter());
-                }
-                message = links.receive() => {
-                    let Some((from, bytes)) = message else { return "its links failed".into() };
-                    self.deliver(host_of(&from).expect("links admit only hosts"), bytes);
-                }
-            }
-        }
+    async fn receive_over(
+        self: Arc<Self>,
+        links: Option<Links<Machine>>,
+        machine: Machine,
+        worker: Arc<Worker<Machine>>,
+    ) -> String {
+        let Some(links) = links else { return std::future::pending().await };
+        let keys = self.network.keys.clone();
+        let host_of = move |key: &PublicKey| keys.iter().position(|it| it == key);
+        let sender = host_of.clone();
+        let route = move |key: &_, _: &_| Some(tcp::address(host_of(key)?).to_string());
+        let deliver = move |from, bytes| self.deliver(sender(&from).expect("links admit only hosts"), bytes);
+        let Err(error) = links.run(machine, worker.membership.peers(), route, deliver).await;
+        format!("its links failed: {error}")
     }
 
     fn identity(&self, cold: bool, erased: bool) -> WorkerIdentity {

@@ -280,4 +280,8 @@ impl Transport for Port {
         let hosts = self.network.tap(self.host, to, &bytes);
         links.send(&Vec::from_iter(hosts.into_iter().map(|host| self.network.keys[host])), bytes, urgent);
     }
+
+    fn note_junk(&self, peer: &PublicKey, bytes: usize) {
+        self.links.iter().for_each(|links| links.note_junk(peer, bytes));
+    }
 }

@@ -4,6 +4,7 @@
 
 use super::{DropReason, Envelope, TrafficKind};
 use crate::Runtime;
+use crate::bucket::Bucket;
 use crate::worker::Router;
 use bytes::Bytes;
 use gridsum_protocol::keys::PublicKey;
@@ -24,6 +25,9 @@ const BUDGET_SHARE: u32 = 6;
 const RELAY_BUDGET_SHARE: u32 = 2;
 /// The time over which those shares are averaged, which sets how long a burst may be.
 const BUDGET_WINDOW: Duration = Duration::from_secs(3);
+/// A burst of relaying may be longer by this much for each of the worker's meters. That pays for all that an honest relay
+/// sends in an interval with `f` others away, however fast it comes.
+const RELAY_BURST_PER_METER: Duration = Duration::from_micros(3);
 /// How fast a peer is sent what it missed.
 const CATCH_UP_BYTES_PER_S: u32 = 32 << 20;
 /// The same between an interval's close and its totals, when the open round needs the link.
@@ -65,6 +69,11 @@ impl Topic {
 
     fn budget_share(self) -> u32 {
         if self == Self::Relaying { RELAY_BUDGET_SHARE } else { BUDGET_SHARE }
+    }
+
+    /// How much longer than [`BUDGET_WINDOW`] a burst may be.
+    fn extra_burst(self, meters: usize) -> Duration {
+        if self == Self::Relaying { RELAY_BURST_PER_METER * meters as u32 } else { Duration::ZERO }
     }
 }
 
@@ -118,14 +127,17 @@ async fn drain<E: Runtime>(
     topic: Topic,
     mut queue: mpsc::Receiver<Queued>,
 ) {
-    let mut budget = Budget { share: topic.budget_share(), debt: Duration::ZERO, last: context.current() };
+    let mut budget = Budget::new(topic);
     while let Some((bytes, _room)) = queue.recv().await {
         let envelope = Envelope::decode(&bytes);
         router
             .metrics()
             .note_received(envelope.as_ref().map_or(TrafficKind::Other, TrafficKind::of), bytes.len());
+        if envelope.as_ref().is_ok_and(Envelope::is_overlong) {
+            router.note_junk(from, bytes.len());
+        }
         let cost_us = bytes.len() as u64 / 1000 + envelope.as_ref().map_or(10, Envelope::cost_us);
-        if let Some(excess) = budget.spend(context.current(), cost_us) {
+        if let Some(excess) = budget.spend(context.current(), cost_us, || router.meters()) {
             context.sleep(excess).await;
         }
         let routed = match envelope {
@@ -135,32 +147,38 @@ async fn drain<E: Runtime>(
         };
         match routed {
             Ok(0) => {}
-            Ok(sent) => budget.note_reply(sent, router.is_busy()),
-            Err(why) => router.metrics().note_drop(why),
+            Ok(sent) => budget.note_reply(context.current(), sent, router.is_busy()),
+            Err(why) => {
+                router.metrics().note_drop(why);
+                if why.is_junk() {
+                    router.note_junk(from, bytes.len());
+                }
+            }
         }
     }
 }
 
-/// A leaky bucket that limits the time spent on one of a peer's queues. Each message adds its cost times `share` to the
-/// debt, and real time pays the debt off.
+/// Limits the time that is spent on one of a peer's queues.
 struct Budget {
-    share: u32,
-    debt: Duration,
-    last: SystemTime,
+    topic: Topic,
+    bucket: Bucket,
 }
 
 impl Budget {
-    /// Charges a message's cost, and returns how long it must wait, if the debt is over [`BUDGET_WINDOW`].
-    fn spend(&mut self, now: SystemTime, cost_us: u64) -> Option<Duration> {
-        let passed = now.duration_since(std::mem::replace(&mut self.last, now)).unwrap_or_default();
-        self.debt = self.debt.saturating_sub(passed) + Duration::from_micros(cost_us) * self.share;
-        self.debt.checked_sub(BUDGET_WINDOW)
+    fn new(topic: Topic) -> Self {
+        Self { topic, bucket: Bucket::new(BUDGET_WINDOW) }
+    }
+
+    /// Charges a message's cost, and returns how long it must wait, if at all.
+    fn spend(&mut self, now: SystemTime, cost_us: u64, meters: impl FnOnce() -> usize) -> Option<Duration> {
+        let excess = self.bucket.charge(now, Duration::from_micros(cost_us) * self.topic.budget_share())?;
+        excess.checked_sub(self.topic.extra_burst(meters()))
     }
 
     /// Charges the time that a reply of this length takes at the rate for catching up.
-    fn note_reply(&mut self, bytes: usize, is_busy: bool) {
+    fn note_reply(&mut self, now: SystemTime, bytes: usize, is_busy: bool) {
         let bytes_per_s = if is_busy { CATCH_UP_BUSY_BYTES_PER_S } else { CATCH_UP_BYTES_PER_S };
-        self.debt += Duration::from_secs(bytes as u64) / bytes_per_s;
+        self.bucket.charge(now, Duration::from_secs(bytes as u64) / bytes_per_s);
     }
 }
 
@@ -199,11 +217,10 @@ mod tests {
     fn a_peer_that_asks_without_end_gets_only_so_much_time_and_so_many_bytes() {
         let served_in_a_minute = |reply_bytes, is_busy| {
             let (start, mut served) = (SystemTime::UNIX_EPOCH, 0);
-            let (mut budget, mut now) =
-                (Budget { share: BUDGET_SHARE, debt: Duration::ZERO, last: start }, start);
+            let (mut budget, mut now) = (Budget::new(Topic::Other), start);
             while now < start + Duration::from_secs(60) {
-                now += budget.spend(now, 5000).unwrap_or_default();
-                budget.note_reply(reply_bytes, is_busy);
+                now += budget.spend(now, 5000, || 2_000_000).unwrap_or_default();
+                budget.note_reply(now, reply_bytes, is_busy);
                 served += 1;
             }
             served

@@ -37,6 +37,7 @@ fn every_kind_of_message_fits_at_the_largest_size_that_the_limits_allow() {
         let bytes = envelope.encode();
         let kind: String = format!("{envelope:?}").chars().take(40).collect();
         assert!(bytes.len() <= MESSAGE_BYTES_MAX, "{kind}... has {} bytes; send it in pieces", bytes.len());
+        assert!(!envelope.is_overlong(), "{kind}... is taken for junk");
         assert!(Envelope::decode(&bytes) == Ok(envelope), "{kind}... does not come back as it was");
     }
 }

@@ -1,18 +1,18 @@
 //! Keeps strangers from using up the handshakes that peers need in order to link.
 //!
-//! The library for links allows a fixed number of handshakes at once, first come, first served. It could be told to
-//! accept only listed addresses, but then a peer that is known by a DNS name, or dials from behind a NAT, could not
-//! connect at all. So it is given a listener that limits the rate of new connections. Each peer has a limit of its own,
-//! for the addresses at which it is dialled, and all other addresses share one. A liar can make its name resolve to any
-//! addresses, and still has only its own limit.
+//! Only so many handshakes may be under way. To accept only listed addresses would shut out a peer that dials from behind
+//! a NAT, so the listener limits the rate of new connections instead. Each peer has a limit of its own, for the addresses
+//! at which it is dialled, and all other addresses share one. A liar can make its name resolve to any addresses, and still
+//! has only its own limit.
 
+use crate::bucket::Bucket;
 use crate::runtime::Unscreened;
 use commonware_runtime::{Error, Listener};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime};
 
 /// How many handshakes may be under way. Each is an open file, for 7 s at most.
 pub(crate) const HANDSHAKES_MAX: u32 = 2048;
@@ -22,55 +22,43 @@ const STRANGER_CALLS_PER_S: u32 = HANDSHAKES_MAX / 3 / 8;
 const PEER_CALLS_PER_S: u32 = 40;
 /// How many of a name's addresses are remembered.
 const ADDRESSES_PER_PEER_MAX: usize = 16;
+const SECOND: Duration = Duration::from_secs(1);
 
 /// The IP addresses of each peer, by the host in its committee file, which is a name or an address.
 #[derive(Clone, Default)]
 pub(crate) struct KnownAddresses(Arc<Mutex<BTreeMap<String, KnownPeer>>>);
 
-#[derive(Default)]
 struct KnownPeer {
     addresses: Vec<IpAddr>,
-    calls: CallCounter,
+    calls: Bucket,
 }
-
-/// When the current second began, and how many callers it has let through.
-#[derive(Default)]
-struct CallCounter(Option<(Instant, u32)>);
 
 /// A listener that drops new connections beyond those limits.
 pub(crate) struct Screen {
     inner: Unscreened,
     known_addresses: KnownAddresses,
-    stranger_calls: CallCounter,
+    stranger_calls: Bucket,
 }
 
 impl KnownAddresses {
     /// Replaces the addresses that are known for one peer.
     pub fn set(&self, peer: &str, addresses: &[IpAddr]) {
         let addresses = addresses.iter().take(ADDRESSES_PER_PEER_MAX).map(IpAddr::to_canonical).collect();
-        self.0.lock().entry(peer.into()).or_default().addresses = addresses;
+        let new = KnownPeer { addresses: Vec::new(), calls: Bucket::new(SECOND) };
+        self.0.lock().entry(peer.into()).or_insert(new).addresses = addresses;
     }
 
-    fn admit(&self, now: Instant, caller: IpAddr) -> bool {
+    fn admit(&self, now: SystemTime, caller: IpAddr) -> bool {
         let admits = |peer: &mut KnownPeer| {
-            peer.addresses.contains(&caller.to_canonical()) && peer.calls.admit(now, PEER_CALLS_PER_S)
+            peer.addresses.contains(&caller.to_canonical()) && peer.calls.take(now, SECOND / PEER_CALLS_PER_S)
         };
         self.0.lock().values_mut().any(admits)
     }
 }
 
-impl CallCounter {
-    fn admit(&mut self, now: Instant, per_s: u32) -> bool {
-        self.0.take_if(|(began, _)| now.duration_since(*began) >= Duration::from_secs(1));
-        let (_, calls) = self.0.get_or_insert((now, 0));
-        *calls = calls.saturating_add(1);
-        *calls <= per_s
-    }
-}
-
 impl Screen {
     pub fn new(inner: Unscreened, known_addresses: KnownAddresses) -> Self {
-        Self { inner, known_addresses, stranger_calls: CallCounter::default() }
+        Self { inner, known_addresses, stranger_calls: Bucket::new(SECOND) }
     }
 }
 
@@ -80,9 +68,9 @@ impl Listener for Screen {
 
     async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
         loop {
-            let (connection, now) = (self.inner.accept().await?, Instant::now());
+            let (connection, now) = (self.inner.accept().await?, gridsum_clock::monotonic());
             if self.known_addresses.admit(now, connection.0.ip())
-                || self.stranger_calls.admit(now, STRANGER_CALLS_PER_S)
+                || self.stranger_calls.take(now, SECOND / STRANGER_CALLS_PER_S)
             {
                 return Ok(connection);
             }
@@ -98,12 +86,13 @@ impl Listener for Screen {
 mod tests {
     use super::*;
     use commonware_runtime::{Network, Resolver, Runner, tokio as runtime};
+    use std::time::Instant;
     use tokio::net::TcpSocket;
 
     #[test]
     fn a_liar_whose_name_has_many_addresses_gets_one_peers_calls_and_pushes_nobody_out() {
         let (known_addresses, now, honest) =
-            (KnownAddresses::default(), Instant::now(), IpAddr::from([10, 0, 0, 1]));
+            (KnownAddresses::default(), gridsum_clock::monotonic(), IpAddr::from([10, 0, 0, 1]));
         known_addresses.set("honest.example", &[honest]);
         let is_admitted = |host: &u32| {
             let address = IpAddr::from(host.to_be_bytes());

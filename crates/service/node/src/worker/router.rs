@@ -123,6 +123,10 @@ impl<E: Runtime> Router<E> {
         DropReason::OtherProtocol
     }
 
+    pub(crate) fn note_junk(&self, from: PublicKey, bytes: usize) {
+        self.services.outbox.transport.note_junk(&from, bytes);
+    }
+
     /// Whether any interval is between its close and its totals. Peers that catch up are served more slowly then.
     pub(crate) fn is_busy(&self) -> bool {
         let now = self.services.now();
@@ -130,6 +134,12 @@ impl<E: Runtime> Router<E> {
             self.membership.committee_at(interval).schedule().close(interval) <= now
                 && !self.services.archive.is_published(interval)
         })
+    }
+
+    /// How many meters the largest open round has.
+    pub(crate) fn meters(&self) -> usize {
+        let rounds = self.rounds.intervals().into_iter().filter_map(|interval| self.rounds.get(interval));
+        rounds.map(|round| round.seat.roster.meters().len()).max().unwrap_or(0)
     }
 
     pub(crate) fn metrics(&self) -> &Metrics {

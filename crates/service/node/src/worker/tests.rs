@@ -214,11 +214,41 @@ fn a_peer_that_asks_without_end_gets_its_share_of_the_link_and_no_more() {
     });
 }
 
+#[test]
+fn the_links_are_told_of_junk_and_not_of_what_an_honest_peer_may_send_in_vain() {
+    commonware_runtime::deterministic::Runner::default().start(async |context| {
+        let mut prober = Prober::new(context).await;
+        let reports = |interval, count| {
+            Envelope::Round(interval, Message::Reports { request: 0, reports: vec![Bytes::new(); count] })
+                .encode()
+        };
+        let junk = [reports(0, 513), Bytes::from_static(&[PEER_PROTOCOL, 0, 0])];
+        for bytes in [reports(0, 512), reports(99, 1)].iter().chain(&junk) {
+            prober.inbox.deliver(prober.key, bytes.clone());
+        }
+        prober.wait(100).await;
+        assert_eq!(*prober.junk.0.lock(), junk.map(|bytes| (prober.key, bytes.len())));
+    });
+}
+
+/// Links that only note the junk that they are told of.
+#[derive(Default)]
+struct JunkLog(parking_lot::Mutex<Vec<(PublicKey, usize)>>);
+
+impl Transport for JunkLog {
+    fn send(&self, _: &[PublicKey], _: Bytes, _: bool) {}
+
+    fn note_junk(&self, peer: &PublicKey, bytes: usize) {
+        self.0.lock().push((*peer, bytes));
+    }
+}
+
 /// Plays one peer of a worker whose interval 0 is open.
 struct Prober {
     context: Context,
     worker: Arc<Worker<Context>>,
     inbox: Inbox<Context>,
+    junk: Arc<JunkLog>,
     seat: Arc<Seat>,
     key: PublicKey,
     signing: SigningKey,
@@ -248,11 +278,11 @@ impl Prober {
         all.terms.schedule = Schedule::new(0, interval_ms, interval_ms / 15);
         let seat = Arc::new(Seat::new(all.sign().unwrap(), &roster, all.operators[0].clone(), 0).unwrap());
         let key = neighbours(&seat.committee, seat.me).next().unwrap().1.link_key;
-        let (worker, ..) =
-            start_on(&context, seat.clone(), Arc::new(NoLinks), disk, Arc::new(NoFaults)).await;
+        let junk = Arc::<JunkLog>::default();
+        let (worker, ..) = start_on(&context, seat.clone(), junk.clone(), disk, Arc::new(NoFaults)).await;
         let inbox = Inbox::new(context.child("inbox"), worker.router.clone());
         let (signing, utility) = (all.operators[1].signing.clone(), all.utility);
-        let prober = Self { context, worker, inbox, seat, key, signing, utility };
+        let prober = Self { context, worker, inbox, junk, seat, key, signing, utility };
         prober.wait(500).await;
         prober
     }
