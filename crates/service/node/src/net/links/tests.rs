@@ -194,24 +194,27 @@ fn one_damaged_message_costs_a_peer_nothing_and_much_junk_costs_it_its_link_for_
     });
 }
 
-/// Prints the processor time of both ends together. Each message waits for the last, so none shares a write.
+/// Prints the processor time of both ends together, for one of sixteen messages that are sent at once.
 #[test]
 #[ignore = "a benchmark"]
 fn what_a_message_costs_on_a_link_and_on_bare_tcp() {
+    const AT_ONCE: u32 = 16;
     async fn time(name: &str, mut carry: impl AsyncFnMut(Bytes)) {
         let cpu = || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime));
-        for (length, count) in [(300, 10_000), (40_000, 5_000), (2_000_000, 200)] {
+        for (length, count) in [(300, 5_000), (40_000, 1_000), (2_000_000, 20)] {
             let (message, before) = (Bytes::from(vec![0; length]), cpu().unwrap());
             for _ in 0..count {
                 carry(message.clone()).await;
             }
-            println!("{name}, {length} bytes: {:?}", (cpu().unwrap() - before) / count);
+            println!("{name}, {length} bytes: {:?}", (cpu().unwrap() - before) / count / AT_ONCE);
         }
     }
     with_link(PROMPT, async |[from, mut to]| {
-        let carry = async |message| {
-            from.send(message);
-            to.heard.recv().await.unwrap();
+        let carry = async |message: Bytes| {
+            (0..AT_ONCE).for_each(|_| from.send(message.clone()));
+            for _ in 0..AT_ONCE {
+                to.heard.recv().await.unwrap();
+            }
         };
         time("link", carry).await;
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
@@ -219,7 +222,10 @@ fn what_a_message_costs_on_a_link_and_on_bare_tcp() {
         let (mut far, mut buffer) = (listener.accept().await.unwrap().0, vec![0; MESSAGE_BYTES_MAX]);
         near.set_nodelay(true).unwrap();
         let carry = async |message: Bytes| {
-            tokio::try_join!(near.write_all(&message), far.read_exact(&mut buffer[..message.len()])).unwrap();
+            for _ in 0..AT_ONCE {
+                tokio::try_join!(near.write_all(&message), far.read_exact(&mut buffer[..message.len()]))
+                    .unwrap();
+            }
         };
         time("TCP", carry).await;
     });
