@@ -4,7 +4,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 [Where things stand](where-things-stand.md) is the place to start.
 
 An entry is not rewritten when the design moves on. Its first line says whether it is **current**, or what has **replaced** it in whole or in part, or that it is **a record** of
-runs or of a review. Even a current entry keeps the figures and the names of its day.
+runs or of a review. Even a current entry keeps the figures and the names of its day. Only a closing section named "Reference" is kept up to date: it has the rules that are too fine for the manual.
 
 ## The protocol
 
@@ -113,6 +113,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [What a page does not know](what-a-page-does-not-know.md): a failed fetch, a missing total and an old one.
 - [Opening what an early build stored](opening-early-files.md).
 - [A shorter loop](the-loop.md): the release build, and CI side by side.
+- [The manual](the-manual.md): nine pages from nineteen, and where the rest went.
 - [One harness](one-harness.md) for real processes.
 - [What changed before the anchor](changes-before-the-anchor.md): the long changelog of version 0.3.0.
 

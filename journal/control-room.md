@@ -112,4 +112,4 @@ No signature shows that nothing newer exists, so the top bar follows [the rule f
 ### In the demo
 
 The demo's page has buttons that kill aggregators 6 and 7, or make them collude, for three intervals. Beside each signed total stands the true sum of its readings, unless someone else sent one of them.
-Each interval plays one hour, and the page keeps that time. The picture above is of `gridsum-lab demo --meters 36000 --districts 400 --interval-s 24`.
+Each interval plays one hour, and the page keeps that time. [The manual's picture](../docs/images/control-room.png) is of `gridsum-lab demo --meters 36000 --districts 400 --interval-s 24`.

@@ -103,4 +103,4 @@ Each report leaves at a fixed moment, just over halfway to the cutoff. A sample 
 ### What is tested
 
 The rules are tested against a made-up home, and the client against a stand-in. `scripts/home-assistant` installs Home Assistant 2024.3.3 from PyPI and runs it beside a committee, with
-the options and the YAML on this page. Its sensors are made up: one set is healthy, one hangs for a while, and one is coarse. The DSMR integration and a dashboard were [tried once by hand](home-assistant.md#a-trial-by-the-guides-alone), on made-up telegrams. No real meter has been tried, and neither has Home Assistant OS.
+the options and the YAML of the manual. Its sensors are made up: one set is healthy, one hangs for a while, and one is coarse. The DSMR integration and a dashboard were [tried once by hand](home-assistant.md#a-trial-by-the-guides-alone), on made-up telegrams. No real meter has been tried, and neither has Home Assistant OS.

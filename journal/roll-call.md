@@ -82,8 +82,8 @@ are kept offline can [take part by files](../docs/runbooks.md#a-ceremony-by-file
 With seven operators there are 21 *coalition keys*, one for each pair, whose secret only the other five may have. So
 each operator ends with 15, and any two lack the one that hides readings from them.
 
-[`examples/seven-operators.sh`](../examples/seven-operators.sh) does everything on this page and in
-[epochs.md](../docs/operating.md#the-roster) on one machine, and bills three weeks, in under four minutes.
+[`examples/seven-operators.sh`](../examples/seven-operators.sh) holds ceremonies and changes the roster
+on one machine, and bills three weeks, in under four minutes.
 
 This makes the operator's keys in `/var/lib/gridsum` (or `--dir`), and a *card* with its name, addresses and public keys. An `https` URL needs `--authority`: the `ca.pem` of
 [the operator's own certificate authority](../docs/operating.md#certificates), or `public`. Clients trust only that for this operator. Other operators

@@ -105,7 +105,7 @@ Too small for a total, which is no outage: Lighthouse.
 No total is late. Interval 213 is next; its cutoff is in 640 s.
 ```
 
-It exits with 1 in an **outage**: when coverage is under 90%, or a district is `silenced` or `thin` ([below](../docs/runbooks.md#a-district-has-no-total)). The figures
+It exits with 1 in an **outage**: when coverage is under 90%, or a district is `silenced` or `thin` (see below). The figures
 are from the signed totals, so every operator, and the control room, sees the same. A meter needs five operators, so the cause is seldom yours
 alone. Run it from outside your own network if you can, with `--gateway URL` for each gateway.
 
