@@ -11,6 +11,7 @@ fn main() -> std::io::Result<()> {
     write("envelopes", envelopes::seeds(), envelopes::run)?;
     write("files", files::seeds(), files::run)?;
     write("published", published::seeds(), published::run)?;
+    write("relay", relay::seeds(), relay::run)?;
     write("round", round::seeds(), round::run)?;
     write("telegrams", telegrams::seeds(), telegrams::run)?;
     write("uploads", uploads::seeds(), uploads::run)

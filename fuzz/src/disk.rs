@@ -30,7 +30,9 @@ pub fn run(input: &[u8]) {
             stage.restart(Operator(1));
             (0..3).for_each(|_| stage.step());
         }
-        1 => drop(gridsum_protocol::report::Report::decode_all(Chunk(Bytes::copy_from_slice(bytes)).reports())),
+        1 => {
+            drop(gridsum_protocol::report::Report::decode_all(Chunk(Bytes::copy_from_slice(bytes)).reports()))
+        }
         2 => drop(wire::decode_versioned::<Vec<Vec<Pad>>>(bytes)),
         _ => {
             let (cache, seat) = (PadCache::of(&FOUR.seats[0]), &FOUR.seats[0]);

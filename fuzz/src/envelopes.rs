@@ -51,7 +51,16 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let groups = vec![ForwardedGroup::new(Some(1), members)];
     let (root, verdict, signature) =
         (report.id().into(), Verdict::Saved, seat.secrets.signing.sign(&report.id().into()));
-    let signed = GroupSignature { serial: 1, interval: 0, count: 2, root, verdict, members: 3, signature };
+    let signed = GroupSignature {
+        serial: 1,
+        interval: 0,
+        count: 2,
+        root,
+        verdict,
+        members: 3,
+        signature,
+        tags: vec![Default::default()],
+    };
     let others = [
         Envelope::Relay(RelayMessage::Forward(Forward { number: 1, interval: 0, groups })),
         Envelope::Relay(RelayMessage::Received(1)),

@@ -9,6 +9,7 @@ pub mod disk;
 pub mod envelopes;
 pub mod files;
 pub mod published;
+pub mod relay;
 pub mod round;
 mod stage;
 pub mod telegrams;

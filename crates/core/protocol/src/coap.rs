@@ -7,7 +7,8 @@
 //!
 //! Every request is idempotent, so a server remembers no message ids (section 4.5).
 //!
-//! A meter's half is spelt out here. The library allocates for each option, so one datagram could fill a small heap.
+//! A meter's half is spelt out here. The library allocates for each option, so one datagram could fill a small heap. So is a
+//! server's half for what our own meters send, which it has by the million.
 
 use crate::datagram::{Request, Response};
 use crate::wire;
@@ -21,6 +22,8 @@ const KNOWN_CRITICAL_OPTIONS: [u16; 4] = [3, 7, 11, 17];
 
 /// Version 1, confirmable.
 const CONFIRMABLE: u8 = 0x40;
+const NON_CONFIRMABLE: u8 = 0x50;
+const ACKNOWLEDGEMENT: u8 = 0x60;
 const POST: u8 = 0x02;
 const FETCH: u8 = 0x05;
 const CHANGED: u8 = 0x44;
@@ -29,6 +32,8 @@ const CONTENT: u8 = 0x45;
 const POST_OPTIONS: &[u8] = &[0xb1, b'r'];
 /// Observe (6) is 0, Uri-Path (11) is "r", and Content-Format (12), which a `FETCH` must have, is a stream of bytes.
 const OBSERVE_OPTIONS: &[u8] = &[0x60, 0x51, b'r', 0x11, 42];
+/// Observe (6) as the first option. The length of its value is to be added.
+const OBSERVE: u8 = 0x60;
 const PAYLOAD_MARKER: u8 = 0xff;
 /// The hint "malformed", in wire format 3. A meter of that format would take an error code, or an answer in today's
 /// format, for silence. This it reports, and at a gateway it then tries HTTP, where it is told in words to upgrade.
@@ -89,6 +94,30 @@ pub fn message_id(datagram: &[u8]) -> Option<u16> {
 
 /// Reads a request. The error is what CoAP would have a server send back, if anything; it is never longer.
 pub fn read_request(datagram: &[u8]) -> Result<(Caller, Request), Option<Vec<u8>>> {
+    let (caller, payload) = read_usual(datagram).map_or_else(|| read_any(datagram), Ok)?;
+    if payload.first() == Some(&FORMAT_3_REFUSAL[0]) {
+        return Err(caller.succeed_with(&FORMAT_3_REFUSAL, false));
+    }
+    let request = Request::decode(&payload.into()).map_err(|_| caller.refuse(ResponseType::BadRequest))?;
+    Ok((caller, request))
+}
+
+/// Reads what [`request`] or [`observe`] wrote, as far as its payload.
+fn read_usual(datagram: &[u8]) -> Option<(Caller, Vec<u8>)> {
+    let token = token(datagram).filter(|it| it.len() <= 8 && datagram[0] & 0xf0 == CONFIRMABLE)?;
+    let (observes, options) = match datagram[1] {
+        POST => (false, POST_OPTIONS),
+        FETCH => (true, OBSERVE_OPTIONS),
+        _ => return None,
+    };
+    let payload = datagram[4 + token.len()..].strip_prefix(options)?.strip_prefix(&[PAYLOAD_MARKER])?;
+    let caller =
+        Caller { is_fetch: observes, observes, ..Caller::new(datagram, message_id(datagram)?, token) };
+    (!payload.is_empty()).then(|| (caller, payload.into()))
+}
+
+/// The same for any client's request.
+fn read_any(datagram: &[u8]) -> Result<(Caller, Vec<u8>), Option<Vec<u8>>> {
     let packet = Packet::from_bytes(datagram).ok().filter(|it| it.header.get_version() == 1).ok_or(None)?;
     let (kind, message_id) = (packet.header.get_type(), packet.header.message_id);
     let method = match (kind, packet.header.code) {
@@ -99,19 +128,13 @@ pub fn read_request(datagram: &[u8]) -> Result<(Caller, Request), Option<Vec<u8>
         }
         _ => return Err(None),
     };
-    let mut token = [0; 8];
-    token[..packet.get_token().len()].copy_from_slice(packet.get_token());
     let caller = Caller {
         confirmable: kind == MessageType::Confirmable,
         is_fetch: method == RequestType::Fetch,
         observes: method == RequestType::Fetch && packet.get_observe_value().is_some_and(|it| it == Ok(0)),
-        notifications: 0,
-        message_id,
-        token,
-        token_bytes: packet.get_token().len() as u8,
-        request_bytes: datagram.len().try_into().unwrap_or(u16::MAX),
+        ..Caller::new(datagram, message_id, packet.get_token())
     };
-    let refuse = |code| caller.encode_if_short(&caller.response(code));
+    let refuse = |code| caller.refuse(code);
     if packet.options().any(|(number, _)| number % 2 == 1 && !KNOWN_CRITICAL_OPTIONS.contains(number)) {
         return Err(refuse(ResponseType::BadOption));
     }
@@ -121,15 +144,11 @@ pub fn read_request(datagram: &[u8]) -> Result<(Caller, Request), Option<Vec<u8>
     if !matches!(method, RequestType::Post | RequestType::Fetch) {
         return Err(refuse(ResponseType::MethodNotAllowed));
     }
-    if packet.payload.first() == Some(&FORMAT_3_REFUSAL[0]) {
-        return Err(caller.succeed_with(FORMAT_3_REFUSAL.into(), false));
-    }
-    let request = Request::decode(&packet.payload.into()).map_err(|_| refuse(ResponseType::BadRequest))?;
-    Ok((caller, request))
+    Ok((caller, packet.payload))
 }
 
 /// All that it takes to respond to a request, but the address.
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Caller {
     /// Whether an acknowledgement is still owed.
     confirmable: bool,
@@ -145,6 +164,30 @@ pub struct Caller {
 }
 
 impl Caller {
+    /// The sender of a confirmable `POST`.
+    fn new(datagram: &[u8], message_id: u16, token: &[u8]) -> Self {
+        Self {
+            confirmable: true,
+            is_fetch: false,
+            observes: false,
+            notifications: 0,
+            message_id,
+            token: core::array::from_fn(|index| token.get(index).copied().unwrap_or(0)),
+            token_bytes: token.len() as u8,
+            request_bytes: datagram.len().try_into().unwrap_or(u16::MAX),
+        }
+    }
+
+    /// Whether it takes more responses than one.
+    pub fn observes(&self) -> bool {
+        self.observes
+    }
+
+    /// How many bytes it may still be sent.
+    pub fn bytes_left(&self) -> usize {
+        self.request_bytes.into()
+    }
+
     /// Writes the last response, unless it would be longer than what is left of the request.
     pub fn respond(&self, response: &Response) -> Option<Vec<u8>> {
         self.succeed(response, self.notifications > 0)
@@ -177,28 +220,37 @@ impl Caller {
     }
 
     fn succeed(&self, response: &Response, is_notification: bool) -> Option<Vec<u8>> {
-        self.succeed_with(wire::encode_datagram(response), is_notification)
+        self.succeed_with(&wire::encode_datagram(response), is_notification)
     }
 
-    fn succeed_with(&self, payload: Vec<u8>, is_notification: bool) -> Option<Vec<u8>> {
-        let code = if self.is_fetch { ResponseType::Content } else { ResponseType::Changed };
-        let mut packet = self.response(code);
-        if is_notification {
-            packet.set_observe_value(self.notifications.into());
-        }
-        packet.payload = payload;
-        self.encode_if_short(&packet)
+    fn succeed_with(&self, payload: &[u8], is_notification: bool) -> Option<Vec<u8>> {
+        let kind = if self.confirmable { ACKNOWLEDGEMENT } else { NON_CONFIRMABLE };
+        let head = [kind | self.token_bytes, if self.is_fetch { CONTENT } else { CHANGED }];
+        let options: &[u8] = match self.notifications {
+            _ if !is_notification => &[PAYLOAD_MARKER],
+            0 => &[OBSERVE, PAYLOAD_MARKER],
+            count => &[OBSERVE + 1, count, PAYLOAD_MARKER],
+        };
+        self.if_short([&head[..], &self.message_id.to_be_bytes(), self.token(), options, payload].concat())
+    }
+
+    fn refuse(&self, code: ResponseType) -> Option<Vec<u8>> {
+        self.if_short(encode(&self.response(code)))
     }
 
     fn response(&self, code: ResponseType) -> Packet {
         let kind = if self.confirmable { MessageType::Acknowledgement } else { MessageType::NonConfirmable };
         let mut packet = packet(kind, MessageClass::Response(code), self.message_id);
-        packet.set_token(self.token[..self.token_bytes.into()].into());
+        packet.set_token(self.token().into());
         packet
     }
 
-    fn encode_if_short(&self, packet: &Packet) -> Option<Vec<u8>> {
-        Some(encode(packet)).filter(|bytes| bytes.len() <= self.request_bytes.into())
+    fn token(&self) -> &[u8] {
+        &self.token[..self.token_bytes.into()]
+    }
+
+    fn if_short(&self, response: Vec<u8>) -> Option<Vec<u8>> {
+        (response.len() <= self.bytes_left()).then_some(response)
     }
 }
 
@@ -217,6 +269,37 @@ fn encode(packet: &Packet) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn whatever_is_read_without_the_library_it_reads_the_same() {
+        for usual in [request(7, b"", vec![1, 2]), observe(7, b"12345678", vec![PAYLOAD_MARKER; 9])] {
+            assert!(read_usual(&usual).is_some());
+            for (place, byte) in (0..usual.len()).flat_map(|place| (0..=u8::MAX).map(move |it| (place, it))) {
+                let mut changed = usual.clone();
+                changed[place] = byte;
+                for datagram in [&changed[..], &changed[..=place]] {
+                    assert!(read_usual(datagram).is_none_or(|read| read_any(datagram) == Ok(read)));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn responses_are_written_as_the_library_writes_them() {
+        for (flags, notifications) in (0..16).flat_map(|flags| [0, 1, 255].map(|it| (flags, it))) {
+            let [confirmable, is_fetch, is_notification, has_token] =
+                [1, 2, 4, 8].map(|bit| flags & bit != 0);
+            let token: &[u8] = if has_token { b"12345678" } else { b"" };
+            let caller = Caller { confirmable, is_fetch, notifications, ..Caller::new(&[0; 99], 258, token) };
+            let mut packet =
+                caller.response(if is_fetch { ResponseType::Content } else { ResponseType::Changed });
+            if is_notification {
+                packet.set_observe_value(notifications.into());
+            }
+            packet.payload = vec![1, 2, 3];
+            assert_eq!(caller.succeed_with(&packet.payload, is_notification), Some(encode(&packet)));
+        }
+    }
 
     #[test]
     fn a_request_of_format_3_is_refused_in_that_format_and_with_no_more_bytes() {

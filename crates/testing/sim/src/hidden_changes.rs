@@ -445,7 +445,7 @@ impl Run {
             );
         });
         machine.child("responder").spawn(|_| responder.run(send));
-        machine.child("relay").spawn(|_| relay.run(send_receipts));
+        machine.child("relay").spawn(|context| relay.run(context, send_receipts));
         self.sites.push((worker.clone(), intake));
         machine.child("epochs").spawn(move |machine| stage.supply(machine, host, worker, writer));
     }

@@ -30,7 +30,7 @@ pub(crate) fn open(machine: &Machine, host: &Arc<Host>, worker: &Arc<Worker<Mach
         move |responses: Vec<_>| responses.into_iter().for_each(|(to, bytes)| send(&sender, to, bytes));
     let also_send = send.clone();
     machine.child("responder").spawn(|_| responder.run(send));
-    machine.child("relay").spawn(|_| relay.run(also_send));
+    machine.child("relay").spawn(|context| relay.run(context, also_send));
     let (host, worker) = (host.clone(), worker.clone());
     machine.child("reader").spawn(async move |machine| {
         while let Some(first) = unread.recv().await {

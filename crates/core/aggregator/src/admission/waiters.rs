@@ -21,13 +21,13 @@ pub(super) struct Waiters {
     /// By meter, each further waiter with the report that it asks about, the oldest first. When receipts are slow, most
     /// meters ask a second relay, and so have an entry here.
     extras: HashMap<Slot, Vec<(Asker, ReportId)>, FixedState>,
-    /// The answers that go out at the next tick, each with its position in its request.
-    answers: BTreeMap<RequestId, Vec<(u16, Answer)>>,
+    /// The answers that go out at the next tick.
+    answers: Vec<(Asker, Answer)>,
 }
 
 impl Waiters {
     pub fn answer(&mut self, asker: Asker, answer: Answer) {
-        self.answers.entry(asker.request()).or_default().push((asker.position(), answer));
+        self.answers.push((asker, answer));
     }
 
     /// Has an asker wait for the verdict on a report. If too many wait for that meter, the oldest is told to ask again.
@@ -57,7 +57,7 @@ impl Waiters {
                 self.answer(asker, answer);
             }
         });
-        let mut extras = self.extras.remove(&slot).unwrap_or_default();
+        let Some(mut extras) = self.extras.remove(&slot) else { return };
         extras.retain(|&(asker, id)| {
             let answer = final_answer(&Entry { slot, id }, stage, table, cx);
             answer.inspect(|&answer| self.answer(asker, answer)).is_none()
@@ -80,7 +80,13 @@ impl Waiters {
         self.extras.shrink_to(4 * self.extras.len());
     }
 
+    /// Each request's answers, with their positions. A group is certified together, so they come in runs.
     pub fn take_answers(&mut self) -> BTreeMap<RequestId, Vec<(u16, Answer)>> {
-        std::mem::take(&mut self.answers)
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for run in std::mem::take(&mut self.answers).chunk_by(|a, b| a.0.request() == b.0.request()) {
+            let answers = run.iter().map(|&(asker, answer)| (asker.position(), answer));
+            all.entry(run[0].0.request()).or_default().extend(answers);
+        }
+        all
     }
 }

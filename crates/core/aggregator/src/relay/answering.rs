@@ -1,28 +1,58 @@
-//! The answering side of relaying: this worker's verdicts on the groups that relays have forwarded to it, its own relay
-//! included.
+//! The answering side of relaying: this worker's verdicts on the groups that one relay has forwarded to it. That may be its own.
+//!
+//! A forward is looked at only when it has had answers, or when its timer runs out. So those in a backlog cost no time.
 
 use super::message::{GroupSignature, SIGNATURES_MAX};
-use super::{FOLLOW_UP, Framer, UnsignedFrame};
-use gridsum_protocol::answer::{Answer, FrameBody, Group, Notice};
-use gridsum_protocol::keys::{PublicKey, SigningKey};
-use std::collections::{BTreeMap, VecDeque};
-use std::time::SystemTime;
+use super::{FIRST_FOLLOW_UP, Framer, UnsignedFrame, positions};
+use gridsum_protocol::Hash;
+use gridsum_protocol::answer::{Answer, FrameBody, Group, Notice, Verdict};
+use gridsum_protocol::keys::Signature;
+use gridsum_protocol::note::SavedTag;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-/// How many of one relay's forwards may wait for verdicts, before the oldest is dropped. An honest relay sends a few
-/// hundred a second at the peak.
+/// How many of one relay's forwards may wait for verdicts, before the oldest is dropped. In a backlog those of an honest
+/// relay hold over a million reports.
 const FORWARDS_WAITING_MAX: usize = 16_384;
+/// The longest that an answer waits for the rest of its group. A relay's group is certified at one time, so a member that
+/// takes longer is likely to be a hacked meter's.
+const GROUP_WAIT_MAX: Duration = Duration::from_millis(500);
 
-/// For each relay, the forwards that still wait for verdicts, oldest first. `S` is where a forward's answers come from.
-pub struct OpenForwards<S>(BTreeMap<PublicKey, VecDeque<OpenForward<S>>>);
+/// One relay's forwards that still wait for verdicts.
+#[derive(Default)]
+pub struct OpenForwards {
+    open: BTreeMap<ForwardId, OpenForward>,
+    next: u64,
+    /// When each forward that has unsent answers is to be looked at.
+    due: BTreeSet<(SystemTime, ForwardId)>,
+}
 
-/// A forward that has been admitted, and whose relay waits for verdicts.
-pub struct OpenForward<S> {
-    /// The relay's serial number for each of the framer's groups.
-    pub serials: Vec<u64>,
-    /// Collects the answers.
-    pub framer: Framer,
-    /// Brings them from the round.
-    pub source: S,
+/// Names an open forward. Older ones are less.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ForwardId(u64);
+
+struct OpenForward {
+    /// One for each of the framer's groups.
+    asked: Vec<Asked>,
+    framer: Framer,
+}
+
+/// What goes back with the verdicts on a group.
+pub struct Asked {
+    /// The relay's number for it.
+    pub serial: u64,
+    /// The members that want notes.
+    pub notes: u32,
+    /// This operator's tag for each of those. None leaves but with an ack of its member.
+    pub tags: Vec<SavedTag>,
+}
+
+/// A frame that is due, with what goes beside it.
+pub struct DueFrame {
+    /// The frame.
+    pub frame: UnsignedFrame,
+    serial: u64,
+    tags: Vec<SavedTag>,
 }
 
 /// What this worker has to say to one relay.
@@ -36,15 +66,15 @@ pub struct Answers {
 }
 
 impl Answers {
-    /// Signs frames, each with its group's serial number.
-    pub fn sign(frames: &[(u64, UnsignedFrame)], key: &SigningKey) -> Self {
+    /// Signs frames.
+    pub fn sign(frames: Vec<DueFrame>, sign: impl Fn(&Hash) -> Signature) -> Self {
         let mut all = Self::default();
-        for &(serial, frame) in frames {
+        for DueFrame { frame, serial, tags } in frames {
             let (Group { interval, count, root }, members) = (frame.group, frame.members);
-            match frame.sign(key).body {
+            match frame.sign(&sign).body {
                 FrameBody::Verdict(verdict, signature) => {
                     let signed =
-                        GroupSignature { serial, interval, count, root, verdict, members, signature };
+                        GroupSignature { serial, interval, count, root, verdict, members, signature, tags };
                     all.signatures.push(signed);
                 }
                 FrameBody::Notice(Notice::BadSignature) => all.forged.push((serial, members)),
@@ -55,58 +85,65 @@ impl Answers {
     }
 }
 
-impl<S> Default for OpenForwards<S> {
-    fn default() -> Self {
-        Self(BTreeMap::new())
+impl OpenForwards {
+    /// Takes a forward that has been admitted.
+    pub fn add(&mut self, asked: Vec<Asked>, framer: Framer) -> ForwardId {
+        self.next += 1;
+        let forward = OpenForward { asked, framer: framer.with_group_wait_max(GROUP_WAIT_MAX) };
+        self.open.insert(ForwardId(self.next), forward);
+        if self.open.len() > FORWARDS_WAITING_MAX {
+            self.open.pop_first();
+        }
+        ForwardId(self.next)
+    }
+
+    /// Whether a forward still waits.
+    pub fn has(&self, id: ForwardId) -> bool {
+        self.open.contains_key(&id)
+    }
+
+    /// Takes answers from the round, and returns whether the forward still waited for any.
+    pub fn note(&mut self, id: ForwardId, answers: Vec<(u16, Answer)>) -> bool {
+        let Some(forward) = self.open.get_mut(&id) else { return false };
+        forward.framer.note(answers);
+        self.due.insert((UNIX_EPOCH, id));
+        true
+    }
+
+    /// When [`Self::take_due`] next has something to do, unless answers come first. It is `None` if no forward waits.
+    pub fn next_due(&self) -> Option<SystemTime> {
+        let expiry = self.open.values().next()?.framer.began() + FIRST_FOLLOW_UP;
+        Some(self.due.first().map_or(expiry, |&(due, _)| due.min(expiry)))
+    }
+
+    /// Takes out frames that are due, until their verdicts fill a message. Forwards that are finished or too old are dropped.
+    pub fn take_due(&mut self, now: SystemTime) -> Vec<DueFrame> {
+        let (mut frames, mut verdicts) = (Vec::new(), 0);
+        while verdicts < SIGNATURES_MAX
+            && let Some(&(_, id)) = self.due.first().filter(|(due, _)| *due <= now)
+        {
+            self.due.pop_first();
+            let Some(OpenForward { asked, framer }) = self.open.get_mut(&id) else { continue };
+            for frame in framer.flush(now) {
+                verdicts += usize::from(matches!(frame.answer, Answer::Verdict(_)));
+                frames.extend(asked.get(usize::from(frame.index)).map(|asked| asked.accompany(frame)));
+            }
+            self.due.extend(framer.flush_at().map(|due| (due, id)));
+            if framer.is_finished() {
+                self.open.remove(&id);
+            }
+        }
+        while self.open.values().next().is_some_and(|it| it.framer.began() + FIRST_FOLLOW_UP <= now) {
+            self.open.pop_first();
+        }
+        frames
     }
 }
 
-impl<S> OpenForwards<S> {
-    /// Takes a forward of the relay with this link key.
-    pub fn add(&mut self, relay: PublicKey, forward: OpenForward<S>) {
-        let waiting = self.0.entry(relay).or_default();
-        waiting.push_back(forward);
-        if waiting.len() > FORWARDS_WAITING_MAX {
-            waiting.pop_front();
-        }
-    }
-
-    /// Whether no forward waits.
-    pub fn is_idle(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Takes all that `poll` gives from each source, and returns the frames that are due to each relay, with their groups'
-    /// serial numbers. Once a relay's verdicts fill a message, the rest of its forwards wait for the next call. Forwards
-    /// that are finished or too old are dropped.
-    pub fn take_due(
-        &mut self,
-        now: SystemTime,
-        mut poll: impl FnMut(&mut S) -> Option<Vec<(u16, Answer)>>,
-    ) -> Vec<(PublicKey, Vec<(u64, UnsignedFrame)>)> {
-        let mut due = Vec::new();
-        self.0.retain(|relay, forwards| {
-            let (mut frames, mut verdicts) = (Vec::new(), 0);
-            forwards.retain_mut(|OpenForward { serials, framer, source }| {
-                if verdicts >= SIGNATURES_MAX {
-                    return true;
-                }
-                let mut has_news = false;
-                while let Some(answers) = poll(source) {
-                    framer.note(answers);
-                    has_news = true;
-                }
-                if has_news || framer.flush_at().is_some() {
-                    for frame in framer.flush(now) {
-                        verdicts += usize::from(matches!(frame.answer, Answer::Verdict(_)));
-                        frames.extend(serials.get(usize::from(frame.index)).map(|serial| (*serial, frame)));
-                    }
-                }
-                !framer.is_finished() && now < framer.began() + FOLLOW_UP
-            });
-            due.push((*relay, frames));
-            !forwards.is_empty()
-        });
-        due
+impl Asked {
+    fn accompany(&self, frame: UnsignedFrame) -> DueFrame {
+        let acked = if frame.answer == Answer::Verdict(Verdict::Saved) { frame.members } else { 0 };
+        let tagged = positions(self.notes).zip(&self.tags).filter(|(position, _)| acked >> position & 1 == 1);
+        DueFrame { frame, serial: self.serial, tags: tagged.map(|(_, tag)| *tag).collect() }
     }
 }

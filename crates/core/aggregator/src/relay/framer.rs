@@ -5,7 +5,7 @@
 
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::{Answer, Frame, FrameBody, GROUP_REPORTS, Group, Notice};
-use gridsum_protocol::keys::SigningKey;
+use gridsum_protocol::keys::Signature;
 use std::time::{Duration, SystemTime};
 
 /// The shortest time that an answer waits for the rest of its group, so that one signature can cover them all.
@@ -17,6 +17,7 @@ pub struct Framer {
     groups: Vec<PendingGroup>,
     began: SystemTime,
     flush_at: Option<SystemTime>,
+    group_wait_max: Duration,
 }
 
 /// A group, and the state of its answers.
@@ -42,13 +43,12 @@ pub struct UnsignedFrame {
 
 impl UnsignedFrame {
     /// Signs it, if it gives a verdict.
-    pub fn sign(&self, key: &SigningKey) -> Frame {
+    pub fn sign(&self, sign: impl FnOnce(&Hash) -> Signature) -> Frame {
         let body = match self.answer {
             Answer::Notice(notice) => FrameBody::Notice(notice),
-            Answer::Verdict(verdict) => FrameBody::Verdict(
-                verdict,
-                key.sign(&self.group.digest(&self.committee, verdict, self.members)),
-            ),
+            Answer::Verdict(verdict) => {
+                FrameBody::Verdict(verdict, sign(&self.group.digest(&self.committee, verdict, self.members)))
+            }
         };
         Frame { group: self.index, members: self.members, body }
     }
@@ -59,7 +59,17 @@ impl Framer {
     pub fn new(committee: Hash, groups: impl Iterator<Item = Group>, began: SystemTime) -> Self {
         let pending =
             |group: Group| PendingGroup { group, open: Group::everyone(group.count), unsent: Vec::new() };
-        Self { committee, groups: groups.map(pending).collect(), began, flush_at: None }
+        Self {
+            committee,
+            groups: groups.map(pending).collect(),
+            began,
+            flush_at: None,
+            group_wait_max: Duration::MAX,
+        }
+    }
+
+    pub(super) fn with_group_wait_max(self, group_wait_max: Duration) -> Self {
+        Self { group_wait_max, ..self }
     }
 
     /// When it started.
@@ -104,7 +114,8 @@ impl Framer {
         }
         // In a backlog a group's answers come far apart, and each part would need a signature. So the wait grows to a
         // fifth of the time that the sender has already waited, which saves most of those signatures.
-        let group_wait = GROUP_WAIT_MIN.max(now.duration_since(self.began).unwrap_or_default() / 5);
+        let waited = now.duration_since(self.began).unwrap_or_default();
+        let group_wait = (waited / 5).clamp(GROUP_WAIT_MIN, self.group_wait_max);
         let waiting = self.groups.iter().any(|group| !group.unsent.is_empty());
         self.flush_at = waiting.then(|| self.flush_at.unwrap_or(now + group_wait));
         frames

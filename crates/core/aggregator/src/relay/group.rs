@@ -1,47 +1,54 @@
 //! A group of meters that a relay forwards together. It collects the operators' verdicts, and makes each
-//! meter's receipt.
+//! meter's receipt or note. A set of its members is a `u32` with one bit for each.
 
+use super::cargo::Cargo;
 use super::message::{Forwarded, ForwardedGroup, GroupSignature};
-use super::{Question, RelayMarks, RelayRequest, follow_up_ms};
-use bytes::Bytes;
+use super::verdicts::Verdicts;
+use super::{Check, Question, RelayMarks, RelayRequest, follow_up_ms, mask, positions};
 use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Response, Subject};
-use gridsum_protocol::lane::Slot;
-use gridsum_protocol::receipt::{JoinedAcks, Placement, Receipt, SignedVerdict, Votes};
-use gridsum_protocol::ticket::{ShortTicket, ShortTickets};
-use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet, ReportId};
+use gridsum_protocol::note::Note;
+use gridsum_protocol::receipt::{JoinedAcks, Placement, Receipt, SignedVerdict};
+use gridsum_protocol::{MeterId, Operator, OperatorSet, ReportId};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// How long a note waits for the other operators' tags once it has a quorum's. A relay cannot check tags, so some may be junk.
+const NOTE_WAIT_MS: u64 = 250;
 
 pub(super) struct RelayedGroup<A> {
     pub committee: Arc<Committee>,
-    pub interval: Interval,
+    /// What the operators sign.
+    pub signed: Group,
     /// When the group was formed.
     pub since_ms: u64,
-    /// The operators that have not yet confirmed that they received the group.
-    pub unreceived: OperatorSet,
-    /// Whether the cutoff has passed and the group is so old that it is no longer forwarded.
-    pub is_stale: bool,
     /// This worker's operator in that committee.
     pub relay: Operator,
-    members: Vec<GroupMember<A>>,
-    tree: merkle::Tree,
-    /// Each signed verdict, with a bit mask of the members for which it counts. Only an operator's first verdict on a
-    /// member counts.
-    verdicts: Vec<(SignedVerdict, u32)>,
+    /// The peers that have not yet confirmed that they received the group.
+    unreceived: OperatorSet,
+    /// It is `None` once the group is no longer forwarded.
+    cargo: Option<Cargo>,
+    questions: Box<[Question<A>]>,
+    /// The members that have neither had their last response nor been given up on.
+    waiting: u32,
+    /// Those that brought their meters' first reports, and so are bounded by the roster.
+    firsts: u32,
+    pub verdicts: Verdicts,
+    notes: Notes,
 }
 
-struct GroupMember<A> {
-    meter: MeterId,
-    id: ReportId,
-    tickets: ShortTickets,
-    own_ticket: ShortTicket,
-    /// The report to forward, and its meter's slot. It is dropped once all peers have it, or the cutoff has passed.
-    report: Option<(Slot, Bytes)>,
-    /// Where the receipt goes. It is `None` once the meter has been sent its receipt, or has been given up on.
-    question: Option<Question<A>>,
-    votes: Votes,
+/// For the members that want a note in place of their receipt.
+struct Notes {
+    wanted: u32,
+    /// Every member's, if any wants one.
+    notes: Vec<Note>,
+    /// The members that have been sent one, and those that have had an ack since their last.
+    sent: u32,
+    changed: u32,
+    /// When the first notes go that have a quorum's tags, but not all.
+    due_ms: Option<u64>,
 }
 
 type Responses<A> = Vec<(A, Vec<u8>)>;
@@ -50,37 +57,29 @@ impl<A: Copy> RelayedGroup<A> {
     pub fn new(
         committee: Arc<Committee>,
         relay: Operator,
-        interval: Interval,
-        requests: impl Iterator<Item = RelayRequest<A>>,
+        signed: Group,
+        requests: &[RelayRequest<A>],
         now_ms: u64,
     ) -> Self {
-        let member =
-            |RelayRequest { question, tickets, own_ticket, report, .. }: RelayRequest<A>| GroupMember {
-                meter: question.meter,
-                id: question.id,
-                tickets,
-                own_ticket,
-                report,
-                question: Some(question),
-                votes: Votes::default(),
-            };
-        let members: Vec<_> = requests.map(member).collect();
-        let leaves: Vec<_> = members.iter().map(|it| Group::leaf(it.meter, &it.id)).collect();
+        let (threshold, wanted) = (committee.threshold(), mask(requests.iter().map(|it| it.wants_note)));
+        let notes = if wanted == 0 { Vec::new() } else { vec![Note::new(threshold); requests.len()] };
         Self {
-            unreceived: committee.threshold().operators().collect(),
             committee,
-            interval,
+            signed,
             since_ms: now_ms,
-            is_stale: false,
             relay,
-            members,
-            tree: merkle::Tree::new(&leaves),
-            verdicts: Vec::new(),
+            unreceived: threshold.operators().filter(|&operator| operator != relay).collect(),
+            cargo: Some(Cargo::new(requests)),
+            questions: requests.iter().map(|request| request.question).collect(),
+            waiting: Group::everyone(signed.count),
+            firsts: mask(requests.iter().map(|request| request.kind.is_new)),
+            verdicts: Verdicts::default(),
+            notes: Notes { wanted, notes, sent: 0, changed: 0, due_ms: None },
         }
     }
 
     pub fn len(&self) -> usize {
-        self.members.len()
+        self.questions.len()
     }
 
     /// The group as it is sent to one operator, with that operator's tickets. If `marks` is `None`, only questions are
@@ -88,108 +87,165 @@ impl<A: Copy> RelayedGroup<A> {
     ///
     /// A report is also left out if another relay's copy has come by now, since that relay has sent it to everyone. So
     /// when links are slow and meters go on to a second relay, the links get extra questions, but no extra reports.
-    pub fn forward(&self, serial: u64, to: Operator, marks: Option<&RelayMarks>) -> ForwardedGroup {
-        let forwarded = |member: &GroupMember<A>| match &member.report {
-            Some((slot, report)) if marks.is_some_and(|marks| !marks.was_forwarded(*slot)) => {
-                Forwarded::Report(report.clone())
+    pub fn forward(
+        &mut self,
+        serial: u64,
+        to: Operator,
+        marks: Option<&RelayMarks>,
+    ) -> Option<ForwardedGroup> {
+        let (cargo, subjects) = (self.cargo.as_mut()?, subjects(&self.questions));
+        let members = match marks {
+            Some(marks) => {
+                cargo.drop_reports(cargo.overtaken(marks), subjects);
+                cargo.members.clone()
             }
-            _ => Forwarded::Question(member.meter, member.id),
+            None => subjects.map(|(meter, id)| Forwarded::Question(meter, id)).collect(),
         };
-        let ticket = |it: &GroupMember<A>| {
-            if to == self.relay { it.own_ticket } else { it.tickets.of(to, self.relay) }
-        };
-        let members = self.members.iter().map(|member| (forwarded(member), ticket(member)));
-        ForwardedGroup::new(self.has_askers().then_some(serial), members)
+        let (serial, tickets) = ((self.waiting != 0).then_some(serial), cargo.tickets(to, self.relay));
+        Some(ForwardedGroup { serial, members, tickets, notes: self.notes.wanted })
     }
 
-    /// Counts a verdict that has been verified, and writes the receipts that it completes.
-    pub fn take_verdict(
-        &mut self,
-        operator: Operator,
-        signed: &GroupSignature,
-        responses: &mut Responses<A>,
-    ) {
-        if signed.group()
-            != (Group { interval: self.interval, count: self.len() as u8, root: self.tree.root() })
-        {
-            return;
+    /// Takes a peer's word that it has received the group.
+    pub fn note_received(&mut self, peer: Operator) {
+        self.unreceived.remove(peer);
+        self.cargo.take_if(|_| self.unreceived.is_empty());
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        self.cargo.is_some()
+    }
+
+    /// Whether it has reports that fewer than a quorum are known to have.
+    pub fn is_unspread(&self) -> bool {
+        self.unreceived.len() > self.committee.threshold().faults() && self.has_reports()
+    }
+
+    /// Has only questions forwarded from now on, or if the group `is_stale`, nothing.
+    pub fn drop_reports(&mut self, is_stale: bool) {
+        self.cargo.take_if(|_| is_stale);
+        self.cargo.iter_mut().for_each(|cargo| cargo.drop_reports(u32::MAX, subjects(&self.questions)));
+    }
+
+    /// Takes a verdict, whose signature is yet to be checked unless it is this operator's. Returns whether it is news.
+    pub fn take_verdict(&mut self, operator: Operator, signed: &GroupSignature) -> bool {
+        if signed.group() != self.signed {
+            return false;
         }
-        let GroupSignature { verdict, members, signature, .. } = *signed;
-        let mut counted = 0;
-        for (member, position) in self.members.iter_mut().zip(0..) {
-            if members >> position & 1 == 1
-                && member.question.is_some()
-                && !member.votes.voters().contains(operator)
-            {
-                member.votes.add(operator, verdict);
-                counted |= 1u32 << position;
+        let GroupSignature { verdict, members, signature, ref tags, .. } = *signed;
+        let signed = SignedVerdict { operator, verdict, members, signature };
+        let counted = self.verdicts.add(signed, self.waiting, operator == self.relay);
+        if verdict == Verdict::Saved {
+            self.notes.changed |= counted & self.notes.wanted;
+            let tagged = positions(members & self.notes.wanted).zip(tags);
+            for (position, tag) in tagged.filter(|(position, _)| counted >> position & 1 == 1) {
+                self.notes.notes[position].set(operator, *tag);
             }
         }
-        if counted != 0 {
-            self.verdicts.push((SignedVerdict { operator, verdict, members, signature }, counted));
-        }
-        // Neighbours mostly have the same acks, which are then joined once.
-        let (mut last, mut joined) = (Vec::new(), None);
-        for position in (0..self.len()).filter(|position| counted >> position & 1 == 1) {
-            if self.members[position].votes.is_conclusive(self.committee.threshold())
-                && let Some(question) = self.members[position].question.take()
-            {
-                if !self.verdicts_on(position).eq(&last) {
-                    last = self.verdicts_on(position).copied().collect();
-                    joined = JoinedAcks::new(&self.committee, &signed.group(), &last);
-                }
+        counted != 0
+    }
+
+    /// The signatures that receipts wait for. A note waits for none, since its meter checks the tags.
+    pub fn checks(&self, serial: u64) -> impl Iterator<Item = Check> {
+        let parts = self.verdicts.parts(self.waiting & !self.acked(self.committee.threshold().quorum()));
+        let needed = parts.flat_map(|part| self.verdicts.to_check(part, self.committee.threshold()));
+        BTreeMap::from_iter(needed).into_iter().map(move |(index, signed)| Check {
+            interval: self.signed.interval,
+            serial,
+            index,
+            operator: signed.operator,
+            digest: self.signed.digest(&self.committee.fingerprint(), signed.verdict, signed.members),
+            signature: signed.signature,
+        })
+    }
+
+    /// Writes the receipts and notes that are ready. Returns whether a note will become due by time alone.
+    pub fn respond(&mut self, now_ms: u64, responses: &mut Responses<A>) -> bool {
+        let mut tree = None;
+        for part in self.verdicts.parts(self.waiting & !self.acked(self.committee.threshold().quorum())) {
+            let Some(verdicts) = self.verdicts.conclusion(part, self.committee.threshold()) else { continue };
+            // It is hashed again, since to keep it would make an open group half as large again.
+            let tree =
+                tree.get_or_insert_with(|| merkle::Tree::new(&Group::leaves(subjects(&self.questions))));
+            let joined = JoinedAcks::new(&self.committee, &self.signed, &verdicts);
+            let has_own = verdicts.iter().any(|signed| signed.operator == self.relay);
+            for position in positions(part) {
                 let response = match &joined {
-                    Some(acks) => {
-                        question.respond(Response::ShortReceipt(acks.receipt(&self.tree, position as u8)))
-                    }
-                    None => self.rejection(position, &question),
+                    Some(acks) => self.questions[position]
+                        .respond(Response::ShortReceipt(acks.receipt(tree, position as u8))),
+                    None => self.rejection(position, tree, verdicts.clone()),
                 };
-                if response.is_none() && !self.members[position].votes.voters().contains(self.relay) {
-                    self.members[position].question = Some(question);
+                if response.is_some() || has_own {
+                    self.waiting &= !(1 << position);
                 }
                 responses.extend(response);
             }
         }
+        self.send_notes(now_ms, responses);
+        self.notes.due_ms.is_some()
     }
 
-    /// Tells the members in a bit mask that their signatures are bad. No receipt will come for them.
+    /// Tells these members that their signatures are bad. No receipt will come for them.
     pub fn refuse_forged(&mut self, members: u32, responses: &mut Responses<A>) {
-        let forged = self.members.iter_mut().zip(0..).filter(|(_, position)| members >> position & 1 == 1);
-        let questions = forged.filter_map(|(member, _)| member.question.take());
-        responses.extend(questions.filter_map(|question| question.notice(Notice::BadSignature, 0)));
+        responses.extend(self.dismiss(members).filter_map(|it| it.notice(Notice::BadSignature, 0)));
     }
 
-    /// Tells the meters that have no receipt yet that their reports have come.
+    /// Tells the meters that have heard nothing yet that their reports have come.
     pub fn send_notices(&mut self, backlog_ms: u64, responses: &mut Responses<A>) {
-        let questions = self.members.iter_mut().filter_map(|member| member.question.as_mut());
-        responses
-            .extend(questions.filter_map(|it| it.notice_for_now(Notice::Pending, follow_up_ms(backlog_ms))));
+        for position in positions(self.waiting & !self.notes.sent) {
+            responses
+                .extend(self.questions[position].notice_for_now(Notice::Pending, follow_up_ms(backlog_ms)));
+        }
     }
 
-    /// Forgets the meters that still wait. They have gone on to other relays by now.
-    pub fn give_up(&mut self, responses: &mut Responses<A>) {
-        let questions = self.members.iter_mut().filter_map(|member| member.question.take());
-        responses.extend(questions.filter_map(|question| question.give_up(0)));
-    }
-
-    pub fn drop_reports(&mut self) {
-        self.members.iter_mut().for_each(|member| member.report = None);
+    /// Forgets the meters that still wait. If it `spares_firsts`, it keeps those whose first reports may be in a backlog, and
+    /// which have been told to wait.
+    pub fn give_up(&mut self, spares_firsts: bool, responses: &mut Responses<A>) {
+        let told = mask(self.questions.iter().map(|it| spares_firsts && !it.caller.is_owed_response()));
+        let spared = self.firsts & told & !self.notes.sent;
+        responses.extend(self.dismiss(!spared).filter_map(|question| question.give_up(0)));
     }
 
     /// Whether there is nobody left to answer, and nothing to forward.
     pub fn is_finished(&self) -> bool {
-        !self.has_askers() && self.members.iter().all(|member| member.report.is_none())
+        self.waiting == 0 && !self.has_reports()
     }
 
-    fn has_askers(&self) -> bool {
-        self.members.iter().any(|member| member.question.is_some())
+    fn has_reports(&self) -> bool {
+        self.cargo.as_ref().is_some_and(Cargo::has_reports)
     }
 
-    fn verdicts_on(&self, position: usize) -> impl Iterator<Item = &SignedVerdict> {
-        self.verdicts
-            .iter()
-            .filter(move |(_, counted)| counted >> position & 1 == 1)
-            .map(|(signed, _)| signed)
+    /// Ends the wait of these members, and returns the questions of those that were waiting.
+    fn dismiss(&mut self, members: u32) -> impl Iterator<Item = &Question<A>> {
+        let dismissed = self.waiting & members;
+        self.waiting &= !members;
+        positions(dismissed).map(|position| &self.questions[position])
+    }
+
+    /// The members that wait for a note, and of which so many operators have said `saved`.
+    fn acked(&self, operators: usize) -> u32 {
+        let parts = self.verdicts.parts(self.waiting & self.notes.wanted);
+        parts.filter(|&part| self.verdicts.acks(part) >= operators).sum()
+    }
+
+    /// A member's first note goes once all have acked it, or [`NOTE_WAIT_MS`] after a quorum have. Each later ack brings another.
+    fn send_notes(&mut self, now_ms: u64, responses: &mut Responses<A>) {
+        let threshold = self.committee.threshold();
+        let (ready, whole) =
+            (self.notes.changed & self.acked(threshold.quorum()), self.acked(threshold.size()));
+        let Notes { notes, sent, changed, due_ms, .. } = &mut self.notes;
+        let is_time = due_ms.is_some_and(|due_ms| due_ms <= now_ms);
+        let due = if is_time { ready } else { ready & (whole | *sent) };
+        *due_ms = (due != ready).then(|| due_ms.unwrap_or(now_ms + NOTE_WAIT_MS));
+        (*sent, *changed) = (*sent | due, *changed & !due);
+        for position in positions(due) {
+            let (question, note) = (&mut self.questions[position], Response::Note(notes[position].clone()));
+            if whole >> position & 1 == 1 || !question.caller.observes() {
+                self.waiting &= !(1 << position);
+                responses.extend(question.respond(note));
+            } else {
+                responses.extend(question.respond_for_now(&note));
+            }
+        }
     }
 
     /// Writes the receipt of a member that is rejected. It also has any acks, which show the meter that it need not ask
@@ -197,16 +253,25 @@ impl<A: Copy> RelayedGroup<A> {
     ///
     /// A poll has room for a quorum of verdicts, and a meter needs no more. An envelope may have room for fewer. Those
     /// wait for this relay's own and begin with it, so that each relay that the meter asks adds to what it has.
-    fn rejection(&self, position: usize, question: &Question<A>) -> Option<(A, Vec<u8>)> {
-        let mut verdicts: Vec<_> = self.verdicts_on(position).copied().collect();
+    fn rejection(
+        &self,
+        position: usize,
+        tree: &merkle::Tree,
+        mut verdicts: Vec<SignedVerdict>,
+    ) -> Option<(A, Vec<u8>)> {
         verdicts.sort_by_key(|signed| (signed.operator != self.relay, signed.verdict == Verdict::Saved));
         verdicts.truncate(self.committee.threshold().quorum());
-        let subject = Subject { interval: self.interval, meter: question.meter, id: question.id };
+        let question = &self.questions[position];
+        let subject = Subject { interval: self.signed.interval, meter: question.meter, id: question.id };
         let fewest = if verdicts.first()?.operator == self.relay { 1 } else { verdicts.len() };
         (fewest..=verdicts.len()).rev().find_map(|fitting| {
-            let (path, verdicts) = (self.tree.path(position), verdicts[..fitting].to_vec());
-            let placement = Placement { position: position as u8, count: self.len() as u8, path, verdicts };
+            let (path, verdicts) = (tree.path(position), verdicts[..fitting].to_vec());
+            let placement = Placement { position: position as u8, count: self.signed.count, path, verdicts };
             question.respond(Receipt::new(self.committee.terms().epoch, subject, vec![placement]).into())
         })
     }
+}
+
+fn subjects<A>(questions: &[Question<A>]) -> impl Iterator<Item = (MeterId, ReportId)> {
+    questions.iter().map(|question| (question.meter, question.id))
 }

@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::keys::Signature;
+use gridsum_protocol::note::SavedTag;
 use gridsum_protocol::ticket::ShortTicket;
 use gridsum_protocol::{Hash, Interval, MeterId, ReportId};
 
@@ -44,13 +45,15 @@ pub struct ForwardedGroup {
     pub members: Members,
     /// The receiver's ticket for each member.
     pub tickets: Vec<ShortTicket>,
+    /// A bit for each member that wants a note.
+    pub notes: u32,
 }
 
 impl ForwardedGroup {
     /// Packs members, each with its ticket.
     pub fn new(serial: Option<u64>, members: impl IntoIterator<Item = (Forwarded, ShortTicket)>) -> Self {
         let (members, tickets): (Vec<_>, _) = members.into_iter().unzip();
-        Self { serial, members: Members::from_iter(members), tickets }
+        Self { serial, members: Members::from_iter(members), tickets, notes: 0 }
     }
 }
 
@@ -98,7 +101,7 @@ pub enum Forwarded {
 }
 
 /// The sender's verdict on some members of a group. It has all that is needed to verify it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GroupSignature {
     /// The relay's number for the group.
     pub serial: u64,
@@ -114,6 +117,8 @@ pub struct GroupSignature {
     pub members: u32,
     /// On [`gridsum_protocol::answer::Group::digest`].
     pub signature: Signature,
+    /// If it is an ack, the sender's tag for each of those members that wants a note.
+    pub tags: Vec<SavedTag>,
 }
 
 impl GroupSignature {

@@ -9,6 +9,7 @@
 //! and a relay asks its own worker through that too. [`RelayMarks`] bound the work that one meter or one relay can cause.
 
 mod answering;
+mod cargo;
 mod framer;
 mod gathering;
 mod group;
@@ -17,25 +18,28 @@ pub mod message;
 mod question;
 #[cfg(test)]
 mod tests;
+mod verdicts;
 mod window;
 
-pub use answering::{Answers, OpenForward, OpenForwards};
+pub use answering::{Answers, Asked, DueFrame, ForwardId, OpenForwards};
 pub use framer::{Framer, UnsignedFrame};
 pub use gathering::GroupingKey;
 pub use marks::RelayMarks;
-pub use question::{FOLLOW_UP, Question, follow_up_ms, wait_ms};
+pub use question::{FOLLOW_UP, Question, follow_up_ms};
 
 use bytes::Bytes;
 use gathering::{GATHER_MS, Gathering};
+use gridsum_protocol::answer::Group;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{HOLD_MS, relay_group_reports};
-use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::keys::{PublicKey, Signature};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::{ShortTicket, ShortTickets};
-use gridsum_protocol::{Interval, Operator, Slice, UnixMs};
+use gridsum_protocol::{Hash, Interval, Operator, Slice, UnixMs};
 use group::RelayedGroup;
 use message::{FORWARD_GROUPS_MAX, Forward, GroupSignature};
-use std::collections::BTreeMap;
+use question::FIRST_FOLLOW_UP;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use window::Window;
 
@@ -47,11 +51,9 @@ const SWEEP_MS: u64 = 500;
 /// to catch up with the totals, and would otherwise get half a minute of the whole fleet's questions. Those meters will
 /// ask again.
 const STALE_MS: u64 = 5_000;
-/// A forward stops growing at this size, so that a vote behind it in a slow stream does not wait long.
-const FORWARD_BYTES: usize = 40 << 10;
-/// The most forwards that one peer is sent in a period. A link drops messages beyond 4,000 a second.
+/// The most forwards that one peer is sent in a period. They grow with its window, so these hold more than any window lets out.
 const FORWARDS_PER_PERIOD_MAX: usize = 16;
-/// Beyond this many open requests, some 200 MB, the oldest are given up early. Their meters have gone on to other
+/// Beyond this many open requests, some 150 MB, the oldest are given up early. Their meters have gone on to other
 /// relays, whereas the newest must get their notices, or they would ask again all the sooner. Their reports are still
 /// forwarded, since the roster bounds those.
 const REQUESTS_MAX: usize = 1 << 20;
@@ -68,8 +70,8 @@ pub trait Host {
 
 /// A worker's relay, for all intervals. `A` is a meter's address, and each `now_ms` is of a monotonic clock.
 ///
-/// Once in every [`PERIOD_MS`], unless it is idle, its owner hands it what has come, calls [`Self::forward`], hands it its
-/// own worker's answers, and calls [`Self::respond`].
+/// Once in every [`PERIOD_MS`], unless it is idle, its owner hands it what has come, calls [`Self::forward`], carries out its
+/// [`Self::checks`] until there are none, and calls [`Self::respond`].
 pub struct Relay<A> {
     link_key: PublicKey,
     slice: Slice,
@@ -79,6 +81,10 @@ pub struct Relay<A> {
     next_serial: u64,
     /// The serial number of the first group whose meters have not yet been sent a notice.
     next_notice: u64,
+    /// The same for the first whose reports may not have reached a quorum.
+    next_unspread: u64,
+    /// The groups that may have something to send: they have had a verdict in this period, or a note waits.
+    stirred: BTreeSet<u64>,
     /// How many requests are being gathered or are in a group.
     requests: usize,
     windows: BTreeMap<PublicKey, Window>,
@@ -105,6 +111,26 @@ pub struct RelayRequest<A> {
     pub report: Option<(Slot, Bytes)>,
 }
 
+/// A peer's signature that a receipt waits for. Any thread may check it.
+#[derive(Clone, Copy)]
+pub struct Check {
+    /// Its committee is the one in charge of this interval.
+    pub interval: Interval,
+    serial: u64,
+    /// Which of the group's verdicts it is.
+    index: usize,
+    operator: Operator,
+    digest: Hash,
+    signature: Signature,
+}
+
+impl Check {
+    /// Whether the signature is good.
+    pub fn run(&self, committee: &Committee) -> bool {
+        committee.signed_by(self.operator, &self.digest, &self.signature)
+    }
+}
+
 /// Whom a forward is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Recipient {
@@ -121,6 +147,16 @@ pub fn counterpart(committee: &Committee, slice: Slice, key: PublicKey) -> Optio
     committee.threshold().operators().find(has_key)
 }
 
+/// The set of a group's members, given for each in turn whether it belongs.
+fn mask(belongs: impl Iterator<Item = bool>) -> u32 {
+    belongs.zip(0..).fold(0, |mask, (belongs, position)| mask | u32::from(belongs) << position)
+}
+
+/// The positions of the members in such a set.
+fn positions(members: u32) -> impl Iterator<Item = usize> {
+    (0..(u32::BITS - members.leading_zeros()) as usize).filter(move |position| members >> position & 1 == 1)
+}
+
 impl<A: Copy> Relay<A> {
     /// The relay of the worker with this link key.
     pub fn new(link_key: PublicKey, slice: Slice, now_ms: u64) -> Self {
@@ -131,6 +167,8 @@ impl<A: Copy> Relay<A> {
             groups: BTreeMap::new(),
             next_serial: 0,
             next_notice: 0,
+            next_unspread: 0,
+            stirred: BTreeSet::new(),
             requests: 0,
             windows: BTreeMap::new(),
             responses: Vec::new(),
@@ -151,18 +189,20 @@ impl<A: Copy> Relay<A> {
         for serial in window.note_received(number, now_ms) {
             let Some(group) = self.groups.get_mut(&serial) else { continue };
             if let Some(operator) = counterpart(&group.committee, self.slice, peer) {
-                group.unreceived.remove(operator);
-            }
-            if group.unreceived.is_empty() {
-                group.drop_reports();
+                group.note_received(operator);
             }
         }
     }
 
-    /// Takes a verdict whose signature has been verified.
-    pub fn take_verdict(&mut self, operator: Operator, signed: &GroupSignature) {
-        if let Some(group) = self.groups.get_mut(&signed.serial) {
-            group.take_verdict(operator, signed, &mut self.responses);
+    /// Takes the verdicts that the worker with this link key has sent. It ignores those that no meter waits for.
+    pub fn take_verdicts(&mut self, from: PublicKey, signatures: &[GroupSignature]) {
+        for signed in signatures {
+            if let Some(group) = self.groups.get_mut(&signed.serial)
+                && let Some(operator) = counterpart(&group.committee, self.slice, from)
+                && group.take_verdict(operator, signed)
+            {
+                self.stirred.insert(signed.serial);
+            }
         }
     }
 
@@ -173,11 +213,27 @@ impl<A: Copy> Relay<A> {
                 group.refuse_forged(members, &mut self.responses);
             }
         }
-        for signed in signatures {
-            if let Some(group) = self.groups.get_mut(&signed.serial) {
-                group.take_verdict(group.relay, &signed, &mut self.responses);
-            }
+        self.take_verdicts(self.link_key, &signatures);
+    }
+
+    /// The signatures that receipts wait for. Each one's result is due to [`Self::take_check`].
+    pub fn checks(&self) -> Vec<Check> {
+        let groups = self.stirred.iter().filter_map(|serial| self.groups.get_key_value(serial));
+        groups.flat_map(|(serial, group)| group.checks(*serial)).collect()
+    }
+
+    /// Takes the result of a check.
+    pub fn take_check(&mut self, check: &Check, is_good: bool) {
+        if let Some(group) = self.groups.get_mut(&check.serial) {
+            group.verdicts.note_check(check.index, is_good);
         }
+    }
+
+    /// How long the oldest report has waited that is not known to have reached a quorum.
+    pub fn lag_ms(&mut self, now_ms: u64) -> u64 {
+        let oldest = self.groups.range(self.next_unspread..).find(|(_, group)| group.is_unspread());
+        self.next_unspread = oldest.map_or(self.next_serial, |(serial, _)| *serial);
+        oldest.map_or(0, |(_, group)| now_ms.saturating_sub(group.since_ms))
     }
 
     /// Forms the groups that are due, and returns the forwards to send now.
@@ -198,6 +254,9 @@ impl<A: Copy> Relay<A> {
 
     /// Returns the datagrams that are ready for meters. The time of day is only compared with cutoffs.
     pub fn respond(&mut self, host: &impl Host, now_ms: u64, time_of_day: UnixMs) -> Vec<(A, Vec<u8>)> {
+        self.stirred.retain(|serial| {
+            self.groups.get_mut(serial).is_some_and(|group| group.respond(now_ms, &mut self.responses))
+        });
         self.send_notices(host, now_ms);
         if std::mem::replace(&mut self.responded_ms, now_ms) / SWEEP_MS != now_ms / SWEEP_MS {
             self.sweep(now_ms, time_of_day);
@@ -222,12 +281,13 @@ impl<A: Copy> Relay<A> {
             self.requests -= requests.len();
             return Vec::new();
         };
-        let (mut requests, mut own, first) = (requests.into_iter(), Vec::new(), self.next_serial);
-        while requests.len() > 0 {
-            let members = requests.by_ref().take(relay_group_reports(committee.threshold()));
-            let mut group = RelayedGroup::new(committee.clone(), me, interval, members, now_ms);
-            group.unreceived.remove(me);
-            own.push(group.forward(self.next_serial, me, None));
+        let (size, mut own, first) =
+            (relay_group_reports(committee.threshold()), Vec::new(), self.next_serial);
+        let leaves = Group::leaves(requests.iter().map(|it| (it.question.meter, it.question.id)));
+        let all = Group::all(interval, leaves, &Vec::from_iter(requests.chunks(size).map(<[_]>::len)));
+        for (members, signed) in requests.chunks(size).zip(all) {
+            let mut group = RelayedGroup::new(committee.clone(), me, signed, members, now_ms);
+            own.extend(group.forward(self.next_serial, me, None));
             self.groups.insert(self.next_serial, group);
             self.next_serial += 1;
         }
@@ -242,18 +302,20 @@ impl<A: Copy> Relay<A> {
     /// A peer's next forward, if it is owed a group and its window has room.
     fn next_forward(&mut self, host: &impl Host, peer: PublicKey, now_ms: u64) -> Option<Forward> {
         let window = self.windows.get_mut(&peer)?;
-        let is_needless = |serial: &mut u64| self.groups.get(serial).is_none_or(|group| group.is_stale);
+        let is_needless =
+            |serial: &mut u64| self.groups.get(serial).is_none_or(|group| !group.is_forwarded());
         while window.unsent.pop_front_if(is_needless).is_some() {}
         let next = self.groups.get(window.unsent.front()?).filter(|_| window.has_room())?;
-        let (to, interval) = (counterpart(&next.committee, self.slice, peer)?, next.interval);
+        let (to, interval) = (counterpart(&next.committee, self.slice, peer)?, next.signed.interval);
         let marks = host.marks(interval);
         let (mut serials, mut groups, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let fits = |serial: &mut u64| self.groups.get(serial).is_none_or(|group| group.interval == interval);
-        while bytes < FORWARD_BYTES
+        let fits = |group: &RelayedGroup<A>| group.signed.interval == interval;
+        while bytes < window.forward_bytes()
             && groups.len() < FORWARD_GROUPS_MAX
-            && let Some(serial) = window.unsent.pop_front_if(fits)
+            && let Some(serial) = window.unsent.pop_front_if(|it| self.groups.get(it).is_none_or(fits))
         {
-            let Some(group) = self.groups.get(&serial).map(|it| it.forward(serial, to, marks.as_deref()))
+            let Some(group) =
+                self.groups.get_mut(&serial).and_then(|it| it.forward(serial, to, marks.as_deref()))
             else {
                 continue;
             };
@@ -272,7 +334,7 @@ impl<A: Copy> Relay<A> {
         for (serial, group) in
             self.groups.range_mut(self.next_notice..).take_while(|(_, group)| is_due(group))
         {
-            group.send_notices(host.backlog_ms(group.interval), &mut self.responses);
+            group.send_notices(host.backlog_ms(group.signed.interval), &mut self.responses);
             self.next_notice = serial + 1;
         }
     }
@@ -284,12 +346,13 @@ impl<A: Copy> Relay<A> {
     fn sweep(&mut self, now_ms: u64, time_of_day: UnixMs) {
         self.groups.retain(|serial, group| {
             let is_in_the_way = self.requests > REQUESTS_MAX && *serial < self.next_notice;
-            if is_in_the_way || now_ms.saturating_sub(group.since_ms) >= FOLLOW_UP.as_millis() as u64 {
-                group.give_up(&mut self.responses);
+            let age_ms = now_ms.saturating_sub(group.since_ms);
+            if is_in_the_way || age_ms >= FOLLOW_UP.as_millis() as u64 {
+                let spares_firsts = !is_in_the_way && age_ms < FIRST_FOLLOW_UP.as_millis() as u64;
+                group.give_up(spares_firsts, &mut self.responses);
             }
-            if time_of_day > group.committee.schedule().cutoff(group.interval) {
-                group.drop_reports();
-                group.is_stale = now_ms.saturating_sub(group.since_ms) >= STALE_MS;
+            if time_of_day > group.committee.schedule().cutoff(group.signed.interval) {
+                group.drop_reports(age_ms >= STALE_MS);
             }
             let is_finished = group.is_finished();
             self.requests -= if is_finished { group.len() } else { 0 };

@@ -5,7 +5,8 @@ use super::*;
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret};
 use gridsum_protocol::answer::{Answer, Group, Verdict};
-use gridsum_protocol::datagram::{Request, Subject};
+use gridsum_protocol::datagram::{Request, Response, Subject};
+use gridsum_protocol::note::SavedTag;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::ticket::TicketKey;
@@ -79,13 +80,17 @@ impl Town {
                 Forwarded::Report(_) => panic!("it was given none"),
             }));
             let groups = [Group::new(interval, &leaves)].into_iter();
-            let mut framer = Framer::new(self.committee.fingerprint(), groups, UNIX_EPOCH);
-            framer.note(vec![(0, Answer::Verdict(verdict))]);
-            assert!(framer.flush(UNIX_EPOCH).is_empty(), "it waits for the rest of its group");
-            let frames = [(0, framer.flush(UNIX_EPOCH + Duration::from_secs(1))[0])];
-            let answers = Answers::sign(&frames, &self.rehearsal.operators[operator.index()].signing);
-            relay.take_verdict(operator, &answers.signatures[0]);
+            let (mut open, asked) =
+                (OpenForwards::default(), Asked { serial: 0, notes: 0, tags: Vec::new() });
+            let id = open.add(vec![asked], Framer::new(self.committee.fingerprint(), groups, UNIX_EPOCH));
+            open.note(id, vec![(0, Answer::Verdict(verdict))]);
+            assert!(open.take_due(UNIX_EPOCH).is_empty(), "it waits for the rest of its group");
+            let frames = open.take_due(UNIX_EPOCH + Duration::from_secs(1));
+            let answers =
+                Answers::sign(frames, |it| self.rehearsal.operators[operator.index()].signing.sign(it));
+            relay.take_verdicts(self.link_key(operator.0), &answers.signatures);
         }
+        self.check(&mut relay);
         responses.extend(relay.respond(self, 1_020, self.now));
         responses.retain(|(to, _)| *to == 0);
         let [(_, notice), (_, receipt)] = &responses[..] else { panic!("{} responses", responses.len()) };
@@ -94,9 +99,57 @@ impl Town {
         assert!(self.meter.handle(self.now, receipt), "the receipt has nothing new");
     }
 
+    fn link_key(&self, operator: u8) -> PublicKey {
+        self.committee.worker(Operator(operator), 0).unwrap().link_key
+    }
+
+    /// Carries out the relay's checks, and counts them.
+    fn check(&self, relay: &mut Relay<u64>) -> usize {
+        let checks = relay.checks();
+        checks.iter().for_each(|check| relay.take_check(check, check.run(&self.committee)));
+        if checks.is_empty() { 0 } else { checks.len() + self.check(relay) }
+    }
+
+    /// Operator 1's relay, with one group of meters 0 to 15.
+    fn relay_with_group(&self, wants_note: bool) -> Relay<u64> {
+        let mut relay = Relay::new(self.link_key(1), 0, 0);
+        relay.take_requests((0..16).map(|meter| RelayRequest { wants_note, ..request(meter, 0) }).collect());
+        relay.forward(self, GATHER_MS);
+        relay
+    }
+
+    /// An operator acks some members of that group, with this signer's key. Each of its tags is its own number.
+    fn ack(&self, relay: &mut Relay<u64>, operator: u8, signer: u8, members: u32) {
+        let leaves = Group::leaves((0..16).map(|meter| (meter, Default::default())));
+        let (group @ Group { interval, count, root }, verdict) = (Group::new(1, &leaves), Verdict::Saved);
+        let digest = group.digest(&self.committee.fingerprint(), verdict, members);
+        let signature = self.rehearsal.operators[Operator(signer).index()].signing.sign(&digest);
+        let tags = vec![SavedTag([operator; 6]); 16];
+        let signed = GroupSignature { serial: 0, interval, count, root, verdict, members, signature, tags };
+        relay.take_verdicts(self.link_key(operator), &[signed]);
+    }
+
+    /// How many signatures the relay checks, and how many receipts it then sends. All must verify.
+    fn turn(&self, relay: &mut Relay<u64>, now_ms: u64) -> (usize, usize) {
+        let checks = self.check(relay);
+        let receipts = relay.respond(self, now_ms, self.now).into_iter().filter_map(|(meter, bytes)| {
+            let subject = Subject { interval: 1, meter, id: Default::default() };
+            coap::read_response(&bytes).unwrap().1.into_receipt(0, subject)
+        });
+        (checks, receipts.inspect(|it| assert_eq!(it.verify(&self.committee), Ok(Verdict::Saved))).count())
+    }
+
     fn proven(&self) -> Option<Verdict> {
         self.meter.direct().receipt()?.verify(&self.committee).ok()
     }
+}
+
+/// A meter's first request. Its address is its number.
+fn request(meter: u64, line: u8) -> RelayRequest<u64> {
+    let caller = coap::read_request(&coap::observe(0, b"abcd", Request::time(0, true))).unwrap().0;
+    let question = Question { from: meter, caller, meter, id: Default::default(), key: None, counter: 1 };
+    let ((tickets, own_ticket, wants_note), kind) = (Default::default(), GroupingKey { is_new: true, line });
+    RelayRequest { interval: 1, kind, question, tickets, wants_note, own_ticket, report: None }
 }
 
 #[test]
@@ -119,4 +172,88 @@ fn a_rejection_that_outgrows_an_envelope_comes_in_parts_from_f_plus_one_relays_a
         assert_eq!(town.proven(), Some(Verdict::Invalid));
         assert!((2..=town.committee.threshold().witnesses()).contains(&relays), "{relays}");
     }
+}
+
+#[test]
+fn a_group_costs_four_checks_however_many_verdicts_come_and_none_until_they_make_a_receipt() {
+    let town = Town::new(7);
+    let relay = &mut town.relay_with_group(false);
+    let turns = [&[7, 6, 5, 5][..], &[4, 3, 1], &[2]].map(|operators| {
+        operators.iter().for_each(|&operator| town.ack(relay, operator, operator, 0xffff));
+        town.turn(relay, 200)
+    });
+    assert_eq!(turns, [(0, 0), (4, 16), (0, 0)]);
+}
+
+#[test]
+fn a_forged_verdict_is_in_no_receipt_delays_none_and_has_no_second_try() {
+    let town = Town::new(7);
+    let relay = &mut town.relay_with_group(false);
+    for (operator, signer) in [(2, 3), (3, 2), (2, 2), (4, 4), (5, 5), (6, 6), (7, 7), (1, 1)] {
+        town.ack(relay, operator, signer, 0xffff);
+    }
+    assert_eq!(town.turn(relay, 200), (6, 16));
+}
+
+#[test]
+fn members_get_their_receipts_however_differently_operators_have_cut_their_group() {
+    let town = Town::new(7);
+    let relay = &mut town.relay_with_group(false);
+    let cuts = [(1, 0x00ff), (2, 0x0f0f), (3, 0x3333), (4, 0xffff), (5, u32::MAX)];
+    cuts.iter().for_each(|&(operator, members)| town.ack(relay, operator, operator, members));
+    assert_eq!(town.turn(relay, 200), (4, 2));
+    cuts.iter().for_each(|&(operator, members)| town.ack(relay, operator, operator, !members));
+    assert_eq!(town.turn(relay, 220), (2, 14));
+}
+
+#[test]
+fn a_first_request_outlasts_a_backlog_of_under_a_minute() {
+    let town = Town::new(7);
+    let receipts = [59_000, 61_000].map(|backlog_ms| {
+        let relay = &mut town.relay_with_group(false);
+        assert_eq!([1_000, backlog_ms].map(|now_ms| town.turn(relay, now_ms)), [(0, 0); 2]);
+        (1..=5).for_each(|operator| town.ack(relay, operator, operator, 0xffff));
+        town.turn(relay, backlog_ms).1
+    });
+    assert_eq!(receipts, [16, 0]);
+}
+
+#[test]
+fn a_note_waits_a_little_for_the_last_tags_follows_each_later_one_and_costs_no_check() {
+    let town = Town::new(7);
+    let tags_after = |relay: &mut Relay<u64>, operators: &[u8], now_ms| {
+        operators.iter().for_each(|&operator| town.ack(relay, operator, operator, 0b10));
+        assert_eq!(town.check(relay), 0);
+        let (_, bytes) = relay.respond(&town, now_ms, town.now).into_iter().find(|(meter, _)| *meter == 1)?;
+        let Response::Note(note) = coap::read_response(&bytes).unwrap().1 else { panic!("a note") };
+        Some((1..=7).filter(|&it| note.tag(Operator(it)) == Some(SavedTag([it; 6]))).count())
+    };
+    assert_eq!(tags_after(&mut town.relay_with_group(true), &[1, 2, 3, 4, 5, 6, 7], 200), Some(7));
+    let relay = &mut town.relay_with_group(true);
+    let steps = [(&[1, 2, 3, 4][..], 200), (&[5], 500), (&[], 749), (&[], 750), (&[5], 1_000), (&[6], 2_000)];
+    let tags = steps.map(|(operators, now_ms)| tags_after(relay, operators, now_ms));
+    assert_eq!(tags, [None, None, None, Some(5), None, Some(6)]);
+}
+
+#[test]
+fn a_member_that_is_never_answered_holds_up_its_group_for_half_a_second_at_most() {
+    let (mut open, at) = (OpenForwards::default(), |ms| UNIX_EPOCH + Duration::from_millis(ms));
+    let framer = Framer::new(Hash::default(), [Group::new(1, &[Hash::default(); 2])].into_iter(), at(0));
+    let id = open.add(vec![Asked { serial: 0, notes: 0, tags: Vec::new() }], framer);
+    assert_eq!(open.next_due(), Some(at(60_000)), "nothing polls it");
+    open.note(id, vec![(0, Answer::Verdict(Verdict::Saved))]);
+    assert_eq!([20_000, 20_499, 20_500].map(|ms| open.take_due(at(ms)).len()), [0, 0, 1]);
+    assert!(open.take_due(at(60_000)).is_empty() && !open.has(id) && open.next_due().is_none());
+}
+
+#[test]
+fn lines_are_mixed_only_when_requests_are_few() {
+    let mut gathering = Gathering::new();
+    let mut lines_after = |counts: [u64; 2], now_ms| {
+        (0..2).for_each(|line| (0..counts[line]).for_each(|meter| gathering.add(request(meter, line as u8))));
+        Vec::from_iter(gathering.take_due(now_ms, |_| 2).into_values().flatten().map(|it| it.kind.line))
+    };
+    assert_eq!(lines_after([3, 3], GATHER_MS), [0, 0, 1, 1, 0, 1]);
+    assert_eq!(lines_after([5, 5], 2 * GATHER_MS), [0, 0, 0, 0, 1, 1, 1, 1]);
+    assert_eq!(lines_after([0, 0], 3 * GATHER_MS), [0, 1]);
 }

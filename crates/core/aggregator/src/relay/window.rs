@@ -13,8 +13,14 @@ use std::collections::VecDeque;
 const FLOOR_BYTES: usize = 64 << 10;
 /// Added to the two round trips, to allow for the time that the relay sleeps between its turns.
 const SLACK_MS: u64 = 100;
-/// The most forwards in flight. A link drops the messages of a burst beyond 256, and votes must fit in too.
+/// The largest: half of what a peer queues for its relaying.
+const BYTES_MAX: usize = 8 << 20;
+/// The most forwards in flight. They grow with the window, so this many fill any.
 const FORWARDS_MAX: usize = 128;
+/// A forward stops growing at this size, so that a vote behind it in a slow stream does not wait long.
+const FORWARD_BYTES_MIN: usize = 40 << 10;
+/// On a fast link it may instead be one part in this many of the window, which the link carries in some milliseconds.
+const WINDOW_FORWARDS: usize = 24;
 /// How long a peer may confirm nothing before all that is in flight counts as lost. It doubles with each such timeout
 /// in a row.
 const SILENCE_MS: u64 = 2_000;
@@ -48,7 +54,16 @@ struct SentForward {
 
 impl Window {
     pub fn has_room(&self) -> bool {
-        self.in_flight.len() < FORWARDS_MAX && self.bytes_in_flight < FLOOR_BYTES + self.delivered_bytes
+        self.in_flight.len() < FORWARDS_MAX && self.bytes_in_flight < self.bytes()
+    }
+
+    /// The size at which a forward takes no further group.
+    pub fn forward_bytes(&self) -> usize {
+        FORWARD_BYTES_MIN.max(self.bytes() / WINDOW_FORWARDS)
+    }
+
+    fn bytes(&self) -> usize {
+        BYTES_MAX.min(FLOOR_BYTES + self.delivered_bytes)
     }
 
     /// Notes a forward of these groups, and returns its number.

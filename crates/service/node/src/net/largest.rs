@@ -11,7 +11,7 @@ use gridsum_aggregator::message::{
     RUN_BYTES_MAX, Status, WANT_IDS_MAX, run,
 };
 use gridsum_aggregator::relay::message::{
-    FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, SIGNATURES_MAX,
+    FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, GroupSignature, SIGNATURES_MAX,
 };
 use gridsum_crypto::Point;
 use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Change, Place, RosterChange, Warrant};
@@ -66,7 +66,9 @@ fn largest_of_relay(kind: RelayMessage) -> Vec<RelayMessage> {
             RelayMessage::Forward(Forward { groups: vec![group; FORWARD_GROUPS_MAX], ..forward })
         }
         RelayMessage::Verdicts(_) => {
-            RelayMessage::Verdicts(vec![wire::take(&mut &[0; 256][..]).unwrap(); SIGNATURES_MAX])
+            let tags = vec![Default::default(); GROUP_REPORTS];
+            let signed = GroupSignature { tags, ..wire::take(&mut &[0; 256][..]).unwrap() };
+            RelayMessage::Verdicts(vec![signed; SIGNATURES_MAX])
         }
         fixed @ RelayMessage::Received(_) => fixed,
     }]

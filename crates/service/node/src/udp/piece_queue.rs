@@ -45,8 +45,8 @@ impl PieceQueue {
         Some(request)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+    pub fn len(&self) -> usize {
+        self.requests.len()
     }
 }
 

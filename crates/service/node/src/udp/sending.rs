@@ -5,16 +5,18 @@
 
 use super::piece_queue::PieceQueue;
 use crate::worker::{PieceRequest, Public};
-use gridsum_protocol::datagram::Response;
+use gridsum_protocol::UnixMs;
+use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Response};
 use gridsum_udp::{Peer, Sender, Socket};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
+use std::{io, vec};
 
 /// What may be sent in a millisecond for each socket, and so for every four cores. On eight, that is nine tenths of the
-/// datagrams and half of the bytes that the sizing table asks of the link.
+/// datagrams and half of the bytes that the sizing table asks of the link. The bytes are the receipts of far more readings
+/// than four cores verify. The datagrams are not, so more may go if the link has been seen to bring more.
 const DATAGRAMS_PER_MS: usize = 45;
 const BYTES_PER_MS: usize = 25_000;
 /// How much of a pause may be made up for at once. An interface's queue holds one or two thousand datagrams.
@@ -24,33 +26,42 @@ const QUEUED_BYTES_MAX: usize = 256 << 20;
 
 type Responses = Vec<(Peer, Vec<u8>)>;
 
-/// The way to a thread that sends. It ends when the last of these is dropped.
+/// The way to the threads that send, one for each socket. They end when the last of these is dropped.
 #[derive(Clone)]
 pub(super) struct PacedSender {
     waiting: Arc<Mutex<Waiting>>,
-    wake: mpsc::SyncSender<()>,
+    wakers: Vec<mpsc::SyncSender<()>>,
 }
 
 /// What waits for the link.
 #[derive(Default)]
 struct Waiting {
-    responses: VecDeque<Responses>,
+    responses: VecDeque<vec::IntoIter<(Peer, Vec<u8>)>>,
+    count: usize,
     bytes: usize,
     /// These get what the responses leave of it.
     pieces: PieceQueue,
+    /// The latest second in which datagrams arrived, and how many did.
+    arrivals: (u64, usize),
+    /// The most that have arrived in one second.
+    arrivals_max: usize,
 }
 
 impl PacedSender {
     /// The sockets share one address, so any of them can answer what came to another. `cut` gives a piece, or the time.
-    pub fn start(sockets: &[Socket], cut: impl Fn(Public) -> Response + Send + 'static) -> io::Result<Self> {
-        let sender = Sender::new(sockets.first().ok_or(io::ErrorKind::InvalidInput)?);
-        let ((wake, woken), waiting) = (mpsc::sync_channel(1), Arc::<Mutex<Waiting>>::default());
-        let (queue, share) = (waiting.clone(), sockets.len());
-        let next = move || next(&queue, DATAGRAMS_PER_MS * share, &cut);
-        std::thread::Builder::new()
-            .name("udp-send".into())
-            .spawn(move || run(sender, &woken, next, share))?;
-        Ok(Self { waiting, wake })
+    pub fn start(
+        sockets: &[Socket],
+        cut: impl Fn(Public) -> Response + Clone + Send + 'static,
+    ) -> io::Result<Self> {
+        let (waiting, mut wakers) = (Arc::<Mutex<Waiting>>::default(), Vec::new());
+        for socket in sockets {
+            let (sender, (waker, woken)) = (Sender::new(socket), mpsc::sync_channel(1));
+            let (waiting, cut, threads) = (waiting.clone(), cut.clone(), sockets.len());
+            let run = move || run(sender, &woken, &waiting, threads, &cut);
+            std::thread::Builder::new().name("udp-send".into()).spawn(run)?;
+            wakers.push(waker);
+        }
+        Ok(Self { waiting, wakers })
     }
 
     /// Queues these without waiting.
@@ -58,8 +69,9 @@ impl PacedSender {
         let (bytes, mut waiting) = (memory(&responses), self.waiting.lock());
         if !responses.is_empty() && waiting.bytes < QUEUED_BYTES_MAX {
             waiting.bytes += bytes;
-            waiting.responses.push_back(responses);
-            let _ = self.wake.try_send(());
+            waiting.count += responses.len();
+            waiting.responses.push_back(responses.into_iter());
+            self.wake(&waiting);
         }
     }
 
@@ -72,43 +84,74 @@ impl PacedSender {
     pub fn send_pieces(&self, requests: Vec<PieceRequest<Peer>>) {
         let mut waiting = self.waiting.lock();
         requests.into_iter().for_each(|request| waiting.pieces.offer(request));
-        let _ = self.wake.try_send(());
+        self.wake(&waiting);
+    }
+
+    /// Notes that so many datagrams reached the machine at about this time.
+    pub fn note_arrivals(&self, arrived_ms: UnixMs, count: usize) {
+        let Waiting { arrivals, arrivals_max, .. } = &mut *self.waiting.lock();
+        *arrivals = (arrived_ms / 1000, 0).max(*arrivals);
+        arrivals.1 += if arrivals.0 == arrived_ms / 1000 { count } else { 0 };
+        *arrivals_max = arrivals.1.max(*arrivals_max);
+    }
+
+    /// Wakes one thread for each [`BURST`] of work that waits.
+    fn wake(&self, Waiting { count, bytes, pieces, .. }: &Waiting) {
+        let (count, bytes) = (count + pieces.len(), bytes + pieces.len() * PIECE_BYTES_MAX);
+        let bursts = time_to_send(count, bytes, DATAGRAMS_PER_MS).as_micros() / BURST.as_micros();
+        self.wakers.iter().take(1 + bursts as usize).for_each(|waker| _ = waker.try_send(()));
     }
 }
 
-/// The oldest responses. If there are none, it is the answers to at most `pieces_max` requests for pieces.
-fn next(waiting: &Mutex<Waiting>, pieces_max: usize, cut: &impl Fn(Public) -> Response) -> Option<Responses> {
+impl Waiting {
+    /// What each of so many threads may send in a millisecond.
+    fn datagrams_per_ms(&self, threads: usize) -> usize {
+        DATAGRAMS_PER_MS.max(self.arrivals_max / 1000 / threads)
+    }
+}
+
+/// At most so many of the oldest responses. If there are none, it is the answers to requests for pieces.
+fn next(waiting: &Mutex<Waiting>, count_max: usize, cut: &impl Fn(Public) -> Response) -> Option<Responses> {
     let mut waiting = waiting.lock();
-    if let Some(responses) = waiting.responses.pop_front() {
+    if let Some(oldest) = waiting.responses.front_mut() {
+        let responses = Vec::from_iter(oldest.take(count_max));
+        waiting.responses.pop_front_if(|oldest| oldest.len() == 0);
+        waiting.count -= responses.len();
         waiting.bytes -= memory(&responses);
         return Some(responses);
     }
-    if waiting.pieces.is_empty() {
-        return None;
-    }
-    let requests = Vec::from_iter(std::iter::from_fn(|| waiting.pieces.pop()).take(pieces_max));
+    let requests = Vec::from_iter(std::iter::from_fn(|| waiting.pieces.pop()).take(count_max));
     drop(waiting);
-    Some(requests.into_iter().filter_map(|it| Some((it.from, it.caller.respond(&cut(it.wanted))?))).collect())
+    let answer = |it: PieceRequest<Peer>| Some((it.from, it.caller.respond(&cut(it.wanted))?));
+    (!requests.is_empty()).then(|| requests.into_iter().filter_map(answer).collect())
 }
 
-fn run(mut sender: Sender, woken: &mpsc::Receiver<()>, next: impl Fn() -> Option<Responses>, sockets: usize) {
+/// Sends through one socket, within that socket's share of the link.
+fn run(
+    mut sender: Sender,
+    woken: &mpsc::Receiver<()>,
+    waiting: &Mutex<Waiting>,
+    threads: usize,
+    cut: &impl Fn(Public) -> Response,
+) {
     // When the link will have carried all that has been sent. This goes by the clock, since a sleep may take several
     // times as long as was asked.
     let mut free_at = Instant::now();
-    for responses in woken.iter().flat_map(|()| std::iter::from_fn(&next)) {
-        let mut responses = responses.into_iter();
-        while responses.len() > 0 {
-            std::thread::sleep(free_at.saturating_duration_since(Instant::now() + BURST));
-            let (mut datagrams, mut bytes) = (0, 0);
-            for (to, response) in responses.by_ref().take(DATAGRAMS_PER_MS * sockets) {
-                (datagrams, bytes) = (datagrams + 1, bytes + response.len());
-                sender.push(to, response);
-            }
+    for () in woken {
+        loop {
+            let per_ms = waiting.lock().datagrams_per_ms(threads);
+            let Some(responses) = next(waiting, per_ms, cut) else { break };
+            let took = time_to_send(responses.len(), responses.iter().map(|it| it.1.len()).sum(), per_ms);
+            responses.into_iter().for_each(|(to, response)| sender.push(to, response));
             sender.flush();
-            let took_us = (datagrams * 1000 / DATAGRAMS_PER_MS).max(bytes * 1000 / BYTES_PER_MS) / sockets;
-            free_at = free_at.max(Instant::now()) + Duration::from_micros(took_us as u64);
+            free_at = free_at.max(Instant::now()) + took;
+            std::thread::sleep(free_at.saturating_duration_since(Instant::now() + BURST));
         }
     }
+}
+
+fn time_to_send(datagrams: usize, bytes: usize, datagrams_per_ms: usize) -> Duration {
+    Duration::from_micros((datagrams * 1000 / datagrams_per_ms).max(bytes * 1000 / BYTES_PER_MS) as u64)
 }
 
 fn memory(responses: &Responses) -> usize {
@@ -124,7 +167,7 @@ mod tests {
     #[test]
     fn pieces_get_what_other_answers_leave_of_the_link() {
         let [stranger, meter] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
-        let outbox = PacedSender { waiting: Arc::default(), wake: mpsc::sync_channel(1).0 };
+        let outbox = PacedSender { waiting: Arc::default(), wakers: Vec::new() };
         let cut = |_| Response::Piece { total: 0, bytes: Vec::new() };
         let sent = || Some(Vec::from_iter(next(&outbox.waiting, 2, &cut)?.iter().map(|it| it.0.remote)));
         outbox.send_pieces((0..3).map(|_| request(stranger, 0)).collect());
@@ -132,5 +175,16 @@ mod tests {
         outbox.send(vec![(meter.into(), vec![0])]);
         assert_eq!([sent(), sent(), sent()], [Some(vec![meter]), Some(vec![stranger]), None]);
         assert_eq!(outbox.waiting.lock().bytes, 0);
+    }
+
+    #[test]
+    fn answers_may_leave_as_fast_as_datagrams_have_arrived_and_not_as_fast_as_they_were_read() {
+        let outbox = PacedSender { waiting: Arc::default(), wakers: Vec::new() };
+        let pace_after = |arrivals: &[(UnixMs, usize)]| {
+            arrivals.iter().for_each(|&(arrived_ms, count)| outbox.note_arrivals(arrived_ms, count));
+            outbox.waiting.lock().datagrams_per_ms(2)
+        };
+        assert_eq!(pace_after(&[(1_000, 80_000), (3_000, 80_000), (2_000, 80_000)]), DATAGRAMS_PER_MS);
+        assert_eq!(pace_after(&[(3_999, 120_000), (4_000, 1)]), 100);
     }
 }

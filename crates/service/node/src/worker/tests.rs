@@ -15,11 +15,10 @@ use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Supervisor};
 use gridsum_aggregator::message::{Message, Order};
-use gridsum_aggregator::relay::message::{Forward, ForwardedGroup, GroupSignature, RelayMessage};
+use gridsum_aggregator::relay::message::{Forward, ForwardedGroup, RelayMessage};
 use gridsum_aggregator::{Seat, Tuning};
 use gridsum_meter::MeterSecret;
 use gridsum_protocol::amendment::{RUN_AMENDMENTS_MAX, RosterChange};
-use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::application::Application;
 use gridsum_protocol::certificate::{Certificate, Motion};
 use gridsum_protocol::evidence::Evidence;
@@ -109,9 +108,8 @@ fn each_reason_for_dropping_a_message_is_counted_alone() {
                         groups,
                     })))
                 }
-                DropReason::ForgedVerdict => {
-                    peer.send(Envelope::Relay(RelayMessage::Verdicts(vec![unsigned_verdict()])))
-                }
+                // Only a verdict that a meter waits for is checked. See `a_forged_verdict_is_counted_alone`.
+                DropReason::ForgedVerdict => return,
                 DropReason::WrongList => peer.serve_a_wrong_list().await,
                 DropReason::RefusedAmendment => peer.offer_a_forged_certificate().await,
             }
@@ -335,11 +333,6 @@ fn list_piece(meter: u64) -> Envelope {
 }
 
 /// Interval 0's, whose list is meter 1.
-fn unsigned_verdict() -> GroupSignature {
-    let (root, verdict, signature) = (Hash::default(), Verdict::Saved, Signature([0; 64]));
-    GroupSignature { serial: 0, interval: 0, count: 1, root, verdict, members: 1, signature }
-}
-
 fn unsigned_totals() -> Publication {
     let list = vec![Part::of(&[Listed { meter: 1, report: ReportId::default() }])];
     let outcome = Outcome::Refused { reason: Refusal::TooFewMeters };

@@ -4,6 +4,7 @@
 //! bounds them. Every other arrival is a *repeat*, such as a poll or a second copy. Its sender can ask again, so
 //! repeats get only a limited room.
 
+use super::AnswerSink;
 use super::pace::Throughput;
 use crate::worker::clock::MonotonicMs;
 use gridsum_aggregator::relay::RelayMarks;
@@ -58,14 +59,14 @@ pub(crate) struct AdmissionQueue {
 pub(crate) struct Submission {
     pub request: RequestId,
     pub arrivals: Vec<Arrival>,
-    pub answers: AnswerSender,
+    pub answers: AnswerSink,
 }
 
 /// What is left of a submission once its arrivals have joined the others.
 pub(crate) struct OpenRequest {
     pub request: RequestId,
     pub reports: usize,
-    pub answers: AnswerSender,
+    pub answers: AnswerSink,
 }
 
 /// The request id of arrivals whose answers nobody waits for. No other submission has this id.
@@ -75,7 +76,7 @@ impl Submission {
     /// A submission of reports that are only to be stored. The request of each arrival's `asker` must be
     /// [`UNANSWERED`].
     pub(super) fn unanswered(arrivals: Vec<Arrival>) -> Self {
-        Self { request: UNANSWERED, arrivals, answers: mpsc::unbounded_channel().0 }
+        Self { request: UNANSWERED, arrivals, answers: AnswerSink::Nowhere }
     }
 }
 

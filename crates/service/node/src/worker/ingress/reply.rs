@@ -1,12 +1,11 @@
 //! Turns the answers to one upload into signed frames, as they come.
 
-use super::{AnswerReceiver, AnswerSender, Ingress};
+use super::{AnswerReceiver, AnswerSender, Ingress, Signer};
 use crate::Runtime;
 use crate::metrics::Metrics;
 use gridsum_aggregator::relay::{Framer, UnsignedFrame};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::{Frame, Group};
-use gridsum_protocol::keys::SigningKey;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -17,7 +16,7 @@ const HOLD: Duration = Duration::from_secs(60);
 /// The response to one upload, which comes as a series of frames.
 pub struct Reply<E> {
     context: Arc<E>,
-    key: Arc<SigningKey>,
+    signer: Arc<Signer>,
     metrics: Arc<Metrics>,
     answers: AnswerReceiver,
     framer: Framer,
@@ -31,8 +30,8 @@ impl<E: Runtime> Reply<E> {
         groups: impl Iterator<Item = Group>,
     ) -> (AnswerSender, Self) {
         let (context, metrics) = (ingress.services.context.clone(), ingress.services.outbox.metrics.clone());
-        let (key, (sender, answers)) = (ingress.membership.key().clone(), mpsc::unbounded_channel());
-        (sender, Self { context, key, metrics, answers, framer: ingress.framer(interval, groups) })
+        let (signer, (sender, answers)) = (ingress.signer.clone(), mpsc::unbounded_channel());
+        (sender, Self { context, signer, metrics, answers, framer: ingress.framer(interval, groups) })
     }
 
     /// The next frames, or `None` once every report has had one.
@@ -67,6 +66,6 @@ impl<E: Runtime> Reply<E> {
 
     fn sign(&self, frame: &UnsignedFrame) -> Frame {
         self.metrics.note_answers(frame.answer, frame.members.count_ones());
-        frame.sign(&self.key)
+        frame.sign(|digest| self.signer.sign(digest))
     }
 }

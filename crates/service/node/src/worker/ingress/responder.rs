@@ -6,7 +6,7 @@
 
 use super::{AdmissionQueue, AnswerSender, Ingress, Lookup};
 use crate::Runtime;
-use gridsum_aggregator::relay::{FOLLOW_UP, Question, follow_up_ms, wait_ms};
+use gridsum_aggregator::relay::{FOLLOW_UP, Question, follow_up_ms};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice, Verdict};
 use gridsum_protocol::datagram::{GroupVerdict, HOLD_MS, Response, Subject};
@@ -108,7 +108,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
     /// drops the batches that are finished or too old.
     fn answer(&mut self, responses: &mut Vec<(A, Vec<u8>)>) {
         let (ingress, now) = (&self.ingress, self.ingress.services.context.current());
-        let mut verdicts = BTreeMap::<(Interval, Verdict), Vec<_>>::new();
+        let (mut verdicts, lag_ms) = (BTreeMap::<(Interval, Verdict), Vec<_>>::new(), ingress.relay.lag_ms());
         self.held.retain_mut(|Outstanding { questions, admission, since, is_pending }| {
             let (interval, backlog_ms) =
                 (questions.interval, admission.as_ref().map_or(0, |it| it.backlog_ms()));
@@ -119,7 +119,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                         verdicts.entry((interval, verdict)).or_default().push(question)
                     }
                     Answer::Notice(notice) => {
-                        responses.extend(question.notice(notice, wait_ms(notice, backlog_ms)))
+                        responses.extend(question.notice_in_backlog(notice, backlog_ms, lag_ms))
                     }
                 }
             });
@@ -145,7 +145,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
             for group in questions.chunks(GROUP_REPORTS) {
                 let leaves: Vec<_> = group.iter().map(|it| Group::leaf(it.meter, &it.id)).collect();
                 let signed = GroupVerdict::sign(&committee, interval, verdict, &leaves, |digest| {
-                    ingress.membership.key().sign(digest)
+                    ingress.signer.sign(digest)
                 });
                 // A probe has no room for a verdict. To be told to wait for no time says that it is ready.
                 responses.extend(group.iter().zip(signed).filter_map(|(it, signed)| {

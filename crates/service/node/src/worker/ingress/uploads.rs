@@ -96,7 +96,7 @@ impl<E: Runtime> Ingress<E> {
         }
         at_once.extend(self.services.outbox.hook.arrivals(interval, &arrivals));
         let _ = answers.send(at_once);
-        admission.submit(Submission { request, arrivals, answers });
+        admission.submit(Submission { request, arrivals, answers: answers.into() });
     }
 
     /// Has a report wait if it gets `Busy`. One that is marked `late` is dated by when it was read.

@@ -1,6 +1,6 @@
 //! Routes a round's answers back to the upload, forward or batch of datagrams that asked.
 
-use crate::worker::ingress::AnswerSender;
+use crate::worker::ingress::AnswerSink;
 use gridsum_aggregator::RequestId;
 use gridsum_protocol::answer::Answer;
 use std::collections::BTreeMap;
@@ -12,14 +12,14 @@ use std::collections::BTreeMap;
 /// whenever the number of requests has doubled.
 #[derive(Default)]
 pub(super) struct Requests {
-    open: BTreeMap<RequestId, (AnswerSender, usize)>,
+    open: BTreeMap<RequestId, (AnswerSink, usize)>,
     /// How many the last sweep left.
     swept: usize,
 }
 
 impl Requests {
     /// Opens a request that is to get one answer for each of its `reports`.
-    pub fn expect(&mut self, request: RequestId, answers: AnswerSender, reports: usize) {
+    pub fn expect(&mut self, request: RequestId, answers: AnswerSink, reports: usize) {
         self.open.insert(request, (answers, reports));
         if self.open.len() > 2 * self.swept {
             self.open.retain(|_, (answers, _)| !answers.is_closed());
@@ -36,7 +36,7 @@ impl Requests {
     pub fn answer(&mut self, request: RequestId, answers: Vec<(u16, Answer)>) {
         let Some((sender, remaining)) = self.open.get_mut(&request) else { return };
         *remaining = remaining.saturating_sub(answers.len());
-        if sender.send(answers).is_err() || *remaining == 0 {
+        if !sender.send(answers) || *remaining == 0 {
             self.open.remove(&request);
         }
     }
@@ -51,8 +51,8 @@ mod tests {
     #[test]
     fn senders_that_hang_up_are_forgotten_and_one_that_waits_is_not() {
         let (mut requests, (answers, mut patient)) = (Requests::default(), unbounded_channel());
-        requests.expect(RequestId(0), answers, 1);
-        (1..10_000).for_each(|number| requests.expect(RequestId(number), unbounded_channel().0, 1));
+        requests.expect(RequestId(0), answers.into(), 1);
+        (1..10_000).for_each(|number| requests.expect(RequestId(number), unbounded_channel().0.into(), 1));
         assert!(requests.open.len() <= 4);
         requests.answer(RequestId(0), vec![(0, Answer::Verdict(Verdict::Saved))]);
         assert!(patient.try_recv().is_ok() && patient.is_closed());

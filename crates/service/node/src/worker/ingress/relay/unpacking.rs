@@ -1,10 +1,12 @@
 //! Reads a forward. All its groups are hashed together, so small groups fill the lanes as well as large ones.
 
 use crate::worker::ingress::{Incoming, ShownTicket, TicketedArrival};
-use gridsum_aggregator::relay::message::{FORWARD_GROUPS_MAX, Forward, Forwarded};
+use gridsum_aggregator::relay::Asked;
+use gridsum_aggregator::relay::message::{FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup};
 use gridsum_protocol::answer::{GROUP_REPORTS, Group};
 use gridsum_protocol::datagram::Subject;
 use gridsum_protocol::report::Report;
+use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Operator, UnixMs};
 
 /// A forward that is well formed.
@@ -67,12 +69,22 @@ impl<'a> Unpacked<'a> {
         })
     }
 
-    /// For each group that wants verdicts, its serial number and what is to be signed.
-    pub fn asked(&self) -> (Vec<u64>, Vec<Group>) {
-        let asked = self.forward.groups.iter().filter_map(|group| Some((group.serial?, group.tickets.len())));
-        let (serials, sizes): (Vec<_>, Vec<_>) = asked.unzip();
+    /// For each group that wants verdicts, what goes back with them and what is to be signed. `key_of` gives the key of a
+    /// member's ticket, if that is good.
+    pub fn asked(&self, key_of: impl Fn(usize) -> Option<TicketKey>) -> (Vec<Asked>, Vec<Group>) {
+        let tag = |member| key_of(member).map(|key| key.saved_tag(&self.members[member].0.id));
+        let (mut asked, mut sizes, mut first) = (Vec::new(), Vec::new(), 0);
+        for &ForwardedGroup { serial, notes, ref tickets, .. } in &self.forward.groups {
+            if let Some(serial) = serial {
+                let noted = (0..tickets.len()).filter(|position| notes >> position & 1 == 1);
+                let tags = noted.map(|position| tag(first + position).unwrap_or_default()).collect();
+                asked.push(Asked { serial, notes, tags });
+                sizes.push(tickets.len());
+            }
+            first += tickets.len();
+        }
         let members = self.members.iter().zip(self.positions()).filter(|(_, position)| position.is_some());
         let leaves = Group::leaves(members.map(|((subject, _), _)| (subject.meter, subject.id)));
-        (serials, Group::all(self.forward.interval, leaves, &sizes))
+        (asked, Group::all(self.forward.interval, leaves, &sizes))
     }
 }

@@ -186,7 +186,7 @@ fn a_request_is_answered_in_time_and_a_slow_verdict_follows_unasked() {
         let reports = [0, 1].map(|meter| rig.report(meter, OPEN));
         (0..2).for_each(|meter| rig.send(meter, &rig.copy(&reports[meter], 7), 1));
         let submissions = rig.submissions();
-        (0..2).for_each(|_| submissions[0].answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]).unwrap());
+        (0..2).for_each(|_| assert!(submissions[0].answers.send(vec![(0, Answer::Verdict(Verdict::Saved))])));
         rig.wait(HOLD_MS).await;
         assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved]);
         let [Response::Notice { notice: Notice::Pending, wait_ms, tag }] = rig.responses(1)[..] else {
@@ -194,7 +194,7 @@ fn a_request_is_answered_in_time_and_a_slow_verdict_follows_unasked() {
         };
         let key = rig.meters[1].ticket_keys()[0];
         assert_eq!(tag, key.notice_tag(&reports[1].id(), 7, Notice::Pending, wait_ms));
-        submissions[1].answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]).unwrap();
+        assert!(submissions[1].answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]));
         rig.wait(HOLD_MS).await;
         assert_eq!(verdicts(rig.responses(1)), [Verdict::Saved]);
         assert!(submissions.iter().all(|submission| submission.answers.is_closed()), "both are forgotten");

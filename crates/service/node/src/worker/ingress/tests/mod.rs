@@ -97,7 +97,9 @@ impl Rig {
         let sent = responses.clone();
         context.child("responder").spawn(|_| responder.run(move |responses| sent.lock().extend(responses)));
         let sent = responses.clone();
-        context.child("relay").spawn(|_| relay.run(move |responses| sent.lock().extend(responses)));
+        context
+            .child("relay")
+            .spawn(|context| relay.run(context, move |responses| sent.lock().extend(responses)));
         Self {
             context,
             worker,

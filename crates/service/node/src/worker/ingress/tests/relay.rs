@@ -1,13 +1,14 @@
 //! What a stranger, a hacked meter and a lying peer can get from a relay, or keep from a meter.
 
 use super::{OPEN, PAST, Rig, play};
-use crate::net::Envelope;
-use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, RelayMessage};
+use crate::net::{DropReason, Envelope};
+use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, GroupSignature, RelayMessage};
 use gridsum_aggregator::{Phase, Progress, Relaying};
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
-use gridsum_protocol::answer::{Answer, Notice, Verdict};
+use gridsum_protocol::answer::{Answer, Group, Notice, Verdict};
 use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject};
+use gridsum_protocol::keys::Signature;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, Operator, coap};
 use rand::SeedableRng;
@@ -88,7 +89,9 @@ fn in_a_backlog_a_repeated_request_is_relayed_only_once_its_report_is_certified(
         rig.send(METER, &rig.relay(OPEN, 1), 1);
         rig.wait(200).await;
         assert_eq!(rig.forwarded(), 1, "a new report is always relayed");
+        rig.admission.take();
         rig.send(STRANGER, &rig.relay(OPEN, 2), 1);
+        assert!(rig.arrivals().is_empty(), "the round is not troubled");
         rig.wait(HOLD_MS).await;
         assert_eq!(rig.forwarded(), 0);
         assert!(matches!(rig.responses(STRANGER)[..], [Response::Notice { notice: Notice::Pending, .. }]));
@@ -244,5 +247,81 @@ fn a_peer_that_guesses_at_short_tickets_cannot_take_a_meter_s_place() {
             taken.push(rig.arrivals().iter().any(|arrival| arrival.report.is_some()));
         }
         assert_eq!(taken, [false, false, true, true]);
+    });
+}
+
+#[test]
+fn a_forged_verdict_is_counted_alone() {
+    play(async |mut rig| {
+        rig.send(METER, &rig.relay(OPEN, 1), 1);
+        rig.wait(200).await;
+        let (root, verdict) = (Group::leaf(0, &rig.report(0, OPEN).id()), Verdict::Saved);
+        let (signature, tags) = (Signature([0; 64]), Vec::new());
+        let forged = GroupSignature {
+            serial: 0,
+            interval: OPEN,
+            count: 1,
+            root,
+            verdict,
+            members: 1,
+            signature,
+            tags,
+        };
+        for peer in [2, 3, 4, 4] {
+            let peer = rig.admission.seat.committee.worker(Operator(peer), 0).unwrap().link_key;
+            rig.ingress.receive_relayed(peer, RelayMessage::Verdicts(vec![forged.clone()])).await.unwrap();
+        }
+        rig.wait(100).await;
+        let counts = DropReason::ALL.map(|(reason, _)| rig.worker.metrics().drops(reason));
+        assert_eq!(
+            counts,
+            DropReason::ALL.map(|(it, _)| if it == DropReason::ForgedVerdict { 3 } else { 0 })
+        );
+        assert_eq!(rig.responses(METER), []);
+    });
+}
+
+#[test]
+fn a_tag_leaves_only_with_an_ack_of_a_member_that_wants_a_note() {
+    play(async |rig| {
+        let subjects =
+            [0, 1, 2, 3].map(|meter| (rig.meters[meter].ticket_keys()[0], rig.report(meter, OPEN).id()));
+        let members = subjects
+            .iter()
+            .zip(0..)
+            .map(|((key, id), meter)| (Forwarded::Question(meter, *id), key.short_ticket(id)));
+        let unasked = ForwardedGroup::new(None, members.clone().skip(1));
+        let groups = vec![unasked, ForwardedGroup { notes: !1, ..ForwardedGroup::new(Some(0), members) }];
+        let peer = rig.admission.seat.committee.worker(PEER, 0).unwrap().link_key;
+        let forward = RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
+        rig.ingress.receive_relayed(peer, forward).await.unwrap();
+        let answers = [(0, Verdict::Saved), (1, Verdict::Invalid), (3, Verdict::Saved)];
+        assert!(
+            rig.admission.take().0[0].answers.send(answers.map(|(at, it)| (at, Answer::Verdict(it))).into())
+        );
+        rig.wait(100).await;
+        let [_, RelayMessage::Verdicts(signed)] = &rig.relay_messages()[..] else { panic!("one message") };
+        let told = Vec::from_iter(signed.iter().map(|it| (it.members, it.tags.clone())));
+        assert_eq!(told, [(0b1001, vec![subjects[3].0.saved_tag(&subjects[3].1)]), (0b10, vec![])]);
+    });
+}
+
+#[test]
+fn a_probe_is_told_how_far_forwards_lag_and_a_padded_poll_is_not() {
+    play(async |mut rig| {
+        rig.send(METER, &rig.relay(OPEN, 1), 1);
+        rig.wait(5_000).await;
+        rig.admission.take();
+        let mut waits = Vec::new();
+        for (meter, length) in [(1, 100), (2, usize::MAX)] {
+            let mut poll = rig.poll(&rig.report(meter, OPEN), 1);
+            poll.truncate(length);
+            rig.send(meter, &poll, 1);
+            assert!(rig.admission.take().0[0].answers.send(vec![(0, Answer::Notice(Notice::Missing))]));
+            rig.wait(100).await;
+            let [Response::Notice { wait_ms, .. }] = rig.responses(meter)[..] else { panic!("one notice") };
+            waits.push((wait_ms + 500) / 1000);
+        }
+        assert_eq!(waits, [5, 0]);
     });
 }
