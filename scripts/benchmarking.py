@@ -18,9 +18,13 @@ def add_programs(parser):
     add("--dir", type=Path, default=ROOT / "target", help="scratch space, on a real disk (default: target/)")
 
 
-def build_programs(args):
+def build_lab(args):
     packages = ["-p", "gridsum-lab-cli", "-p", "gridsum-curve"]
     args.gridsum = args.gridsum or build("gridsum-lab", *packages, "--features", args.features)
+
+
+def build_programs(args):
+    build_lab(args)
     args.unit = args.unit or build("unit", "-p", "gridsum-crypto", "--example", "unit")
 
 

@@ -12,7 +12,7 @@ use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::slice_roster::SliceRoster;
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Interval, MeterId, Slice, Threshold};
+use gridsum_protocol::{Interval, MeterId, OperatorSet, Slice, Threshold};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use std::sync::Arc;
@@ -88,6 +88,13 @@ impl Seat {
     /// A slot's *line*. The reports of one line have the same checkers, so those that come together are certified together.
     pub fn line(&self, slot: Slot) -> usize {
         order::line(self.threshold(), slot)
+    }
+
+    /// The `f + 1` operators that check the signature of a slot's report without waiting for others.
+    pub fn first_checkers(&self, interval: Interval, slot: Slot) -> OperatorSet {
+        let threshold = self.threshold();
+        let position = |operator| order::CheckingOrder::new(threshold, operator, interval).position(slot);
+        threshold.operators().filter(|&operator| position(operator) <= threshold.faults()).collect()
     }
 
     /// How many lines there are: at most 30.

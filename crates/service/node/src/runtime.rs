@@ -13,6 +13,7 @@ use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage, StreamOf,
     Supervisor, deterministic, signal,
 };
+use futures::FutureExt;
 use gridsum_protocol::UnixMs;
 use rand_core::{CryptoRng, TryCryptoRng, TryRng};
 use std::net::{IpAddr, SocketAddr};
@@ -44,11 +45,13 @@ pub(crate) type Unscreened = <Inner as Network>::Listener;
 pub(crate) struct Context {
     inner: Inner,
     known_addresses: KnownAddresses,
+    /// Its task is to have a thread of its own.
+    is_dedicated: bool,
 }
 
 impl Context {
     pub fn new(inner: Inner) -> Self {
-        Self { inner, known_addresses: KnownAddresses::default() }
+        Self { inner, known_addresses: KnownAddresses::default(), is_dedicated: false }
     }
 
     /// The addresses that its listeners let through ahead of strangers.
@@ -57,7 +60,7 @@ impl Context {
     }
 
     fn map(self, change: impl FnOnce(Inner) -> Inner) -> Self {
-        Self { inner: change(self.inner), known_addresses: self.known_addresses }
+        Self { inner: change(self.inner), ..self }
     }
 }
 
@@ -140,7 +143,11 @@ impl Supervisor for Context {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), known_addresses: self.known_addresses.clone() }
+        Self {
+            inner: self.inner.child(label),
+            known_addresses: self.known_addresses.clone(),
+            is_dedicated: false,
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -154,7 +161,7 @@ impl Spawner for Context {
     }
 
     fn dedicated(self) -> Self {
-        self.map(Inner::dedicated)
+        Self { is_dedicated: true, ..self.map(Inner::dedicated) }
     }
 
     fn spawn<F, Fut, T>(self, task: F) -> Handle<T>
@@ -163,7 +170,11 @@ impl Spawner for Context {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        self.inner.spawn(|inner| task(Self { inner, known_addresses: self.known_addresses }))
+        self.inner.spawn(move |inner| {
+            let name = self.is_dedicated.then(|| inner.name());
+            let future = task(Self { inner, known_addresses: self.known_addresses, is_dedicated: false });
+            futures::future::lazy(move |_| name.iter().for_each(name_thread)).then(|()| future)
+        })
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -172,6 +183,13 @@ impl Spawner for Context {
 
     fn stopped(&self) -> signal::Signal {
         self.inner.stopped()
+    }
+}
+
+/// Names this thread by the last word of its task's label, so that `top` shows which is busy.
+fn name_thread(name: &Name) {
+    if let Some(Ok(word)) = name.label.rsplit('_').next().map(std::ffi::CString::new) {
+        let _ = rustix::thread::set_name(&word);
     }
 }
 

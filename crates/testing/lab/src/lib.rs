@@ -32,6 +32,7 @@ pub mod run;
 pub mod scenario;
 mod sidecar;
 pub mod siege;
+pub mod stand_ins;
 pub mod testbed;
 pub mod transport;
 pub mod utility;

@@ -29,6 +29,8 @@ pub enum Step {
     Flood(flood::Args),
     /// Besiege a committee on this machine with reads, from many addresses, and take few of the responses.
     Siege(super::siege::Args),
+    /// Play one node's peers and meters on this machine, and print as JSON how many readings a second it takes.
+    StandIns(super::stand_ins::Args),
     /// Run a command that dies with its parent.
     #[command(hide = true)]
     Tether {
@@ -118,6 +120,7 @@ pub fn run(step: Step) -> anyhow::Result<ExitCode> {
         }),
         Step::Flood(args) => flood::run(args),
         Step::Siege(args) => super::siege::run(&args),
+        Step::StandIns(args) => super::stand_ins::run(&args),
         Step::Tether { parent, arguments } => match gridsum_lab::testbed::tether(parent, &arguments)? {},
     }
 }

@@ -11,6 +11,7 @@ mod run;
 mod scenario;
 mod siege;
 mod simulate;
+mod stand_ins;
 mod week;
 
 use std::process::ExitCode;

@@ -40,7 +40,7 @@ pub(crate) fn line(threshold: Threshold, slot: Slot) -> usize {
 }
 
 /// This operator's position in each meter's order. Other operators come first in each interval.
-pub(super) struct CheckingOrder {
+pub(crate) struct CheckingOrder {
     threshold: Threshold,
     /// By line.
     positions: Vec<u8>,

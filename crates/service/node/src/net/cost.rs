@@ -54,7 +54,7 @@ fn round_cost_us(message: &Message) -> u64 {
         Message::Batches(batches) => {
             batches.iter().map(|batch| SIGNATURE + as_entries(batch.body.bytes()) / 8).sum()
         }
-        Message::Compact(compact) => SIGNATURE + (compact.passes.len() + compact.fails.len()) / 4,
+        Message::Compact(compact) => SIGNATURE + (compact.passes.len() + compact.fails.len()) / 12,
         Message::Run { batches, .. } => {
             batches.iter().map(|form| SIGNATURE + form.entries().max(as_entries(form.bytes())) / 4).sum()
         }

@@ -61,6 +61,10 @@ impl Fleet {
         Ok(Self { keyset: terms.keyset(), readings, reports, sends, links: Links::new(scenario).into() })
     }
 
+    pub(crate) fn into_reports(self) -> Vec<Signed> {
+        self.reports
+    }
+
     /// How many distinct readings it will send.
     pub fn readings(&self) -> usize {
         self.readings.len()
