@@ -1,15 +1,16 @@
 //! What an operator may tell a meter, and when.
 
-use crate::{Context, Stage, Table, Verification};
+use crate::{Context, Key, Stage, Table, Verification};
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
-use gridsum_protocol::lane::Entry;
+use gridsum_protocol::lane::{Entry, Slot};
 
 /// The final answer on a report, if one can be given yet.
 ///
 /// A meter with two rows is answered from the list, but for an ack under its present row. Only the list shows whether a
 /// report under the former row has had to yield. And a question need not show which row it is about.
 pub(super) fn final_answer(entry: &Entry, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
-    let answer = answer_in_slot(entry, stage, table, cx)?;
+    let answer_in_slot = |entry: &Entry| answer_in_slot(entry.slot, table.find(entry), stage, table, cx);
+    let answer = answer_in_slot(entry)?;
     let (Some(twin), Answer::Verdict(verdict)) = (table.twin(entry.slot), answer) else {
         return Some(answer);
     };
@@ -17,11 +18,20 @@ pub(super) fn final_answer(entry: &Entry, stage: Stage, table: &Table, cx: &Cont
         let is_present = entry.slot < twin;
         return (verdict == Verdict::Saved && is_present).then_some(answer);
     }
-    match (verdict, answer_in_slot(&Entry { slot: twin, ..*entry }, stage, table, cx)?) {
+    match (verdict, answer_in_slot(&Entry { slot: twin, ..*entry })?) {
         (_, other @ Answer::Verdict(Verdict::Saved)) | (Verdict::Late, other @ Answer::Verdict(_)) => {
             Some(other)
         }
         _ => Some(answer),
+    }
+}
+
+/// The same for a candidate. That seldom needs its id, which would have to come from memory.
+#[inline]
+pub(super) fn final_answer_on(key: Key, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
+    match table.twin(table.slot(key)) {
+        None => answer_in_slot(table.slot(key), Some(key), stage, table, cx),
+        Some(_) => final_answer(&table.entry(key), stage, table, cx),
     }
 }
 
@@ -31,13 +41,14 @@ pub(super) fn final_answer(entry: &Entry, stage: Stage, table: &Table, cx: &Cont
 /// seal and the list, and none that rests on a provisional pass. A rejection before the list is only for a report that can
 /// never count: it is bad, or every operator has passed a *rival*, which is another report of the same meter. A quorum
 /// would not do, since the others, the liars and one operator that has been restored could make a second.
-fn answer_in_slot(entry: &Entry, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
-    let (key, threshold) = (table.find(entry), cx.threshold);
+#[inline]
+fn answer_in_slot(slot: Slot, key: Option<Key>, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
+    let threshold = cx.threshold;
     let candidate = key.map(|key| &table[key]);
     if candidate.is_some_and(|candidate| candidate.verification == Verification::Forged) {
         return Some(Answer::Notice(Notice::BadSignature));
     }
-    let mut rivals = table.keys_of(entry.slot).filter(|rival| Some(*rival) != key);
+    let mut rivals = table.keys_of(slot).filter(|rival| Some(*rival) != key);
     match (stage, candidate) {
         (Stage::Recovering, _) => None,
         (Stage::Listed, _) if key.is_some_and(|key| table.inclusion(key).listed) => Some(Verdict::Saved),

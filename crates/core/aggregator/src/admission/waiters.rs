@@ -1,6 +1,6 @@
 //! Askers waiting for a verdict, and answers waiting to go out.
 
-use super::final_answer;
+use super::verdict::{final_answer, final_answer_on};
 use crate::params::EXTRA_WAITERS_MAX;
 use crate::{Asker, Context, RequestId, Stage, Table};
 use foldhash::fast::FixedState;
@@ -51,7 +51,7 @@ impl Waiters {
         // The closure is called for each of the meter's candidates, which are its reports that the table knows of.
         table.update(slot, |table, key| {
             if let Some(asker) = table.waiter(key)
-                && let Some(answer) = final_answer(&table.entry(key), stage, table, cx)
+                && let Some(answer) = final_answer_on(key, stage, table, cx)
             {
                 table.set_waiter(OWNER, key, None);
                 self.answer(asker, answer);

@@ -37,6 +37,13 @@ impl AbridgedBatch {
         Some(Self { author, head, previous, slots, ids, fails: fails.clone(), signature })
     }
 
+    /// Adds the ids of the passes at these positions.
+    pub(super) fn give_ids(&mut self, positions: &[u16], passes: &[Key], table: &Table) {
+        let keys = || positions.iter().map(|&position| passes[usize::from(position)]);
+        table.first_ids().prefetch(keys().map(|key| key.0));
+        self.ids.extend(positions.iter().copied().zip(keys().map(|key| table.id(key))));
+    }
+
     /// The batch of a record, given the table that the records before it have made. `None` if those are not the ones that
     /// it was written after.
     pub(crate) fn restore(self, table: &Table, scope: &Scope) -> Option<Batch> {
@@ -67,17 +74,13 @@ impl CheckedBatch {
         self.0.previous
     }
 
-    /// Gives each pass a key, and makes the batch's record. That must come before its passes are counted.
+    /// Gives each pass a key. The batch that comes with those has no ids, until [`AbridgedBatch::give_ids`].
     pub(super) fn intern(self, table: &mut Table) -> (Vec<Key>, AbridgedBatch) {
         let Self(mut batch) = self;
-        table.prefetch(batch.slots.iter().copied());
         let mut keys: Vec<_> = batch.slots.iter().copied().map(Key).collect();
-        for (position, id) in batch.ids.iter().map(|&(position, id)| (usize::from(position), id)) {
+        for (position, id) in batch.ids.drain(..).map(|(position, id)| (usize::from(position), id)) {
             keys[position] = table.intern(&Entry { slot: batch.slots[position], id });
         }
-        let given = keys.iter().zip(0..).filter(|&(&key, _)| table.only_passed(table.slot(key)) != Some(key));
-        let given: Vec<_> = given.collect();
-        batch.ids = given.into_iter().map(|(&key, position)| (position, table.id(key))).collect();
         (keys, batch)
     }
 }

@@ -179,7 +179,7 @@ impl Verifier {
         let take = |waiting: &mut VecDeque<Key>| {
             let mut keys: Vec<_> = waiting.drain(..waiting.len().min(BATCH_ENTRIES_MAX / 2)).collect();
             keys.sort_unstable();
-            keys.into_iter().map(|key| table.entry(key)).collect()
+            table.entries(&keys)
         };
         let has_any = !(self.passes.is_empty() && self.fails.is_empty());
         has_any.then(|| Body::Attested { passes: take(&mut self.passes), fails: take(&mut self.fails) })

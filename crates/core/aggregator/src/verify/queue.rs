@@ -22,7 +22,7 @@
 use super::OWNER;
 use super::order::CheckingOrder;
 use crate::params::{
-    BACKLOG_JOBS, JOB_REPORTS, JOB_REPORTS_MAX, SLACK_MS_MAX, SLACK_PARTS, UNFOLLOWED_WAIT_MS,
+    BACKLOG_JOBS, JOB_REPORTS, JOB_REPORTS_MAX, PREFETCH_ROWS, SLACK_MS_MAX, SLACK_PARTS, UNFOLLOWED_WAIT_MS,
 };
 use crate::{ChunkId, Key, Table, Tuning, Uptime, Verification};
 use gridsum_protocol::{Interval, Operator, Threshold};
@@ -188,7 +188,15 @@ impl TieredQueue {
                 Some(before) => tier.follow(before, now, lane_progress, tuning),
                 None => tier.due_before = now + 1,
             }
-            while tier.pop_if(|key, _| !wanted(table, key)).is_some() {}
+            let mut dropped = 0usize;
+            while tier.pop_if(|key, _| !wanted(table, key)).is_some() {
+                if dropped.is_multiple_of(PREFETCH_ROWS) {
+                    table.prefetch(
+                        tier.waiting.iter().flat_map(|run| &run.keys).take(PREFETCH_ROWS).map(|key| key.0),
+                    );
+                }
+                dropped += 1;
+            }
             while tier
                 .in_progress
                 .pop_front_if(|(key, _)| table[*key].verification != Verification::Pending)

@@ -36,9 +36,19 @@ pub(crate) struct Candidate {
     /// Some peer has been asked for it.
     pub asked: bool,
     inclusion: Inclusion,
-    known: bool,
-    /// The same meter has a further candidate.
-    has_next: bool,
+    /// It has a waiter, so that the column of those is read only for one that is there.
+    is_awaited: bool,
+    place: Place,
+}
+
+/// Where a row is among its meter's candidates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Place {
+    /// The meter has none.
+    #[default]
+    Blank,
+    Last,
+    NotLast,
 }
 
 const _: () = assert!(size_of::<Candidate>() == 16);
@@ -131,8 +141,8 @@ pub(crate) struct Table {
     slots: usize,
     /// By slot, the same meter's other slot, or else the slot itself. Empty outside an overlap.
     twins: Vec<Slot>,
-    /// By slot, each meter's first candidate. It is empty until the first report, so that idle intervals take no
-    /// memory.
+    /// By slot, each meter's first candidate. The columns are empty until they are needed, so that past intervals in which
+    /// nothing came take no memory.
     firsts: Vec<Candidate>,
     first_ids: FirstIds,
     others: Vec<(Entry, Candidate)>,
@@ -181,11 +191,13 @@ impl Table {
     }
 
     /// The other slot of a meter that has two.
+    #[inline]
     pub fn twin(&self, slot: Slot) -> Option<Slot> {
         self.twins.get(slot as usize).copied().filter(|&twin| twin != slot)
     }
 
     /// The roster's slot for the meter in this one.
+    #[inline]
     pub fn enrolled(&self, slot: Slot) -> Slot {
         self.twin(slot).map_or(slot, |twin| twin.min(slot))
     }
@@ -217,12 +229,18 @@ impl Table {
         Entry { slot: self.slot(key), id: self.id(key) }
     }
 
+    pub fn entries(&self, keys: &[Key]) -> Vec<Entry> {
+        self.first_ids.prefetch(keys.iter().map(|key| key.0));
+        keys.iter().map(|&key| self.entry(key)).collect()
+    }
+
     pub fn first_ids(&self) -> &FirstIds {
         &self.first_ids
     }
 
+    #[inline]
     pub fn waiter(&self, key: Key) -> Option<Asker> {
-        self.waiters.get(key.0 as usize).copied().flatten()
+        self[key].is_awaited.then(|| self.waiters[key.0 as usize])?
     }
 
     /// Where those of these candidates are that are stored.
@@ -236,6 +254,8 @@ impl Table {
                 signed: candidate.signed,
             })
         };
+        let keys = Vec::from_iter(keys);
+        self.first_ids.prefetch(keys.iter().map(|key| key.0));
         keys.into_iter().filter_map(located).collect()
     }
 
@@ -253,7 +273,13 @@ impl Table {
     /// overlap, where the real work would take them one at a time.
     pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
         let firsts = slots.filter_map(|slot| self.firsts.get(slot as usize));
-        std::hint::black_box(firsts.filter(|first| first.known).count());
+        std::hint::black_box(firsts.fold(0, |all, first| all | first.passes.0));
+    }
+
+    /// The same for their waiters.
+    pub fn prefetch_waiters(&self, slots: impl Iterator<Item = Slot>) {
+        let waiters = slots.filter_map(|slot| self.waiters.get(slot as usize));
+        std::hint::black_box(waiters.fold(false, |any, waiter| any | waiter.is_some()));
     }
 
     /// Every key. That includes the slots of meters that have no candidate yet, whose rows are blank.
@@ -265,18 +291,27 @@ impl Table {
         self[key].inclusion
     }
 
+    #[inline]
     pub fn find(&self, entry: &Entry) -> Option<Key> {
         self.keys_of(entry.slot).find(|&key| self.id(key) == entry.id)
+    }
+
+    /// Takes the memory for the columns, unless that is done. It is slow enough to be worth doing before the burst.
+    #[inline]
+    pub fn reserve(&mut self) {
+        if self.firsts.is_empty() {
+            self.firsts.resize(self.slots, Candidate::default());
+            self.first_ids = FirstIds::new(self.slots);
+            grow(&mut self.waiters, self.slots, None);
+        }
     }
 
     /// Finds a candidate, or adds it. The caller has checked that the slot exists.
     #[inline]
     pub fn intern(&mut self, entry: &Entry) -> Key {
-        if self.firsts.is_empty() {
-            self.firsts.resize(self.slots, Candidate::default());
-            self.first_ids = FirstIds::new(self.slots);
-        }
-        if !std::mem::replace(&mut self.firsts[entry.slot as usize].known, true) {
+        self.reserve();
+        if self.firsts[entry.slot as usize].place == Place::Blank {
+            self.firsts[entry.slot as usize].place = Place::Last;
             self.first_ids.set(entry.slot, &entry.id);
             return Key(entry.slot);
         }
@@ -286,8 +321,8 @@ impl Table {
     fn add_rival(&mut self, entry: &Entry) -> Key {
         let (key, last) =
             (Key(self.len() as u32), self.keys_of(entry.slot).last().unwrap_or(Key(entry.slot)));
-        self.others.push((*entry, Candidate { known: true, ..Candidate::default() }));
-        self.row_mut(last).has_next = true;
+        self.others.push((*entry, Candidate { place: Place::Last, ..Candidate::default() }));
+        self.row_mut(last).place = Place::NotLast;
         let len = self.len();
         grow(&mut self.nexts, len, key)[last.0 as usize] = key;
         key
@@ -296,16 +331,18 @@ impl Table {
     /// The keys of one meter's candidates.
     #[inline]
     pub fn keys_of(&self, slot: Slot) -> impl Iterator<Item = Key> + Clone {
-        let first = self.firsts.get(slot as usize).filter(|first| first.known).map(|_| Key(slot));
+        let first =
+            self.firsts.get(slot as usize).filter(|first| first.place != Place::Blank).map(|_| Key(slot));
         std::iter::successors(first, |&key| self.next(key))
     }
 
     #[inline]
     fn next(&self, key: Key) -> Option<Key> {
-        self[key].has_next.then(|| self.nexts[key.0 as usize])
+        (self[key].place == Place::NotLast).then(|| self.nexts[key.0 as usize])
     }
 
     /// Calls `visit` for each of one meter's candidates. Unlike an iterator, this lets it change the table.
+    #[inline]
     pub fn update(&mut self, slot: Slot, mut visit: impl FnMut(&mut Self, Key)) {
         let mut next = self.keys_of(slot).next();
         while let Some(key) = next {
@@ -315,6 +352,7 @@ impl Table {
     }
 
     /// One meter's candidates.
+    #[inline]
     pub fn of(&self, slot: Slot) -> impl Iterator<Item = &Candidate> {
         self.keys_of(slot).map(|key| &self[key])
     }
@@ -322,6 +360,11 @@ impl Table {
     /// A meter's one candidate that a lane has passed, unless it has none or several.
     #[inline]
     pub fn only_passed(&self, slot: Slot) -> Option<Key> {
+        if let first = self.firsts.get(slot as usize)?
+            && first.place == Place::Last
+        {
+            return (!first.passes.is_empty()).then_some(Key(slot));
+        }
         let mut passed = self.keys_of(slot).filter(|&key| !self[key].passes.is_empty());
         passed.next().filter(|_| passed.next().is_none())
     }
@@ -333,12 +376,14 @@ impl Table {
 
     /// Whether a quorum passed it without a provisional pass. No other report of its meter can have that, whoever has been
     /// restored.
+    #[inline]
     pub fn is_firm(&self, key: Key, threshold: Threshold) -> bool {
         let provisional = self.provisional.get(self.slot(key) as usize).copied().unwrap_or_default();
         OperatorSet(self[key].passes.0 & !provisional.0).len() >= threshold.quorum()
     }
 
     /// Whether any report of the meter is stored, so that admission takes no other.
+    #[inline]
     pub fn stores_any(&self, slot: Slot) -> bool {
         self.of(slot).any(Candidate::is_stored)
     }
@@ -349,6 +394,7 @@ impl Table {
     }
 
     /// Whether this operator has used its one pass for the meter.
+    #[inline]
     pub fn has_passed(&self, slot: Slot) -> bool {
         self.of(slot).any(|candidate| candidate.verification == Verification::Passed)
     }
@@ -372,6 +418,7 @@ impl Table {
 
     /// Whether a stored report is still to be verified. Once another report of its meter has been passed here, only its
     /// signature matters, since that would prove a conflict.
+    #[inline]
     pub fn needs_verifying(&self, key: Key) -> bool {
         let candidate = &self[key];
         candidate.verification == Verification::None
@@ -397,6 +444,7 @@ impl Table {
     ///
     /// A declaration of loss settles only its own author's pass. If it settled the report, a liar could pass any
     /// report, declare it lost, and so have honest operators seal without its certificate.
+    #[inline]
     pub fn is_settled(&self, author: Operator, key: Key, threshold: Threshold) -> bool {
         let candidate = &self[key];
         candidate.is_certified(threshold)

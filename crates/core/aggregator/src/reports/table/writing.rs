@@ -59,6 +59,7 @@ impl Table {
     }
 
     pub fn set_waiter(&mut self, _: admission::Owner, key: Key, waiter: Option<Asker>) {
+        self.row_mut(key).is_awaited = waiter.is_some();
         let len = self.len();
         grow(&mut self.waiters, len, None)[key.0 as usize] = waiter;
     }
