@@ -205,7 +205,16 @@ impl<'a> StandIn<'a> {
             let (Group { count, root, .. }, verdict) = (group, Verdict::Saved);
             let members = u32::MAX >> (32 - count);
             let signature = self.key.sign(&group.digest(&fingerprint, verdict, members));
-            verdicts.push(GroupSignature { serial, interval, count, root, verdict, members, signature });
+            verdicts.push(GroupSignature {
+                serial,
+                interval,
+                count,
+                root,
+                verdict,
+                members,
+                signature,
+                tags: Vec::new(),
+            });
         }
         self.send(Envelope::Relay(RelayMessage::Received(number)));
         verdicts
