@@ -12,6 +12,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Stubs](stubs.md) that not even all seven keys can open.
 - [Lanes, ids and acks](lanes.md): four changes to the design that we started from.
 - [Agreement](agreement.md): one Simplex instance for each interval.
+- [The wait before a seal](seal-wait.md): the holder says when it is done, and views that are not worth their timeout.
 - [Workers](workers.md): a committee for each slice, and one opening.
 - [Many districts](many-districts.md): sums in pieces, totals in 70 bytes, and one district's own proof. [Countersigning](countersigning.md), so that dead workers stop no totals.
 - [Slices](slices.md): a worker and an audit that hold only one slice of the roster, and the lab at twenty million.

@@ -22,6 +22,8 @@ The limits on the wait have not changed, and a liar could already say so for eve
 The reply to the last request for ids that was given up is now taken too. The first to a far author always is given up, and to pull the batch whole took a second more.
 More readings than can be fetched in 9 s [are left](bug-far-lone-holder.md).
 
+That guess has since been replaced: [the holder itself says](../seal-wait.md) that it needs the time.
+
 **Tried.** To count every debt, paid or not, let `shun` add its 9 s without a word. The close in `the_bulkiest_liars_cost_a_needed_node_on_a_narrow_link_seconds_and_few_bytes` then took 9.9 s.
 
 **Test.** `so_do_hundreds_that_reached_it_at_once` and `so_do_many_that_reached_an_operator_a_second_away` were expected failures, and now pass. The tests beside them have the slow clock and two seconds, and `a_peer_in_debt_lags_once_it_has_begun_to_pay` and a trial of load have the debt.

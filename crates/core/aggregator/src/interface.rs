@@ -22,6 +22,8 @@ pub enum Event {
     Arrived(Arrivals, UnixMs),
     /// A peer has sent a message over an authenticated link.
     Message(Peer, Message),
+    /// These are now the peers that have closed their connections. It takes effect with the next event.
+    HungUp(gridsum_protocol::OperatorSet),
     /// A job has finished.
     Done(Done),
     /// The engine wants a proposal from this operator. The reply is [`Action::Propose`].

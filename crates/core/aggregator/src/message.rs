@@ -212,7 +212,7 @@ pub struct Status {
     pub endorsements: gridsum_protocol::OperatorSet,
     /// Whether it has booted since the interval opened, or has rejoined it, and so may have forgotten what it witnessed.
     pub booted: bool,
-    /// Whether it takes part and has yet to end its lane, so that reports which came on time may still be added.
+    /// Whether it asks to be waited for: it has yet to end its lane, or to see a certificate for a report that it passed before that.
     pub checking: bool,
 }
 

@@ -25,6 +25,14 @@ macro_rules! reasons {
     };
 }
 
+impl Misbehaviour {
+    /// Whether it shows that its sender lies. Each of these is about what the sender made itself, whatever it had been told or
+    /// had forgotten. So no liar can draw one from an honest peer.
+    pub(crate) fn is_a_lie(self) -> bool {
+        matches!(self, Self::MalformedStatus | Self::MalformedProposal | Self::ForgedSeal)
+    }
+}
+
 /// What came of a peer's message.
 pub(crate) type Handled = Result<(), Misbehaviour>;
 

@@ -76,12 +76,12 @@ const TRICKLE_SHARE: usize = 8;
 /// A link is congested if reports that peers have already passed arrive faster than the peak arrival rate divided by
 /// this number. `sync/reports/congestion.rs` explains.
 pub(crate) const CONGESTION_DIVISOR: usize = 3;
-/// A live peer's lane that has ended gets this many times [`Tuning::grace_ms`] to settle. A report that only that peer
-/// has must cross the link after its pass and the request for it have, and must then be verified.
+/// A peer that is checking, and whose lane has ended, gets at least this many times [`Tuning::grace_ms`]. A report that only
+/// that peer has must cross the link after its pass and the request for it have, and must then be verified.
 pub(crate) const GRACES_TO_SETTLE: u64 = 3;
-/// It also gets this many times its lag, which may be its distance. The first request to a far peer is taken for lost,
-/// so the report comes two round trips after its pass.
-pub(crate) const LAGS_TO_SETTLE: u64 = 5;
+/// A peer that says that it is done gets a *moment*, which is one part in this many of a grace. The passes that it has seen
+/// were sent to everyone at once, so this need only allow for queues.
+pub(crate) const GRACE_MOMENTS: u64 = 3;
 /// How long after the cutoff a peer that lags is waited for, or twice as long as this operator's own checks took if that
 /// is more. It covers a peer that is two seconds away. Liars can add it to every close, so it holds only while all
 /// lanes that have settled did so promptly.
@@ -94,7 +94,7 @@ pub(crate) const LAG_PARTS: u64 = 3;
 /// A peer is taken to be alive for the time of this many statuses after its last.
 pub(crate) const ALIVE_STATUSES: u64 = 10;
 /// A seal waits for a silent peer for the time of this many. That spans a round trip of 2 s, which TCP can take between two
-/// flights, or three syncs of 0.7 s. A peer that has just died delays the totals by as much.
+/// flights, or three syncs of 0.7 s. A peer that has just been paused or cut off delays the totals by as much.
 pub(crate) const AWAITED_STATUSES: u64 = 25;
 /// This many requests for a missing branch go to the operators that sealed it, before others are asked in turn. That is
 /// enough for a usual fork, however slow the links.
@@ -141,7 +141,7 @@ pub struct Tuning {
     pub patience_ms: u64,
     /// How long a report that a peer mentions may take to arrive from its meter, before it is fetched.
     pub fetch_delay_ms: u64,
-    /// How long to wait, once five lanes are settled, for the end of the lane of another peer that shows signs of life.
+    /// The least that a peer which is checking is waited for, once five lanes are settled.
     /// It allows for one that is half a second away.
     pub grace_ms: u64,
     /// How many entries of a lane are followed beyond what `f + 1` peers say that they have. In the fastest burst, an

@@ -1,63 +1,91 @@
 //! The wait before a seal.
+//!
+//! A seal needs a quorum of lanes to have ended and settled. A report that reached `f + 1` honest operators on time is in
+//! one of those, so its certificate is under the seal, whatever the liars do.
+//!
+//! A report that reached fewer may be only in another lane. Its holder knows best when that needs no more time: it says
+//! that it is *checking* until it has seen its own passes certified, however slow its cores, disk or link. So there is one
+//! rule: **an operator is waited for while it says that it is checking, and a moment longer, but not once it is gone, nor
+//! past a limit that no peer can put off.**
 
 use crate::lanes::Lane;
-use crate::params::{GRACES_TO_SETTLE, LAG_MS, LAG_MS_MAX, LAG_PARTS, LAGS_TO_SETTLE};
-use crate::{Context, Lanes, Table, Uptime};
+use crate::params::{AWAITED_STATUSES, GRACE_MOMENTS, GRACES_TO_SETTLE, LAG_MS, LAG_MS_MAX, LAG_PARTS};
+use crate::{Context, Lanes, Uptime};
 use gridsum_protocol::{Operator, OperatorSet};
 
+/// What the wait has seen of this close.
 #[derive(Default)]
 pub(crate) struct SealWait {
-    /// When a quorum of lanes was first found settled.
-    settled_at: Option<Uptime>,
-    /// How long after the cutoff this operator first asked whether it may seal. That is the lag of its own checks.
+    interval_ms: u64,
+    /// How long after the cutoff this operator was done with its own checks.
     own_lag_ms: Option<u64>,
     /// The lanes that had settled within a grace of that.
     prompt: OperatorSet,
+    /// When a quorum of lanes was first found settled.
+    quorum_at: Option<Uptime>,
+    /// The peers that have closed their connections. Unlike silence, that is no sign of a slow disk or a long link.
+    hung_up: OperatorSet,
+}
+
+/// What an operator last said of its checks.
+#[derive(Clone, Copy)]
+pub(crate) struct Word {
+    pub from: Operator,
+    pub heard_at: Uptime,
+    /// When it stopped saying that it is checking. `None` while it says so.
+    pub done_at: Option<Uptime>,
 }
 
 impl SealWait {
-    /// Whether a quorum of lanes has ended and settled, so that this operator may seal.
-    ///
-    /// A report that reached `f + 1` honest operators on time is in one of any `2f + 1` ended lanes. Waiting for those
-    /// to settle therefore puts its certificate under this operator's seal, whatever the liars do.
-    ///
-    /// The lanes of other operators that are `alive` are given a grace, so that their last reports count too. Each comes
-    /// with when it was last heard to be checking, or the end of its lane was last held up here, and its grace grows by that lag. A liar
-    /// can keep up either for ever, so lags count only until a time that no peer can put off. That time is sooner once a lane has
-    /// settled late: its author may be far away, and beside such a one the deadline has no room for a liar's lag as well.
-    ///
-    /// Nor do they count once `f + 1` lanes have sealed, as they must before any vote. Liars could otherwise keep some
-    /// operators out of the first views, until one of their own leads and leaves a change out.
-    pub fn may_seal(
-        &mut self,
-        mut alive: impl Iterator<Item = (Operator, Uptime)>,
-        interval_ms: u64,
-        lanes: &mut Lanes,
-        table: &Table,
-        cx: &Context,
-    ) -> bool {
+    pub fn new(interval_ms: u64) -> Self {
+        Self { interval_ms, ..Self::default() }
+    }
+
+    pub fn note_hung_up(&mut self, peers: OperatorSet) {
+        self.hung_up = peers;
+    }
+
+    /// Notes which lanes have settled by now. It is due after every event, from the end of this operator's lane on.
+    pub fn observe(&mut self, lanes: &Lanes, cx: &Context) {
         let own_lag_ms = *self.own_lag_ms.get_or_insert(cx.clock.since_cutoff_ms());
-        lanes.settle(table);
         let settled = lanes.those(Lane::is_settled);
         if cx.clock.since_cutoff_ms() <= own_lag_ms.saturating_add(cx.tuning.grace_ms) {
             self.prompt = settled;
         }
-        if settled.len() < cx.threshold.quorum() {
-            return false;
+        if settled.len() >= cx.threshold.quorum() {
+            self.quorum_at.get_or_insert(cx.now());
         }
-        let since = *self.settled_at.get_or_insert(cx.now());
-        let least_ms = if settled == self.prompt { LAG_MS } else { 0 };
-        let limit_ms = own_lag_ms.saturating_mul(2).clamp(least_ms, LAG_MS_MAX).min(interval_ms / LAG_PARTS);
-        let do_lags_count = cx.clock.since_cutoff_ms() < limit_ms
-            && lanes.those(|lane| lane.sealed).len() < cx.threshold.witnesses();
-        alive.all(|(peer, lagging_at)| {
-            let lane = lanes.lane(peer);
-            let lag_ms = if do_lags_count { lagging_at.max(since) - since } else { 0 };
-            let (graces, lags) = if lane.has_ended() { (GRACES_TO_SETTLE, LAGS_TO_SETTLE) } else { (1, 1) };
-            lane.is_settled()
-                || lane.frozen
-                || cx.now() >= since + graces * cx.tuning.grace_ms + lags * lag_ms
-        })
+    }
+
+    /// When this operator may seal, unless it hears more. `None` until a quorum of lanes has settled.
+    pub fn deadline(&self, peers: impl Iterator<Item = Word>, lanes: &Lanes, cx: &Context) -> Option<Uptime> {
+        let (quorum_at, limit, grace_ms) = (self.quorum_at?, self.limit(lanes, cx), cx.tuning.grace_ms);
+        let awaited_until = |word: Word| {
+            let lane = lanes.lane(word.from);
+            if lane.has_nothing_to_add() || lane.has_cheated() || self.hung_up.contains(word.from) {
+                return quorum_at;
+            }
+            let graces = if lane.has_ended() { GRACES_TO_SETTLE } else { 1 };
+            let gone_at = word.heard_at + AWAITED_STATUSES * cx.tuning.status_ms;
+            let latest = limit.max(quorum_at + graces * grace_ms).min(gone_at);
+            word.done_at
+                .map_or(latest, |done_at| latest.min(done_at.max(quorum_at) + grace_ms / GRACE_MOMENTS))
+        };
+        peers.chain([Word { from: cx.me, heard_at: cx.now(), done_at: None }]).map(awaited_until).max()
+    }
+
+    /// From when an operator that is checking gets only its graces, or now if that has passed. A liar can say so for ever.
+    ///
+    /// It is sooner once a lane has settled late: its author may be far away, and beside such a one the deadline has no
+    /// room for a liar's lag as well. It has passed once `f + 1` lanes have sealed, as they must before any vote. Liars could
+    /// otherwise keep some operators out of the first views, until one of their own leads and leaves a change out.
+    fn limit(&self, lanes: &Lanes, cx: &Context) -> Uptime {
+        if lanes.those(|lane| lane.sealed).len() >= cx.threshold.witnesses() {
+            return cx.now();
+        }
+        let least_ms = if lanes.those(Lane::is_settled) == self.prompt { LAG_MS } else { 0 };
+        let limit_ms = self.own_lag_ms.unwrap_or(0).saturating_mul(2).clamp(least_ms, LAG_MS_MAX);
+        cx.now() + limit_ms.min(self.interval_ms / LAG_PARTS).saturating_sub(cx.clock.since_cutoff_ms())
     }
 }
 

@@ -284,4 +284,13 @@ impl Transport for Port {
     fn note_junk(&self, peer: &PublicKey, bytes: usize) {
         self.links.iter().for_each(|links| links.note_junk(peer, bytes));
     }
+
+    fn has_hung_up(&self, peer: &PublicKey) -> bool {
+        let Some(links) = &self.links else {
+            let network = &self.network;
+            let mut hosts = (0..network.keys.len()).filter(|&host| network.keys[host] == *peer);
+            return hosts.all(|host| network.effects(host).contains(&Effect::Kill(Loss::Memory)));
+        };
+        links.has_hung_up(peer)
+    }
 }

@@ -1,5 +1,6 @@
 use super::*;
-use crate::testing::{CUTOFF, METERS, context, entry, operators};
+use crate::Table;
+use crate::testing::{CUTOFF, METERS, context, entry};
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
 
@@ -13,7 +14,7 @@ struct Rig {
 impl Rig {
     fn new() -> Self {
         let cx = context();
-        Self { wait: SealWait::default(), lanes: Lanes::new(&cx), table: Table::new(METERS), cx }
+        Self { wait: SealWait::new(900_000), lanes: Lanes::new(&cx), table: Table::new(METERS), cx }
     }
 
     fn follow(&mut self, authors: impl IntoIterator<Item = u8>, body: Body) {
@@ -24,10 +25,17 @@ impl Rig {
         }
     }
 
-    fn may_seal_at(&mut self, now: u64) -> bool {
-        self.cx.clock.set(now);
-        let alive = operators(7).iter().map(|it| (it, Uptime::default()));
-        self.wait.may_seal(alive, 900_000, &mut self.lanes, &self.table, &self.cx)
+    /// How much longer the seal waits unless it hears more, so long after the cutoff.
+    ///
+    /// Operator 7 has just said that it is checking, or that it
+    /// has been done since some time after the cutoff.
+    fn left_ms(&mut self, since_ms: u64, done_ms: Option<u64>) -> Option<u64> {
+        self.cx.clock.set(CUTOFF + since_ms);
+        self.lanes.settle(&self.table);
+        self.wait.observe(&self.lanes, &self.cx);
+        let (now, done_at) = (self.cx.now(), done_ms.map(|ms| Uptime(CUTOFF + ms)));
+        let words = [Word { from: Operator(7), heard_at: now, done_at }];
+        Some(self.wait.deadline(words.into_iter(), &self.lanes, &self.cx)?.max(now) - now)
     }
 }
 
@@ -36,43 +44,56 @@ fn passes(entries: &[Entry]) -> Body {
 }
 
 #[test]
-fn the_seal_waits_a_moment_for_a_live_peer_but_not_for_one_that_cheats() {
+fn the_seal_waits_for_five_lanes_and_then_a_moment_for_a_peer_that_says_that_it_is_done() {
     let mut rig = Rig::new();
     rig.follow(1..=4, Body::End);
-    assert!(!rig.may_seal_at(1_000) && !rig.may_seal_at(5_000));
-    rig.follow(5..=6, Body::End);
-    let due = 5_000 + rig.cx.tuning.grace_ms;
-    assert!(!rig.may_seal_at(5_000) && !rig.may_seal_at(due - 1) && rig.may_seal_at(due));
+    assert_eq!([0, 500].map(|ms| rig.left_ms(ms, Some(0))), [None, None]);
+    rig.follow([5], Body::End);
+    assert_eq!([500, 749, 750].map(|ms| rig.left_ms(ms, Some(0))), [250, 1, 0].map(Some));
+    assert_eq!([3_000, 8_900].map(|ms| rig.left_ms(ms, Some(ms))), [250, 100].map(Some));
+}
 
+#[test]
+fn a_peer_that_is_checking_is_not_waited_for_if_it_has_cheated_or_has_hung_up() {
     let mut rig = Rig::new();
     rig.follow(1..=6, Body::End);
+    rig.wait.hung_up.insert(Operator(7));
+    assert_eq!(rig.left_ms(0, None), Some(0));
+    rig.wait.hung_up = [Operator(6)].into_iter().collect();
+    assert_eq!(rig.left_ms(0, None), Some(2_500));
     rig.lanes.convict(Operator(7));
-    assert!(rig.may_seal_at(0));
+    assert_eq!(rig.left_ms(0, None), Some(0));
+}
+
+#[test]
+fn a_pass_is_waited_for_until_its_meter_has_some_report_certified() {
+    for (holder, certified) in [(7, entry(0, 1)), (7, entry(0, 2)), (1, entry(0, 2))] {
+        let mut rig = Rig::new();
+        rig.follow([holder], passes(&[entry(0, 1)]));
+        rig.follow(1..=7, Body::End);
+        rig.follow(2..=4, passes(&[certified]));
+        assert_eq!(rig.left_ms(0, None), Some(2_500));
+        rig.follow(5..=6, passes(&[certified]));
+        assert_eq!(rig.left_ms(0, None), Some(0));
+    }
 }
 
 #[test]
 fn the_seal_waits_longer_for_a_lane_that_has_ended_and_not_settled() {
     let mut rig = Rig::new();
     rig.follow([7], passes(&[entry(0, 1)]));
-    rig.follow(1..=7, Body::End);
-    assert_eq!([0, 2_249, 2_250].map(|now| rig.may_seal_at(now)), [false, false, true]);
+    rig.follow(1..=6, Body::End);
+    assert_eq!(rig.left_ms(LAG_MS_MAX, None), Some(750));
+    rig.follow([7], Body::End);
+    assert_eq!(rig.left_ms(LAG_MS_MAX, None), Some(2_250));
 }
 
 /// How long after the cutoff the seal comes, if operator 7 says for ever that it is checking and so many have sealed.
 fn wait_for_a_dawdler(interval_ms: u64, sealed: u8) -> Option<u64> {
-    let mut rig = Rig::new();
+    let mut rig = Rig { wait: SealWait::new(interval_ms), ..Rig::new() };
     rig.follow(1..=6, Body::End);
     rig.follow(2..2 + sealed, Body::Seal(vec![Head::default(); 7]));
-    (0..60_000).step_by(50).find(|since_ms| {
-        rig.cx.clock.set(CUTOFF + since_ms);
-        rig.wait.may_seal(
-            [(Operator(7), rig.cx.now())].into_iter(),
-            interval_ms,
-            &mut rig.lanes,
-            &rig.table,
-            &rig.cx,
-        )
-    })
+    (0..60_000).step_by(50).find(|&since_ms| rig.left_ms(since_ms, None) == Some(0))
 }
 
 #[test]
@@ -90,15 +111,8 @@ fn a_dawdler_is_not_waited_for_once_another_lane_has_settled_late() {
         let mut rig = Rig::new();
         rig.follow((1..=4).chain(is_sixth_prompt.then_some(6)), Body::End);
         let sealed_ms = (0..60_000).step_by(50).find(|&since_ms| {
-            rig.cx.clock.set(CUTOFF + since_ms);
             rig.follow((since_ms == late_ms).then_some(5), Body::End);
-            rig.wait.may_seal(
-                [(Operator(7), rig.cx.now())].into_iter(),
-                900_000,
-                &mut rig.lanes,
-                &rig.table,
-                &rig.cx,
-            )
+            rig.left_ms(since_ms, None) == Some(0)
         });
         assert_eq!(sealed_ms, Some(due_ms), "{is_sixth_prompt}, {late_ms} ms");
     }

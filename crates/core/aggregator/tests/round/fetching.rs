@@ -281,7 +281,7 @@ fn a_peer_that_falls_silent_for_good_is_waited_for_until_a_fixed_time_after_its_
     }
 }
 
-/// It has ended its lane, and so never says that it is checking.
+/// It has ended its lane, but never sees its passes certified.
 #[test]
 fn a_peer_that_keeps_the_ids_of_a_batch_to_itself_is_waited_for_no_longer_than_one_that_is_checking() {
     let mut bench = Bench::new(&[50 + 600]);

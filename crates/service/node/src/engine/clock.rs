@@ -44,6 +44,11 @@ impl ManualClock {
         });
     }
 
+    /// Whether anything is asleep on it.
+    pub fn is_awaited(&self) -> bool {
+        self.0.lock().sleepers.values().flatten().any(|sleeper| !sleeper.is_closed())
+    }
+
     /// The same runtime, on this clock.
     pub fn drive<E>(&self, runtime: E) -> OnManualClock<E> {
         OnManualClock { runtime, clock: self.clone() }

@@ -30,10 +30,6 @@ impl WaitingBatches {
         Ok(())
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.batches.is_empty()
-    }
-
     pub fn get(&self, after: u32) -> Option<&Form> {
         self.batches.get(&after)
     }

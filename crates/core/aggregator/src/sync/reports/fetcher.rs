@@ -110,6 +110,10 @@ impl ReportFetcher {
         state.is_admitting && self.congestion.is_congested()
     }
 
+    pub(in crate::sync) fn distrusts(&self, peer: Operator) -> bool {
+        self.distrusted.contains(peer)
+    }
+
     /// A peer's *debt*: how many reports it has mentioned that were lacking here. Some may have come since.
     pub(in crate::sync) fn debt(&self, peer: Operator) -> usize {
         self.wanted[peer.index()].len()

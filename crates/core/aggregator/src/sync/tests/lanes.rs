@@ -225,36 +225,6 @@ fn the_ids_for_a_request_that_was_given_up_are_taken_once_if_they_fit() {
 }
 
 #[test]
-fn a_peer_lags_while_its_end_waits_for_ids_but_not_for_a_debt_that_it_does_not_pay() {
-    let lags = |lead_entries, heard: &[(Batch, Head)]| {
-        let mut rig = Rig::new();
-        rig.cx.tuning.lead_entries = lead_entries;
-        heard.iter().for_each(|(batch, _)| rig.hear(7, Message::announcing(batch)).unwrap());
-        rig.hear_status(7, 7, Head::default());
-        rig.run_to(100);
-        rig.sync.statuses.last_lagging(&rig.cx).any(|it| it == (Operator(7), rig.cx.now()))
-    };
-    let (stalled, ended) = (branch(7, [passes(0..60, 1)]), branch(7, [Body::End, passes(0..60, 1)]));
-    let (in_debt, too_long) = (one_by_one(7, 6, 1), one_by_one(7, 2, 1));
-    assert!(lags(1_000, &stalled) && !lags(16, &in_debt));
-    assert!(!lags(1_000, &[]) && !lags(1_000, &ended) && !lags(1, &too_long));
-}
-
-#[test]
-fn a_peer_in_debt_lags_once_it_has_begun_to_pay() {
-    let mut rig = Rig { is_admitting: false, ..Rig::new() };
-    rig.cx.tuning.lead_entries = 16;
-    rig.hear_lane(&branch(7, [passes(0..12, 1), Body::End]));
-    rig.hear_status(7, 7, Head::default());
-    rig.cx.tuning.window_floor_bytes = 1;
-    let [(7, Message::Fetch { request, .. })] = rig.run_to(100)[..] else { panic!("no request") };
-    rig.hear(7, Message::Reports { request, reports: vec![Bytes::new()] }).unwrap();
-    rig.run_to(200);
-    assert!(!may_follow(&mut rig, 7));
-    assert!(rig.sync.statuses.last_lagging(&rig.cx).any(|it| it == (Operator(7), rig.cx.now())));
-}
-
-#[test]
 fn one_wrong_batch_is_dropped_alone_and_a_second_with_all_that_wait_behind_it() {
     let (mut rig, lane) = (Rig::new(), branch(7, [passes(0..60, 1), Body::End]));
     (0..60).for_each(|slot| _ = crate::testing::store(&mut rig.table, entry(slot, 1), crate::Origin::Meter));

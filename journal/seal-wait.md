@@ -1,0 +1,44 @@
+# The wait before a seal: the holder says when it is done
+
+**Current.** [The protocol](../docs/protocol.md#the-wait-before-a-seal) has the rule, and `seal_wait.rs` is all of its code.
+
+**Problem.** With no liar, a reading that reached one faultless node must count. So a seal waits for lanes beyond the five that it needs. Four fixes had each taught the *waiter* one more way to guess
+that a peer needed time: [a longer grace](bugs/bug-lone-holder-dropped.md), [five times its lag](bugs/bug-slow-lone-holder.md), [an end that is held up](bugs/bug-held-up-lane-sealed-out.md)
+and [a silence](bugs/bug-bursty-holder-taken-for-dead.md). Faults set off those guesses too. Beside two liars of `probe`, which only ask for things, real nodes sealed 9.0 s after the cutoff.
+
+| option | why not, or why |
+|---|---|
+| Shorter waits. | The tests of lone holders need 8.5 s of checking and 2.1 s of silence. Not built. |
+| No wait for anyone, once a liar is known. | Nothing is then owed to a lone reading, but it counts today, and one liar could drop it at will. Not built. |
+| A heartbeat that does not wait for the disk, to tell death sooner. | It still waits for TCP's next flight, so a far holder would pass for dead. Not built. |
+| Say *checking* until three peers' statuses show the certificates. | It needs no grace at all. But heads on a forked lane never match, and it is the same as waiting for every lane. Not built. |
+| **Say *checking* until one's own passes are certified.** | Chosen. The holder knows what the waiter had to guess, so the guesses go. |
+
+## What each change gains
+
+In seconds from the cutoff to the totals. The simulator of load has two million meters in miniature, links of a gigabit and 25 ms, and liars that lead the first two views.
+
+| change | case | before | after |
+|---|---|--:|--:|
+| The holder's word, and 0.25 s for one that is done | a liar that keeps a batch's ids, on the round's bench | 9.12 | under 0.6 |
+| | one that never serves a report that it passed | 2.42 | under 0.6 |
+| A peer that has closed its connection is not waited for, nor is its view | two nodes killed 0.1 s before the cutoff, in the simulator | over 0.5 | under 0.5 |
+| Those, and a known cheat's view is skipped | `all`, in the simulator of load | 2.34 | 1.62 |
+| A malformed status or proposal makes a known cheat | `all` | 1.62 | 0.39 |
+| | `probe` | 1.88 | 0.40 |
+| | `flood` | 8.64 | 3.56 |
+
+A pass whose meter has another report certified is no longer waited for either. Only a unit test shows that: the trial with two-faced meters took 0.32 s both ways.
+
+## What is left
+
+- **A liar that says that it is checking, and is not caught, still adds 9 s.** It looks just like [a slow holder](bugs/bug-stalled-lone-holder.md). So the gain is against faults and careless liars, and the worst case is as it was.
+- A node that is paused, cut off or loses power at the cutoff closes no connection, and still costs 2.5 s.
+- A lying leader that is not caught holds its view for 0.75 s. Two of `stall` in a row make the simulated close take 2.11 s, as before. `ambush` takes 2.57 s, for 2.68.
+- Hacked meters that all send to one node make it a lone holder. In the simulator, 200,000 of them take 4.6 s, for 4.4, and all count.
+- By reading, an honest node now asks for time in two cases where it got 2.25 s: for 5 s if its disk has lost a lone report, and up to the limit if it has one and can send but not hear.
+
+## What went wrong
+
+- I expected the new rule alone to cure the simulator's slow closes. Those of `probe` and `stall` were nearly all views, which is how the last two changes came about.
+- Simplex has no call to skip a view, so the engine moves its clock on. That could time out the wrong view, or one whose block is about to be finalized. So it is done only in the first view or after a failed one, while Simplex is asleep.
