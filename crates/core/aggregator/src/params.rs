@@ -118,6 +118,14 @@ pub(crate) const PATIENCE_MS_MAX: u64 = 4_000;
 pub(crate) const SERVE_CHUNK_US: usize = 300;
 /// The same for each report that the peer was sent.
 pub(crate) const SERVE_REPORT_US: usize = 80;
+/// A peer's ration has one read for each so many meters. One pass over the log needs as many if it skips every other chunk.
+pub(crate) const METERS_PER_RATIONED_READ: usize = 60;
+/// The bytes of so many chunks cost about as much as one more read.
+pub(crate) const CHUNKS_PER_READ: usize = 16;
+/// It has so many more, since the chunks of few meters are far from full.
+pub(crate) const RATIONED_READS_MIN: usize = 2_048;
+/// Until the cutoff, a peer waits so long for each read beyond its ration. That is a hundred times what the read costs.
+pub(crate) const UNRATIONED_READ_MS: u64 = 3;
 /// From this long before the cutoff, short batches are announced with all their ids. Peers wait for those of an earlier
 /// batch, which an operator that is two seconds away supplies just in time for its reports to be fetched.
 pub(crate) const WHOLE_LEAD_MS: u64 = 2_000;
