@@ -217,6 +217,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [move-waits](bug-move-waits.md): a node on a new machine serves nothing beside two absent operators.
 - [moved-former-keys-give-cover](bug-moved-former-keys-give-cover.md): replaced devices hide a home in their new district.
 - [names-as-formulas](bug-names-as-formulas.md): a district's name could run as a formula.
+- [names-file-stops-archive](bug-names-file-stops-archive.md): one failed sync kept a node from storing any totals.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.

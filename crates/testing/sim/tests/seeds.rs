@@ -213,6 +213,13 @@ fn play(seeds: Range<u64>, paths: &[&str]) {
 }
 
 #[test]
+fn a_failed_sync_of_the_districts_names_keeps_no_totals_from_the_disk() {
+    for seed in [2_007_100_033, 2_007_100_059] {
+        play(seed..seed + 1, &["disk.syncs_failed"]);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly_on_any_thread() {
     let play = |seed| run(&Plan::from_seed(seed), false);
     let first: Vec<_> = (0..16).map(play).collect();

@@ -5,10 +5,11 @@ use super::files::{BlobFile, FileReadError};
 use super::interval_store::{IntervalStore, read_checksummed};
 use crate::Runtime;
 use crate::net::TotalsPiece;
-use commonware_runtime::{Blob, WriteOptions};
+use commonware_runtime::{Blob, Error, WriteOptions};
 use gridsum_protocol::totals::{Publication, SignedSummary};
 use gridsum_protocol::{Hash, Interval, wire};
 use gridsum_public::{EncodedTotals, NamesFile, ReadAt, TotalsFile};
+use parking_lot::Mutex;
 use std::path::{Path, PathBuf};
 
 const FOLDER: &str = "totals";
@@ -16,6 +17,8 @@ const NAMES_FOLDER: &str = "names";
 
 pub(super) struct TotalsStore<E> {
     pub files: IntervalStore<E>,
+    /// The file of names that this run has last synced.
+    synced_names: Mutex<Option<Hash>>,
 }
 
 /// What is known of a file without reading its statements.
@@ -36,7 +39,8 @@ enum Opened<B> {
 impl<E: Runtime> TotalsStore<E> {
     /// Checks the newest file, which is the one that a crash would tear, and that a newer program would write.
     pub async fn open(storage: E) -> Result<Self, StoreError> {
-        let store = Self { files: IntervalStore::open_unchecked(storage, FOLDER).await? };
+        let files = IntervalStore::open_unchecked(storage, FOLDER).await?;
+        let store = Self { files, synced_names: Mutex::default() };
         if let Some(newest) = store.files.index(|intervals| intervals.last().copied()) {
             store.get(newest).await?;
             store.files.refuse_foreign(newest)?;
@@ -47,7 +51,9 @@ impl<E: Runtime> TotalsStore<E> {
     /// Writes totals, or only their summary if they have no statements. A damaged file of names is mended on the way.
     pub async fn put(&self, totals: &Publication) -> Result<(), StoreError> {
         let EncodedTotals { totals: bytes, names, names_digest } = EncodedTotals::of(totals);
-        put_names(&*self.files.lock().await, names_digest, names).await?;
+        let is_synced = self.synced_names.lock().take() == Some(names_digest);
+        put_names(&*self.files.lock().await, names_digest, names, is_synced).await?;
+        *self.synced_names.lock() = Some(names_digest);
         self.files.put_bytes(totals.interval(), [bytes.into()]).await
     }
 
@@ -127,7 +133,12 @@ async fn open_names<E: Runtime>(
     NamesFile::open(BlobFile(blob), size).await
 }
 
-async fn put_names(storage: &impl Runtime, digest: Hash, bytes: Vec<u8>) -> Result<(), StoreError> {
+async fn put_names(
+    storage: &impl Runtime,
+    digest: Hash,
+    bytes: Vec<u8>,
+    is_synced: bool,
+) -> Result<(), StoreError> {
     let is_there = async {
         let (blob, size) = storage.open(NAMES_FOLDER, &digest.0).await?;
         let file = BlobFile(blob);
@@ -135,8 +146,11 @@ async fn put_names(storage: &impl Runtime, digest: Hash, bytes: Vec<u8>) -> Resu
         Ok::<_, FileReadError>(is_same.then_some(file.0))
     };
     match is_there.await {
+        Ok(Some(_)) if is_synced => return Ok(()),
         // A run that was killed may have written it, and not synced it.
         Ok(Some(blob)) => return Ok(blob.sync().await?),
+        // The runtime refuses a file for good once its sync has failed, so it must be replaced.
+        Err(FileReadError::Disk(Error::BlobSyncFailed(..))) => {}
         Err(FileReadError::Disk(error)) if !super::is_file_damage(&error) => return Err(error.into()),
         Ok(None) | Err(_) => {}
     }
