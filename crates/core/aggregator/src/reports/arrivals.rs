@@ -4,7 +4,7 @@
 //! touches a report's bytes, and no report keeps the rest of its upload or forward in memory.
 
 use super::chunk::{Chunk, ChunkBuilder};
-use crate::Arrival;
+use crate::{Arrival, Relaying};
 
 /// Arrivals in bulk. Reports are sorted by [line](crate::Seat::line), and keep their order within each.
 ///
@@ -12,6 +12,8 @@ use crate::Arrival;
 #[derive(Clone, Debug, Default)]
 pub struct Arrivals {
     lines: Vec<Line>,
+    /// The same for the reports that this worker relays. They wait for a peer's pass, and so for another job.
+    relayed: Vec<Line>,
     questions: Vec<Arrival<()>>,
 }
 
@@ -32,17 +34,19 @@ impl Arrivals {
     /// Adds an arrival whose slot is in this line.
     pub fn push(&mut self, line: usize, arrival: &Arrival) {
         let Some(report) = &arrival.report else { return self.questions.push(arrival.with(())) };
-        if self.lines.len() <= line {
-            self.lines.resize_with(line + 1, Line::default);
+        let lines =
+            if arrival.relaying == Some(Relaying::Begun) { &mut self.relayed } else { &mut self.lines };
+        if lines.len() <= line {
+            lines.resize_with(line + 1, Line::default);
         }
-        let Line { full, open } = &mut self.lines[line];
+        let Line { full, open } = &mut lines[line];
         full.extend(open.push(report, arrival.with(())).map(Packed::new));
     }
 
-    /// The chunks, by line and then by age, and the arrivals that brought no report.
+    /// The chunks, the relayed first and then by line and by age, and the arrivals that brought no report.
     pub(crate) fn into_parts(self) -> (Vec<Packed>, Vec<Arrival<()>>) {
         let chunks = |mut line: Line| line.full.into_iter().chain(line.open.finish().map(Packed::new));
-        (self.lines.into_iter().flat_map(chunks).collect(), self.questions)
+        (self.relayed.into_iter().chain(self.lines).flat_map(chunks).collect(), self.questions)
     }
 
     /// The arrivals one by one, in the order in which a round takes them.

@@ -38,12 +38,13 @@ impl Checks {
     /// Checks those of the reports that could be read, and adds the good ones to the accumulator.
     pub fn run(
         &self,
-        loaded: Vec<Loaded>,
+        mut loaded: Vec<Loaded>,
         accumulator: &Accumulator,
         seat: &Seat,
         rng: &mut ChaCha20Rng,
     ) -> Vec<(Key, Finding)> {
-        let (signed, forged) = partition_signed(seat, loaded, rng);
+        prefetch(seat, &loaded);
+        let (forged, signed) = (take_forged(seat, &mut loaded, rng), loaded);
         let mut findings: Vec<_> = forged.iter().map(|(located, _)| (located.key, Finding::Forged)).collect();
         // Passes vouch for the signature alone. A value out of range can be made to fit `f` honest operators, so no
         // count of them short of a quorum says anything about the proof.
@@ -58,13 +59,24 @@ impl Checks {
     }
 }
 
-/// Splits reports into those that their meters signed and those that are forged. A signature that is already known to
-/// be good is not checked again.
-fn partition_signed(seat: &Seat, reports: Vec<Loaded>, rng: &mut ChaCha20Rng) -> (Vec<Loaded>, Vec<Loaded>) {
+/// Takes out the reports that their meters did not sign, and returns them. A signature that is already known to be good is
+/// not checked again.
+fn take_forged(seat: &Seat, reports: &mut Vec<Loaded>, rng: &mut ChaCha20Rng) -> Vec<Loaded> {
     let doubtful = reports.iter().filter(|(located, _)| !located.signed);
     let doubtful = doubtful.map(|(located, report)| (located.entry.slot, report));
     let mut signed = authenticate(seat, doubtful, rng).into_iter();
-    reports.into_iter().partition(|(located, _)| located.signed || signed.next() == Some(true))
+    reports.extract_if(.., |(located, _)| !located.signed && signed.next() != Some(true)).collect()
+}
+
+/// Brings the meters' rows and keys into the processor's cache. In a loop this tight, the waits for memory overlap.
+fn prefetch(seat: &Seat, reports: &[Loaded]) {
+    let touch = |(located, _): &Loaded| {
+        let (seat, slot) = seat.row(located.entry.slot);
+        let (row, pads) = (seat.roster.meter(slot), seat.keyring.get(slot).unwrap_or_default());
+        let pads = pads.iter().step_by(4).chain(pads.last()).fold(0, |all, pad| all ^ pad.0[0]);
+        row.class as u8 ^ row.signing_key.0[0] ^ row.exchange_key.0[0] ^ pads
+    };
+    std::hint::black_box(reports.iter().map(touch).fold(0, |all, byte| all ^ byte));
 }
 
 /// Whether each report is signed by the meter in its slot.
@@ -100,7 +112,9 @@ fn sums(
         let (seat, slot) = seat.row(located.entry.slot);
         Some((index, seat.submission(slot, report)?))
     });
-    let (indices, batch): (Vec<_>, Vec<_>) = submissions.unzip();
+    let mut unzipped = (Vec::with_capacity(reports.len()), Vec::with_capacity(reports.len()));
+    unzipped.extend(submissions);
+    let (indices, batch): (Vec<usize>, Vec<Submission>) = unzipped;
     let mut sums: Vec<_> = reports.iter().map(|(located, _)| (located.key, None)).collect();
     // Shares are cloned, and not moved, so that the vector is wiped.
     for (index, dealt) in indices.into_iter().zip(&mut take(&batch)) {
