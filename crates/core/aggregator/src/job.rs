@@ -12,7 +12,7 @@ use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::{Interval, Operator};
 use rand_chacha::ChaCha20Rng;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Work that a round wants done. Every job must be run, and its result handed back as [`crate::Event::Done`].
@@ -69,9 +69,14 @@ pub(crate) enum JobOutcome {
 }
 
 impl Job {
-    /// The chunks to read for [`Self::run`].
-    pub fn chunks(&self) -> BTreeSet<ChunkId> {
-        self.task.located().iter().map(|located| located.location.chunk()).collect()
+    /// The chunks to read for [`Self::run`], in order, each with a bit for every report of it that is needed.
+    pub fn chunks(&self) -> Vec<(ChunkId, u32)> {
+        let mut chunks = BTreeMap::<_, u32>::new();
+        for run in self.task.located().chunk_by(|it, next| it.location.chunk() == next.location.chunk()) {
+            let members = run.iter().fold(0, |members, it| members | 1 << it.location.position());
+            *chunks.entry(run[0].location.chunk()).or_default() |= members;
+        }
+        Vec::from_iter(chunks)
     }
 
     /// Does the work. A chunk that could not be read is simply left out: its reports will be fetched again.

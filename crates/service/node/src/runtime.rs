@@ -18,12 +18,14 @@ use gridsum_protocol::UnixMs;
 use rand_core::{CryptoRng, TryCryptoRng, TryRng};
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 /// What a worker runs on. Its [`Clock`] must be monotonic, and is for durations alone.
-pub trait Runtime: Clock + WallClock + Spawner + Storage + Metrics + CryptoRng {}
+pub trait Runtime: Clock + WallClock + Spawner + Storage + RealDisk + Metrics + CryptoRng {}
 
-impl<E: Clock + WallClock + Spawner + Storage + Metrics + CryptoRng> Runtime for E {}
+impl<E: Clock + WallClock + Spawner + Storage + RealDisk + Metrics + CryptoRng> Runtime for E {}
 
 /// The time of day, which can be stepped either way. In a worker, only `worker::clock` reads it.
 pub trait WallClock {
@@ -38,12 +40,23 @@ impl WallClock for deterministic::Context {
     }
 }
 
+/// Where the [`Storage`] is.
+pub trait RealDisk {
+    /// The folder of its partitions, unless it is simulated.
+    fn root(&self) -> Option<&Path> {
+        None
+    }
+}
+
+impl RealDisk for deterministic::Context {}
+
 /// The listener that a [`Screen`] stands in front of.
 pub(crate) type Unscreened = <Inner as Network>::Listener;
 
 /// The real runtime.
 pub(crate) struct Context {
     inner: Inner,
+    root: Option<Arc<Path>>,
     known_addresses: KnownAddresses,
     /// Its task is to have a thread of its own.
     is_dedicated: bool,
@@ -51,7 +64,12 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(inner: Inner) -> Self {
-        Self { inner, known_addresses: KnownAddresses::default(), is_dedicated: false }
+        Self { inner, root: None, known_addresses: KnownAddresses::default(), is_dedicated: false }
+    }
+
+    /// Says which storage directory the runtime was given.
+    pub fn with_root(self, root: &Path) -> Self {
+        Self { root: Some(root.into()), ..self }
     }
 
     /// The addresses that its listeners let through ahead of strangers.
@@ -61,6 +79,12 @@ impl Context {
 
     fn map(self, change: impl FnOnce(Inner) -> Inner) -> Self {
         Self { inner: change(self.inner), ..self }
+    }
+}
+
+impl RealDisk for Context {
+    fn root(&self) -> Option<&Path> {
+        self.root.as_deref()
     }
 }
 
@@ -145,6 +169,7 @@ impl Supervisor for Context {
     fn child(&self, label: &'static str) -> Self {
         Self {
             inner: self.inner.child(label),
+            root: self.root.clone(),
             known_addresses: self.known_addresses.clone(),
             is_dedicated: false,
         }
@@ -172,7 +197,12 @@ impl Spawner for Context {
     {
         self.inner.spawn(move |inner| {
             let name = self.is_dedicated.then(|| inner.name());
-            let future = task(Self { inner, known_addresses: self.known_addresses, is_dedicated: false });
+            let future = task(Self {
+                inner,
+                root: self.root,
+                known_addresses: self.known_addresses,
+                is_dedicated: false,
+            });
             futures::future::lazy(move |_| name.iter().for_each(name_thread)).then(|()| future)
         })
     }

@@ -7,7 +7,7 @@ use crate::waking::Orderly;
 use commonware_runtime::deterministic::Context;
 use commonware_runtime::telemetry::metrics::{Metric, Registered};
 use commonware_runtime::{Clock, Error, Handle, Metrics, Name, Spawner, Supervisor, signal};
-use gridsum_node::WallClock;
+use gridsum_node::{RealDisk, WallClock};
 use gridsum_protocol::UnixMs;
 use parking_lot::Mutex;
 use rand::{TryCryptoRng, TryRng};
@@ -156,6 +156,8 @@ impl Spawner for Machine {
 }
 
 /// As on a real machine, setting the clock moves the time of day and leaves the monotonic clock alone.
+impl RealDisk for Machine {}
+
 impl WallClock for Machine {
     fn wall_ms(&self) -> UnixMs {
         self.context.wall_ms().saturating_add_signed(self.process.skew_ms.load(Ordering::Relaxed))

@@ -26,6 +26,18 @@ impl Chunk {
         self.encoded().map(|report| self.0.slice_ref(report))
     }
 
+    /// How far apart its reports begin, if they all have one length. That is so unless their classes differ.
+    pub fn stride(&self) -> Option<u32> {
+        let length = self.0.first_chunk()?;
+        let stride = 2 + usize::from(u16::from_le_bytes(*length));
+        self.0.chunks(stride).all(|it| it.len() == stride && it.starts_with(length)).then_some(stride as u32)
+    }
+
+    /// Stands for a chunk of which only a part has been read, beginning with the report at `first`. Those before are empty.
+    pub fn from_part(first: u32, part: &[u8]) -> Self {
+        Self([&[0; 2 * CHUNK_REPORTS][..2 * first as usize], part].concat().into())
+    }
+
     /// The stubs of some reports of each chunk, if all of them are there and well formed. A report is wanted if the bit at
     /// its position is set.
     pub fn stubs(chunks: &[(Self, u32)]) -> Option<Vec<Stub>> {

@@ -1,7 +1,7 @@
 //! The disk.
 //!
 //! An open interval has a write-ahead log (`wal`), which is replayed after a restart, and a `report_log`. Both
-//! are Commonware's checksummed journals. What outlives the interval goes to the [`Archive`].
+//! have checksums. What outlives the interval goes to the [`Archive`].
 //!
 //! Damage is never an error here: bytes that were read and are wrong are treated as missing, and are fetched again.
 //! Two things look like damage and are not: a system that refuses a read or a write, and a sound file from a newer
@@ -16,6 +16,7 @@ mod late;
 mod lists;
 mod report_log;
 mod reports;
+mod shared_file;
 mod totals;
 pub(crate) mod votes;
 mod wal;

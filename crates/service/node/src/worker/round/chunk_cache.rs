@@ -1,14 +1,14 @@
 //! A cache of the chunks of reports that a round has stored most recently.
 //!
 //! Unless there is a backlog, a report is verified within a second of its arrival. To read it back from the report log
-//! would cost a trip to another thread, a copy and a checksum.
+//! would cost a call of the system, a copy and a checksum.
 
 use gridsum_aggregator::{Chunk, ChunkId};
 use std::collections::BTreeMap;
 
 /// The cache's size for each of the worker's meters. That is a thirtieth of a report, so the cache holds about one
 /// second's arrivals when they are spread over the default window of 30 s.
-const BYTES_PER_METER: usize = 24;
+const BYTES_PER_METER: usize = 12;
 
 pub(super) struct ChunkCache {
     chunks: BTreeMap<ChunkId, Chunk>,
@@ -37,13 +37,13 @@ impl ChunkCache {
         self.bytes = 0;
     }
 
-    /// Returns those of the chunks that are here, and the ids of the rest.
-    pub fn find(&self, ids: impl IntoIterator<Item = ChunkId>) -> (BTreeMap<ChunkId, Chunk>, Vec<ChunkId>) {
+    /// Returns those of the chunks that are here, and what is wanted of the rest.
+    pub fn find(&self, wanted: Vec<(ChunkId, u32)>) -> (BTreeMap<ChunkId, Chunk>, Vec<(ChunkId, u32)>) {
         let (mut found, mut missing) = (BTreeMap::new(), Vec::new());
-        for id in ids {
+        for (id, members) in wanted {
             match self.chunks.get(&id) {
                 Some(chunk) => drop(found.insert(id, chunk.clone())),
-                None => missing.push(id),
+                None => missing.push((id, members)),
             }
         }
         (found, missing)
@@ -58,7 +58,7 @@ mod tests {
     fn the_oldest_chunks_make_room_for_new_ones() {
         let mut cache = ChunkCache::new(2);
         (0..4).for_each(|id| cache.insert(id, Chunk(vec![0; BYTES_PER_METER].into())));
-        let (found, missing) = cache.find(0..5);
-        assert_eq!((Vec::from_iter(found.into_keys()), missing), (vec![2, 3], vec![0, 1, 4]));
+        let (found, missing) = cache.find((0..5).map(|id| (id, 1)).collect());
+        assert_eq!((Vec::from_iter(found.into_keys()), missing), (vec![2, 3], vec![(0, 1), (1, 1), (4, 1)]));
     }
 }

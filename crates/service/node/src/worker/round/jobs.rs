@@ -1,10 +1,12 @@
-//! Runs a round's jobs: reads the chunks that each needs, runs it on the verification threads, and returns its result.
+//! Runs a round's jobs: each reads its reports and does its work on one of the verification threads.
 
 use super::chunk_cache::ChunkCache;
 use crate::Runtime;
-use crate::store::ReportLog;
+use crate::store::{ReportLog, StoreError};
 use crate::worker::Services;
+use futures::FutureExt;
 use gridsum_aggregator::{Chunk, ChunkId, Done, Job};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -21,6 +23,26 @@ pub(super) struct Jobs<E: Runtime> {
     out: usize,
     finish: mpsc::Sender<Done>,
     finished: mpsc::Receiver<Done>,
+}
+
+/// A job, with the chunks that were in memory, and what it needs of the others.
+struct Work<E: Runtime> {
+    job: Job,
+    chunks: BTreeMap<ChunkId, Chunk>,
+    missing: Vec<(ChunkId, u32)>,
+    report_log: Arc<ReportLog<E>>,
+}
+
+impl<E: Runtime> Work<E> {
+    async fn run(mut self: Box<Self>) -> Result<Done, (Box<Self>, StoreError)> {
+        match self.report_log.read(&self.missing).await {
+            Ok(read) => self.chunks.extend(read),
+            Err(error) => return Err((self, error)),
+        }
+        // A round that starts again must be able to open the log.
+        drop(self.report_log);
+        Ok(self.job.run(&self.chunks))
+    }
 }
 
 impl<E: Runtime> Jobs<E> {
@@ -50,18 +72,32 @@ impl<E: Runtime> Jobs<E> {
             self.out += 1;
             let (services, report_log, finish) =
                 (self.services.clone(), self.report_log.clone(), self.finish.clone());
-            let (mut chunks, missing) = self.cache.find(job.chunks());
+            let (chunks, missing) = self.cache.find(job.chunks());
+            let mut work = Box::new(Work { job, chunks, missing, report_log });
             self.context.child("job").spawn(async move |context| {
                 // A read that the system refuses is tried again. If the job ran without that chunk, the round would
                 // treat its reports as lost.
-                let mut read = report_log.read(&missing).await;
-                while let Err(error) = read {
+                let mut was_refused = false;
+                let done = loop {
+                    let outcome = match context.root() {
+                        Some(_) => {
+                            services.cores.run(|| work.run().now_or_never()).await.expect("real reads block")
+                        }
+                        None => work.run().await,
+                    };
+                    let error;
+                    (work, error) = match outcome {
+                        Ok(done) => break done,
+                        Err(refused) => refused,
+                    };
+                    was_refused = true;
                     services.round_alarm.raise(None, &error);
                     context.sleep(REREAD).await;
-                    read = report_log.read(&missing).await.inspect(|_| services.round_alarm.clear());
+                };
+                if was_refused {
+                    services.round_alarm.clear();
                 }
-                chunks.extend(read.unwrap_or_default());
-                let _ = finish.send(services.cores.run(move || job.run(&chunks)).await).await;
+                let _ = finish.send(done).await;
             });
         }
     }
