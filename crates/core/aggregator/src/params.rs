@@ -46,7 +46,7 @@ pub(crate) const DISOWNED_RETRIES_MAX: usize = 10;
 /// How long before the cutoff drafting the list starts. Any earlier, and most of it would be done over.
 pub(crate) const DRAFT_LEAD_MS: u64 = 2_000;
 /// How many rows of the table are prefetched at a time. With more, the processor forgets the first ones' pages before it uses them.
-pub(crate) const PREFETCH_ROWS: usize = 512;
+pub(crate) const PREFETCH_ROWS: usize = 128;
 /// How many meters are drafted at a time: some milliseconds of the round's thread.
 pub(crate) const DRAFT_STEP_METERS: usize = 100_000;
 

@@ -34,10 +34,7 @@ impl Admission {
     /// Which reports of a chunk are to be stored, with a bit for each: at most one for each meter. The caller must store
     /// them before it asks about the next chunk.
     pub fn select(&self, arrivals: &[Arrival<()>], stage: Stage, table: &Table) -> u32 {
-        let slots = || arrivals.iter().map(|arrival| arrival.entry.slot);
-        table.prefetch(slots());
-        table.first_ids().prefetch(slots());
-        table.prefetch_waiters(slots());
+        table.prefetch_all(arrivals.iter().map(|arrival| arrival.entry.slot));
         let (mut admitted, mut taken) = (0, [Slot::MAX; CHUNK_REPORTS]);
         for (position, it) in arrivals.iter().enumerate() {
             if stage < Stage::Listed && self.has_place_for(it, table) && !taken.contains(&it.entry.slot) {

@@ -102,3 +102,20 @@ fn of_two_certified_reports_of_one_meter_the_list_has_the_one_that_needs_no_prov
         assert_eq!(listed(&mut later, &earlier), expected);
     }
 }
+
+#[test]
+fn the_news_of_a_batch_comes_in_the_order_of_the_disk() {
+    for spacing in [1, 1_000_000] {
+        let (mut rig, entries) = (Rig::new(), [0, 1, 2, 3].map(|slot| entry(slot, 1)));
+        for (entry, chunk) in entries.iter().zip([9, 7, 9, 8]) {
+            let key = rig.table.intern(entry);
+            rig.table[key].location = Some(Location::new(chunk * spacing, 0));
+        }
+        rig.follow(2..=5, passes(&entries));
+        let news = std::iter::from_fn(|| rig.lanes.poll_event()).flat_map(|event| match event {
+            LaneEvent::Passed { reports, .. } => reports,
+            _ => Vec::new(),
+        });
+        assert_eq!(Vec::from_iter(news), [1, 3, 0, 2].map(|slot| (Key(slot), 3)));
+    }
+}

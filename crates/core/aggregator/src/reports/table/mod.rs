@@ -66,6 +66,11 @@ impl Candidate {
         self.is_stored() && self.signed
     }
 
+    /// Whether a meter's first candidate is its only one.
+    pub fn is_last(&self) -> bool {
+        self.place == Place::Last
+    }
+
     /// Whose lanes pass or fail it. They have it, unless they lie.
     pub fn attesters(&self) -> OperatorSet {
         OperatorSet(self.passes.0 | self.fails.0)
@@ -279,7 +284,14 @@ impl Table {
     /// The same for their waiters.
     pub fn prefetch_waiters(&self, slots: impl Iterator<Item = Slot>) {
         let waiters = slots.filter_map(|slot| self.waiters.get(slot as usize));
-        std::hint::black_box(waiters.fold(false, |any, waiter| any | waiter.is_some()));
+        waiters.for_each(|waiter| _ = std::hint::black_box(*waiter));
+    }
+
+    /// The same for every column.
+    pub fn prefetch_all(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        self.prefetch(slots.clone());
+        self.first_ids.prefetch(slots.clone());
+        self.prefetch_waiters(slots);
     }
 
     /// Every key. That includes the slots of meters that have no candidate yet, whose rows are blank.
@@ -360,11 +372,6 @@ impl Table {
     /// A meter's one candidate that a lane has passed, unless it has none or several.
     #[inline]
     pub fn only_passed(&self, slot: Slot) -> Option<Key> {
-        if let first = self.firsts.get(slot as usize)?
-            && first.place == Place::Last
-        {
-            return (!first.passes.is_empty()).then_some(Key(slot));
-        }
         let mut passed = self.keys_of(slot).filter(|&key| !self[key].passes.is_empty());
         passed.next().filter(|_| passed.next().is_none())
     }
