@@ -51,9 +51,10 @@ impl ReportFetcher {
 
     /// Notes the reports that a newly followed batch mentions, in case they do not come from their meters.
     pub fn want_mentioned(&mut self, batch: Option<&KnownBatch>, table: &Table, cx: &Context) {
-        let Some(KnownBatch { author, passes, fails, .. }) = batch else { return };
+        let Some(KnownBatch { author, passes, fails, were_passes_stored, .. }) = batch else { return };
         let author = [*author].into_iter().collect();
-        passes.unpack().iter().chain(fails).for_each(|&key| self.want(author, key, table, cx));
+        let passes = if *were_passes_stored { Default::default() } else { passes.unpack() };
+        passes.iter().chain(fails).for_each(|&key| self.want(author, key, table, cx));
     }
 
     /// Has a report fetched from any of these peers, if it is lacking.
