@@ -6,6 +6,7 @@ use anyhow::{Context as _, Result, bail};
 use bytes::Bytes;
 use commonware_runtime::{Runner as _, tokio as runtime};
 use gridsum_protocol::keys::{PublicKey, SigningKey};
+use parking_lot::Mutex;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -16,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 pub struct BareLink {
     peer: PublicKey,
     transport: Arc<dyn Transport>,
-    received: mpsc::Receiver<Bytes>,
+    received: Mutex<mpsc::Receiver<Bytes>>,
     _stop: oneshot::Sender<()>,
 }
 
@@ -40,7 +41,12 @@ impl BareLink {
         };
         let config = runtime::Config::new().with_worker_threads(1);
         std::thread::Builder::new().spawn(|| runtime::Runner::new(config).start(serve))?;
-        Ok(Self { peer, transport: transport.recv().context("the link failed")??, received, _stop })
+        Ok(Self {
+            peer,
+            transport: transport.recv().context("the link failed")??,
+            received: received.into(),
+            _stop,
+        })
     }
 
     /// As [`Transport::send`].
@@ -50,9 +56,10 @@ impl BareLink {
 
     /// Waits at most this long for a message, and returns all that have come.
     pub fn receive(&self, timeout: Duration) -> Result<Vec<Bytes>> {
-        match self.received.recv_timeout(timeout) {
+        let received = self.received.lock();
+        match received.recv_timeout(timeout) {
             Err(RecvTimeoutError::Disconnected) => bail!("the link failed"),
-            first => Ok(first.into_iter().chain(self.received.try_iter()).collect()),
+            first => Ok(first.into_iter().chain(received.try_iter()).collect()),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The meters that have picked the node as their relay.
 
 use super::{NODE, Stage};
+use crate::clock::Clock;
 use crate::fleet::{Signed, Wire};
 use anyhow::{Context, Result, ensure};
 use gridsum_client::now_ms;
@@ -33,7 +34,22 @@ impl<'a> Meters<'a> {
         Ok(Self { stage, wire, unanswered: HashSet::default(), sent: VecDeque::new() })
     }
 
-    pub fn send(&mut self, slot: Slot, counter: u32) {
+    pub fn play(mut self, steps: Vec<Vec<Slot>>, clock: Clock) -> Result<()> {
+        let mut sent = 0;
+        while !self.stage.is_over.load(Relaxed) {
+            while let Some(slots) =
+                steps.get(sent).filter(|_| clock.until(0).is_zero() && self.stage.may_send(sent))
+            {
+                slots.iter().for_each(|&slot| self.send(slot, 1));
+                sent += 1;
+            }
+            self.turn()?;
+            std::thread::sleep(Duration::from_millis(2));
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, slot: Slot, counter: u32) {
         let Signed { parcel, keys } = self.stage.script.report(slot);
         let datagram =
             coap::observe(slot as u16, &slot.to_le_bytes(), Request::envelope(parcel, keys, NODE, counter));
@@ -43,7 +59,7 @@ impl<'a> Meters<'a> {
     }
 
     /// Takes the receipts that have come, and sends what is due.
-    pub fn turn(&mut self) -> Result<()> {
+    fn turn(&mut self) -> Result<()> {
         while let arrivals = self.wire.receive(Duration::ZERO)
             && !arrivals.is_empty()
         {

@@ -7,19 +7,24 @@
 mod meters;
 mod peer;
 mod script;
+mod verdicts;
 
 use crate::clock::Clock;
 use crate::fleet::{Fleet, Network};
 use crate::keys::Keys;
 use anyhow::{Context, Result, anyhow, ensure};
 use gridsum_aggregator::Seat;
+use gridsum_node::net::{BareLink, Envelope};
 use gridsum_protocol::Operator;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::roster::Roster;
+use meters::Meters;
 use peer::StandIn;
 use script::{STEP_READINGS, Script};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -77,8 +82,7 @@ pub fn run(
     thread::scope(|scope| {
         let play = |operator: Operator| {
             let secrets = keys.operators().remove(operator.index());
-            let played = StandIn::new(stage, operator, secrets.signing).and_then(|it| it.play(clock));
-            stage.is_over.store(true, Relaxed);
+            let played = stage.end(stage.play(operator, &secrets.signing, clock));
             played.with_context(|| format!("the stand-in for operator {operator} failed"))
         };
         let peers: Vec<_> =
@@ -86,12 +90,44 @@ pub fn run(
         thread::sleep(clock.until(0));
         let throughput = stage.watch();
         stage.is_over.store(true, Relaxed);
-        peers.into_iter().try_for_each(|peer| peer.join().map_err(|_| anyhow!("a stand-in panicked"))?)?;
+        peers.into_iter().try_for_each(join)?;
         throughput
     })
 }
 
+fn join(thread: thread::ScopedJoinHandle<Result<()>>) -> Result<()> {
+    thread.join().map_err(|_| anyhow!("a stand-in panicked"))?
+}
+
 impl Stage {
+    /// Plays one peer, on three threads, so that none of them limits the node.
+    fn play(&self, me: Operator, key: &SigningKey, clock: Clock) -> Result<()> {
+        let committee = &self.script.seat.committee;
+        let (own, node) =
+            committee.worker(me, 0).zip(committee.worker(NODE, 0)).context("it has no worker")?;
+        let link =
+            &BareLink::open(key.link_key(0), own.peer_address.parse()?, node.link_key, &node.peer_address)?;
+        let (to_answer, forwards) = mpsc::channel();
+        let answer = |forward| {
+            let messages = verdicts::answer(forward, &committee.fingerprint(), key)?;
+            messages.into_iter().for_each(|it| link.send(Envelope::Relay(it).encode(), true));
+            Ok(())
+        };
+        thread::scope(|scope| {
+            let meters = scope
+                .spawn(|| self.end(Meters::new(self).and_then(|it| it.play(self.script.meters(me), clock))));
+            let verdicts = scope.spawn(move || self.end(forwards.into_iter().try_for_each(answer)));
+            let played = self.end(StandIn::new(self, (me, key), link, to_answer).play(clock));
+            join(meters).and(join(verdicts)).and(played)
+        })
+    }
+
+    /// When one thread ends, all do.
+    fn end(&self, result: Result<()>) -> Result<()> {
+        self.is_over.store(true, Relaxed);
+        result
+    }
+
     fn finished(&self) -> usize {
         self.passed.load(Relaxed).min(self.acked.load(Relaxed))
     }

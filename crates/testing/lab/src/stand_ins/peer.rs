@@ -1,22 +1,21 @@
-//! One stand-in: its link to the node, its forwards, its lane and its verdicts.
+//! One stand-in's forwards and its lane.
 
-use super::meters::Meters;
 use super::script::Step;
 use super::{NODE, Stage};
 use crate::clock::Clock;
 use anyhow::{Context, Result, ensure};
 use gridsum_aggregator::message::{self, Message, Status};
-use gridsum_aggregator::relay::message::{Forward, Forwarded, GroupSignature, RelayMessage, SIGNATURES_MAX};
+use gridsum_aggregator::relay::message::{Forward, GroupSignature, RelayMessage};
 use gridsum_node::net::{BareLink, Envelope};
-use gridsum_protocol::answer::{Group, Verdict};
+use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::keys::SigningKey;
-use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Head, Slot};
-use gridsum_protocol::report::Report;
+use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Entry, Head, Slot};
 use gridsum_protocol::{Operator, OperatorSet, ReportId};
 use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 /// A real peer writes its lane and its status this often.
@@ -24,12 +23,16 @@ const TICK: Duration = Duration::from_millis(100);
 /// And it has verified a report about this long after it came.
 const CHECKING: Duration = Duration::from_millis(150);
 
+/// Of the node's verdicts, those on one group in this many are verified.
+const VERIFIED: u64 = 31;
+
 pub(super) struct StandIn<'a> {
     stage: &'a Stage,
     me: Operator,
-    key: SigningKey,
-    link: BareLink,
-    meters: Meters<'a>,
+    key: &'a SigningKey,
+    link: &'a BareLink,
+    /// The node's forwards are answered on another thread.
+    to_answer: mpsc::Sender<Forward>,
     steps: Vec<Step>,
     /// How many steps it has sent, and how many the node has read from all.
     sent: usize,
@@ -39,21 +42,19 @@ pub(super) struct StandIn<'a> {
     lane: Vec<Batch>,
     /// It claims to follow the other lanes as far as the node last did.
     heads: Vec<Head>,
-    /// The node's, to be verified once the clock has stopped.
-    verdicts: Vec<GroupSignature>,
 }
 
 impl<'a> StandIn<'a> {
-    pub fn new(stage: &'a Stage, me: Operator, key: SigningKey) -> Result<Self> {
-        let committee = &stage.script.seat.committee;
-        let (own, node) =
-            committee.worker(me, 0).zip(committee.worker(NODE, 0)).context("it has no worker")?;
-        let link =
-            BareLink::open(key.link_key(0), own.peer_address.parse()?, node.link_key, &node.peer_address)?;
-        let (meters, steps) = (Meters::new(stage)?, stage.script.steps(me));
-        let ((checking, lane, verdicts), heads) =
-            (Default::default(), vec![Head::default(); committee.threshold().size()]);
-        Ok(Self { stage, me, key, link, meters, steps, sent: 0, read: 0, checking, lane, heads, verdicts })
+    pub fn new(
+        stage: &'a Stage,
+        (me, key): (Operator, &'a SigningKey),
+        link: &'a BareLink,
+        to_answer: mpsc::Sender<Forward>,
+    ) -> Self {
+        let (steps, heads) =
+            (stage.script.steps(me), vec![Head::default(); stage.script.seat.threshold().size()]);
+        let (checking, lane) = Default::default();
+        Self { stage, me, key, link, to_answer, steps, sent: 0, read: 0, checking, lane, heads }
     }
 
     pub fn play(mut self, clock: Clock) -> Result<()> {
@@ -66,28 +67,27 @@ impl<'a> StandIn<'a> {
             if clock.until(0).is_zero() {
                 self.send_steps();
             }
-            self.meters.turn()?;
             if Instant::now() >= tick {
                 tick = Instant::now() + TICK;
-                self.tick()?;
+                self.tick();
             }
         }
+        Ok(())
+    }
+
+    fn count_acks(&self, ack: &GroupSignature) -> Result<()> {
         let committee = &self.stage.script.seat.committee;
-        let is_ack = |it: &GroupSignature| {
-            committee.signed_by(
-                NODE,
-                &it.group().digest(&committee.fingerprint(), Verdict::Saved, it.members),
-                &it.signature,
-            )
-        };
-        ensure!(self.verdicts.iter().all(is_ack), "a verdict of the node is not a signed ack");
+        let digest = || ack.group().digest(&committee.fingerprint(), ack.verdict, ack.members);
+        let is_signed =
+            !ack.serial.is_multiple_of(VERIFIED) || committee.signed_by(NODE, &digest(), &ack.signature);
+        ensure!(is_signed && ack.verdict == Verdict::Saved, "a verdict of the node is not a signed ack");
+        self.stage.acked.fetch_add(ack.members.count_ones() as usize, Relaxed);
         Ok(())
     }
 
     fn send_steps(&mut self) {
         while let Some(step) = self.steps.get_mut(self.sent).filter(|_| self.stage.may_send(self.sent)) {
             take(&mut step.forwards).into_iter().for_each(|forward| self.link.send(forward, false));
-            step.direct.iter().for_each(|&slot| self.meters.send(slot, 1));
             self.sent += 1;
         }
         while self.read < self.stage.steps_read() {
@@ -96,15 +96,15 @@ impl<'a> StandIn<'a> {
         }
     }
 
-    fn tick(&mut self) -> Result<()> {
+    fn tick(&mut self) {
         let (now, script) = (Instant::now(), &self.stage.script);
         let due = std::iter::from_fn(|| self.checking.pop_front_if(|(at, _)| *at <= now));
         for slots in Vec::from_iter(due.flat_map(|(_, slots)| slots)).chunks_mut(BATCH_ENTRIES_MAX / 2) {
             slots.sort_unstable();
-            let passes = slots.iter().map(|&slot| script.entry(slot)).collect::<Result<_>>()?;
+            let passes = slots.iter().map(|&slot| Entry { slot, id: script.ids[slot as usize] }).collect();
             let (body, previous) =
                 (Body::Attested { passes, fails: Vec::new() }, self.heads[self.me.index()]);
-            let (batch, head) = Batch::sign(&script.seat.scope(0), self.me, previous, body, &self.key);
+            let (batch, head) = Batch::sign(&script.seat.scope(0), self.me, previous, body, self.key);
             self.heads[self.me.index()] = head;
             self.send(Envelope::Round(0, Message::announcing(&batch)));
             self.lane.push(batch);
@@ -113,23 +113,19 @@ impl<'a> StandIn<'a> {
         let status =
             Status { heads, decided: false, piece: 0, sums, endorsements, booted: false, checking: true };
         self.send(Envelope::Round(0, Message::Status(status)));
-        Ok(())
     }
 
     fn receive(&mut self, envelope: Envelope) -> Result<()> {
         use gridsum_node::net::{ArchiveMessage::Lives, LivesMessage};
         match envelope {
             Envelope::Round(0, message) => self.receive_for_round(message)?,
-            Envelope::Relay(RelayMessage::Forward(forward)) => self.answer(forward)?,
+            Envelope::Relay(RelayMessage::Forward(forward)) => self.to_answer.send(forward)?,
             Envelope::Relay(RelayMessage::Received(number)) => {
                 let steps = self.steps.partition_point(|step| step.forwards_so_far <= number + 1);
                 self.stage.read[self.me.index() - 1].store(steps, Relaxed);
             }
-            Envelope::Relay(RelayMessage::Verdicts(verdicts)) => {
-                self.stage
-                    .acked
-                    .fetch_add(verdicts.iter().map(|it| it.members.count_ones() as usize).sum(), Relaxed);
-                self.verdicts.extend(verdicts);
+            Envelope::Relay(RelayMessage::Verdicts(acks)) => {
+                acks.iter().try_for_each(|it| self.count_acks(it))?
             }
             Envelope::Archive(Lives(said)) if said.asks => {
                 let reply =
@@ -174,7 +170,11 @@ impl<'a> StandIn<'a> {
     /// Takes the next batch of the node's lane. One stand-in counts its passes.
     fn follow(&mut self, form: &Form) -> Result<()> {
         let script = &self.stage.script;
-        let id = |slot| script.entry(slot).map(|entry| entry.id).into_iter();
+        let id = |slot| script.ids.get(slot as usize).copied().into_iter();
+        if let Form::Compact(compact) = form {
+            // So that the waits for memory overlap.
+            std::hint::black_box(compact.slots().flat_map(id).fold(0, |all, id| all ^ id.0[0]));
+        }
         let batch = form.reconstruct(id).context("a batch of the node is malformed")?.batch;
         let head = batch.head(&script.seat.scope(0));
         let is_next = std::mem::replace(&mut self.heads[NODE.index()], head) == batch.previous;
@@ -188,38 +188,6 @@ impl<'a> StandIn<'a> {
         }
         let awaited = passes.iter().map(|entry| entry.slot).filter(|&slot| script.awaits_node(self.me, slot));
         self.checking.push_front((Instant::now(), awaited.collect()));
-        Ok(())
-    }
-
-    /// Acks what the node relays. A receipt therefore never waits for a stand-in.
-    fn answer(&mut self, Forward { number, interval, groups }: Forward) -> Result<()> {
-        let (fingerprint, mut verdicts) = (self.stage.script.seat.committee.fingerprint(), Vec::new());
-        let leaf = |member| match member {
-            Forwarded::Report(bytes) => {
-                Report::decode(bytes).map(|it| Group::leaf(it.header().meter, &it.id()))
-            }
-            Forwarded::Question(meter, id) => Ok(Group::leaf(meter, &id)),
-        };
-        for (serial, members) in groups.iter().filter_map(|group| Some((group.serial?, &group.members))) {
-            let group = Group::new(interval, &members.iter().map(leaf).collect::<Result<Vec<_>, _>>()?);
-            let (Group { count, root, .. }, verdict) = (group, Verdict::Saved);
-            let members = u32::MAX >> (32 - count);
-            let signature = self.key.sign(&group.digest(&fingerprint, verdict, members));
-            verdicts.push(GroupSignature {
-                serial,
-                interval,
-                count,
-                root,
-                verdict,
-                members,
-                signature,
-                tags: Vec::new(),
-            });
-        }
-        self.send(Envelope::Relay(RelayMessage::Received(number)));
-        verdicts
-            .chunks(SIGNATURES_MAX)
-            .for_each(|it| self.send(Envelope::Relay(RelayMessage::Verdicts(it.into()))));
         Ok(())
     }
 

@@ -2,13 +2,13 @@
 
 use super::NODE;
 use crate::fleet::{Fleet, Signed};
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use gridsum_aggregator::Seat;
 use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, RelayMessage};
 use gridsum_node::net::Envelope;
 use gridsum_protocol::datagram::relay_group_reports;
-use gridsum_protocol::lane::{Entry, Slot};
+use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Operator, OperatorSet, ReportId};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -23,7 +23,7 @@ pub(super) struct Script {
     pub seat: Seat,
     /// By slot.
     reports: Vec<Signed>,
-    ids: Vec<ReportId>,
+    pub ids: Vec<ReportId>,
     /// In the order of sending. Operators take turns to relay them.
     groups: Vec<Vec<Slot>>,
     /// By line.
@@ -63,13 +63,6 @@ impl Script {
         &self.reports[slot as usize]
     }
 
-    pub fn entry(&self, slot: Slot) -> Result<Entry> {
-        self.ids
-            .get(slot as usize)
-            .map(|&id| Entry { slot, id })
-            .ok_or_else(|| anyhow!("there is no slot {slot}"))
-    }
-
     /// Whether a peer passes a report only after the node has, since it waits for the node to check the signature.
     pub fn awaits_node(&self, peer: Operator, slot: Slot) -> bool {
         let first = self.first_checkers[self.seat.line(slot)];
@@ -87,18 +80,25 @@ impl Script {
                 let groups = groups.iter().map(|(turn, slots)| self.group(*turn as u64, slots)).collect();
                 Envelope::Relay(RelayMessage::Forward(Forward { number, interval: 0, groups })).encode()
             };
-            // The stand-ins share the meters that have picked the node.
-            let is_direct =
-                |turn: usize| turn % (operators * (operators - 1)) == operators * (peer.index() - 1);
             let slots = groups.iter().flat_map(|(_, slots)| *slots).copied();
             Step {
                 forwards: relayed.chunks(FORWARD_REPORTS / size).zip(&mut numbers).map(forward).collect(),
                 forwards_so_far: numbers.start,
-                direct: groups.iter().filter(|it| is_direct(it.0)).flat_map(|it| it.1).copied().collect(),
                 passes: slots.filter(|&slot| !self.awaits_node(peer, slot)).collect(),
             }
         };
         groups.chunks(STEP_READINGS / size).map(step).collect()
+    }
+
+    /// For each step, one stand-in's share of the meters that have picked the node as their relay.
+    pub fn meters(&self, peer: Operator) -> Vec<Vec<Slot>> {
+        let (operators, size) = (self.seat.threshold().size(), relay_group_reports(self.seat.threshold()));
+        let mut steps = vec![Vec::new(); self.groups.len().div_ceil(STEP_READINGS / size)];
+        let groups = self.groups.iter().enumerate().skip(operators * (peer.index() - 1));
+        for (turn, slots) in groups.step_by(operators * (operators - 1)) {
+            steps[turn / (STEP_READINGS / size)].extend(slots);
+        }
+        steps
     }
 
     fn group(&self, serial: u64, slots: &[Slot]) -> ForwardedGroup {
@@ -115,8 +115,6 @@ pub(super) struct Step {
     pub forwards: Vec<Bytes>,
     /// With those of earlier steps.
     pub forwards_so_far: u64,
-    /// The meters that send to the node themselves.
-    pub direct: Vec<Slot>,
     /// The reports, of all relays, that it passes soon after.
     pub passes: Vec<Slot>,
 }
