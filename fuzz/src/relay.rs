@@ -203,7 +203,8 @@ impl Stage {
             }
         }
         while let checks @ [_, ..] = &self.relay.checks()[..] {
-            checks.iter().for_each(|check| self.relay.take_check(check, check.run(&KEYS.1)));
+            let results = Check::run_all(checks, &KEYS.1);
+            checks.iter().zip(results).for_each(|(check, is_good)| self.relay.take_check(check, is_good));
         }
         assert!(self.relay.lag_ms(self.now_ms) <= self.now_ms);
         for (to, datagram) in self.relay.respond(&self.marks, self.now_ms, self.now_ms) {

@@ -204,7 +204,7 @@ impl Affine {
 }
 
 /// Inverts all of them for the price of one. None may be zero, as no point's `z` is.
-fn invert_all(values: &mut [Serial]) {
+pub(crate) fn invert_all(values: &mut [Serial]) {
     if values.is_empty() {
         return;
     }

@@ -2,6 +2,7 @@
 
 use crate::buckets::{self, Digits};
 use crate::comb::{Comb, Tables};
+use crate::ed25519::{self, Term};
 use crate::edwards::Affine;
 use crate::field::OneLane;
 #[cfg(target_arch = "x86_64")]
@@ -120,6 +121,12 @@ impl Engine {
     /// Multiplies one element by each factor, in constant time.
     pub fn multiples(self, element: &Element, factors: &[Factor]) -> Vec<Element> {
         with_lanes!(self, |lanes| secret::multiples(lanes, element, factors))
+    }
+
+    /// Takes the second term of each pair from the first, on edwards25519 and not in ristretto255. Gives the result as Ed25519
+    /// encodes it, or `None` if its order is small. **The time taken reveals the factors.**
+    pub fn edwards_differences(self, pairs: &[[Term<'_>; 2]]) -> Vec<Option<[u8; 32]>> {
+        with_lanes!(self, |lanes| ed25519::differences(lanes, pairs))
     }
 
     /// Runs `work` compiled for this engine's vector instructions. That reaches only what is inlined into it.

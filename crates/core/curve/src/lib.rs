@@ -33,6 +33,7 @@ extern crate alloc;
 mod buckets;
 mod comb;
 mod constants;
+mod ed25519;
 mod edwards;
 mod element;
 mod engine;
@@ -46,6 +47,7 @@ mod stored;
 mod straus;
 
 pub use comb::Bases;
+pub use ed25519::{Multiples, Term};
 pub use element::Element;
 pub use engine::Engine;
 pub use factor::Factor;

@@ -97,7 +97,7 @@ fn encode<L: Lanes>(lanes: L, &Point { x, y, z, t }: &Point<L::Field>) -> L::Fie
 
 /// Returns a root of `1 / v`, and where there is one. Neither caller depends on which of the two it is.
 #[inline(always)]
-fn inverse_square_root<L: Lanes>(lanes: L, v: L::Field, r: L::Field) -> (L::Field, Mask) {
+pub(crate) fn inverse_square_root<L: Lanes>(lanes: L, v: L::Field, r: L::Field) -> (L::Field, Mask) {
     // For r = v^((p - 5) / 8), v r^2 = v^((p - 1) / 4), which is 1 or -1 exactly if v is a nonzero square.
     let (check, one) = (v * r.square(), lanes.splat(&ONE));
     let flipped = (check + one).is_zero();

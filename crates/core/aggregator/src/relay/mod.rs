@@ -125,9 +125,9 @@ pub struct Check {
 }
 
 impl Check {
-    /// Whether the signature is good.
-    pub fn run(&self, committee: &Committee) -> bool {
-        committee.signed_by(self.operator, &self.digest, &self.signature)
+    /// Whether each of these signatures is good.
+    pub fn run_all(checks: &[Self], committee: &Committee) -> Vec<bool> {
+        committee.each_signed_by(checks.iter().map(|it| (it.operator, &it.digest, &it.signature)))
     }
 }
 

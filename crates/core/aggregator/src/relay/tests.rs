@@ -40,6 +40,7 @@ impl Town {
         let (threshold, mut rng) = (Threshold::new(operators).unwrap(), rand::rngs::StdRng::seed_from_u64(0));
         let rehearsal = Rehearsal::new(threshold, 1, Hash::default(), |_, _| Default::default(), &mut rng);
         let committee = Arc::new(rehearsal.sign().unwrap());
+        committee.prepare_keys();
         let dealer = Dealer::alone(7, Class::Household, MeterSecret::random(&mut rng), &committee).unwrap();
         let (parcel, now) = (dealer.parcel(1, 420).unwrap(), committee.schedule().close(1));
         let meter = Relayed::new(committee.clone(), parcel, dealer.ticket_keys(), *b"abcd", now, now);
@@ -106,7 +107,8 @@ impl Town {
     /// Carries out the relay's checks, and counts them.
     fn check(&self, relay: &mut Relay<u64>) -> usize {
         let checks = relay.checks();
-        checks.iter().for_each(|check| relay.take_check(check, check.run(&self.committee)));
+        let results = Check::run_all(&checks, &self.committee);
+        checks.iter().zip(results).for_each(|(check, is_good)| relay.take_check(check, is_good));
         if checks.is_empty() { 0 } else { checks.len() + self.check(relay) }
     }
 

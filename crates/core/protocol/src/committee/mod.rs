@@ -146,12 +146,24 @@ impl Committee {
     pub fn signed_by(&self, operator: Operator, digest: &Hash, signature: &Signature) -> bool {
         #[cfg(feature = "std")]
         if let Some(keys) = self.prepared.get() {
-            return keys.get(operator.index()).is_some_and(|key| key.verify(digest, signature));
+            return prepared::verify_each(keys, &[(operator.index(), digest, signature)])[0];
         }
         self.member(operator).is_some_and(|member| member.key.verify(digest, signature))
     }
 
-    /// Makes [`Self::signed_by`] faster from now on, for 640 KiB a member. It is for those who verify thousands.
+    /// The same for each of many. Once the keys are prepared, they are verified side by side.
+    #[cfg(feature = "std")]
+    pub fn each_signed_by<'a>(
+        &self,
+        signed: impl Iterator<Item = (Operator, &'a Hash, &'a Signature)>,
+    ) -> Vec<bool> {
+        let Some(keys) = self.prepared.get() else {
+            return signed.map(|(by, digest, signature)| self.signed_by(by, digest, signature)).collect();
+        };
+        prepared::verify_each(keys, &Vec::from_iter(signed.map(|(by, digest, it)| (by.index(), digest, it))))
+    }
+
+    /// Makes [`Self::signed_by`] faster from now on, for 484 KiB a member. It is for those who verify thousands.
     #[cfg(feature = "std")]
     pub fn prepare_keys(&self) {
         self.prepared.get_or_init(|| {

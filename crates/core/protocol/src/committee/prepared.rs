@@ -1,22 +1,21 @@
-//! Verifying many signatures under one key, as a gateway must.
+//! Verifying many signatures under a few keys, as a relay or a gateway must.
 //!
 //! Most of a verification is the doublings in `sB - kA`. With the multiples of both points in tables there are none. This
-//! accepts exactly what [`PublicKey::verify`] does. A check of many signatures at once would not, and a lying operator
-//! could then have a gateway hand out receipts that meters refuse.
+//! accepts exactly what [`PublicKey::verify`] does. A random combination of many signatures would not, and a lying operator
+//! could then have a relay hand out receipts that meters refuse.
 
 use crate::Hash;
 use crate::keys::{PublicKey, Signature};
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::traits::Identity;
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::Scalar;
+use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use ed25519_dalek::{Digest, Sha512};
+use gridsum_crypto::{Engine, Multiples, Term};
 use std::fmt;
 use std::sync::LazyLock;
 
-static BASE: LazyLock<Multiples> = LazyLock::new(|| Multiples::of(ED25519_BASEPOINT_POINT));
+static BASE: LazyLock<Option<Multiples>> = LazyLock::new(|| Multiples::new(&ED25519_BASEPOINT_COMPRESSED.0));
 
-/// A key with 640 KiB of its multiples.
+/// A key with its multiples.
 pub(super) struct PreparedKey {
     key: PublicKey,
     /// `None` if nothing verifies under the key.
@@ -25,19 +24,32 @@ pub(super) struct PreparedKey {
 
 impl PreparedKey {
     pub fn new(key: PublicKey) -> Self {
-        let point = CompressedEdwardsY(key.0).decompress().filter(|point| !point.is_small_order());
-        Self { key, multiples: point.map(Multiples::of) }
+        Self { key, multiples: Multiples::new(&key.0) }
     }
 
-    /// RFC 8032, section 5.1.7, without the cofactor, and refusing an `R` of small order.
-    pub fn verify(&self, digest: &Hash, signature: &Signature) -> bool {
-        let (r, s) = signature.0.split_at(32);
-        let s = s.try_into().ok().and_then(|s| Scalar::from_canonical_bytes(s).into_option());
-        let (Some(s), Some(multiples)) = (s, &self.multiples) else { return false };
+    /// `sB` and `kA`, unless the signature is bad whatever they are.
+    fn terms(&self, digest: &Hash, signature: &Signature) -> Option<[Term<'_>; 2]> {
+        let (r, s) = signature.0.split_last_chunk()?;
+        let s = Scalar::from_canonical_bytes(*s).into_option()?;
         let k = Sha512::new().chain_update(r).chain_update(self.key.0).chain_update(digest.0).finalize();
-        let expected = BASE.times(&s) - multiples.times(&Scalar::from_bytes_mod_order_wide(&k.into()));
-        expected.compress().0 == r && !expected.is_small_order()
+        let k = Scalar::from_bytes_mod_order_wide(&k.into());
+        Some([(BASE.as_ref()?, s.to_bytes()), (self.multiples.as_ref()?, k.to_bytes())])
     }
+}
+
+/// Whether each signature is by the key at its index: RFC 8032, section 5.1.7, without the cofactor, and refusing an `R` of
+/// small order.
+pub(super) fn verify_each(keys: &[PreparedKey], signed: &[(usize, &Hash, &Signature)]) -> Vec<bool> {
+    let terms = signed.iter().enumerate().filter_map(|(index, &(key, digest, signature))| {
+        Some((index, keys.get(key)?.terms(digest, signature)?))
+    });
+    let (indices, terms): (Vec<_>, Vec<_>) = terms.unzip();
+    let engine = if terms.len() > 1 { Engine::fastest() } else { Engine::PORTABLE };
+    let mut results = vec![false; signed.len()];
+    for (index, expected) in indices.into_iter().zip(engine.edwards_differences(&terms)) {
+        results[index] = expected.is_some_and(|r| signed[index].2.0.starts_with(&r));
+    }
+    results
 }
 
 impl fmt::Debug for PreparedKey {
@@ -46,55 +58,12 @@ impl fmt::Debug for PreparedKey {
     }
 }
 
-/// Row `i` has `d 256^i P` for each `d` from 1 to 128.
-struct Multiples(Vec<[EdwardsPoint; 128]>);
-
-impl Multiples {
-    fn of(mut point: EdwardsPoint) -> Self {
-        let row = |_| {
-            let mut multiple = EdwardsPoint::identity();
-            let row = std::array::from_fn(|_| {
-                multiple += point;
-                multiple
-            });
-            point = multiple + multiple;
-            row
-        };
-        Self((0..32).map(row).collect())
-    }
-
-    /// Takes a time that depends on the scalar, which is public. That is under `2^253`, so its last byte carries nothing.
-    fn times(&self, scalar: &Scalar) -> EdwardsPoint {
-        let (mut sum, mut carry) = (EdwardsPoint::identity(), false);
-        for (row, &byte) in self.0.iter().zip(scalar.as_bytes()) {
-            let digit = usize::from(byte) + usize::from(carry);
-            carry = digit > 128;
-            match digit {
-                1..=128 => sum += &row[digit - 1],
-                129..=255 => sum -= &row[255 - digit],
-                _ => {}
-            }
-        }
-        sum
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use curve25519_dalek::EdwardsPoint;
     use curve25519_dalek::constants::EIGHT_TORSION;
     use gridsum_crypto::hash;
-
-    #[test]
-    fn every_digit_and_carry_is_multiplied_rightly() {
-        for byte in 0..=u8::MAX {
-            let mut bytes = [byte; 32];
-            bytes[31] &= 0xf;
-            let scalar = Scalar::from_bytes_mod_order(bytes);
-            assert_eq!(BASE.times(&scalar), EdwardsPoint::mul_base(&scalar));
-        }
-        assert_eq!(BASE.times(&-Scalar::ONE), -ED25519_BASEPOINT_POINT);
-    }
 
     /// Keys and commitments of small and of mixed order are where verifiers are known to differ.
     #[test]
@@ -103,7 +72,7 @@ mod tests {
         let (mut accepted, mut refused) = (0, 0);
         for (secret, key_torsion) in [(scalar(0), 0), (scalar(0), 1), (scalar(1), 4), (Scalar::ZERO, 2)] {
             let key = PublicKey((EdwardsPoint::mul_base(&secret) + EIGHT_TORSION[key_torsion]).compress().0);
-            let prepared = PreparedKey::new(key);
+            let prepared = [PreparedKey::new(key)];
             for n in 0..128 {
                 let (digest, nonce) = (Hash([n; 32]), if n < 64 { scalar(n) } else { Scalar::ZERO });
                 let r = (EdwardsPoint::mul_base(&nonce) + EIGHT_TORSION[usize::from(n % 8)]).compress().0;
@@ -112,9 +81,14 @@ mod tests {
                 let signed = |s: [u8; 32]| Signature(std::array::from_fn(|at| [r, s][at / 32][at % 32]));
                 let mut damaged = signed(s.to_bytes());
                 damaged.0[usize::from(n / 2)] ^= 1 << (n % 8);
-                for signature in [signed(s.to_bytes()), signed(plus_the_order(s)), damaged] {
+                let all = [signed(plus_the_order(s)), signed(s.to_bytes()), damaged];
+                let together = verify_each(&prepared, &all.each_ref().map(|it| (0, &digest, it)));
+                for (signature, together) in all.into_iter().zip(together) {
                     let verdict = key.verify(&digest, &signature);
-                    assert_eq!(prepared.verify(&digest, &signature), verdict);
+                    assert_eq!(
+                        [verify_each(&prepared, &[(0, &digest, &signature)])[0], together],
+                        [verdict; 2]
+                    );
                     *(if verdict { &mut accepted } else { &mut refused }) += 1;
                 }
             }

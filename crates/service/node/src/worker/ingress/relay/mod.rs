@@ -29,7 +29,7 @@ use tokio::sync::mpsc;
 /// messages from peers.
 const QUEUE_MAX: usize = 4096;
 /// How many signatures one thread checks in a row: a millisecond or two of work.
-const TASK_CHECKS: usize = 128;
+const TASK_CHECKS: usize = 256;
 /// Forwards that take less than this to reach a quorum do not count as lagging.
 const LAG_MS_MIN: u64 = 1_000;
 
@@ -192,7 +192,7 @@ impl<E: Runtime> Ingress<E> {
             let interval = checks[0].interval;
             let (round, plain) = (self.rounds.get(interval), self.membership.committee_at(interval));
             let committee = round.as_ref().map_or(&*plain, |round| &round.seat.committee);
-            results.extend(checks.iter().map(|check| check.run(committee)));
+            results.extend(Check::run_all(checks, committee));
         }
         results
     }

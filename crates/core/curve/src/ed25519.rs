@@ -1,0 +1,131 @@
+//! The curve's part in verifying Ed25519 signatures under a few fixed keys. All of it is public, and its time depends on that.
+//!
+//! Each lane works out one signature's `sB - kA` exactly, from tables and without doublings. Nothing is combined at random,
+//! so points of mixed order get the same answers as from a verifier that takes one signature at a time.
+
+use crate::constants::{D, ONE, ZERO};
+use crate::edwards::{Affine, Point, invert_all};
+use crate::field::{Field, LANES_MAX, Lanes, Mask, OneLane, Serial};
+use crate::ristretto::{inverse_square_root, power_p_minus_5_over_8};
+use alloc::vec::Vec;
+
+/// A row has the multiples from 0 to 128.
+const ROW: usize = 129;
+
+/// A point of edwards25519 with 484 KiB of its multiples: row `i` has those of `256^i` times the point.
+pub struct Multiples(Vec<Affine>);
+
+/// A point and its factor, which is little-endian and below `2^253`.
+pub type Term<'a> = (&'a Multiples, [u8; 32]);
+
+impl Multiples {
+    /// Decodes a point as in RFC 8032, but for taking `y` modulo `p`. Gives `None` if there is none, or its order is small.
+    pub fn new(encoding: &[u8; 32]) -> Option<Self> {
+        let y = Serial::from_bytes(*encoding);
+        let (u, v) = (y.square() - ONE, D * y.square() + ONE);
+        let (root, is_square) = inverse_square_root(OneLane, u * v, power_p_minus_5_over_8([u * v])[0]);
+        let x = u * root;
+        let x = x.select(ZERO - x, x.is_negative() ^ encoding[31] >> 7);
+        let mut point = Point { x, y, z: ONE, t: x * y };
+        if is_square & !has_small_order(point) & 1 == 0 {
+            return None;
+        }
+        let mut multiples = Vec::with_capacity(32 * ROW);
+        for _ in 0..32 {
+            let addend = point.addend(OneLane);
+            let row = core::iter::successors(Some(Point::IDENTITY), |it| Some(it.add(&addend, 0))).take(ROW);
+            multiples.extend(Affine::all(&Vec::from_iter(&Vec::from_iter(row))));
+            point = point.doubled(8);
+        }
+        Some(Self(multiples))
+    }
+}
+
+#[inline(always)]
+pub(crate) fn differences<L: Lanes>(lanes: L, pairs: &[[Term<'_>; 2]]) -> Vec<Option<[u8; 32]>> {
+    let (mut points, mut are_small) = (Vec::with_capacity(pairs.len()), Vec::with_capacity(pairs.len()));
+    for pairs in pairs.chunks(L::COUNT) {
+        let mut total = Point::IDENTITY.splat(lanes);
+        for (side, signs) in [(0, 0), (1, Mask::MAX)] {
+            let (mut chosen, mut carries): (_, Mask) = ([&pairs[0][0].0.0[0]; LANES_MAX], 0);
+            for place in 0..32 {
+                // A digit above 128 is taken as itself less 256, and carries. The last is too small for that.
+                let carried = core::mem::take(&mut carries);
+                for lane in 0..L::COUNT {
+                    let (Multiples(multiples), factor) = &pairs[lane.min(pairs.len() - 1)][side];
+                    let digit = usize::from(factor[place]) + usize::from(carried >> lane & 1);
+                    carries |= Mask::from(digit > 128) << lane;
+                    chosen[lane] = &multiples[place * ROW + digit.min(256 - digit)];
+                }
+                total = total.add_affine(&Affine::gather(lanes, |lane| chosen[lane]), carries ^ signs);
+            }
+        }
+        let (mut scattered, small) = ([Point::IDENTITY; LANES_MAX], has_small_order(total));
+        total.scatter(&mut scattered, |lane| lane);
+        points.extend_from_slice(&scattered[..pairs.len()]);
+        are_small.extend((0..pairs.len()).map(|lane| small >> lane & 1 == 1));
+    }
+    let mut inverses = Vec::from_iter(points.iter().map(|point| point.z));
+    invert_all(&mut inverses);
+    let encodings = points.iter().zip(inverses).map(|(point, inverse)| {
+        let mut bytes = (point.y * inverse).to_bytes();
+        bytes[31] |= (point.x * inverse).is_negative() << 7;
+        bytes
+    });
+    encodings.zip(are_small).map(|(bytes, is_small)| (!is_small).then_some(bytes)).collect()
+}
+
+/// Only the identity and the point of order 2 have an `x` of zero.
+#[inline(always)]
+fn has_small_order<F: Field>(point: Point<F>) -> Mask {
+    point.doubled(2).x.is_zero()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Engine;
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::edwards::CompressedEdwardsY;
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+
+    fn encoding(point: EdwardsPoint) -> Option<[u8; 32]> {
+        (!point.is_small_order()).then(|| point.compress().0)
+    }
+
+    #[test]
+    fn every_digit_and_carry_is_multiplied_rightly_in_any_lane() {
+        let a = EdwardsPoint::mul_base(&3u8.into());
+        let b = a + EIGHT_TORSION[1];
+        let [of_a, of_b] = [a, b].map(|point| Multiples::new(&point.compress().0).unwrap());
+        let scalar = |byte| Scalar::from_bytes_mod_order(core::array::from_fn(|i| byte >> (i / 31 * 4)));
+        // Equal factors leave each of the points of small order.
+        let factors = (0..=u8::MAX)
+            .flat_map(|byte| [[byte, byte.wrapping_mul(77)], [byte; 2]].map(|it| it.map(scalar)));
+        let factors = Vec::from_iter(factors.chain([[-Scalar::ONE, Scalar::ZERO]]));
+        let pairs =
+            Vec::from_iter(factors.iter().map(|[s, k]| [(&of_a, s.to_bytes()), (&of_b, k.to_bytes())]));
+        let expected = Vec::from_iter(factors.iter().map(|[s, k]| encoding(s * a - k * b)));
+        for (engine, count) in Engine::available().flat_map(|it| [0, 3, pairs.len()].map(|count| (it, count)))
+        {
+            assert_eq!(engine.edwards_differences(&pairs[..count]), expected[..count]);
+        }
+    }
+
+    #[test]
+    fn any_bytes_are_decoded_as_the_library_does() {
+        let low = (0..40).map(|y| core::array::from_fn(|i| if i == 0 { y } else { 0 }));
+        let beyond_p = (0xe0..=0xff).map(|y| core::array::from_fn(|i| if i == 0 { y } else { 0xff }));
+        for mut bytes in low.chain(beyond_p).chain(EIGHT_TORSION.map(|point| point.compress().0)) {
+            for _ in 0..2 {
+                bytes[31] ^= 0x80;
+                let once = |it| {
+                    Engine::PORTABLE.edwards_differences(&[[(&it, Scalar::ONE.to_bytes()), (&it, [0; 32])]])
+                        [0]
+                };
+                let expected = CompressedEdwardsY(bytes).decompress().and_then(encoding);
+                assert_eq!(Multiples::new(&bytes).map(once), expected.map(Some));
+            }
+        }
+    }
+}
