@@ -5,7 +5,7 @@ use crate::params::EXTRA_WAITERS_MAX;
 use crate::{Asker, Context, RequestId, Stage, Table};
 use foldhash::fast::FixedState;
 use gridsum_protocol::ReportId;
-use gridsum_protocol::answer::{Answer, Notice};
+use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Notice};
 use gridsum_protocol::lane::{Entry, Slot};
 use std::collections::{BTreeMap, HashMap};
 
@@ -22,12 +22,14 @@ pub(super) struct Waiters {
     /// meters ask a second relay, and so have an entry here.
     extras: HashMap<Slot, Vec<(Asker, ReportId)>, FixedState>,
     /// The answers that go out at the next tick.
-    answers: Vec<(Asker, Answer)>,
+    answers: HashMap<RequestId, Vec<(u16, Answer)>, FixedState>,
 }
 
 impl Waiters {
     pub fn answer(&mut self, asker: Asker, answer: Answer) {
-        self.answers.push((asker, answer));
+        let answers =
+            self.answers.entry(asker.request()).or_insert_with(|| Vec::with_capacity(GROUP_REPORTS));
+        answers.push((asker.position(), answer));
     }
 
     /// Has an asker wait for the verdict on a report. If too many wait for that meter, the oldest is told to ask again.
@@ -80,13 +82,8 @@ impl Waiters {
         self.extras.shrink_to(4 * self.extras.len());
     }
 
-    /// Each request's answers, with their positions. A group is certified together, so they come in runs.
+    /// Each request's answers, with their positions. The oldest request comes first.
     pub fn take_answers(&mut self) -> BTreeMap<RequestId, Vec<(u16, Answer)>> {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        for run in std::mem::take(&mut self.answers).chunk_by(|a, b| a.0.request() == b.0.request()) {
-            let answers = run.iter().map(|&(asker, answer)| (asker.position(), answer));
-            all.entry(run[0].0.request()).or_default().extend(answers);
-        }
-        all
+        std::mem::take(&mut self.answers).into_iter().collect()
     }
 }

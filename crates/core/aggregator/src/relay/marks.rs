@@ -53,6 +53,13 @@ impl RelayMarks {
         self.accounts[slot as usize].fetch_update(Relaxed, Relaxed, charge).is_ok()
     }
 
+    /// Brings what [`Self::may_relay`] needs of these meters into the processor's cache.
+    pub fn prefetch_accounts(&self, slots: &[Slot]) {
+        std::hint::black_box(
+            slots.iter().fold(0, |all, &slot| all | self.accounts[slot as usize].load(Relaxed)),
+        );
+    }
+
     /// Notes a relay's question, and returns whether it is that relay's first about the meter.
     ///
     /// Only a first question is kept until the verdict is known. The round keeps only a few waiting questions for each
