@@ -224,6 +224,8 @@ impl Rig<'_> {
                 read: Some(read),
                 write: Some(write),
             },
+            link_kbit_s: 0,
+            link_meters: 0,
         })
     }
 

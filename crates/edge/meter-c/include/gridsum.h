@@ -215,6 +215,10 @@ typedef struct GridsumConfig {
   const struct GridsumAddress *office;
   // Where it keeps what must outlast a power cut.
   struct GridsumStorage storage;
+  // The rate of a link that the meter shares with others, such as a mesh's, both ways together. 0 if there is none.
+  uint32_t link_kbit_s;
+  // How many meters share that link. 0 if there is none.
+  uint32_t link_meters;
 } GridsumConfig;
 
 // The cumulative registers at one moment.

@@ -6,6 +6,7 @@ use crate::storage::Flash;
 use crate::{GridsumStatus, GridsumStorage, memory};
 use core::ffi::{CStr, c_char};
 use core::mem::MaybeUninit;
+use gridsum_meter::exchange::SharedLink;
 use gridsum_meter::{Address, Config, MeterSecret, Network};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::roster::Class;
@@ -63,6 +64,10 @@ pub struct GridsumConfig {
     pub office: *const GridsumAddress,
     /// Where it keeps what must outlast a power cut.
     pub storage: GridsumStorage,
+    /// The rate of a link that the meter shares with others, such as a mesh's, both ways together. 0 if there is none.
+    pub link_kbit_s: u32,
+    /// How many meters share that link. 0 if there is none.
+    pub link_meters: u32,
 }
 
 /// The public half of a meter's keys, for its row in the roster.
@@ -105,9 +110,11 @@ impl Settings {
             class if class == GridsumClass::Industrial as u8 => Class::Industrial,
             _ => return Err(GridsumStatus::Argument),
         };
+        let link = SharedLink { kbit_s: config.link_kbit_s, meters: config.link_meters };
         let can_bill = cfg!(feature = "billing") && (gateway_count > 0 || !config.office.is_null());
         if !(usize::from(gateways_only)..=GRIDSUM_GATEWAYS_MAX).contains(&gateway_count)
             || (bills && !can_bill)
+            || (link.kbit_s == 0) != (link.meters == 0)
         {
             return Err(GridsumStatus::Argument);
         }
@@ -134,6 +141,7 @@ impl Settings {
                 gateways,
                 office,
                 direct: !gateways_only,
+                link: (link.meters > 0).then_some(link),
                 handover_bytes_max,
                 ..Network::default()
             },

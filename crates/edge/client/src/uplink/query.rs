@@ -72,10 +72,6 @@ impl Query {
         self.subject().is_some()
     }
 
-    pub fn is_for_relay(&self) -> bool {
-        matches!(self.request, Request::Relay(_))
-    }
-
     /// The interval of the report that it is about, if it is about one.
     pub fn interval(&self) -> Option<Interval> {
         match &self.request {

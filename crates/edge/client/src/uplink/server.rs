@@ -198,7 +198,7 @@ impl Server {
                     if self.url.is_some() && matches!(query.request, Request::Parcel(_)) {
                         return self.events.push_back(DeviceEvent::Unreachable);
                     }
-                    if query.is_for_relay() {
+                    if query.is_for_operator() {
                         self.events.push_back(DeviceEvent::NoRelay);
                     }
                 }

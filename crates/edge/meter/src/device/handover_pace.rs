@@ -5,6 +5,8 @@
 
 /// CoAP's `ACK_TIMEOUT`, which is the shortest wait for an answer.
 const TIMEOUT_MS: u64 = 2_000;
+/// The shortest on a thin link while nothing is urgent. A request that is repeated too soon there costs 2 kB.
+const PATIENT_TIMEOUT_MS: u64 = 16_000;
 /// How often silence doubles it. Three tries then outlast a round trip of 48 s.
 const TIMEOUT_DOUBLINGS_MAX: usize = 3;
 /// A turn lasts this many timeouts. That is ten round trips or more, and the usual handover takes nine at most.
@@ -34,6 +36,8 @@ struct Endings {
 
 #[derive(Default)]
 pub(super) struct HandoverPace {
+    /// Whether the link is thin, and nothing is urgent.
+    pub is_patient: bool,
     /// How long the last sources took over their first answers. They are more than can be lying operators.
     round_trips_ms: [u64; 4],
     /// Since the meter began to ask.
@@ -46,7 +50,8 @@ impl HandoverPace {
     /// How long to wait for an answer. `witnesses` is `f + 1`.
     pub fn timeout_ms(&self, witnesses: usize) -> u64 {
         let round_trip_ms = self.round_trips_ms.into_iter().min().unwrap_or(0);
-        (TIMEOUT_MS << (self.search.silent / witnesses).min(TIMEOUT_DOUBLINGS_MAX)).max(2 * round_trip_ms)
+        let usual_ms = TIMEOUT_MS << (self.search.silent / witnesses).min(TIMEOUT_DOUBLINGS_MAX);
+        (if self.is_patient { PATIENT_TIMEOUT_MS } else { usual_ms }).max(2 * round_trip_ms)
     }
 
     /// How long a source has to send the whole handover.
@@ -101,6 +106,6 @@ impl HandoverPace {
 
     /// Forgets all but the round trips.
     pub fn end_search(&mut self) {
-        *self = Self { round_trips_ms: self.round_trips_ms, ..Self::default() };
+        (self.search, self.round) = Default::default();
     }
 }

@@ -1,7 +1,7 @@
 //! Asks the gateways, the operators and the office for signed times, until the meter has what it needs.
 //!
 //! All are asked at once, so no liar or dead server costs any time. The requests are short, and a meter that gets its
-//! receipts makes none.
+//! receipts promptly makes none. On a thin link all meters do, so each asks no more sources at once than could be enough.
 
 use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
 use crate::exchange::Token;
@@ -20,6 +20,8 @@ const DOUBLINGS_MAX: u8 = 6;
 const TIMEOUT_MS_MIN: u64 = 1_200;
 /// After so many rounds, every other one is padded in full. A server under a flood drops short requests first.
 const SHORT_ROUNDS: u8 = 2;
+/// On a thin link, a further source is asked once every meter could have had a request and its answer carried.
+const EXCHANGE_BYTES: u32 = 300;
 
 /// It asks the committee that keeps the meter's time, or with `OF_SUCCESSOR` the announced one.
 #[derive(Default)]
@@ -30,6 +32,7 @@ pub(super) struct TimePoller<const OF_SUCCESSOR: bool = false> {
     rounds: u8,
     /// How many sources are still to be asked in this round.
     sources_left: usize,
+    next_source: UnixMs,
     next_round: UnixMs,
     /// The cutoff that it was last hurrying for.
     deadline: Option<UnixMs>,
@@ -54,6 +57,11 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
         self.rounds == 1 && self.next_round <= now
     }
 
+    /// Whether a time that does not verify has come in this round.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.0
+    }
+
     /// Whether a server has sent a time under keys that the meter does not know, as all do after a handover that it has
     /// missed. Anyone can forge that, so it is said once in a round, and not in the first unless a reading waits.
     pub fn take_doubt(&mut self) -> bool {
@@ -62,7 +70,7 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
     }
 
     pub fn poll_timeout(&self) -> UnixMs {
-        if self.sources_left > 0 { 0 } else { self.next_round }
+        if self.sources_left > 0 { self.next_source } else { self.next_round }
     }
 
     /// The next request that is due. `deadline` is the cutoff of a reading that waits for the time, and can still count.
@@ -91,29 +99,42 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
         let relays = network.gateways.iter().chain(office);
         let relay_count = relays.clone().count();
         let sources = relay_count + if network.direct { threshold.size() } else { 0 };
+        let longest_ms = deadline.map_or(committee.schedule().interval_ms, |it| it.saturating_sub(now)) / 4;
+        let thin_link = network.link.filter(|link| link.is_thin(committee.schedule()));
+        let pause_ms_max = if deadline.is_some() { longest_ms / 2 } else { longest_ms / 8 };
+        let pause_ms =
+            thin_link.map(|link| link.time_ms(EXCHANGE_BYTES).min(pause_ms_max).max(TIMEOUT_MS_MIN));
         if self.next_round <= now {
-            let longest_ms =
-                deadline.map_or(committee.schedule().interval_ms, |it| it.saturating_sub(now)) / 4;
             let timeout_ms =
                 (TIMEOUT_MS << self.rounds.min(DOUBLINGS_MAX)).min(longest_ms).max(TIMEOUT_MS_MIN);
             self.next_round =
                 now + timeout_ms + u64::from(u32::from_le_bytes(tokens.draw())) % (timeout_ms / 2);
             self.rounds = self.rounds.checked_add(1).unwrap_or(DOUBLINGS_MAX);
-            (self.sources_left, self.doubt) = (sources, (false, false));
+            (self.sources_left, self.next_source, self.doubt) = (sources, 0, (false, false));
         }
-        while self.sources_left > 0 {
+        while self.sources_left > 0 && self.next_source <= now {
             let index = sources - self.sources_left;
             self.sources_left -= 1;
             let (to, count) = match index.checked_sub(relay_count) {
                 None => (relays.clone().nth(index).cloned(), threshold.witnesses()),
                 Some(index) => {
+                    // A fleet must not ask only the first operators.
+                    let first = if thin_link.is_some() { self.token?[0].into() } else { 0 };
+                    let index = (first + index) % threshold.size();
                     (Address::of(committee, Operator(index as u8 + 1), committee.slice_of(meter.id())), 1)
                 }
             };
             if let Some(to) = to {
                 // A gateway gives the announced committee's times after the others, if the request has room for both.
-                let is_whole =
-                    (OF_SUCCESSOR && count > 1) || (self.rounds > SHORT_ROUNDS && self.rounds % 2 == 1);
+                let is_whole = (OF_SUCCESSOR && count > 1)
+                    || (self.rounds > SHORT_ROUNDS
+                        && self.rounds % 2 == 1
+                        && (thin_link.is_none() || deadline.is_none()));
+                if let Some(pause_ms) =
+                    pause_ms.filter(|_| self.rounds > 1 || index + count >= threshold.witnesses())
+                {
+                    (self.next_source, self.next_round) = (now + pause_ms, self.next_round + pause_ms);
+                }
                 let payload = Request::time(count, is_whole);
                 let message_id = u32::from_le_bytes(tokens.draw()) as u16;
                 return Some(Transmit { to, datagram: coap::request(message_id, &self.token?, payload) });

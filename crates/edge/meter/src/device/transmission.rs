@@ -99,9 +99,16 @@ impl Transmission {
     ///
     /// The transmission goes on, because a hint can be forged.
     pub fn take_doubt(&mut self) -> bool {
-        let is_refused = self.via_gateway.iter().any(|(_, it)| it.hints_at_refusal())
-            || self.relayed.as_ref().is_some_and(|(_, it)| it.direct().notices().refusals().next().is_some());
-        is_refused && !core::mem::replace(&mut self.has_doubted, true)
+        self.is_doubted_by(1) && !core::mem::replace(&mut self.has_doubted, true)
+    }
+
+    /// Whether a gateway, or so many operators, have hinted that the report is refused.
+    pub fn is_doubted_by(&self, operators: usize) -> bool {
+        self.via_gateway.iter().any(|(_, it)| it.hints_at_refusal())
+            || self
+                .relayed
+                .as_ref()
+                .is_some_and(|(_, it)| it.direct().notices().refusals().count() >= operators)
     }
 
     /// Whether `f + 1` operators say that the interval has not closed. Where they cannot be heard, a gateway's word is
@@ -158,16 +165,19 @@ impl Transmission {
     }
 
     pub fn has_failed(&self, now: UnixMs, network: &Network) -> bool {
-        self.is_refused()
-            || self.next_step(network).is_none()
-            || now >= self.began.saturating_add(network.patience_ms)
+        self.is_refused() || self.next_step(network).is_none() || now >= self.deadline(network)
     }
 
     pub fn poll_timeout(&self, network: &Network) -> UnixMs {
         self.next_step(network)
             .filter(|_| !self.is_refused())
             .unwrap_or(self.began)
-            .min(self.began.saturating_add(network.patience_ms))
+            .min(self.deadline(network))
+    }
+
+    fn deadline(&self, network: &Network) -> UnixMs {
+        let link_ms = network.link.map_or(0, |link| link.patience_ms(self.committee.schedule()));
+        self.began.saturating_add(network.patience_ms).saturating_add(link_ms)
     }
 
     fn next_step(&self, network: &Network) -> Option<UnixMs> {

@@ -1,4 +1,25 @@
 //! A link that many meters share, such as a mesh's radio channel, and what a meter works out from it.
+//!
+//! Every meter of the link works out the same, and picks its own moments at random. So they share it without a word to each
+//! other. Readings have the link from the close to the cutoff, and all else waits for the *quiet time* that follows.
+
+use super::timer::jitter;
+use gridsum_protocol::UnixMs;
+use gridsum_protocol::schedule::Schedule;
+
+/// A household's envelope at seven operators, with the headers of CoAP, UDP and IPv4.
+const ENVELOPE_BYTES: u32 = 426;
+/// An envelope and its note.
+const NOTED_READING_BYTES: u32 = 514;
+/// What each further turn adds to the average, since only some meters need it.
+const TURN_BYTES: u32 = 50;
+const SPARE_TURNS_MAX: u32 = 6;
+/// An envelope and its receipt beside two faulty relays, on a link that is two thirds full.
+const RECEIPTED_READING_BYTES: u32 = 1_500;
+/// A poll and its receipt, with a quarter to spare.
+const RECEIPT_BYTES: u32 = 1_100;
+/// The quiet time begins this long after the cutoff, when the totals are out, and ends this long before the next close.
+const QUIET_MARGIN_MS: u64 = 5_000;
 
 /// What an installer knows of a meter's link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -10,8 +31,62 @@ pub struct SharedLink {
 }
 
 impl SharedLink {
-    /// How long it takes to carry so many bytes for each of its meters.
+    /// How long it takes to carry so many bytes for each of its meters. That is taken to be under 50 days.
+    #[inline(never)]
     pub fn time_ms(self, bytes: u32) -> u64 {
-        (u64::from(self.meters) * u64::from(bytes)).saturating_mul(8) / u64::from(self.kbit_s.max(1))
+        let bits = (u64::from(self.meters) * u64::from(bytes)).min(u64::MAX / 8) * 8;
+        (bits / u64::from(self.kbit_s.max(1))).min(u32::MAX.into())
+    }
+
+    /// Whether receipts in the window would crowd out readings. Its meters then take notes, and fetch their receipts later.
+    pub fn is_thin(self, schedule: &Schedule) -> bool {
+        self.time_ms(RECEIPTED_READING_BYTES) > schedule.window_ms.max(schedule.cutoff_ms / 2)
+    }
+
+    /// The time over which its meters spread their polls for receipts.
+    pub fn receipts_ms(self) -> u64 {
+        self.time_ms(RECEIPT_BYTES)
+    }
+
+    /// What it adds to a meter's wait for its answer: the time to the cutoff, and three tries after it.
+    pub(crate) fn patience_ms(self, schedule: &Schedule) -> u64 {
+        (3 * self.receipts_ms()).saturating_add(if self.is_thin(schedule) { schedule.cutoff_ms } else { 0 })
+    }
+
+    /// The longest that an envelope can queue behind the other meters' first.
+    pub(crate) fn envelopes_ms(self) -> u64 {
+        self.time_ms(ENVELOPE_BYTES)
+    }
+
+    /// How many further requests a meter can afford before the cutoff. With none, a second copy could only take the place of
+    /// another meter's first.
+    pub(super) fn spare_turns(self, schedule: &Schedule) -> u32 {
+        let fits = |turns: &u32| self.time_ms(NOTED_READING_BYTES + turns * TURN_BYTES) <= schedule.cutoff_ms;
+        (1..SPARE_TURNS_MAX + 1).take_while(fits).last().unwrap_or(0)
+    }
+
+    /// When a meter first asks for the receipt that it lacks at this cutoff.
+    pub(super) fn receipt_time(self, schedule: &Schedule, cutoff: UnixMs, jitter_seed: u32) -> UnixMs {
+        let margin_ms = if self.is_thin(schedule) { QUIET_MARGIN_MS } else { 0 };
+        cutoff.saturating_add(margin_ms + jitter(self.receipts_ms(), jitter_seed))
+    }
+
+    /// `time`, unless the link is thin and readings have it then. Otherwise a moment within `spread_ms` of the start of the next
+    /// quiet time. A timetable that is quiet for under an eighth of each interval is taken to have no such time.
+    pub(crate) fn quiet_time(
+        self,
+        schedule: &Schedule,
+        time: UnixMs,
+        spread_ms: u64,
+        jitter_seed: u32,
+    ) -> UnixMs {
+        let quiet_ms =
+            schedule.interval_ms.saturating_sub(schedule.cutoff_ms.saturating_add(2 * QUIET_MARGIN_MS));
+        let last = schedule.last_closed(time.saturating_add(QUIET_MARGIN_MS));
+        let start = last.map_or(0, |it| schedule.cutoff(it).saturating_add(QUIET_MARGIN_MS));
+        match time < start && quiet_ms > schedule.interval_ms / 8 && self.is_thin(schedule) {
+            true => start.saturating_add(jitter(spread_ms.min(quiet_ms), jitter_seed)),
+            false => time,
+        }
     }
 }

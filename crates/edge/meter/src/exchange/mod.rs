@@ -1,15 +1,16 @@
 //! Delivering one report in datagrams. Nothing here does I/O or reads a clock.
 //!
 //! [`Relayed`] is the usual route: one operator at a time is asked to pass the report on to the rest. [`Direct`] talks to
-//! every operator, and is its last resort. [`ViaGateway`] talks to one gateway. All are driven in the same way: send what
+//! every operator. [`ViaGateway`] talks to one gateway. All are driven in the same way: send what
 //! `poll_transmit` gives, hand each datagram that comes to `handle`, and come back at `poll_timeout`, until that is `None`.
 //!
-//! A meter sends its report until it is told that the report has arrived. From then on it only polls, when it is told to.
+//! Each can be told of a [`SharedLink`], and then leaves room on it for the other meters.
 
 mod direct;
 mod link;
 mod relayed;
 mod timer;
+mod turns;
 mod via_gateway;
 
 pub use direct::Direct;

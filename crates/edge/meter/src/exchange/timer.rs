@@ -22,7 +22,7 @@ const LATE_TRY_BYTES: u32 = 500;
 /// the report must hear from the meter again in time.
 const WAIT_MS_MAX_EARLY: u64 = 4_000;
 /// Nor is it longer than this after `Busy`, which is no sign of a stall: the verdict may be ready.
-const WAIT_MS_MAX_BUSY: u64 = 8_000;
+const WAIT_MS_MAX_BUSY: u64 = 4_000;
 /// The shortest pause between polls, whatever a server asks for.
 const WAIT_MS_MIN: u64 = 300;
 /// The pause between polls is at least the time waited so far divided by this number, so that a stalled committee does
@@ -33,6 +33,8 @@ pub(super) const WAIT_MS_MAX: u64 = 30_000;
 /// How many times a server may ask for the report to be sent again at once. An honest one does so after a loss or a
 /// restart. A liar could do so for ever.
 const HURRIES_MAX: u8 = 2;
+/// How many notes are read after a request. An honest relay sends `f + 1` at most, and a liar could guess at tags with more.
+const NOTES_MAX: u8 = 4;
 /// Each request carries a rising counter, against replays. It is derived from the clock in steps of this length, so
 /// that it goes on rising after a reboot.
 const COUNTER_MS: u64 = 10;
@@ -99,6 +101,7 @@ pub(super) struct Timer {
     oldest_counter: u32,
     /// How often the server has asked for the report at once: see [`HURRIES_MAX`].
     hurries: u8,
+    notes_left: u8,
 }
 
 impl Timer {
@@ -114,6 +117,12 @@ impl Timer {
         }
         self.due = now.saturating_add(times.timeout_ms(now, self.unanswered, jitter_seed ^ self.counter));
         self.unanswered = self.unanswered.saturating_add(1);
+        self.notes_left = NOTES_MAX;
+    }
+
+    /// Counts a note, unless too many have come.
+    pub fn take_note(&mut self) -> Option<()> {
+        self.notes_left.checked_sub(1).map(|left| self.notes_left = left)
     }
 
     /// The counter of the unanswered request that has this message id. On a slow link it may not be the last.

@@ -150,7 +150,7 @@ impl Life {
         {
             self.on_their_way.push((
                 true_ms + delay_ms,
-                self.world.respond(&caller, &response).expect("nothing is amplified"),
+                self.world.respond_to((&caller, &request), &response).expect("nothing is amplified"),
             ));
             let is_on_time = |it: &Interval| is_taken && true_ms + delay_ms / 2 <= close(*it) + 60_000;
             self.on_time.extend(report.map(|it| it.interval).filter(is_on_time));

@@ -50,8 +50,10 @@ impl Link {
                     (coap::read_request(&transmit.datagram).unwrap(), transmit.to.port);
                 self.asked_bytes += transmit.datagram.len() * usize::from(is_for_piece(&request));
                 if let Some((delay_ms, response)) = reply(port, &request, self.world.answer(port, &request)) {
-                    self.on_their_way
-                        .push((self.now + delay_ms, self.world.respond(&caller, &response).unwrap()));
+                    self.on_their_way.push((
+                        self.now + delay_ms,
+                        self.world.respond_to((&caller, &request), &response).unwrap(),
+                    ));
                 }
             }
             self.events.extend(std::iter::from_fn(|| self.device.poll_event()));

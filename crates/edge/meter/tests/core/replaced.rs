@@ -63,7 +63,8 @@ impl Rig {
                     _ => self.world.answer(transmit.to.port, &request),
                 };
                 let position = self.answers.partition_point(|it| it.0 <= at);
-                self.answers.insert(position, (at, self.world.respond(&caller, &response).unwrap()));
+                self.answers
+                    .insert(position, (at, self.world.respond_to((&caller, &request), &response).unwrap()));
             }
             self.events.extend(std::iter::from_fn(|| self.device.poll_event()));
             let next = self.device.poll_timeout().min(self.answers.front().map_or(until, |it| it.0));

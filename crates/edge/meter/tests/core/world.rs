@@ -2,14 +2,14 @@
 
 use crate::flash::Flash;
 use gridsum_crypto::merkle::Tree;
-use gridsum_meter::{Config, Meter, MeterSecret};
+use gridsum_meter::{Config, Dealer, Meter, MeterSecret};
 use gridsum_protocol::amendment::{Amendment, Place};
 use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::billing::{Approval, Calendar, SignedCalendar};
 use gridsum_protocol::coap::Caller;
 use gridsum_protocol::committee::{Committee, CommitteeFile};
 use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
-use gridsum_protocol::datagram::{GroupVerdict, Relay, Request, Response, Subject};
+use gridsum_protocol::datagram::{GroupVerdict, Relay, Request, Response, Subject, poll_digest};
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::receipt::{JoinedAcks, Receipt};
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -42,8 +42,12 @@ impl World {
     }
 
     pub fn with_cutoff(cutoff_ms: u64) -> Self {
+        Self::with_window(cutoff_ms, 30_000)
+    }
+
+    pub fn with_window(cutoff_ms: u64, window_ms: u64) -> Self {
         let mut first = rehearsal(0);
-        first.terms.schedule.cutoff_ms = cutoff_ms;
+        (first.terms.schedule.cutoff_ms, first.terms.schedule.window_ms) = (cutoff_ms, window_ms);
         Self::from_first(first)
     }
 
@@ -151,6 +155,26 @@ impl World {
             Some(acks) => caller.respond(&Response::ShortReceipt(acks.receipt(&Tree::new(&leaves), 0))),
             None => caller.respond(response),
         }
+    }
+
+    /// The same, but a verdict that has no room in a probe becomes the notice that it is ready.
+    pub fn respond_to(&self, (caller, request): (&Caller, &Request), response: &Response) -> Option<Vec<u8>> {
+        self.respond(caller, response).or_else(|| {
+            let (Request::Poll(shown, subject), Response::Verdict(_)) = (request, response) else {
+                return None;
+            };
+            let (Config { meter, class, secret, .. }, notice) = (config(), Notice::Pending);
+            let dealer =
+                Dealer::alone(meter, class, secret, self.committee_chain.committee_at(subject.interval))
+                    .unwrap();
+            let digest = poll_digest(subject.interval, &subject.id);
+            let key =
+                dealer.ticket_keys().iter().find(|key| key.ticket(&digest, shown.counter) == shown.ticket);
+            caller.respond(&match key.map(|key| key.notice_tag(&subject.id, shown.counter, notice, 0)) {
+                Some(tag) => Response::Notice { notice, wait_ms: 0, tag },
+                None => Response::Hint { notice: Notice::BadTicket, wait_ms: 0 },
+            })
+        })
     }
 
     /// Every report is saved at once.

@@ -332,7 +332,6 @@ fn operators_that_are_busy_after_a_stall_keep_no_meter_from_its_receipt_for_a_mi
 }
 
 #[test]
-#[should_panic(expected = "known issue: long-busy-delays-receipt")]
 fn nor_do_operators_that_are_busy_for_most_of_that_minute() {
     assert_saved_within_a_minute_beside_operators_that_are_busy_for(55_000);
 }
@@ -354,5 +353,5 @@ fn assert_saved_within_a_minute_beside_operators_that_are_busy_for(busy_ms: u64)
         });
         late.extend((meter.outcome() != Some(Verdict::Saved)).then_some((stall_s, prompt)));
     }
-    assert_eq!(late, [], "known issue: long-busy-delays-receipt, by seconds of stall and prompt operators");
+    assert_eq!(late, [], "late, by seconds of stall and prompt operators");
 }

@@ -3,8 +3,11 @@
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
 mod direct;
+mod mesh;
 mod network;
+mod notes;
 mod relayed;
 mod servers;
+mod shared_links;
 mod sizes;
 mod via_gateway;

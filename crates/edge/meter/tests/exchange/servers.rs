@@ -45,6 +45,14 @@ impl World {
         Self { committee: Arc::new(rehearsal.sign().unwrap()), rehearsal, dealer, parcel }
     }
 
+    /// Seven operators, with another cutoff and window.
+    pub fn on_timetable(cutoff_ms: u64, window_ms: u64) -> Self {
+        let mut world = Self::new(7);
+        let schedule = &mut world.rehearsal.terms.schedule;
+        (schedule.cutoff_ms, schedule.window_ms) = (cutoff_ms, window_ms);
+        Self { committee: Arc::new(world.rehearsal.sign().unwrap()), ..world }
+    }
+
     pub fn direct(&self, now: UnixMs) -> Direct {
         self.rebooted(now, now)
     }
@@ -164,7 +172,7 @@ impl<'a> Servers<'a> {
     }
 
     pub fn serve(&mut self, server: Operator, now: UnixMs, datagram: &[u8]) -> Option<(UnixMs, Vec<u8>)> {
-        let (world, (_, request)) = (self.world, coap::read_request(datagram).unwrap());
+        let (world, (caller, request)) = (self.world, coap::read_request(datagram).unwrap());
         let is_gateway = matches!(request, Request::Parcel(_) | Request::ParcelPoll(_));
         let has_report = matches!(request, Request::Report(..) | Request::Parcel(_));
         let is_first = has_report && now <= CUTOFF && !self.arrivals.contains_key(&server);
@@ -175,15 +183,11 @@ impl<'a> Servers<'a> {
             true => hint(datagram, notice, wait_ms),
             false => world.notice(server, datagram, notice, wait_ms),
         };
-        let verdict = |verdict| match is_gateway {
-            true => {
-                let caller = coap::read_request(datagram).unwrap().0;
-                caller
-                    .respond(&world.answer(verdict, GROUP_REPORTS))
-                    .unwrap_or_else(|| notice(Notice::Pending, 0))
-            }
-            false => respond(datagram, &Response::Verdict(world.verdict(server, verdict, world.subject()))),
+        let fitting = |verdict| match is_gateway {
+            true => caller.respond(&world.answer(verdict, GROUP_REPORTS)),
+            false => caller.respond(&Response::Verdict(world.verdict(server, verdict, world.subject()))),
         };
+        let verdict = |verdict| fitting(verdict).unwrap_or_else(|| notice(Notice::Pending, 0));
         let held = now + if is_first { HOLD_MS } else { 0 };
         Some(match self.arrivals.get(&server).map(|arrival| arrival + self.ack_ms) {
             Some(ready) if ready <= held => (ready.max(now), verdict(Verdict::Saved)),

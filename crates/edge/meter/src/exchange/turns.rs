@@ -1,0 +1,151 @@
+//! How long each turn of a [`super::Relayed`] exchange lasts. `journal/thin-links.md` has the runs behind the numbers.
+
+use super::timer::{ExchangeTimes, WAIT_MS_MAX, jitter};
+use gridsum_protocol::datagram::HOLD_MS;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Threshold, UnixMs};
+
+/// The wait for the first answer, on a link of which nothing is known. A mesh's round trip fits in it.
+const FIRST_TIMEOUT_MS: u64 = 3_500;
+/// The wait for a later answer, beyond two round trips. It can be short, since only a probe follows it.
+const TIMEOUT_MS: u64 = HOLD_MS + 400;
+/// The wait once `f + 1` operators in a row are silent, so that the link or the whole committee is at fault. It then doubles.
+const BACKOFF_MS: u64 = 8_000;
+/// The longest that the first relay's word alone keeps the meter waiting.
+const FIRST_TURN_MS_MAX: u64 = 5_500;
+/// The same for a later relay, beyond a round trip. The meter has then met one fault, and must expect more.
+const TURN_MS: u64 = 1_500;
+/// The same for an operator that was only probed.
+const PROBED_TURN_MS: u64 = 1_000;
+/// The turn of an operator that has answered, and can be expected to bring nothing more.
+pub(super) const HURRY_MS: u64 = 300;
+/// The shortest turn once `f + 1` operators say that the committee is behind. It grows to half of the time waited.
+const WITNESSED_TURN_MS_MIN: u64 = 5_000;
+/// The most that a turn takes of the time after the cutoff. That in which the totals come and two liars' take under a minute.
+const LATE_TURN_MS_MAX: u64 = 18_000;
+/// The same once a stall is over. An operator that is busy must get its next turn within that minute too.
+pub(super) const BUSY_TURN_MS_MAX: u64 = 9_000;
+/// The last resort begins between this long and twice this long before the cutoff, unless that is over half of the meter's time.
+const LAST_RESORT_MS: u64 = 4_000;
+/// Its last copy leaves this long before the cutoff.
+const LAST_COPY_MS: u64 = 1_000;
+
+/// The times of one exchange. Each function of a turn gives its length, before [`Self::end`] applies the limits.
+#[derive(Clone, Copy)]
+pub(super) struct Turns {
+    pub times: ExchangeTimes,
+    schedule: Schedule,
+    threshold: Threshold,
+    /// When the meter stops asking whether its report has come, and just sends it.
+    pub last_resort: UnixMs,
+    /// The shortest that has been seen, since a liar can make its own as long as it likes.
+    round_trip_ms: Option<u32>,
+    jitter_seed: u32,
+}
+
+impl Turns {
+    pub fn new(schedule: Schedule, threshold: Threshold, times: ExchangeTimes, jitter_seed: u32) -> Self {
+        let usual_ms = LAST_RESORT_MS + jitter(LAST_RESORT_MS, jitter_seed);
+        let lasts_ms = usual_ms.min(times.cutoff.saturating_sub(times.began) / 2).max(LAST_COPY_MS * 3 / 2);
+        let last_resort = times.cutoff.saturating_sub(lasts_ms);
+        Self { times, schedule, threshold, last_resort, round_trip_ms: None, jitter_seed }
+    }
+
+    pub fn note_round_trip(&mut self, took_ms: u64) {
+        let took_ms = took_ms.min(WAIT_MS_MAX) as u32;
+        self.round_trip_ms = Some(self.round_trip_ms.map_or(took_ms, |it| it.min(took_ms)));
+    }
+
+    pub fn is_link_thin(&self) -> bool {
+        self.times.link.is_some_and(|link| link.is_thin(&self.schedule))
+    }
+
+    /// The turn of an operator that is silent, as the last of so many in a row.
+    pub fn silent_ms(&self, asked: UnixMs, is_first: bool, silences: u8) -> u64 {
+        match usize::from(silences).checked_sub(self.threshold.witnesses()) {
+            Some(doublings) => (BACKOFF_MS << doublings.min(8)).max(self.queue_ms(asked)),
+            None if is_first => FIRST_TIMEOUT_MS.max(self.queue_ms(asked)),
+            None => (TIMEOUT_MS + 2 * self.round_trip_ms()).max(self.queue_ms(asked)),
+        }
+    }
+
+    /// The turn of a relay that says to wait so long, while fewer than `f + 1` operators say so.
+    pub fn relay_ms(&self, asked: UnixMs, is_first: bool, wait_ms: u64) -> u64 {
+        let share_ms = self.times.cutoff.saturating_sub(asked) / 4;
+        let turn_ms = match is_first {
+            true => (wait_ms + self.round_trip_ms()).min(share_ms).clamp(FIRST_TIMEOUT_MS, FIRST_TURN_MS_MAX),
+            false => TURN_MS + self.round_trip_ms(),
+        };
+        turn_ms.max(self.queue_ms(asked))
+    }
+
+    /// The same for an operator that was probed.
+    pub fn probed_ms(&self) -> u64 {
+        PROBED_TURN_MS + self.round_trip_ms()
+    }
+
+    /// The turn while `f + 1` operators say that no verdict is due before `ready`.
+    pub fn witnessed_ms(&self, asked: UnixMs, ready: UnixMs) -> u64 {
+        let (waited_ms, claimed_ms) = (asked.saturating_sub(self.times.began), ready.saturating_sub(asked));
+        (claimed_ms + claimed_ms / 8).max(waited_ms / 2).clamp(WITNESSED_TURN_MS_MIN, WAIT_MS_MAX)
+    }
+
+    /// How many copies the last resort may send. Those who have long been silent are unlikely to hear many.
+    pub fn last_copies(&self, silences: u8) -> u8 {
+        let (witnesses, all) = (self.threshold.witnesses() as u8, self.threshold.size() as u8);
+        match self.times.link.filter(|_| self.is_link_thin()) {
+            Some(link) => (link.spare_turns(&self.schedule) as u8 / 2).clamp(1, witnesses),
+            None => all.saturating_sub(silences).max(witnesses),
+        }
+    }
+
+    /// The time between the copies of the last resort, of which so many are still to follow.
+    pub fn last_resort_ms(&self, now: UnixMs, copies: u8) -> Option<u64> {
+        self.times.cutoff.saturating_sub(now + LAST_COPY_MS).checked_div(copies.into())
+    }
+
+    /// When a turn ends. It is shortened at random, so that meters that began together drift apart.
+    ///
+    /// After the cutoff a shared link adds time for its queue. A turn that the limits cut short shows a stall or an outage, in
+    /// which every meter of the link asks. So that is put off by up to the time that all their polls take.
+    pub fn end(&self, asked: UnixMs, turn_ms: u64, is_stall_over: bool) -> UnixMs {
+        let late_ms = if is_stall_over { BUSY_TURN_MS_MAX } else { LATE_TURN_MS_MAX };
+        let (most_ms, seed) =
+            (self.times.cutoff.saturating_sub(asked).saturating_add(late_ms), self.seed(asked));
+        let link_ms = match self.times.link.filter(|_| asked > self.times.cutoff && turn_ms > HURRY_MS) {
+            Some(link) if turn_ms > most_ms => link.envelopes_ms() / 2 + jitter(link.receipts_ms(), seed),
+            Some(link) => link.envelopes_ms() / 3,
+            None => 0,
+        };
+        let turn_ms = turn_ms.min(most_ms).saturating_add(link_ms);
+        asked.saturating_add(turn_ms - jitter(turn_ms / 8, seed))
+    }
+
+    /// When a shared link has room for a request that falls due after the cutoff.
+    pub fn paced(&self, due: UnixMs) -> UnixMs {
+        let ExchangeTimes { began, cutoff, link, .. } = self.times;
+        let Some(link) = link.filter(|_| due > cutoff) else { return due };
+        let first = if began > cutoff { 0 } else { link.receipt_time(&self.schedule, cutoff, self.seed(0)) };
+        let due = due.max(first);
+        link.quiet_time(&self.schedule, due, link.receipts_ms(), self.seed(due))
+    }
+
+    /// How long an answer may be queueing on a shared link, as far as the meter can afford to wait for it.
+    fn queue_ms(&self, asked: UnixMs) -> u64 {
+        let Some(link) = self.times.link else { return 0 };
+        match self.times.cutoff.checked_sub(asked) {
+            Some(left_ms) => {
+                link.envelopes_ms().min(2 * left_ms / u64::from(2 * link.spare_turns(&self.schedule)).max(1))
+            }
+            None => 0,
+        }
+    }
+
+    fn round_trip_ms(&self) -> u64 {
+        self.round_trip_ms.unwrap_or(0).into()
+    }
+
+    fn seed(&self, time: UnixMs) -> u32 {
+        self.jitter_seed.rotate_left(16) ^ time as u32
+    }
+}

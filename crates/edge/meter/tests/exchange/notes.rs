@@ -1,0 +1,94 @@
+//! One meter on a thin link, and relays that lie to it.
+
+use crate::network::{Link, Log};
+use crate::servers::{CLOSE, CUTOFF, World, respond, respond_at_length};
+use gridsum_meter::exchange::{Relayed, SharedLink};
+use gridsum_protocol::datagram::Response;
+use gridsum_protocol::note::Note;
+use gridsum_protocol::{Operator, ReportId};
+
+const THIN: SharedLink = SharedLink { kbit_s: 150, meters: 1_000 };
+
+fn meter(world: &World) -> Relayed {
+    world.relayed(CLOSE).on_link(Some(THIN))
+}
+
+/// The first operators' tags are for the meter's report, and the others' for another.
+fn note(world: &World, good: usize) -> Response {
+    let mut note = Note::new(world.committee.threshold());
+    for (operator, key) in world.committee.threshold().operators().zip(world.dealer.ticket_keys()) {
+        let id = if operator.index() < good { world.parcel.id() } else { ReportId::default() };
+        note.set(operator, key.saved_tag(&id));
+    }
+    Response::Note(note)
+}
+
+#[test]
+fn only_a_note_with_a_quorum_of_good_tags_stops_a_meter() {
+    for world in [4, 7, 10].map(World::new) {
+        let threshold = world.committee.threshold();
+        for good in 0..=threshold.size() {
+            let (mut meter, note) = (meter(&world), note(&world, good));
+            let log = Link::GOOD.run(&mut meter, CLOSE..CUTOFF, |_, now, it| Some((now, respond(it, &note))));
+            match good < threshold.quorum() {
+                true => assert!(
+                    log.sent.len() > threshold.witnesses() && log.counts().0 > 1,
+                    "{:?}",
+                    log.counts()
+                ),
+                false => assert_eq!(log.counts(), (1, 0)),
+            }
+            assert!(
+                meter.poll_timeout().is_some() && meter.direct().outcome().is_none(),
+                "a note is no receipt"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_relay_has_four_guesses_for_each_request_and_uses_up_none_of_the_next_relay_s() {
+    let world = World::new(7);
+    let mut meter = meter(&world);
+    let (_, request) = meter.poll_transmit(CLOSE).unwrap();
+    for good in [0, 0, 0, 0, 7] {
+        assert!(!meter.handle(CLOSE + 1, &respond_at_length(&request, &note(&world, good))));
+    }
+    let now = meter.poll_timeout().unwrap();
+    let (_, request) = meter.poll_transmit(now).unwrap();
+    assert!(meter.handle(now, &respond(&request, &note(&world, 7))) && meter.direct().is_safe());
+}
+
+#[test]
+fn polls_for_a_receipt_keep_out_of_the_way_of_later_readings() {
+    let world = World::new(7);
+    let log = Link::GOOD.run(&mut meter(&world), CLOSE..20 * CLOSE, |_, _, _| None);
+    let polls = Vec::from_iter(log.sent.iter().map(|sent| sent.at).filter(|&at| at > CUTOFF));
+    assert!(
+        polls.len() > 100 && polls.iter().all(|at| (65_000..895_000).contains(&(at % 900_000))),
+        "{polls:?}"
+    );
+}
+
+#[test]
+fn when_and_to_whom_a_meter_sends_does_not_depend_on_its_reading() {
+    let mut world = World::new(7);
+    let sends = |log: Log| -> Vec<(u64, Operator)> { log.sent.iter().map(|it| (it.at, it.to)).collect() };
+    let [low, high] = [0, 30_000].map(|wh| {
+        world.parcel = world.dealer.parcel(1, wh).unwrap();
+        let logs = [None, Some(THIN)].map(|link| {
+            Link::GOOD.run(&mut world.relayed(CLOSE).on_link(link), CLOSE..2 * CLOSE, |_, _, _| None)
+        });
+        logs.map(|log| (log.bytes, sends(log)))
+    });
+    assert_eq!(low, high);
+}
+
+#[test]
+fn no_setting_of_a_link_keeps_a_meter_from_sending_or_from_sleeping() {
+    let world = World::new(7);
+    for (kbit_s, meters) in [0, 1, u32::MAX].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, u32::MAX)]) {
+        let mut meter = world.relayed(CLOSE).on_link(Some(SharedLink { kbit_s, meters }));
+        assert!(Link::GOOD.run(&mut meter, CLOSE..2 * CLOSE, |_, _, _| None).counts().0 >= 2);
+    }
+}

@@ -1,0 +1,154 @@
+//! What a whole fleet does to a link that it shares, and to a committee that is behind.
+
+use crate::mesh::{Fault, Figures, Mesh};
+use crate::servers::World;
+
+const FAULTS: [Fault; 4] = [Fault::None, Fault::Dead, Fault::Swallow, Fault::Withhold];
+
+fn on_three_seeds(mesh: Mesh, world: &World) -> [Figures; 3] {
+    std::thread::scope(|scope| {
+        [1, 2, 3]
+            .map(|seed| scope.spawn(move || Mesh { seed, ..mesh }.run(world)))
+            .map(|it| it.join().unwrap())
+    })
+}
+
+fn first_copies_percent(figures: &Figures) -> u64 {
+    100 * figures.first_copy_bytes / figures.bytes
+}
+
+#[track_caller]
+fn assert_all_count(mesh: Mesh, world: &World) -> Figures {
+    let figures = mesh.run(world);
+    assert!(figures.counted == mesh.meters && figures.unanswered == 0, "{figures:?} on {mesh:?}");
+    figures
+}
+
+fn collectors() -> impl Iterator<Item = Mesh> {
+    let cases = FAULTS.into_iter().flat_map(|fault| [(fault, 2_000), (fault, 30_000)]);
+    cases.zip(0..).map(|((fault, queue_ms), seed)| Mesh { fault, queue_ms, seed, ..Mesh::COLLECTOR })
+}
+
+#[test]
+fn two_thousand_meters_lose_nothing_on_130_kbit_s_and_have_their_receipts_within_three_minutes() {
+    let world = World::on_timetable(110_000, 96_000);
+    for mesh in collectors() {
+        assert!(assert_all_count(Mesh { kbit_s: 130, ..mesh }, &world).quiet_ms < 110_000 + 180_000);
+    }
+}
+
+#[test]
+fn nor_do_eight_hundred_that_all_send_within_eight_seconds() {
+    // The longer window has them take receipts, and the shorter notes.
+    for world in [96_000, 55_000].map(|window_ms| World::on_timetable(110_000, window_ms)) {
+        collectors()
+            .for_each(|mesh| _ = assert_all_count(Mesh { meters: 800, burst_ms: 8_000, ..mesh }, &world));
+    }
+}
+
+#[test]
+fn under_twice_its_load_a_link_carries_mostly_first_copies_and_is_quiet_within_ten_minutes() {
+    let world = World::on_timetable(110_000, 96_000);
+    for mesh in collectors() {
+        let it = Mesh { kbit_s: 60, ..mesh }.run(&world);
+        assert!(it.counted < mesh.meters && first_copies_percent(&it) >= 80, "{it:?} on {mesh:?}");
+        assert!(it.unanswered == 0 && it.quiet_ms < 110_000 + 600_000, "{it:?} on {mesh:?}");
+    }
+}
+
+#[test]
+fn meters_that_know_nothing_of_a_slow_and_lossy_link_do_not_fill_it() {
+    let world = World::new(7);
+    for (delay_ms, queue_ms) in [(3_000, 2_000), (1_000, 30_000), (3_000, 30_000)] {
+        assert!(assert_all_count(Mesh { delay_ms, queue_ms, ..Mesh::UNKNOWN }, &world).envelopes < 1_400);
+    }
+}
+
+#[test]
+fn a_committee_that_is_behind_in_its_checks_or_its_forwards_is_sent_no_report_twice() {
+    let world = World::new(7);
+    for (ack_ms, forward_ms) in [(10_000, 150), (25_000, 150), (16_000, 15_000)] {
+        let it = assert_all_count(Mesh { meters: 500, ack_ms, forward_ms, ..Mesh::WIDE }, &world);
+        assert!(it.envelopes == 500 && it.datagrams < 1_700 && it.wait_ms_p99 < ack_ms + 100, "{it:?}");
+    }
+}
+
+#[test]
+fn on_a_wide_link_two_faulty_relays_cost_the_slowest_meters_under_eight_seconds() {
+    let world = World::new(7);
+    for (fault, most_ms) in [(Fault::Dead, 6_000), (Fault::Swallow, 8_000), (Fault::Withhold, 8_000)] {
+        let it = assert_all_count(Mesh { meters: 500, fault, ..Mesh::WIDE }, &world);
+        assert!((4_000..most_ms).contains(&it.wait_ms_p99), "{it:?} beside {fault:?}");
+    }
+}
+
+#[test]
+fn a_committee_that_is_down_gets_few_datagrams_but_all_readings_if_it_is_back_two_seconds_before_the_cutoff()
+{
+    let (world, mesh) = (World::new(7), Mesh { meters: 500, ..Mesh::WIDE });
+    assert_all_count(Mesh { outage_ms: 58_000, ..mesh }, &world);
+    let it = Mesh { outage_ms: 70_000, ..mesh }.run(&world);
+    assert!(it.counted == 0 && it.unanswered == 0 && it.datagrams_max <= 10, "{it:?}");
+}
+
+/// Prints the tables of `journal/thin-links.md`.
+#[test]
+#[ignore = "a benchmark"]
+fn figures() {
+    let (mesh, town) = (World::on_timetable(110_000, 96_000), World::new(7));
+    let show = |name: String, world: &World, mesh: Mesh| {
+        let runs = on_three_seeds(mesh, world);
+        let (lost, it) = (runs.each_ref().map(|it| mesh.meters - it.counted), &runs[0]);
+        let each = |count| f64::from(count) / f64::from(mesh.meters);
+        println!(
+            "{name:32} {:8} lost {lost:?}, {} unanswered, {:.2} envelopes in {:.2} datagrams (up to {}), {} bytes, {}% first, \
+             p99 {} ms, quiet at {} s",
+            format!("{:?}", mesh.fault),
+            it.unanswered,
+            each(it.envelopes),
+            each(it.datagrams),
+            it.datagrams_max,
+            it.bytes / u64::from(mesh.meters),
+            first_copies_percent(it),
+            it.wait_ms_p99,
+            it.quiet_ms / 1000,
+        );
+    };
+    for (fault, queue_ms) in FAULTS.into_iter().flat_map(|it| [(it, 2_000), (it, 30_000)]) {
+        let link = Mesh { fault, queue_ms, ..Mesh::COLLECTOR };
+        for kbit_s in [60, 75, 85, 100, 110, 120, 130, 150, 260] {
+            show(format!("{kbit_s} kbit/s, queue {queue_ms}"), &mesh, Mesh { kbit_s, ..link });
+        }
+        show(format!("800 in 8 s, queue {queue_ms}"), &mesh, Mesh { meters: 800, burst_ms: 8_000, ..link });
+        for kbit_s in [150, 200] {
+            show(
+                format!("{kbit_s} untold, queue {queue_ms}"),
+                &mesh,
+                Mesh { kbit_s, is_known: false, ..link },
+            );
+        }
+    }
+    for (delay_ms, queue_ms) in
+        [(1_000, 2_000), (3_000, 2_000), (1_000, 30_000), (2_000, 30_000), (3_000, 30_000)]
+    {
+        for fault in [Fault::None, Fault::Dead] {
+            show(
+                format!("delay {delay_ms}, queue {queue_ms}"),
+                &town,
+                Mesh { delay_ms, queue_ms, fault, ..Mesh::UNKNOWN },
+            );
+        }
+    }
+    show("3,000 untold".into(), &town, Mesh { meters: 3_000, delay_ms: 1_000, ..Mesh::UNKNOWN });
+    for (fault, ack_ms) in
+        FAULTS.into_iter().flat_map(|it| [400, 3_000, 10_000, 25_000].map(|ack_ms| (it, ack_ms)))
+    {
+        show(format!("wide, acks take {ack_ms}"), &town, Mesh { fault, ack_ms, ..Mesh::WIDE });
+    }
+    show("forwards take 15 s".into(), &town, Mesh { ack_ms: 16_000, forward_ms: 15_000, ..Mesh::WIDE });
+    for outage_ms in [20_000, 52_000, 70_000, 90_000] {
+        show(format!("all down until {outage_ms}"), &town, Mesh { outage_ms, ..Mesh::WIDE });
+        show(format!("mesh, all down until {outage_ms}"), &mesh, Mesh { outage_ms, ..Mesh::COLLECTOR });
+    }
+    show("mesh, all down until 300 s".into(), &mesh, Mesh { outage_ms: 300_000, ..Mesh::COLLECTOR });
+}
