@@ -3,7 +3,8 @@
 #![allow(clippy::unwrap_used)]
 
 use gridsum_sim::{
-    ACCIDENT_SEEDS, AIMED_SEEDS, HANDOVER_SEEDS, Plan, RELAY_SEEDS, STALL_SEEDS, campaign, run,
+    ACCIDENT_SEEDS, AIMED_SEEDS, HANDOVER_SEEDS, Plan, RELAY_SEEDS, STALL_SEEDS, THIN_LINK_SEEDS, campaign,
+    run,
 };
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -193,6 +194,12 @@ fn relayed_readings_count_and_get_their_receipts_despite_lying_relays_and_an_eav
         "meter.late",
     ];
     play(RELAY_SEEDS.start..RELAY_SEEDS.start + 36, &paths);
+}
+
+#[test]
+fn meters_on_a_thin_link_are_counted_or_told_despite_lying_relays() {
+    let paths = ["plan.thin_link", "plan.overloaded_link", "relays.receipts_owed", "datagrams.overflowed"];
+    play(THIN_LINK_SEEDS.start..THIN_LINK_SEEDS.start + 8, &paths);
 }
 
 #[test]

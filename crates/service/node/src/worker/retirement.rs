@@ -2,7 +2,8 @@
 //!
 //! A round answers meters from memory, many times faster than its list can be read from the disk. After an outage all
 //! meters wait for their receipts, and they are told to come back over half a minute. So the round stays for as long as
-//! many of them still ask.
+//! many of them still ask. Meters on thin links fetch their receipts over minutes, and without the round each would have to
+//! ask a quorum in place of one relay. So if there are any, it stays for as long as anyone asks.
 
 use super::clock::MonotonicMs;
 
@@ -12,6 +13,8 @@ const STAY_MS_MIN: u64 = 10_000;
 const STAY_AFTER_BURST_MS: u64 = 35_000;
 /// The longest stay, so that hacked meters cannot keep a round in memory, or an old epoch's secrets from being erased.
 const STAY_MS_MAX: u64 = 90_000;
+/// The same if meters have taken notes.
+const NOTED_STAY_MS_MAX: u64 = 600_000;
 /// This many more questions after the cutoff count as a burst. The list on disk could answer fewer just as well.
 const BURST_QUESTIONS: u64 = 20_000;
 
@@ -25,15 +28,19 @@ pub(super) struct RetirementTimer {
 
 impl RetirementTimer {
     pub fn new(now: MonotonicMs) -> Self {
-        Self { published_ms: now, until_ms: now + STAY_MS_MIN, questions: 0 }
+        Self { published_ms: now, until_ms: now, questions: 0 }
     }
 
     /// Whether the round has stayed long enough. `questions` is how many it has had since the cutoff.
-    pub fn is_over(&mut self, now: MonotonicMs, questions: u64) -> bool {
-        if questions >= self.questions + BURST_QUESTIONS {
+    pub fn is_over(&mut self, now: MonotonicMs, questions: u64, has_notes: bool) -> bool {
+        let (burst, least_ms, most_ms) = match has_notes {
+            true => (1, STAY_AFTER_BURST_MS, NOTED_STAY_MS_MAX),
+            false => (BURST_QUESTIONS, STAY_MS_MIN, STAY_MS_MAX),
+        };
+        if questions >= self.questions + burst {
             (self.until_ms, self.questions) = (now + STAY_AFTER_BURST_MS, questions);
         }
-        now >= self.until_ms.min(self.published_ms + STAY_MS_MAX)
+        now >= self.until_ms.clamp(self.published_ms + least_ms, self.published_ms + most_ms)
     }
 }
 
@@ -45,9 +52,18 @@ mod tests {
     fn a_round_stays_while_a_crowd_asks_but_not_for_ever() {
         let stays_s = |before: u64, per_s: u64, for_s: u64| {
             let mut retirement = RetirementTimer::new(0);
-            (0..).find(|&second| retirement.is_over(second * 1000, before + per_s * for_s.min(second)))
+            (0..).find(|&second| retirement.is_over(second * 1000, before + per_s * for_s.min(second), false))
         };
         assert_eq!([stays_s(0, 1_000, 999), stays_s(BURST_QUESTIONS, 0, 0)], [Some(10), Some(35)]);
         assert_eq!([stays_s(0, 50_000, 30), stays_s(0, 50_000, 999)], [Some(65), Some(90)]);
+    }
+
+    #[test]
+    fn it_stays_for_a_few_meters_that_have_taken_notes_but_for_ten_minutes_at_most() {
+        let stays_s = |for_s: u64| {
+            let mut retirement = RetirementTimer::new(0);
+            (0..).find(|&second| retirement.is_over(second * 1000, for_s.min(second) / 20, true))
+        };
+        assert_eq!([0, 200, 999].map(stays_s), [35, 235, 600].map(Some));
     }
 }

@@ -37,6 +37,15 @@ impl Judge {
                     self.hear(ack.operator, to.pick.interval, to.pick, Verdict::Saved);
                 }
             }
+            Some((_, Response::Note(note))) => {
+                log::count("relays.notes", 1);
+                let signed = &self.stock.report(to.pick).signed;
+                for (by, key) in self.plan.threshold.operators().zip(signed.keys.iter()) {
+                    if note.tag(by) == Some(key.saved_tag(&signed.parcel.id())) {
+                        self.hear(by, to.pick.interval, to.pick, Verdict::Saved);
+                    }
+                }
+            }
             Some((_, Response::Notice { .. })) => log::count("datagrams.notices", 1),
             _ => log::count("datagrams.hints", 1),
         }

@@ -1,4 +1,5 @@
 //! The network between meters and workers. It loses, repeats and reorders datagrams, and an eavesdropper replays them.
+//! In some plans all that meters send and receive also queues for one shared link.
 
 use crate::plan::Plan;
 use crate::stock::Pick;
@@ -15,10 +16,14 @@ const REPLAY_LATE_MS: u64 = 14_000;
 /// How long, and how often, the eavesdropper repeats a request that it hounds.
 const HOUNDING_MS: u64 = 30_000;
 const HOUNDING_PERIOD_MS: usize = 1_000;
+/// IPv4's and UDP's.
+const HEADER_BYTES: u64 = 28;
 
 pub(crate) struct Air {
     plan: Arc<Plan>,
     rng: Rng,
+    /// When the shared link will have sent all that waits for it.
+    link_free_us: u64,
 }
 
 /// A request on its way to a host.
@@ -42,12 +47,13 @@ pub(crate) struct Origin {
 
 impl Air {
     pub fn new(plan: Arc<Plan>) -> Self {
-        Self { rng: Rng::seed_from_u64(plan.seed.rotate_left(32)), plan }
+        Self { rng: Rng::seed_from_u64(plan.seed.rotate_left(32)), plan, link_free_us: 0 }
     }
 
     /// When each copy of a datagram arrives.
-    pub fn carry(&mut self, now_ms: UnixMs) -> Vec<UnixMs> {
+    pub fn carry(&mut self, now_ms: UnixMs, datagram: &[u8]) -> Vec<UnixMs> {
         let radio = self.plan.radio;
+        let Some(now_ms) = self.queue(now_ms, datagram) else { return Vec::new() };
         let storms = now_ms < self.plan.schedule.cutoff(self.plan.intervals - 1) + STORM_MS;
         let (copies, name) = if storms && self.rng.random_ratio(radio.loss_percent, 100) {
             (0, "datagrams.lost")
@@ -58,6 +64,18 @@ impl Air {
         };
         log::count(name, 1);
         (0..copies).map(|_| now_ms + self.rng.random_range(1..=radio.delay_ms)).collect()
+    }
+
+    /// When the shared link has sent a datagram, unless it drops it.
+    fn queue(&mut self, now_ms: UnixMs, datagram: &[u8]) -> Option<UnixMs> {
+        let Some((link, queue_ms)) = self.plan.radio.link else { return Some(now_ms) };
+        if self.link_free_us > (now_ms + queue_ms) * 1000 {
+            log::count("datagrams.overflowed", 1);
+            return None;
+        }
+        let sending_us = (HEADER_BYTES + datagram.len() as u64) * 8_000 / u64::from(link.kbit_s);
+        self.link_free_us = self.link_free_us.max(now_ms * 1000) + sending_us;
+        Some(self.link_free_us / 1000)
     }
 
     /// When the copies arrive with which the eavesdropper tries to use up all that a relay will do for a meter.

@@ -43,7 +43,7 @@ enum Exchange {
 impl Fleet {
     /// Sets an alarm for every meter of the plan that sends datagrams.
     pub fn new(plan: Arc<Plan>, stock: Arc<Stock>, network: Arc<Network>) -> Self {
-        let mut meters = Vec::new();
+        let (mut meters, link) = (Vec::new(), plan.radio.link.map(|(link, _)| link));
         for (index, sending) in plan.sendings.iter().enumerate().filter(|(_, it)| it.path != Path::Upload) {
             let now = ORIGIN_MS + sending.at_ms;
             for &pick in &sending.reports {
@@ -53,7 +53,9 @@ impl Fleet {
                 let (parcel, keys) = (&signed.parcel, &signed.keys);
                 let exchange = match sending.path {
                     Path::Relayed => Exchange::Relayed(
-                        Relayed::new(committee, parcel.clone(), keys, token, sent_ms, now).into(),
+                        Relayed::new(committee, parcel.clone(), keys, token, sent_ms, now)
+                            .on_link(link)
+                            .into(),
                     ),
                     _ => Exchange::Direct(Direct::new(committee, parcel, keys, token, sent_ms, now).into()),
                 };
@@ -87,7 +89,7 @@ impl Fleet {
 
     /// Puts a worker's response on the air.
     pub fn respond(&mut self, now_ms: u64, index: usize, bytes: Bytes) {
-        for at_ms in self.air.carry(now_ms) {
+        for at_ms in self.air.carry(now_ms, &bytes) {
             self.network.schedule(at_ms, Event::Response(index, bytes.clone()));
         }
     }
@@ -104,8 +106,9 @@ impl Fleet {
         let (over, planned) = (over.direct(), &self.plan.sendings[*sending]);
         if self.plan.owes_receipts && is_sure(&self.plan, planned, *pick) {
             crate::log::count("relays.receipts_owed", 1);
+            let link_ms = self.plan.radio.link.map_or(0, |(link, _)| 3 * link.receipts_ms());
             if over.outcome() != Some(Verdict::Saved)
-                || now_ms > self.plan.schedule.cutoff(pick.interval) + 5_000
+                || now_ms > self.plan.schedule.cutoff(pick.interval) + 5_000 + link_ms
             {
                 let detail =
                     format!("{pick:?} was sent in time, and ends with {:?} at {now_ms} ms", over.outcome());
@@ -149,7 +152,7 @@ impl Fleet {
             if path == Path::Relayed && is_for_relay(&bytes) {
                 replays.extend(self.air.hound(sent_ms, &request));
             }
-            let copies = self.air.carry(sent_ms).into_iter().map(|at_ms| (at_ms, request.clone()));
+            let copies = self.air.carry(sent_ms, &bytes).into_iter().map(|at_ms| (at_ms, request.clone()));
             copies
                 .chain(replays)
                 .for_each(|(at_ms, copy)| self.network.schedule(at_ms, Event::Request(copy)));

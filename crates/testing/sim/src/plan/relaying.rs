@@ -15,7 +15,7 @@ pub(super) const THEMES: &[(Theme, u32)] = &[
     (("plan.relays_in_weather", Draft::relays_in_weather), 1),
 ];
 
-/// A meter that has under ten seconds left uses no relay. This leaves it time for a turn with each liar, and for one more.
+/// This leaves a meter time for a turn with each liar, and for one more.
 const TIMETABLE: Schedule = Schedule { interval_ms: 30_000, cutoff_ms: 12_000, ..SCHEDULE };
 
 impl Draft {
