@@ -78,6 +78,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Restarts](restarts.md): rebuild the sums on idle cores, and wait for nobody after the cutoff.
 - [Sending](sending.md) two million reports to seven operators.
 - [Relaying](relaying.md): why polls choked the links, one datagram against seven, and a lane that ran ahead.
+- [Thin links and slow receipts](thin-links.md): a meter asks before it resends, and readings go before receipts.
 - [Gateways that speak datagrams](gateways.md): send the receipt and do not predict it, and make room for newcomers.
 
 ## Running and using it

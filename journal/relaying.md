@@ -1,6 +1,6 @@
 # Relaying: one datagram, and the operators do the rest
 
-**Current.**
+**Current,** but for the meter's turns, which [probes have replaced](thin-links.md).
 
 **Problem.** Two million meters that send at the boundary choked the links. In the *sharp burst*, 90% send in the first 9 s and half of those in 2 s. On version 0.2 each meter
 then sent 23 to 40 datagrams where seven would do. In one run from 400 machines, with a liar and one node down at a time, the totals came 143 s after the close. We call that scenario *the failed run*.

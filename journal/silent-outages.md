@@ -82,7 +82,7 @@ A node's metrics all begin with `gridsum_`.
 | Is the roster as my register says? | `meters_disowned`, `districts_exposed`, `meters_unregistered` |
 | Are totals on time? | `overdue_seconds`, `next_interval`, `undecided_intervals`, `intervals_left`, `interval_seconds`, `sat_out_intervals`, `close_seconds` |
 | Where did the close spend its time? | `last_close_step_seconds{step}`, `disk_sync_seconds` |
-| What do meters send? | `datagrams_total{fate}`. `relayed` counts requests to relay, of which a node gets about one for every seven readings. Many more mean that receipts are slow or another relay fails. `first` and `poll` come from meters that send to all operators, as a last resort. The `…_shed` fates got no answer. `waiting` reports are kept for a round that is not open. |
+| What do meters send? | `datagrams_total{fate}`. `relayed` counts requests to relay, of which a node gets about one for every seven readings. Many more mean that receipts are slow or another relay fails. `poll` comes from meters whose receipts are slow, and `first` from those that have no time left for a relay. The `…_shed` fates got no answer. `waiting` reports are kept for a round that is not open. |
 | What are meters told? | `answers_total{answer}`, `refusals_total{reason}`, `round_events_total{event}` |
 | Is it keeping up? | `kernel_drops_total{kind}`, `backlog_reports`, `connections`, and the usual `process_*` |
 | How are the others? | `peer_up`, `peer_lag_reports`, `peer_lag_intervals`, `peer_clock_offset_seconds`, `accusations_total{accused}` |

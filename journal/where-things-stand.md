@@ -4,7 +4,7 @@ This is the state of version 0.3.0, which is not yet released. [Promises](../doc
 
 ## Since 1bd5d95f
 
-Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md). One new one is open, and only [delays receipts](bugs/bug-long-busy-delays-receipt.md).
+Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 [The short report](short-report.md) and [many districts](many-districts.md) have their own figures.
 
 | target | must / aim | measured |

@@ -37,7 +37,7 @@ fn so_do_gateways() {
     survives_faults_on_links("--gateways 1");
 }
 
-/// Meters use relays only if they have 10 s or more left.
+/// This leaves a meter time for a turn with each of two liars.
 const ROOM_TO_RELAY: &str = "--meters 200 --all-behaviours --interval-s 30 --cutoff-s 15";
 
 #[test]

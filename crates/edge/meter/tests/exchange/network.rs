@@ -10,6 +10,7 @@ use std::collections::BinaryHeap;
 
 /// IPv4's and UDP's.
 const HEADER_BYTES: usize = 28;
+const PROBE_BYTES_MAX: usize = 120;
 
 /// Any exchange. A gateway goes by the number 1.
 pub trait Exchange {
@@ -40,6 +41,7 @@ pub struct Sent {
     pub at: UnixMs,
     pub to: Operator,
     pub has_report: bool,
+    pub is_probe: bool,
 }
 
 impl Link {
@@ -67,7 +69,7 @@ impl Link {
             while let Some((to, datagram)) = exchange.poll_transmit(now) {
                 let (_, request) = coap::read_request(&datagram).unwrap();
                 let has_report = has_report(&request);
-                log.sent.push(Sent { at: now, to, has_report });
+                log.sent.push(Sent { at: now, to, has_report, is_probe: datagram.len() <= PROBE_BYTES_MAX });
                 send(&mut flying, now, Some(to), datagram);
             }
             let Some(due) = exchange.poll_timeout() else { break };

@@ -2,6 +2,7 @@
 
 use crate::mesh::{Fault, Figures, Mesh};
 use crate::servers::World;
+use gridsum_meter::exchange::SharedLink;
 
 const FAULTS: [Fault; 4] = [Fault::None, Fault::Dead, Fault::Swallow, Fault::Withhold];
 
@@ -53,6 +54,15 @@ fn under_twice_its_load_a_link_carries_mostly_first_copies_and_is_quiet_within_t
         let it = Mesh { kbit_s: 60, ..mesh }.run(&world);
         assert!(it.counted < mesh.meters && first_copies_percent(&it) >= 80, "{it:?} on {mesh:?}");
         assert!(it.unanswered == 0 && it.quiet_ms < 110_000 + 600_000, "{it:?} on {mesh:?}");
+    }
+}
+
+#[test]
+fn after_an_outage_each_meter_of_a_thin_link_has_its_answer_in_the_time_promised() {
+    let (world, link) = (World::on_timetable(110_000, 96_000), SharedLink { kbit_s: 150, meters: 2_000 });
+    for mesh in collectors() {
+        let it = Mesh { outage_ms: 300_000, ..mesh }.run(&world);
+        assert!(it.unanswered == 0 && it.quiet_ms < 360_000 + 3 * link.time_ms(1_300), "{it:?} on {mesh:?}");
     }
 }
 

@@ -1,0 +1,3 @@
+# Thin links and slow receipts: ask before sending again
+
+**Current.**
