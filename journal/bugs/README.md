@@ -45,7 +45,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [common-token-to-former-url](bug-common-token-to-former-url.md): the common token still goes to a URL that its operator has given up.
 - [compose-restart-strands-mirror](bug-compose-restart-strands-mirror.md): under Compose, a restart of the node cut off its mirror and its alerts.
 - [copied-key-names-nobody](bug-copied-key-names-nobody.md): one liar stopped a ceremony by copying a key.
-- [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md) (a limit): four overtaking copies still give two lying relays second turns.
+- [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md) (a limit): five overtaking copies still give two lying relays second turns.
 - [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md): one overtaking copy let two lying relays delay a receipt twice.
 - [copy-without-notes](bug-copy-without-notes.md): a record's copy vouched for notes of votes that were gone.
 - [crash-loses-late-date](bug-crash-loses-late-date.md): a crash at the end of a stall lost an interval's date.

@@ -181,6 +181,9 @@ impl Active {
                 relaying::forward(&mut self.plot, to, forward);
                 return false;
             }
+            Envelope::Relay(RelayMessage::Verdicts(verdicts)) => {
+                vec![relaying::with_wrong_tags(verdicts.clone())]
+            }
             other => vec![other.clone()],
         };
         self.plot.score.sent += u64::from(told.is_empty());

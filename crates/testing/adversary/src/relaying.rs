@@ -4,7 +4,7 @@
 //! So it treats its groups in each of the ways below in turn.
 
 use crate::plot::Plot;
-use gridsum_aggregator::relay::message::{Forward, ForwardedGroup, RelayMessage};
+use gridsum_aggregator::relay::message::{Forward, ForwardedGroup, GroupSignature, RelayMessage};
 use gridsum_node::net::Envelope;
 use gridsum_protocol::Operator;
 
@@ -45,6 +45,12 @@ pub(crate) fn forward(plot: &mut Plot, to: Operator, truth: &Forward) {
         let due_ms = plot.seat.committee.schedule().cutoff(truth.interval) + OVERDUE_MS;
         plot.lie_later(due_ms.saturating_sub(plot.now), to, envelope(later));
     }
+}
+
+/// Good acks with tags that no meter will take. An honest relay cannot tell, and may send its note too soon.
+pub(crate) fn with_wrong_tags(mut verdicts: Vec<GroupSignature>) -> Envelope {
+    verdicts.iter_mut().flat_map(|it| &mut it.tags).for_each(|tag| tag.0[0] ^= 1);
+    Envelope::Relay(RelayMessage::Verdicts(verdicts))
 }
 
 fn with_wrong_tickets(mut group: ForwardedGroup) -> ForwardedGroup {

@@ -198,7 +198,13 @@ fn relayed_readings_count_and_get_their_receipts_despite_lying_relays_and_an_eav
 
 #[test]
 fn meters_on_a_thin_link_are_counted_or_told_despite_lying_relays() {
-    let paths = ["plan.thin_link", "plan.overloaded_link", "relays.receipts_owed", "datagrams.overflowed"];
+    let paths = [
+        "plan.thin_link",
+        "plan.overloaded_link",
+        "relays.receipts_owed",
+        "relays.notes",
+        "datagrams.overflowed",
+    ];
     play(THIN_LINK_SEEDS.start..THIN_LINK_SEEDS.start + 8, &paths);
 }
 
