@@ -27,6 +27,9 @@ pub const DATAGRAM_BYTES_MAX: usize = 1152;
 /// The longest that a request is held in the hope of a verdict. CoAP clients send again after 2 s.
 pub const HOLD_MS: u64 = 900;
 
+/// A gateway's `wait_ms` from this up makes its hint a *deferral*. What lies above it counts seconds.
+pub const DEFERRAL_MS_MIN: u16 = 60_000;
+
 /// A handover travels in pieces of this size.
 pub const PIECE_BYTES_MAX: usize = 1024;
 /// Every meter is built to follow a handover of this length. A ceremony makes no longer one unless each operator says so.
@@ -94,7 +97,12 @@ impl Request {
 
     /// Writes a [`Self::ParcelPoll`], padded to the size of a receipt with a quorum of signatures.
     pub fn parcel_poll(parcel: &Hash, threshold: Threshold) -> Vec<u8> {
-        padded(wire::encode_datagram(&(3u8, parcel)), receipt_bytes(GROUP_REPORTS, threshold.quorum()))
+        padded(Self::parcel_probe(parcel), receipt_bytes(GROUP_REPORTS, threshold.quorum()))
+    }
+
+    /// The same with no padding, which asks only whether the parcel has come.
+    pub fn parcel_probe(parcel: &Hash) -> Vec<u8> {
+        wire::encode_datagram(&(3u8, parcel))
     }
 
     /// Writes a [`Self::Relay`] with the report. `keys` has the meter's for each operator in turn, the relay included.
@@ -364,6 +372,12 @@ impl Response {
     /// Whether it is a receipt, of either form.
     pub fn is_receipt(&self) -> bool {
         matches!(self, Self::Receipt(_) | Self::ShortReceipt(_))
+    }
+
+    /// Says that the receipt will come unasked within so many seconds, once the meter's link has room.
+    pub fn deferral(wait_s: u64) -> Self {
+        let wait_ms = DEFERRAL_MS_MIN.saturating_add(wait_s.try_into().unwrap_or(u16::MAX));
+        Self::Hint { notice: Notice::Pending, wait_ms }
     }
 
     /// Denies a handover, and says by its one byte that an announcement is worth asking for.

@@ -11,12 +11,12 @@ use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::status::GatewayStatus;
-use gridsum_protocol::{MeterId, ReportId};
+use gridsum_protocol::{Interval, MeterId, ReportId};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 pub(crate) struct Gateway {
     pub uploaders: Uploaders,
@@ -55,6 +55,12 @@ impl Gateway {
             Ok(())
         });
         started.map_err(|notice| self.turn_away(notice))
+    }
+
+    pub fn until_cutoff(&self, interval: Interval) -> Duration {
+        let cutoff =
+            self.uploaders.follower.committee_chain().committee_at(interval).schedule().cutoff(interval);
+        Duration::from_millis(cutoff.saturating_sub(now_ms()))
     }
 
     /// The times of the committee that is in charge of the newest interval, which is the one that meters ask.

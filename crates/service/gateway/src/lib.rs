@@ -13,6 +13,7 @@ mod gateway;
 mod handover_file;
 mod http;
 mod listeners;
+mod mesh;
 mod metrics;
 mod quotas;
 mod runtime;
@@ -22,6 +23,7 @@ mod vetting;
 
 pub use handover_file::HandoverFile;
 pub use listeners::Listeners;
+pub use mesh::Mesh;
 pub use runtime::runtime;
 pub use serve::serve;
 pub use uploaders::{MakeUploader, Uploaders};
@@ -29,10 +31,12 @@ pub use uploaders::{MakeUploader, Uploaders};
 use std::time::Duration;
 
 /// A gateway's own limits. Together with those of its HTTP server and its uploaders, they bound its memory.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Limits {
     /// Receipts that are kept in case a meter asks again.
     pub receipts_max: usize,
     /// How long an HTTP request is held before its meter is told to ask again.
     pub patience: Duration,
+    /// The thin links that its meters share. Receipts are paced to them.
+    pub meshes: Vec<Mesh>,
 }

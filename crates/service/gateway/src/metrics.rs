@@ -22,9 +22,11 @@ pub(crate) enum Event {
     Malformed,
     /// Something other than a new parcel got no answer, for lack of time.
     Shed,
+    /// A receipt had to wait for room on its meter's link.
+    Paced,
 }
 
-const LABELS: [&str; 10] = [
+const LABELS: [&str; 11] = [
     "relayed",
     "receipt",
     "refused",
@@ -35,6 +37,7 @@ const LABELS: [&str; 10] = [
     "polled",
     "malformed",
     "shed",
+    "paced",
 ];
 
 #[derive(Default)]

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -25,10 +25,10 @@ pub async fn serve(
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     uploaders.follow_handovers().await;
+    let table = Arc::new(Mutex::new(RequestTable::new(limits.receipts_max, &limits.meshes, Instant::now())));
     let gateway = Arc::new(Gateway::new(uploaders, Billing::new(office), limits, public.counts()));
     let uploaders = &gateway.uploaders;
     let closing = StopOnDrop(&gateway);
-    let table = Arc::new(Mutex::new(RequestTable::new(limits.receipts_max)));
     let coap_servers =
         datagrams.into_iter().map(|socket| CoapServer::new(gateway.clone(), table.clone(), socket));
     // Blocking tasks run inside the runtime, which they must do to make the uploader for a new epoch.

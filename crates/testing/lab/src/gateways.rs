@@ -2,6 +2,7 @@
 
 use crate::gauge::{Gauge, Sockets};
 use crate::record::Usage;
+use crate::scenario::DistrictLink;
 use crate::testbed::{Port, tail, tethered};
 use anyhow::{Context, Result, bail, ensure};
 use std::fs::{self, File};
@@ -30,8 +31,15 @@ struct Gateway {
 }
 
 impl Gateways {
-    /// Starts `count` of them, each with room for its share of this many meters.
-    pub fn start(program: &Path, committee: &Path, logs: &Path, count: usize, meters: usize) -> Result<Self> {
+    /// Starts `count` of them, each with room for its share of this many meters. The links are dealt out to them in turn.
+    pub fn start(
+        program: &Path,
+        committee: &Path,
+        logs: &Path,
+        count: usize,
+        meters: usize,
+        links: &[DistrictLink],
+    ) -> Result<Self> {
         // Shares are not exactly equal, and a meter may have two reports under way.
         let reports_max = (2 * meters / count.max(1)).max(REPORTS_MAX_LEAST).to_string();
         let mut commands = Vec::new();
@@ -41,6 +49,9 @@ impl Gateways {
             let (mut command, file) = (tethered(program), File::create(&log)?);
             command.args(["gateway", "--allow-lab-keys", "--committee"]).arg(committee);
             command.args(["--listen", &port.address().to_string(), "--reports-max", &reports_max]);
+            for (position, link) in links.iter().enumerate().skip(number - 1).step_by(count) {
+                command.arg(format!("--link-kbit-s={}={}", DistrictLink::source(position), link.kbit_s));
+            }
             command.stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file);
             commands.push((command, port, log));
         }

@@ -144,6 +144,7 @@ impl Running {
             threads: Some(2),
             hooked: OperatorSet::default(),
             gateways: 0,
+            links: Vec::new(),
         };
         let runtime = Runtime::new().unwrap();
         let (testbed, running_fleet) = runtime.block_on(async {

@@ -6,7 +6,7 @@ use gridsum_client::access::Access;
 use gridsum_client::uplink::{OfficeLink, Transport};
 use gridsum_client::uploader::Batching;
 use gridsum_client::{HandoverFollower, Uploader, UploaderConfig};
-use gridsum_gateway::{HandoverFile, Limits, Listeners, Uploaders};
+use gridsum_gateway::{HandoverFile, Limits, Listeners, Mesh, Uploaders};
 use gridsum_http::Settings;
 use gridsum_protocol::committee_chain::CommitteeChain;
 use std::net::SocketAddr;
@@ -30,6 +30,9 @@ pub struct Args {
     /// Where meters reach the gateway, by CoAP over UDP and by HTTP
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "0.0.0.0:7300")]
     listen: SocketAddr,
+    /// The rate of a thin link that meters share, both ways together. Receipts then wait for room on it. Give each of several links with its meters' network, as in 10.1.0.0/16=150
+    #[arg(long, value_name = "[NETWORK=]KBIT/S", env = "GRIDSUM_LINK_KBIT_S", value_delimiter = ',')]
+    link_kbit_s: Vec<Mesh>,
     /// Where /metrics is served, without TLS or tokens [default: 127.0.0.1:7490, or else a free port]
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ADMIN_LISTEN")]
     admin_listen: Option<SocketAddr>,
@@ -77,7 +80,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let batching = Batching { linger: Duration::from_millis(args.linger_ms.into()), ..Batching::default() };
     let (relayed_reports_max, relay_patience) =
         (args.reports_max as usize, Duration::from_secs(args.timeout.into()));
-    let limits = Limits { receipts_max: relayed_reports_max.div_ceil(2), patience: relay_patience };
+    let limits = Limits {
+        receipts_max: relayed_reports_max.div_ceil(2),
+        patience: relay_patience,
+        meshes: args.link_kbit_s,
+    };
     let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_GATEWAY_")?;
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));

@@ -203,7 +203,10 @@ impl Transmission {
         self.next_route = now.saturating_add(share_ms.min(lasts_ms / routes as u64));
         if self.via_gateway.len() < network.gateways.len() {
             self.via_gateway.reserve_exact(1);
-            self.via_gateway.push((token, ViaGateway::new(committee, self.parcel.clone(), token, now)));
+            self.via_gateway.push((
+                token,
+                ViaGateway::new(committee, self.parcel.clone(), token, now).on_link(network.link),
+            ));
         } else {
             let (parcel, keys) = (self.parcel.clone(), &self.ticket_keys);
             let exchange = Relayed::new(committee, parcel, keys, token, self.first_sent_ms, now);

@@ -1,17 +1,29 @@
 //! From a meter to one gateway, which is trusted with nothing: only a receipt that verifies ends the exchange.
+//!
+//! On a thin link the gateway may defer the receipt until after the cutoff. That stops the requests to this gateway alone. The
+//! meter's other routes start when they would have, so a liar gains nothing that dropping the parcel would not give it.
 
-use super::Token;
-use super::timer::{ExchangeTimes, Timer, jitter_seed};
+use super::timer::{ExchangeTimes, Timer, jitter, jitter_seed};
+use super::{SharedLink, Token};
 use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::datagram::{Request, Response};
+use gridsum_protocol::datagram::{DEFERRAL_MS_MIN, Request, Response};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Shared, UnixMs, coap};
 
 /// The gateway's number among the servers of this exchange, of which it is the only one. It seeds the timer's jitter.
 const SERVER: usize = 0;
+
+/// A link is thin if it cannot carry this much for each meter in the window.
+const RECEIPTED_READING_BYTES: u32 = 1_500;
+/// A deferral is believed until the link has had time after the cutoff to carry this much for each meter.
+const DEFERRED_BYTES_MAX: u32 = 1_300;
+/// A parcel and its deferral, with the headers of UDP and IPv4.
+const DEFERRED_READING_BYTES: u32 = 487;
+/// With less than this left to the cutoff, there is no time to ask whether the parcel has come before sending it again.
+const PROBE_LEFT_MS_MIN: u64 = 4_000;
 
 /// One report on its way through a gateway.
 pub struct ViaGateway {
@@ -21,6 +33,8 @@ pub struct ViaGateway {
     times: ExchangeTimes,
     timer: Timer,
     notice: Option<Notice>,
+    /// Whether the last notice was a deferral, and was believed.
+    is_deferred: bool,
     outcome: Option<(Verdict, Receipt)>,
 }
 
@@ -28,16 +42,39 @@ impl ViaGateway {
     /// Starts at `now`.
     pub fn new(committee: Shared<Committee>, parcel: Parcel, token: Token, now: UnixMs) -> Self {
         let times = ExchangeTimes::new(committee.schedule(), parcel.interval(), now);
-        Self { committee, parcel, token, times, timer: Timer::new(now), notice: None, outcome: None }
+        Self {
+            committee,
+            parcel,
+            token,
+            times,
+            timer: Timer::new(now),
+            notice: None,
+            is_deferred: false,
+            outcome: None,
+        }
+    }
+
+    /// Tells it of the link that the meter shares, if any. This must come before anything is sent.
+    pub fn on_link(mut self, link: Option<SharedLink>) -> Self {
+        self.times.link = link;
+        self
     }
 
     /// The next datagram, if one is due. That is the parcel, or a short poll once the gateway has said that it has the
-    /// parcel. Each is a CoAP Observe request, so the gateway may send a notice first and the receipt later.
+    /// parcel. On a thin link, silence is followed by a probe. Each is a CoAP Observe request, so the gateway may send a notice first and the receipt later.
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<Vec<u8>> {
         self.poll_timeout().filter(|due| *due <= now)?;
+        let (link, left_ms) = (self.thin_link(), self.times.cutoff.checked_sub(now));
+        let is_probe = link.and(self.timer.request(self.timer.counter as u16)).is_some()
+            && !self.hints_at_refusal()
+            && left_ms.is_none_or(|it| it > PROBE_LEFT_MS_MIN);
         self.timer.sent(now, &self.times, jitter_seed(&self.parcel.id(), SERVER));
+        if let Some(link) = link {
+            self.timer.due = self.timer.due.max(now.saturating_add(self.thin_timeout_ms(link, left_ms)));
+        }
         let payload = match self.notice {
             Some(Notice::Pending) => Request::parcel_poll(&self.parcel.digest(), self.committee.threshold()),
+            _ if is_probe => Request::parcel_probe(&self.parcel.digest()),
             _ => Request::parcel(&self.parcel),
         };
         Some(coap::observe(self.timer.counter as u16, &self.token, payload))
@@ -52,12 +89,18 @@ impl ViaGateway {
     /// request.
     ///
     /// A hint is not authenticated, so it counts only if it has the message id of a request that is still unanswered.
+    /// On a thin link the gateway's notifications count too, whose ids are the complement of their request's.
     pub fn handle(&mut self, now: UnixMs, datagram: &[u8]) -> bool {
         let response = coap::read_response(datagram).filter(|(token, _)| *token == self.token);
         match response.filter(|_| self.outcome.is_none()) {
-            Some((_, Response::Hint { notice, wait_ms }))
-                if coap::message_id(datagram).and_then(|id| self.timer.request(id)).is_some() =>
-            {
+            Some((_, Response::Hint { notice, wait_ms })) => {
+                let (link, id) = (self.thin_link(), coap::message_id(datagram).unwrap_or(0));
+                let is_deferral = notice == Notice::Pending && wait_ms >= DEFERRAL_MS_MIN;
+                let is_asked = self.timer.request(id).or(link.and(self.timer.request(!id))).is_some();
+                // A refusal or an invitation to poll comes unasked, in place of the receipt that was deferred.
+                if !is_asked && (is_deferral || !self.is_deferred) {
+                    return false;
+                }
                 // A refusal may be forged, so it is taken for silence: the parcel is sent again, ever less often.
                 if notice.is_transient() {
                     self.timer.answered(
@@ -67,6 +110,12 @@ impl ViaGateway {
                         &self.times,
                         jitter_seed(&self.parcel.id(), SERVER),
                     );
+                }
+                self.is_deferred = is_deferral && link.is_some();
+                if let Some(link) = link.filter(|_| is_deferral) {
+                    let latest = self.times.cutoff.max(now).saturating_add(link.time_ms(DEFERRED_BYTES_MAX));
+                    let promised = now.saturating_add(u64::from(wait_ms - DEFERRAL_MS_MIN) * 1000);
+                    self.timer.due = self.timer.due.max(promised.min(latest));
                 }
                 self.notice = Some(notice);
                 true
@@ -93,5 +142,22 @@ impl ViaGateway {
     /// Whether that was a refusal. It is a reason to try another route, and no more.
     pub fn hints_at_refusal(&self) -> bool {
         self.notice.is_some_and(|notice| !notice.is_transient())
+    }
+
+    /// Those who try again spread over most of the time that is left, so that a burst is carried at the link's own pace. If the
+    /// link cannot even carry every first copy, they leave it to those until near the cutoff.
+    fn thin_timeout_ms(&self, link: SharedLink, left_ms: Option<u64>) -> u64 {
+        let (span_ms, cutoff_ms) =
+            (left_ms.unwrap_or(link.time_ms(DEFERRED_BYTES_MAX)), self.committee.schedule().cutoff_ms);
+        let is_overloaded = left_ms.is_some() && link.time_ms(DEFERRED_READING_BYTES) > cutoff_ms;
+        let used_ms = if is_overloaded { span_ms.min(cutoff_ms / 8) } else { span_ms };
+        let seed = jitter_seed(&self.parcel.id(), SERVER + 1) ^ self.timer.counter;
+        span_ms - used_ms + used_ms / 8 + jitter(used_ms / 8 * 5, seed)
+    }
+
+    fn thin_link(&self) -> Option<SharedLink> {
+        self.times
+            .link
+            .filter(|link| link.time_ms(RECEIPTED_READING_BYTES) > self.committee.schedule().window_ms)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::network::Link;
 use crate::servers::{CLOSE, CUTOFF, END, Servers, World, hint, respond_at_length};
-use gridsum_meter::exchange::ViaGateway;
+use gridsum_meter::exchange::{SharedLink, ViaGateway};
 use gridsum_protocol::ReportId;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{Response, Subject};
@@ -139,5 +139,45 @@ fn neither_a_refusal_nor_stalling_ends_the_exchange_and_both_cost_few_datagrams(
         assert_eq!((verdict(&meter), meter.notice()), (None, Some(notice)));
         assert!(meter.poll_timeout().is_some());
         assert!(log.sent.len() <= datagrams_max, "{} datagrams for {notice:?}", log.sent.len());
+    }
+}
+
+const MESH: Option<SharedLink> = Some(SharedLink { kbit_s: 100, meters: 2_000 });
+
+#[test]
+fn a_deferral_is_believed_only_on_a_thin_link_and_for_as_long_as_that_can_need() {
+    let world = World::new(7);
+    let due = |link, wait_s| {
+        let mut meter = world.via_gateway(CLOSE).on_link(link);
+        let request = meter.poll_transmit(CLOSE).unwrap();
+        assert!(meter.handle(CLOSE, &respond_at_length(&request, &Response::deferral(wait_s))));
+        meter.poll_timeout().unwrap()
+    };
+    assert_eq!((due(MESH, 150), due(MESH, 5_000)), (CLOSE + 150_000, CUTOFF + 208_000));
+    for wide in [None, Some(SharedLink { kbit_s: 10_000, meters: 2_000 })] {
+        assert!(due(wide, 150) < CLOSE + 35_000);
+    }
+}
+
+#[test]
+fn a_refusal_that_follows_a_deferral_is_heard() {
+    let world = World::new(7);
+    let mut meter = world.via_gateway(CLOSE).on_link(MESH);
+    let request = meter.poll_transmit(CLOSE).unwrap();
+    meter.handle(CLOSE + 900, &respond_at_length(&request, &Response::deferral(150)));
+    meter.handle(CLOSE + 2_000, &hint(&request, Notice::WrongEpoch, 0));
+    assert!(meter.hints_at_refusal());
+}
+
+/// Pins a limit: journal/bugs/bug-deferral-is-not-authenticated.md
+#[test]
+fn a_forged_deferral_stops_the_resends_of_a_lost_parcel_to_that_gateway() {
+    let world = World::new(7);
+    for (link, outcome) in [(None, Verdict::Saved), (MESH, Verdict::Late)] {
+        let (mut meter, mut gateway) = (world.via_gateway(CLOSE).on_link(link), Servers::new(&world, 0));
+        let lost = meter.poll_transmit(CLOSE).unwrap();
+        meter.handle(CLOSE, &respond_at_length(&lost, &Response::deferral(150)));
+        Link::GOOD.run(&mut meter, CLOSE..END, |to, now, it| gateway.serve(to, now, it));
+        assert_eq!(verdict(&meter), Some(outcome));
     }
 }

@@ -8,6 +8,7 @@
 //! request for the time that is padded in full.
 //! But while uploads wait for the link, most requests for pieces go unanswered, since anyone can send them.
 
+mod pacer;
 mod piece_share;
 mod request_table;
 mod response_cache;
@@ -53,6 +54,8 @@ pub(crate) struct CoapServer {
     deferred: VecDeque<(Instant, Deferred)>,
     congested_until: Instant,
     pieces: PieceShare,
+    /// The bytes that the batch at hand costs each sender's link, if the gateway paces any.
+    charges: Vec<(Peer, usize)>,
     /// The requests for the time, while they wait for the operators' answers.
     time_requests: VecDeque<(Instant, Requester)>,
     /// The channel on which the uploader returns the result of each parcel that this thread took. It is emptied between
@@ -94,6 +97,7 @@ impl CoapServer {
             deferred,
             congested_until,
             pieces: PieceShare::new(rand::random()),
+            charges: Vec::new(),
             time_requests,
             results,
         }
@@ -135,6 +139,7 @@ impl CoapServer {
         });
         let (arrivals, table) = (arrivals.collect::<Vec<_>>(), self.table.clone());
         let mut table = table.lock();
+        self.charges.drain(..).for_each(|(peer, bytes)| table.charge(now, peer, bytes));
         arrivals.into_iter().for_each(|arrival| self.relay(&mut table, arrival));
         drained
     }
@@ -145,6 +150,11 @@ impl CoapServer {
             coap::read_request(bytes).map(|(caller, request)| (Requester { peer, caller }, request));
         if matches!(request, Err(_) | Ok((_, Request::Report(..) | Request::Poll(..) | Request::Relay(_)))) {
             self.gateway.metrics.note(Event::Malformed);
+        }
+        if !self.gateway.limits.meshes.is_empty() {
+            // The table counts its own responses. Any other is taken to be as long as its request.
+            let is_for_table = matches!(request, Ok((_, Request::Parcel(_) | Request::ParcelPoll(_))));
+            self.charges.extend(std::iter::repeat_n((peer, bytes.len()), if is_for_table { 1 } else { 2 }));
         }
         let deferred = match request {
             Ok((requester, Request::Parcel(parcel))) => {
@@ -181,8 +191,10 @@ impl CoapServer {
         }
         let results = self.results.0.clone();
         let then = move |result| drop(results.send((digest, result)));
+        let interval = parcel.interval();
+        let cutoff = || at + self.gateway.until_cutoff(interval);
         match self.gateway.relay(parcel, then) {
-            Ok(()) => table.handle_parcel(at, requester, digest),
+            Ok(()) => table.handle_parcel(at, requester, digest, cutoff),
             Err(notice) => self.defer(at, Deferred::Hint(requester, notice)),
         }
     }
@@ -219,14 +231,18 @@ impl CoapServer {
     /// Sends the results that the uploader has returned, and tells meters whose responses have been held too long to
     /// wait.
     fn answer(&mut self) {
-        let now = Instant::now();
+        let (now, metrics) = (Instant::now(), self.gateway.metrics.clone());
         loop {
             let results: Vec<_> = self.results.1.try_iter().take(BATCH_DATAGRAMS).collect();
             let (is_last, mut refused) = (results.len() < BATCH_DATAGRAMS, Vec::new());
             self.update(|table| {
                 for (digest, result) in results {
                     match result {
-                        Ok(receipt) => table.handle_receipt(now, digest, receipt),
+                        Ok(receipt) => {
+                            if table.handle_receipt(now, digest, receipt) {
+                                metrics.note(Event::Paced)
+                            }
+                        }
                         Err(notice) => {
                             refused.extend(table.handle_notice(now, digest, notice).zip(Some(notice)))
                         }

@@ -3,10 +3,12 @@
 //! A parcel's sender gets its receipt in the response, if that is ready within [`HOLD_MS`]. If not, it is told to wait,
 //! and is later sent the receipt unasked. Those two datagrams together are shorter than a parcel, so a forged sender's
 //! address amplifies nothing. The meter needs to poll only if the receipt is lost, and the gateway need not guess how
-//! long the operators will take.
+//! long the operators will take. On a thin link the receipt waits its turn at a [`Pacer`].
 
 use super::hint;
+use super::pacer::{Pacer, Pacers};
 use super::response_cache::ResponseCache;
+use crate::Mesh;
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::coap::Caller;
@@ -31,6 +33,20 @@ pub(crate) struct Requester {
     pub caller: Caller,
 }
 
+impl Requester {
+    /// A rejection may be longer than the parcel. The meter is then told to ask at once, which it does with a padded poll.
+    pub fn answer(&self, response: &Response) -> Option<Vec<u8>> {
+        let invitation = Response::Hint { notice: Notice::Pending, wait_ms: 0 };
+        self.caller.respond(response).or_else(|| self.caller.respond(&invitation))
+    }
+
+    fn pacer<'a>(&self, pacers: &'a mut Pacers) -> Option<&'a mut Pacer> {
+        pacers.of(self.peer.remote.ip())
+    }
+}
+
+pub(super) type Outbox = Vec<(Peer, Vec<u8>)>;
+
 pub(crate) struct RequestTable {
     /// The sender of each parcel that the uploader holds, by the parcel's digest. The uploader's capacity bounds it.
     waiting: HashMap<Hash, Waiter>,
@@ -39,7 +55,8 @@ pub(crate) struct RequestTable {
     receipts: ResponseCache,
     /// Refusals have a cache of their own, so that junk cannot push receipts out.
     refusals: ResponseCache,
-    outbox: Vec<(Peer, Vec<u8>)>,
+    pacers: Pacers,
+    outbox: Outbox,
 }
 
 /// The first sender of a parcel. Anyone who has overheard the parcel may send it again, and must not take that sender's
@@ -51,12 +68,13 @@ struct Waiter {
 }
 
 impl RequestTable {
-    pub fn new(receipts_max: usize) -> Self {
+    pub fn new(receipts_max: usize, meshes: &[Mesh], now: Instant) -> Self {
         Self {
             waiting: HashMap::new(),
             holds: VecDeque::new(),
             receipts: ResponseCache::new(receipts_max),
             refusals: ResponseCache::new(receipts_max / 8),
+            pacers: Pacers::new(meshes, now),
             outbox: Vec::new(),
         }
     }
@@ -67,32 +85,58 @@ impl RequestTable {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.pacers.is_idle()
+    }
+
+    /// Notes so many bytes on a meter's link, other than the table's own responses.
+    pub fn charge(&mut self, now: Instant, peer: Peer, bytes: usize) {
+        self.pacers.of(peer.remote.ip()).into_iter().for_each(|pacer| pacer.charge(now, bytes));
     }
 
     /// Notes a parcel that the uploader has taken.
-    pub fn handle_parcel(&mut self, arrived: Instant, requester: Requester, digest: Hash) {
+    pub fn handle_parcel(
+        &mut self,
+        arrived: Instant,
+        requester: Requester,
+        digest: Hash,
+        cutoff: impl FnOnce() -> Instant,
+    ) {
+        if let Some(pacer) = requester.pacer(&mut self.pacers) {
+            pacer.note_parcel(arrived, cutoff());
+        }
         self.waiting.insert(digest, Waiter { requester, arrived, told_to_wait: false });
         self.holds.push_back((arrived + HOLD, digest));
     }
 
-    pub fn handle_poll(&mut self, now: Instant, Requester { peer, caller }: Requester, digest: &Hash) {
+    pub fn handle_poll(&mut self, now: Instant, mut requester: Requester, digest: &Hash) {
         let known = self.receipts.get(digest).or_else(|| self.refusals.get(digest));
-        let bytes = match (self.waiting.get(digest), known) {
-            (Some(waiter), _) => caller.respond(&pending(now - waiter.arrived)),
-            (None, Some(response)) => respond_or_invite_poll(&caller, &response),
-            (None, None) => caller.respond(&hint(Notice::Missing)),
+        let bytes = match (self.waiting.get(digest), known, requester.pacer(&mut self.pacers)) {
+            (Some(_), _, Some(pacer)) if pacer.is_busy(now) => {
+                return pacer.defer(now, &mut requester, &mut self.outbox);
+            }
+            (Some(waiter), ..) => requester.caller.respond(&pending(now - waiter.arrived)),
+            (None, Some(response), Some(pacer)) if response.is_receipt() => {
+                pacer.offer(now, requester, *digest, &response, &mut self.outbox);
+                return;
+            }
+            (None, Some(response), _) => requester.answer(&response),
+            (None, None, _) => requester.caller.respond(&hint(Notice::Missing)),
         };
-        self.outbox.extend(bytes.map(|bytes| (peer, bytes)));
+        self.outbox.extend(bytes.map(|bytes| (requester.peer, bytes)));
     }
 
-    pub fn handle_receipt(&mut self, now: Instant, digest: Hash, receipt: Receipt) {
-        let Some(Waiter { requester, .. }) = self.waiting.remove(&digest) else { return };
+    /// Returns whether the receipt has to wait for room on its meter's link.
+    pub fn handle_receipt(&mut self, now: Instant, digest: Hash, receipt: Receipt) -> bool {
+        let Some(Waiter { requester, .. }) = self.waiting.remove(&digest) else { return false };
         let response = Response::from(receipt);
-        self.outbox.extend(
-            respond_or_invite_poll(&requester.caller, &response).map(|bytes| (requester.peer, bytes)),
-        );
-        self.receipts.insert(now, digest, &response);
+        let Some(pacer) = requester.pacer(&mut self.pacers) else {
+            self.outbox.extend(requester.answer(&response).map(|bytes| (requester.peer, bytes)));
+            self.receipts.insert(now, now, digest, &response);
+            return false;
+        };
+        self.receipts.insert(now, now + 2 * pacer.wait(now), digest, &response);
+        pacer.note_decided();
+        pacer.offer(now, requester, digest, &response, &mut self.outbox)
     }
 
     /// Takes a refusal, or a passing notice if the uploader has given up. Returns the sender, if it is still owed a
@@ -100,9 +144,11 @@ impl RequestTable {
     pub fn handle_notice(&mut self, now: Instant, digest: Hash, notice: Notice) -> Option<Requester> {
         let Waiter { requester, told_to_wait, .. } = self.waiting.remove(&digest)?;
         if told_to_wait && !notice.is_transient() {
-            self.refusals.insert(now, digest, &hint(notice));
+            self.refusals.insert(now, now, digest, &hint(notice));
         }
-        requester.caller.is_owed_response().then_some(requester)
+        // A meter that has had a deferral would not poll before the cutoff.
+        let is_paced = requester.pacer(&mut self.pacers).map(Pacer::note_decided).is_some();
+        (is_paced || requester.caller.is_owed_response()).then_some(requester)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -110,23 +156,22 @@ impl RequestTable {
             let Some(waiter) = self.waiting.get_mut(&digest).filter(|waiter| !waiter.told_to_wait) else {
                 continue;
             };
+            waiter.told_to_wait = true;
+            if let Some(pacer) = waiter.requester.pacer(&mut self.pacers).filter(|it| it.is_busy(now)) {
+                pacer.defer(now, &mut waiter.requester, &mut self.outbox);
+                continue;
+            }
             let bytes = waiter.requester.caller.respond_for_now(&pending(now - waiter.arrived));
             self.outbox.extend(bytes.map(|bytes| (waiter.requester.peer, bytes)));
-            waiter.told_to_wait = true;
         }
+        self.pacers.release(now, &mut self.outbox);
         self.receipts.prune(now);
         self.refusals.prune(now);
     }
 
-    pub fn poll_transmit(&mut self) -> Vec<(Peer, Vec<u8>)> {
+    pub fn poll_transmit(&mut self) -> Outbox {
         std::mem::take(&mut self.outbox)
     }
-}
-
-/// A rejection may be longer than the parcel. The meter is then told to ask at once, which it does with a padded poll.
-fn respond_or_invite_poll(caller: &Caller, response: &Response) -> Option<Vec<u8>> {
-    let invitation = Response::Hint { notice: Notice::Pending, wait_ms: 0 };
-    caller.respond(response).or_else(|| caller.respond(&invitation))
 }
 
 fn pending(waited: Duration) -> Response {
@@ -145,12 +190,13 @@ mod tests {
     /// The seconds at which a meter that does as it is told polls, in the first two minutes without a receipt.
     #[test]
     fn a_meter_is_answered_within_the_hold_and_polls_ever_more_rarely() -> Result<(), Box<dyn Error>> {
-        let (mut table, digest, start) = (RequestTable::new(8), Hash::default(), Instant::now());
+        let (digest, start) = (Hash::default(), Instant::now());
+        let mut table = RequestTable::new(8, &[], start);
         let request = coap::observe(0, &[], Request::parcel_poll(&digest, Threshold::new(7)?));
         let (caller, _) = coap::read_request(&request).or(Err("it is a request"))?;
         let requester = Requester { peer: SocketAddr::from(([10, 0, 0, 1], 1)).into(), caller };
         let (mut now, mut polls) = (start + Duration::from_millis(HOLD_MS), Vec::new());
-        table.handle_parcel(start, requester, digest);
+        table.handle_parcel(start, requester, digest, || start);
         table.handle_timeout(now);
         while now - start < Duration::from_secs(100) {
             let responses: Vec<_> =

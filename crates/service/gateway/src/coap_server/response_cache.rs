@@ -29,9 +29,10 @@ impl ResponseCache {
         wire::decode(self.responses.get(digest)?).ok()
     }
 
-    pub fn insert(&mut self, now: Instant, digest: Hash, response: &Response) {
+    /// `asked_from` is when its meter may first poll for it.
+    pub fn insert(&mut self, now: Instant, asked_from: Instant, digest: Hash, response: &Response) {
         if self.responses.insert(digest, wire::encode(response)[..].into()).is_none() {
-            self.order.push_back((now + KEPT, digest));
+            self.order.push_back((asked_from + KEPT, digest));
         }
         self.prune(now);
     }

@@ -52,7 +52,7 @@ impl Site {
         let follower = HandoverFollower::new(CommitteeChain::new(stage.committee.clone()), &config.access);
         let make = move |committee| Ok(Uploader::new(committee, config.clone()).unwrap());
         let uploaders = Uploaders::new(follower.unwrap(), None, Box::new(make));
-        let limits = Limits { receipts_max: reports_max, patience: PATIENCE };
+        let limits = Limits { receipts_max: reports_max, patience: PATIENCE, meshes: Vec::new() };
         runtime.spawn(gridsum_gateway::serve(listeners, uploaders, None, limits, std::future::pending()));
         Self { stage, address, admin, runtime, _actors }
     }

@@ -74,8 +74,15 @@ impl Demo {
         let provisions =
             spawn_blocking(move || Provisions::prepare(&scenario, keys, 1, None, &cache)).await??;
         let (path, logs) = (folder.path().to_owned(), folder.path().join("logs"));
-        let setting =
-            Setting { program, folder: path, logs, threads: Some(2), hooked: Self::VICTIMS, gateways: 0 };
+        let setting = Setting {
+            program,
+            folder: path,
+            logs,
+            threads: Some(2),
+            hooked: Self::VICTIMS,
+            gateways: 0,
+            links: Vec::new(),
+        };
         let testbed = Testbed::start(&setting, &provisions, &script).await?;
         let reader = Reader::new(testbed.committee().clone(), &Access::default())?;
         let visitor = Visitor::welcome(folder.path(), &setting.program, &town, testbed.committee())?;

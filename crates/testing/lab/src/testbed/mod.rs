@@ -26,7 +26,7 @@ use crate::folder::{Addresses, NodeFolder};
 use crate::gateways::Gateways;
 use crate::gauge;
 use crate::provisions::Provisions;
-use crate::scenario::{Fault, Script};
+use crate::scenario::{DistrictLink, Fault, Script};
 use anchor::Anchor;
 use anyhow::{Context, Result, anyhow, bail};
 use gridsum_client::access::Access;
@@ -78,6 +78,8 @@ pub struct Setting {
     pub hooked: OperatorSet,
     /// How many gateways to start beside the nodes.
     pub gateways: usize,
+    /// The links that those are told of.
+    pub links: Vec<DistrictLink>,
 }
 
 /// Where one worker lives.
@@ -238,8 +240,14 @@ impl Testbed {
         }
         let file = setting.folder.join("committee.toml");
         fs::write(&file, committee.to_toml())?;
-        let gateways =
-            Gateways::start(&setting.program, &file, &setting.logs, setting.gateways, provisions.meters)?;
+        let gateways = Gateways::start(
+            &setting.program,
+            &file,
+            &setting.logs,
+            setting.gateways,
+            provisions.meters,
+            &setting.links,
+        )?;
 
         let supervisor = Supervisor::new(processes, slices, Clock { zero }, announce)?;
         let (orders, inbox) = mpsc::channel();

@@ -1,0 +1,214 @@
+//! Real meters' exchanges and the gateway's table, on either side of a link, in simulated time.
+
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
+
+use super::*;
+use crate::coap_server::RequestTable;
+use gridsum_meter::exchange::{SharedLink, ViaGateway};
+use gridsum_meter::{Dealer, MeterSecret};
+use gridsum_protocol::datagram::Request;
+use gridsum_protocol::receipt::{Ack, Receipt, ShortReceipt};
+use gridsum_protocol::rehearsal::Rehearsal;
+use gridsum_protocol::roster::Class;
+use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Operator, Threshold, coap};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+const CLOSE_MS: u64 = 900_000;
+const PARCEL_BYTES: u64 = 444;
+const CUTOFF_MS: u64 = 110_000;
+
+#[derive(Clone, Copy, Debug)]
+struct Trial {
+    meters: u32,
+    kbit_s: u32,
+    queue_ms: u64,
+    window_ms: u64,
+    /// How long the operators take.
+    answer_ms: u64,
+    is_paced: bool,
+    seed: u64,
+}
+
+const USUAL: Trial = Trial {
+    meters: 2_000,
+    kbit_s: 100,
+    queue_ms: 2_000,
+    window_ms: 96_000,
+    answer_ms: 300,
+    is_paced: true,
+    seed: 0,
+};
+
+#[derive(Debug, Default)]
+struct Figures {
+    /// Parcels that had not reached the gateway by the cutoff.
+    lost: u32,
+    /// The share of the link that carried first copies until the cutoff.
+    useful_percent: u64,
+    bytes_each: usize,
+    last_receipt_s: u64,
+}
+
+impl Trial {
+    fn play(self) -> Figures {
+        let rng = &mut StdRng::seed_from_u64(self.seed);
+        let mut rehearsal =
+            Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), |_, _| Default::default(), rng);
+        rehearsal.terms.schedule = Schedule::new(CLOSE_MS, 900_000, CUTOFF_MS);
+        let committee = Arc::new(rehearsal.sign().unwrap());
+        let dealer = Dealer::alone(1, Class::Household, MeterSecret::random(rng), &committee).unwrap();
+        let (link, mut timers) =
+            (Some(SharedLink { kbit_s: self.kbit_s, meters: self.meters }), BinaryHeap::new());
+        let mut meters = Vec::from_iter((0..self.meters).map(|number| {
+            let (parcel, at) =
+                (dealer.parcel(0, number.into()).unwrap(), CLOSE_MS + rng.random_range(0..self.window_ms));
+            timers.push(Reverse((at, number as usize)));
+            Some(ViaGateway::new(committee.clone(), parcel, number.to_le_bytes(), at).on_link(link))
+        }));
+        let (start, peer) = (Instant::now(), Peer::from(SocketAddr::from(([10, 0, 0, 1], 1))));
+        let meshes =
+            Vec::from_iter(self.is_paced.then_some(Mesh { network: None, kbit_s: self.kbit_s.into() }));
+        let mut table = RequestTable::new(100_000, &meshes, start);
+        let (mut crossing, mut deciding) = (VecDeque::<(u64, bool, Vec<u8>)>::new(), VecDeque::new());
+        let (mut free_us, mut bytes, mut on_time, mut figures) = (0, 0, HashSet::new(), Figures::default());
+
+        for ms in 0..1_000_000 {
+            let (now, mut sent) = (start + Duration::from_millis(ms), Vec::new());
+            while let Some((_, is_up, datagram)) = crossing.pop_front_if(|it| it.0 <= ms * 1000) {
+                if !is_up {
+                    let number =
+                        u32::from_le_bytes(coap::token(&datagram).unwrap().try_into().unwrap()) as usize;
+                    meters[number].take_if(|_| coap::read_response(&datagram).unwrap().1.is_receipt());
+                    if let Some(meter) = &mut meters[number] {
+                        meter.handle(CLOSE_MS + ms, &datagram);
+                        timers.push(Reverse((meter.poll_timeout().unwrap(), number)));
+                    }
+                    figures.last_receipt_s = ms / 1000;
+                    continue;
+                }
+                table.charge(now, peer, datagram.len());
+                match coap::read_request(&datagram).unwrap() {
+                    (caller, Request::Parcel(parcel)) if !table.knows(&parcel.digest()) => {
+                        let cutoff = || start + Duration::from_millis(CUTOFF_MS);
+                        table.handle_parcel(now, Requester { peer, caller }, parcel.digest(), cutoff);
+                        on_time.extend((ms < CUTOFF_MS).then(|| parcel.digest()));
+                        deciding.push_back((ms + self.answer_ms, parcel));
+                    }
+                    (caller, Request::Parcel(it)) => {
+                        table.handle_poll(now, Requester { peer, caller }, &it.digest())
+                    }
+                    (caller, Request::ParcelPoll(it)) => {
+                        table.handle_poll(now, Requester { peer, caller }, &it)
+                    }
+                    (_, other) => panic!("{other:?}"),
+                }
+            }
+            while let Some((_, parcel)) = deciding.pop_front_if(|it| it.0 <= ms) {
+                let acks =
+                    (1..=5).map(|it| Ack { operator: Operator(it), members: u32::MAX, r: [0; 32] }).collect();
+                let short = ShortReceipt {
+                    position: 0,
+                    count: 32,
+                    path: vec![Hash::default(); 5],
+                    acks,
+                    sum: [0; 32],
+                };
+                table.handle_receipt(now, parcel.digest(), Receipt::from_short(0, (&parcel).into(), short));
+            }
+            table.handle_timeout(now);
+            sent.extend(table.poll_transmit().into_iter().map(|(_, datagram)| (false, datagram)));
+            while let Some(&Reverse((_, number))) = timers.peek().filter(|it| it.0.0 <= CLOSE_MS + ms) {
+                timers.pop();
+                if let Some(meter) = &mut meters[number]
+                    && let Some(datagram) = meter.poll_transmit(CLOSE_MS + ms)
+                {
+                    sent.push((true, datagram));
+                    timers.push(Reverse((meter.poll_timeout().unwrap(), number)));
+                }
+            }
+            for (is_up, datagram) in sent {
+                if free_us <= (ms + self.queue_ms) * 1000 {
+                    let length = datagram.len() + HEADER_BYTES;
+                    free_us = free_us.max(ms * 1000) + length as u64 * 8000 / u64::from(self.kbit_s);
+                    bytes += length;
+                    crossing.push_back((free_us, is_up, datagram));
+                }
+            }
+        }
+        (figures.lost, figures.bytes_each) = (self.meters - on_time.len() as u32, bytes / meters.len());
+        figures.useful_percent =
+            on_time.len() as u64 * PARCEL_BYTES * 800 / u64::from(self.kbit_s) / CUTOFF_MS;
+        eprintln!("{self:?}: {figures:?}");
+        assert!(meters.iter().all(Option::is_none), "some meters have no receipt");
+        figures
+    }
+}
+
+#[test]
+fn two_thousand_meters_lose_nothing_on_100_kbit_s_only_if_the_gateway_knows_it() {
+    let paced = USUAL.play();
+    assert!(paced.lost == 0 && paced.bytes_each < 950 && paced.last_receipt_s < 170, "{paced:?}");
+    assert!(Trial { is_paced: false, ..USUAL }.play().lost > 100);
+}
+
+#[test]
+fn a_stalled_committee_draws_no_polls_that_would_crowd_readings_out() {
+    let figures = Trial { answer_ms: 60_000, ..USUAL }.play();
+    assert!(figures.lost == 0 && figures.bytes_each < 1_000, "{figures:?}");
+}
+
+#[test]
+fn meters_that_all_send_within_eight_seconds_lose_nothing() {
+    for queue_ms in [1_000, 30_000] {
+        assert_eq!(Trial { meters: 800, kbit_s: 150, window_ms: 8_000, queue_ms, ..USUAL }.play().lost, 0);
+    }
+}
+
+#[test]
+fn at_twice_the_load_that_fits_four_fifths_of_the_link_carry_first_copies() {
+    let figures = Trial { meters: 2_000, kbit_s: 40, ..USUAL }.play();
+    assert!(figures.useful_percent >= 80 && figures.last_receipt_s < 600, "{figures:?}");
+}
+
+#[test]
+fn on_a_wide_link_pacing_costs_no_byte_and_no_time() {
+    let wide = Trial { meters: 500, kbit_s: 1_000, ..USUAL };
+    let (paced, unpaced) = (wide.play(), Trial { is_paced: false, ..wide }.play());
+    assert_eq!((paced.bytes_each, paced.last_receipt_s), (unpaced.bytes_each, unpaced.last_receipt_s));
+}
+
+#[test]
+fn an_address_is_on_the_link_of_the_smallest_network_that_has_it() {
+    let meshes =
+        ["10.0.0.0/8=1", "10.1.2.3/16 = 2", "2001:db8::/64=3", "10.1.0.9=4"].map(|it| it.parse().unwrap());
+    let mut pacers = Pacers::new(&meshes, Instant::now());
+    let addresses = ["10.2.0.1", "::ffff:10.1.0.1", "2001:db8::7", "10.1.0.9", "11.0.0.1"];
+    let rates =
+        addresses.map(|it| pacers.of(it.parse().unwrap()).map(|it| it.bytes_per_s / 125.0 / FULL_SHARE));
+    assert_eq!(rates.map(|it| it.map(f64::round)), [Some(1.0), Some(2.0), Some(3.0), Some(4.0), None]);
+    for text in ["", "0", "-1", "NaN", "inf", "fast", "mesh=150", "10.0.0.0/33=150", "10.0.0.0/8"] {
+        assert!(text.parse::<Mesh>().is_err(), "{text}");
+    }
+}
+
+#[test]
+fn junk_that_fills_a_link_holds_receipts_back_only_until_the_cutoff() {
+    let (start, peer) = (Instant::now(), Peer::from(SocketAddr::from(([10, 0, 0, 1], 1))));
+    let (mut pacer, mut outbox) = (Pacer::new(100.0, start), Vec::new());
+    pacer.note_parcel(start, start + Duration::from_secs(10));
+    pacer.receipts.extend(vec![(Hash::default(), peer, vec![0; RECEIPT_BYTES]); 50]);
+    let sent = [0..100, 100..200].map(|tenths| {
+        for now in tenths.map(|it| start + Duration::from_millis(100 * it)) {
+            pacer.charge(now, 2_000);
+            pacer.release(now, &mut outbox);
+        }
+        outbox.len()
+    });
+    assert!(sent[0] == 0 && sent[1] >= 45, "{sent:?}");
+}
