@@ -11,6 +11,7 @@ mod exposure;
 mod files;
 mod flapping;
 mod home;
+mod mesh;
 mod remote;
 
 pub use allocator::tune_allocator;

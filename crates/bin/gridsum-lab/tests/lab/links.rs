@@ -1,6 +1,7 @@
 //! Meters that share a thin link.
 
 use crate::played::{Played, Table};
+use crate::support::{expect, gridsum};
 
 /// Two districts of 100 meters, of which the first has a link. Its readings take that about 2 s.
 fn play(path: &str, kbit_s: u32) -> Table {
@@ -28,4 +29,29 @@ fn a_link_carries_its_own_district_and_no_other() {
 #[test]
 fn meters_that_share_uploads_cross_their_link_first() {
     assert!((420..840).contains(&bytes_up_a_reading(&play("--batched", 300))));
+}
+
+/// Plays a full mesh by the timetable that `gridsum mesh` gives, beside two liars.
+fn play_the_plan(route: &str, path: &str) {
+    let plan = expect(0, &mut gridsum(&format!("mesh --meters 400 --kbit-s 300 --json {route}")));
+    let plan: serde_json::Value = serde_json::from_str(&plan).unwrap();
+    let (played, window_s, cutoff_s) = (Played::empty(), &plan["window_s"], &plan["cutoff_s"]);
+    let town =
+        "scenario --out scenario --meters 400 --districts 1 --dying 0 --link-kbit-s 300 --interval-s 900";
+    expect(0, &mut played.gridsum(&format!("{town} --window-s {window_s} --cutoff-s {cutoff_s}")));
+    let played = played.with_faults(&["kind = 'lie'; strategy = 'censor'; nodes = [4, 6]; at_s = -0.5"]);
+    played.run(path).check().assert_lies_were_heard();
+    assert_eq!(played.summary()["saved"], 400);
+    let busy_s: f64 = played.table("record/links.csv")[0]["busy_s"].parse().unwrap();
+    assert!(Some(busy_s) > window_s.as_f64(), "a window of {window_s} s is wasteful, as all took {busy_s} s");
+}
+
+#[test]
+fn the_planned_timetable_loses_nothing_through_relays() {
+    play_the_plan("", "--relayed");
+}
+
+#[test]
+fn nor_through_a_gateway() {
+    play_the_plan("--gateway", "--gateways 1");
 }

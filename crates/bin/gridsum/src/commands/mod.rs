@@ -14,6 +14,7 @@ mod force_seal;
 mod gateway;
 mod history;
 mod key;
+mod mesh;
 mod mirror;
 mod node;
 mod office;
@@ -72,6 +73,8 @@ pub enum Command {
     Key(key::Args),
     /// Join a network's transformers into districts, and write the roster's column and the tree of areas.
     Districts(districts::Args),
+    /// Say which window and cutoff fit a link that meters share.
+    Mesh(mesh::Args),
     /// Change the roster of a running committee, or print it.
     Roster(roster::Args),
     /// Hand over to the next committee: new keys, operators or workers.
@@ -111,6 +114,7 @@ impl Command {
             Self::Gateway(args) => gateway::run(args),
             Self::Key(args) => key::run(args),
             Self::Districts(args) => districts::run(args),
+            Self::Mesh(args) => mesh::run(args),
             Self::Roster(args) => roster::run(args),
             Self::Epoch(args) => epoch::run(args),
             Self::Calendar(args) => calendar::run(args),

@@ -2,6 +2,7 @@
 
 use super::{FIRST_COMMITTEE, FIRST_ROSTER, Folder, review};
 use crate::exposure;
+use crate::mesh::Mesh;
 use anyhow::{Context, ensure};
 use gridsum_ceremony::{Card, CeremonyError, Exchange, Flaw, Plan, files};
 use gridsum_client::now_ms;
@@ -67,6 +68,15 @@ pub struct Terms {
     /// How long after the close meters spread their sends over [default: half of a new cutoff, or as in the epoch before]
     #[arg(long, value_name = "DURATION")]
     window: Option<SignedDuration>,
+    /// The rate of the fullest link that meters share. The window and the cutoff are lengthened to fit it, or refused if they are given and do not
+    #[arg(long, value_name = "KBIT/S", requires = "link_meters", value_parser = clap::value_parser!(u32).range(1..))]
+    link_kbit_s: Option<u32>,
+    /// How many meters share that link
+    #[arg(long, value_name = "COUNT", requires = "link_kbit_s")]
+    link_meters: Option<u32>,
+    /// They use a gateway that knows its rate
+    #[arg(long, requires = "link_kbit_s")]
+    link_gateway: bool,
     /// How many intervals after its adoption a change takes effect. Also how many may be undecided at once, up to 64 [default: those of three hours, and 12 at least]
     #[arg(long, value_name = "INTERVALS")]
     notice: Option<Interval>,
@@ -140,7 +150,10 @@ impl Terms {
         if let Some(cutoff) = self.cutoff {
             schedule = Schedule::new(schedule.first_close_ms, schedule.interval_ms, ms(cutoff)?);
         }
-        Ok(Schedule { window_ms: self.window.map_or(Ok(schedule.window_ms), ms)?, ..schedule })
+        schedule.window_ms = self.window.map_or(Ok(schedule.window_ms), ms)?;
+        let Some((kbit_s, meters)) = self.link_kbit_s.zip(self.link_meters) else { return Ok(schedule) };
+        let mesh = Mesh { kbit_s, meters, has_gateway: self.link_gateway };
+        mesh.fit(schedule, self.window.is_some(), self.cutoff.is_some())
     }
 }
 

@@ -1,0 +1,83 @@
+//! Which timetable a link that meters share has room for. `docs/meshes.md` has the runs that the figures come from.
+
+use anyhow::ensure;
+use gridsum_protocol::schedule::Schedule;
+
+/// From the window's end to the cutoff. The last meter to send can get past two faulty relays in it.
+const MARGIN_MS: u64 = 14_000;
+
+/// The fullest link of a deployment, and the route that its meters take.
+#[derive(Clone, Copy)]
+pub struct Mesh {
+    pub kbit_s: u32,
+    pub meters: u32,
+    pub has_gateway: bool,
+}
+
+impl Mesh {
+    pub fn window_ms(self) -> u64 {
+        (u64::from(self.meters) * u64::from(self.window_bytes()) * 8)
+            .div_ceil(self.kbit_s.into())
+            .next_multiple_of(1000)
+            .max(1000)
+    }
+
+    pub fn cutoff_ms(self) -> u64 {
+        self.window_ms() + MARGIN_MS
+    }
+
+    /// The most meters that the link could have with this interval and cutoff.
+    pub fn meters_max(self, interval_ms: u64, cutoff_ms: u64) -> u64 {
+        let most = |ms: u64, bytes| ms.saturating_mul(self.kbit_s.into()) / (8 * u64::from(bytes));
+        most(cutoff_ms.saturating_sub(MARGIN_MS), self.window_bytes())
+            .min(most(interval_ms, self.interval_bytes()))
+    }
+
+    /// Fails if the link would fall further behind in each interval, whatever the cutoff.
+    pub fn check_interval(self, interval_ms: u64) -> anyhow::Result<()> {
+        let (Self { kbit_s, meters, .. }, most) = (self, self.meters_max(interval_ms, u64::MAX));
+        ensure!(
+            u64::from(meters) <= most,
+            "with intervals of {} s, a link of {kbit_s} kbit/s has room for {most} meters, not {meters}; split the mesh{}",
+            interval_ms / 1000,
+            if self.has_gateway { "" } else { ", or give it a gateway" }
+        );
+        Ok(())
+    }
+
+    /// Lengthens the window and the cutoff as far as the link needs, or fails if one of those is fixed.
+    pub fn fit(
+        self,
+        schedule: Schedule,
+        is_window_fixed: bool,
+        is_cutoff_fixed: bool,
+    ) -> anyhow::Result<Schedule> {
+        self.check_interval(schedule.interval_ms)?;
+        let longest_ms =
+            if is_cutoff_fixed { schedule.cutoff_ms.saturating_sub(MARGIN_MS) } else { u64::MAX };
+        let window_ms = schedule.window_ms.min(longest_ms).max(self.window_ms());
+        ensure!(
+            window_ms <= longest_ms && (!is_window_fixed || window_ms == schedule.window_ms),
+            "{} meters on {} kbit/s need a window of {}s or more, and a cutoff {}s after its end",
+            self.meters,
+            self.kbit_s,
+            self.window_ms() / 1000,
+            MARGIN_MS / 1000
+        );
+        Ok(Schedule {
+            window_ms,
+            cutoff_ms: schedule.cutoff_ms.max(window_ms.saturating_add(MARGIN_MS)),
+            ..schedule
+        })
+    }
+
+    /// The room that each meter needs in the window.
+    fn window_bytes(self) -> u32 {
+        if self.has_gateway { 600 } else { 900 }
+    }
+
+    /// And in the whole interval, for its receipt, the time and handovers too.
+    fn interval_bytes(self) -> u32 {
+        if self.has_gateway { 1_800 } else { 4_000 }
+    }
+}
