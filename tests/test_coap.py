@@ -6,6 +6,7 @@ import os
 import re
 import signal
 import subprocess
+import sys
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -14,7 +15,7 @@ from pathlib import Path
 
 import aiocoap
 import pytest
-from conftest import GRIDSUM, GRIDSUM_METER, PATIENCE_S, run_demo
+from conftest import GRIDSUM, GRIDSUM_METER, PATIENCE_S, ROOT, run_demo
 
 OPERATORS = range(1, 8)
 #: Operators take reports from this long before the close.
@@ -159,6 +160,19 @@ def test_a_report_goes_to_each_operator_and_brings_its_ack(committee, tmp_path, 
 def test_a_parcel_goes_to_a_gateway_and_brings_its_receipt(committee, gateway, tmp_path, post):
     meter = Meter(committee, tmp_path)
     assert len(meter.assert_saved([meter.deliver(post, gateway=gateway)])) == 5
+
+
+def test_a_polling_head_end_carries_a_report_and_its_receipt_past_broken_meters(committee, gateway, tmp_path):
+    mailboxes = silent, garbled, good = [tmp_path / name for name in ("silent", "garbled", "good")]
+    for mailbox in mailboxes:
+        mailbox.mkdir()
+    (garbled / "request").write_bytes(bytes(400))
+    meter = Meter(committee, tmp_path)
+    assert meter.run("request", "--wh", 420, "--out", good / "request").returncode == 0
+    command = [sys.executable, ROOT / "examples/head_end.py", gateway, *mailboxes]
+    swept = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=True)
+    assert "1 of 3 meters" in swept.stdout and str(silent) in swept.stderr and str(garbled) in swept.stderr
+    assert len(meter.assert_saved([good / "response"])) == 5
 
 
 def test_a_parcel_goes_to_a_relay_and_brings_its_receipt(committee, tmp_path):
