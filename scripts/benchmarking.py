@@ -37,6 +37,14 @@ def build(name, *options):
     return next(path for path in built if path and Path(path).name == name)
 
 
+def leave_key_as_a_ceremony_does(folder: Path) -> None:
+    """Moves the key of a node that the lab has prepared to where a rotation looks for it."""
+    (folder / "keys").mkdir(mode=0o700)
+    (folder / "operator.key").rename(folder / "keys/operator.key")
+    settings = folder / "node.toml"
+    settings.write_text(settings.read_text().replace('"operator.key"', '"keys/operator.key"'))
+
+
 def table(columns, rows):
     """Each column is a key of the rows and a heading in two lines. One that no row fills is left out."""
 

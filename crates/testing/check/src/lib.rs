@@ -61,13 +61,14 @@ pub fn check(scenario_dir: &Path, record_dir: &Path, options: Options) -> anyhow
     let scenario = Scenario::read(scenario_dir, Committee::read(record_dir)?, options)?;
     let record = Record::read(record_dir, &scenario)?;
     let mut findings = Findings::new();
-    let links = SharedLinks::judge(scenario_dir, record_dir, &scenario, &record, &mut findings)?;
+    let mut links = SharedLinks::judge(scenario_dir, record_dir, &scenario, &record, &mut findings)?;
     let mut intervals = Vec::new();
 
     for interval in 0..scenario.intervals {
         let owed = Owed::new(&scenario, interval);
         let totals = Totals::new(&record, &owed);
-        let (sums, punctuality) = readings::judge(&scenario, &record, &owed, &totals, &links, &mut findings);
+        let (sums, punctuality) =
+            readings::judge(&scenario, &record, &owed, &totals, &mut links, &mut findings);
         totals.judge(&scenario, &sums, &mut findings);
         intervals.push(IntervalFigures::new(&scenario, &owed, &totals, &sums, punctuality));
     }

@@ -42,6 +42,8 @@ pub struct LinkFigures {
     pub readings: u64,
     /// Those of them that are listed.
     pub listed: u64,
+    /// Valid ones that living meters sent 3 s or more before the cutoff, each as its only one, and that are not listed.
+    pub lost: u64,
     /// The intervals in which it did not meet the sizing table.
     pub overloaded: Vec<usize>,
     /// The longest time from a close to a final answer.
@@ -78,6 +80,10 @@ impl SharedLinks {
                 && left_ms >= MARGIN_MS
                 && (retries || link.dropped == 0)
         })
+    }
+
+    pub fn note_lost(&mut self, district: u32) {
+        self.0.entry(district).and_modify(|link| link.lost += 1);
     }
 
     pub fn into_figures(self) -> Vec<LinkFigures> {

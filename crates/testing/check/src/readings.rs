@@ -17,7 +17,7 @@ pub fn judge(
     record: &Record,
     owed: &Owed,
     totals: &Totals,
-    links: &SharedLinks,
+    links: &mut SharedLinks,
     findings: &mut Findings,
 ) -> (Vec<Sum>, Punctuality) {
     let districts = &scenario.roster.districts;
@@ -53,7 +53,7 @@ pub fn judge(
 struct Judge<'a> {
     scenario: &'a Scenario,
     owed: &'a Owed<'a>,
-    links: &'a SharedLinks,
+    links: &'a mut SharedLinks,
     findings: &'a mut Findings,
     /// For each district, whether a total was fetched. Without one, absence from the list means nothing.
     has_list: Vec<bool>,
@@ -106,6 +106,10 @@ impl Judge<'_> {
         for case in &cases {
             let (retries, sent_ms) = (case.reading.retries, f64::from(case.reading.send_ms));
             let left_ms = self.scenario.cutoff_ms - sent_ms;
+            let is_early = signed_once && case.reading.nature == Nature::Valid && left_ms >= MARGIN_MS;
+            if let Some(district) = district.filter(|_| is_early && retries && !case.listed) {
+                self.links.note_lost(district);
+            }
             let is_carried = district.is_none_or(|it| self.links.delivers(it, interval, retries, left_ms));
             self.reading(case, has_list, signed_once, is_carried && self.scenario.links != Links::Slow);
         }

@@ -93,6 +93,8 @@ pub struct OwnFigures {
     pub hacked_datagrams: u64,
     /// What meters on shared links sent and received for handovers and the time, which is in none of them either.
     pub upkeep_bytes: u64,
+    /// How many of those meters had fetched and confirmed a handover by the end.
+    pub followed_handover: usize,
     /// What each shared link was given, if anything.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<LinkUsage>,
@@ -123,6 +125,7 @@ impl std::ops::Add for OwnFigures {
             },
             hacked_datagrams: self.hacked_datagrams + other.hacked_datagrams,
             upkeep_bytes: self.upkeep_bytes + other.upkeep_bytes,
+            followed_handover: self.followed_handover + other.followed_handover,
             links: [self.links, other.links].concat(),
             gateways: [self.gateways, other.gateways].concat(),
         }

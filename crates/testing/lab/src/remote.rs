@@ -179,7 +179,14 @@ impl Detachment<'_> {
         fs::write(&file, committee.to_toml())?;
         let Scenario { links, districts, .. } = self.scenario;
         let (logs, count) = (out.join(format!("logs-{}", part.index)), self.transport.gateway_count(links));
-        let mut gateways = Gateways::start(self.program, file.path(), &logs, count, fleet.readings(), links)?;
+        let mut gateways = Gateways::start(
+            self.program,
+            file.path(),
+            &logs,
+            count,
+            fleet.readings(),
+            self.transport.told(links),
+        )?;
         gateways.ready().await?;
         let network = || Ok(Network { gateways: gateways.addresses(), ..Network::of(&committee)? });
         let route = self.transport.route(links, self.batching, network)?;

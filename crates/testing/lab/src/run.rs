@@ -81,7 +81,7 @@ impl Run {
             threads: self.threads,
             hooked: OperatorSet::default(),
             gateways: self.transport.gateway_count(&links),
-            links: links.clone(),
+            links: self.transport.told(&links).into(),
         };
         let mut testbed = Testbed::start(&setting, &provisions, &script).await?;
         let (committee, clock) = (testbed.committee().clone(), testbed.clock());

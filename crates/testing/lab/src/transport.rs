@@ -8,7 +8,7 @@ use gridsum_client::uploader::Batching;
 /// How meters reach the committee. By default each sends to one aggregator, which relays.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 #[command(group = clap::ArgGroup::new("path").args(["batched", "direct", "relayed", "gateways"]))]
-#[command(group = clap::ArgGroup::new("lossy").args(["lose", "duplicate", "reorder"]).multiple(true).conflicts_with("batched"))]
+#[command(group = clap::ArgGroup::new("lossy").args(["lose", "duplicate", "reorder", "delay_ms"]).multiple(true).conflicts_with("batched"))]
 pub struct Transport {
     /// Meters share uploads, and send no datagrams
     #[arg(long)]
@@ -22,6 +22,9 @@ pub struct Transport {
     /// Each meter sends its own datagrams to one of N gateway processes, started on this machine
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1000))]
     pub gateways: Option<u16>,
+    /// Tell neither meters nor gateways of the scenario's shared links
+    #[arg(long)]
+    pub untold: bool,
     /// What happens to those datagrams.
     #[command(flatten)]
     pub lossy: Lossy,
@@ -36,12 +39,19 @@ impl Transport {
         network: impl FnOnce() -> Result<Network>,
     ) -> Result<Route> {
         let relayed = !self.batched && !self.direct && self.gateways.is_none();
-        let network = || network().map(|network| Network { relayed, lossy: self.lossy, ..network });
+        let network = || {
+            network().map(|network| Network { relayed, untold: self.untold, lossy: self.lossy, ..network })
+        };
         Ok(match (self.batched, links) {
             (true, []) => Route::Batched(batching),
             (true, _) => Route::Mixed(batching, network()?),
             (false, _) => Route::Datagrams(network()?),
         })
+    }
+
+    /// The links that gateways are told of.
+    pub fn told<'a>(&self, links: &'a [DistrictLink]) -> &'a [DistrictLink] {
+        if self.untold { &[] } else { links }
     }
 
     /// How many gateways to start. Meters on a shared link need one to share uploads.

@@ -134,7 +134,9 @@ fn a_shared_link_excuses_a_lost_reading_only_if_it_has_no_room() {
     let broken = |kbit_s| {
         let mut run = Run::good();
         run.link(kbit_s, 9).drop_lines(LISTS, "id60").edit(TOTALS, "610,\"meters\":61", "600,\"meters\":60");
-        run.edit(OUTCOMES, "id60,5000,saved,19000,12345", "id60,5000,late,21000,").broken()
+        run.edit(OUTCOMES, "id60,5000,saved,19000,12345", "id60,5000,late,21000,");
+        assert_eq!(run.check().unwrap().figures.links[0].lost, 1);
+        run.broken()
     };
     assert!(broken(50).contains(&OnTimeIsCounted));
     assert_eq!(broken(25), []);

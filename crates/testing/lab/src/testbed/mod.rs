@@ -139,6 +139,7 @@ impl Testbed {
     pub fn network(&self, lossy: Lossy) -> Network {
         Network {
             relayed: false,
+            untold: false,
             workers: self.sites.values().map(|site| Some(site.http.address())).collect(),
             slices: self.committee.slices(),
             gateways: self.gateways.addresses(),

@@ -84,6 +84,7 @@ impl Datagrams {
             let Tally { figures, operators } =
                 upkeep.join().map_err(|_| anyhow!("the meters' upkeep panicked"))??;
             tally = tally + Tally { operators, ..Tally::default() };
+            tally.figures.followed_handover = figures.followed_handover;
             tally.figures.upkeep_bytes = figures.meter_bytes_out + figures.meter_bytes_in;
         }
         let dropped = &mut tally.figures.datagrams.dropped;

@@ -23,6 +23,8 @@ pub struct Network {
     pub gateways: Vec<SocketAddr>,
     /// Whether meters that have no gateway ask one aggregator to relay, or send to all.
     pub relayed: bool,
+    /// Whether meters on a shared link lack the setting for it.
+    pub untold: bool,
     /// The faults in force. The meters' end of each link acts them out, since a proxy for millions of datagrams
     /// would cost as much as the fleet, and lose some of its own.
     pub faults: watch::Receiver<Vec<Fault>>,
@@ -65,6 +67,7 @@ impl Network {
             slices: committee.slices(),
             gateways: Vec::new(),
             relayed: false,
+            untold: false,
             faults,
             lossy: Lossy::default(),
         })
@@ -117,6 +120,9 @@ pub struct Lossy {
     /// The share that is held for up to 50 ms, so that others pass it
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     pub reorder: f64,
+    /// How much later each arrives
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    pub delay_ms: u32,
 }
 
 impl Lossy {
@@ -125,7 +131,10 @@ impl Lossy {
         let mut happens = |share: f64| share > 0.0 && rng.random_bool(share);
         let count = if happens(self.lose) { 0 } else { 1 + usize::from(happens(self.duplicate)) };
         let held = [happens(self.reorder), happens(self.reorder)];
-        held.map(|held| if held { rng.random_range(1..=REORDER_MS) } else { 0 }).into_iter().take(count)
+        let delay_ms = u64::from(self.delay_ms);
+        held.map(|held| delay_ms + if held { rng.random_range(1..=REORDER_MS) } else { 0 })
+            .into_iter()
+            .take(count)
     }
 }
 
@@ -143,7 +152,7 @@ mod tests {
     #[test]
     fn a_lossy_path_loses_duplicates_and_reorders_the_shares_that_it_is_given() {
         let (lossy, rng) = (
-            Lossy { lose: 0.1, duplicate: 0.2, reorder: 0.5 },
+            Lossy { lose: 0.1, duplicate: 0.2, reorder: 0.5, delay_ms: 0 },
             &mut rand_chacha::ChaCha8Rng::seed_from_u64(0),
         );
         let fates: Vec<Vec<_>> = (0..100_000).map(|_| lossy.copies(rng).collect()).collect();

@@ -108,7 +108,10 @@ impl Upkeep {
             }
             self.wire.flush();
         }
-        Ok(self.wire.close())
+        let (mut tally, epoch) = (self.wire.close(), self.fates.committee.terms().epoch);
+        let epochs = self.awake.values_mut().map(|awake| awake.device.meter().epoch());
+        tally.figures.followed_handover = epochs.filter(|&newest| newest != epoch).count();
+        Ok(tally)
     }
 
     fn period_ms(&self, task: Task) -> u64 {
@@ -157,7 +160,7 @@ impl Upkeep {
         let network = gridsum_meter::Network {
             gateways: gateways.map(|(address, _)| address.clone()).collect(),
             direct: gateway.is_none(),
-            link: self.fates.fleet.links.of(meter).map(|link| link.setting),
+            link: self.wire.setting(meter),
             ..Default::default()
         };
         let mut device =

@@ -5,7 +5,7 @@ use super::network::{Condition, Lossy, Network, Server};
 use crate::record::{OwnFigures, Usage};
 use anyhow::{Context, Result};
 use gridsum_client::now_ms;
-use gridsum_meter::exchange::Token;
+use gridsum_meter::exchange::{SharedLink, Token};
 use gridsum_protocol::{MeterId, UnixMs};
 use gridsum_udp::{Peer, Receiver, Sender, Socket};
 use rand::rngs::SmallRng;
@@ -105,6 +105,11 @@ impl Wire {
     /// A meter's gateway, if there are any.
     pub fn gateway(&self, meter: MeterId) -> Option<Server> {
         self.network.gateway(meter, self.crossings.links.of(meter).map(|link| link.number))
+    }
+
+    /// What a meter is told of its link.
+    pub fn setting(&self, meter: MeterId) -> Option<SharedLink> {
+        self.crossings.links.of(meter).filter(|_| !self.network.untold).map(|link| link.setting)
     }
 
     pub fn sockets(&self) -> &[Socket] {
