@@ -66,6 +66,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
+- [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md): a forged deferral stops a meter's resends to its gateway.
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.

@@ -16,8 +16,6 @@ use gridsum_protocol::{Shared, UnixMs, coap};
 /// The gateway's number among the servers of this exchange, of which it is the only one. It seeds the timer's jitter.
 const SERVER: usize = 0;
 
-/// A link is thin if it cannot carry this much for each meter in the window.
-const RECEIPTED_READING_BYTES: u32 = 1_500;
 /// A deferral is believed until the link has had time after the cutoff to carry this much for each meter.
 const DEFERRED_BYTES_MAX: u32 = 1_300;
 /// A parcel and its deferral, with the headers of UDP and IPv4.
@@ -156,8 +154,6 @@ impl ViaGateway {
     }
 
     fn thin_link(&self) -> Option<SharedLink> {
-        self.times
-            .link
-            .filter(|link| link.time_ms(RECEIPTED_READING_BYTES) > self.committee.schedule().window_ms)
+        self.times.link.filter(|link| link.is_thin(self.committee.schedule()))
     }
 }
