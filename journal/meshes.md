@@ -1,1 +1,42 @@
-# Meshes
+# Meshes: shared links in the lab, a gateway that paces, and the planner
+
+**Current.** [Thin links](thin-links.md) has the meter's side, through relays.
+
+## The lab's link
+
+| option | why, or why not |
+|---|---|
+| a shaper in the kernel, or a proxy for each link | It needs root or a process for each link, and `tc` has no queue that both directions share. |
+| **a clock for each link, in the fleet** | One number says when the link is next free. Any thread can use it, and a datagram's link is found by its CoAP token. With no links that is one look into an empty table. |
+
+Meters also ask for handovers and the time. Writing that again in the lab would have measured our idea of a meter, so the library's own `Device` sends it. It is made when a task is due, and dropped if it learned nothing.
+That paid at once. On 75 kbit/s with a queue of 30 s, the devices of 8f8c1c2c took late answers for silence and kept the link full until the run gave up: the run's upkeep came to 12.8 MB, and 806 meters had no answer.
+
+We had guessed that requests for the time were rare. But a receipt that comes over 57 s after the close does not date the next reading, and a signed time lasts only 3.2 intervals. So the lab has every linked meter ask that often.
+
+With `--batched` a linked meter has no datagrams to put on its link. It gets a real gateway, which is what shares uploads in a deployment.
+
+## The gateway
+
+A parcel takes 444 bytes on the link, a receipt up to 395, and a hint 43. For 2,000 meters and a cutoff of 110 s, parcels with hints need 71 kbit/s, and with receipts 122.
+So the receipts must wait. The gateway sees every byte that crosses, keeps the link's clock itself, and sends a receipt only when that is idle.
+It counts the link as full at 90% of the rate: arrivals can never exceed the rate, so at 100% it could not tell a long queue from none.
+
+These are parcels lost of 2,000, in the simulated time of `coap_server/pacer/tests.rs`, with one seed. Each row adds to the one before, but for the two that were dropped.
+
+| kbit/s, and the queue | 100, 2 s | 80, 0.3 s | 80, 2 s | 75, 2 s | 75, 30 s | 100, 2 s, all within 8 s |
+|---|--:|--:|--:|--:|--:|--:|
+| the gateway is not told | 307 | | | | | |
+| paced, and a resend after a quarter to seven twelfths of the time left | | 127 | 0 | 88 | 16 | 96 |
+| dropped: each deferral sent three times on a full link | 0 | 33 | 16 | 115 | 257 | 15 |
+| a probe of 76 bytes in place of a resend | | 0 | 0 | 26 | 0 | 317 |
+| dropped: probe and parcel in turn | | 24 | 0 | 47 | 0 | 217 |
+| **tries spread over an eighth to three quarters of the time left** | 0 | 0 | 0 | 13 | 0 | 0 |
+
+- Repeating deferrals looked free, since a lost one costs ten times its length. But a link that was merely busy then overloaded itself.
+- With a queue of 30 s the first version never recovered: after the cutoff each poll was sent four times before its answer could come. Timeouts after the cutoff now go by the link's size.
+- If first copies alone overload the link, a meter does not try again until the last eighth of the time. At twice the load that fits, that raised their share from 77% to 87%.
+
+**The aim of 75 kbit/s is met only with a deep queue.** Parcels and deferrals are then 108% of the link during the window. A queue of 2 s drops deferrals as often as parcels, and their probes use up the rest. A shorter parcel would do it, but its tickets cannot be cut as a relay's are.
+
+A deferral is a `wait_ms` above any that a meter obeyed, so earlier meters take it for 30 s and need no new format. [It can be forged.](bugs/bug-deferral-is-not-authenticated.md)
