@@ -142,12 +142,4 @@ impl Serial {
     fn carry(limbs: [u64; 5]) -> Self {
         unimplemented!()
     }
-
-    fn is_zero(self) -> Mask {
-        unimplemented!()
-    }
-
-    fn is_negative(self) -> Mask {
-        unimplemented!()
-    }
 }

@@ -23,14 +23,15 @@ ARITHMETIC = """
     "add" => |a, b| (a + b).limbs,
     "sub" => |a, b| (a - b).limbs,
     "mul" => |a, b| (a * b).limbs,
-    "square" => |a, _| a.square().limbs
+    "square" => |a, _| a.square().limbs,
+    "least" => |a, _| a.least()
 """
 LOOSE = """
-    "loose_sums" => |a, b| (a.plus_minus(b).0 * a.plus_minus(b).0).limbs,
-    "loose_differences" => |a, b| (a.plus_minus(b).1 * b.plus_minus(a).1).limbs
+    "loose_sums" => |a, b| (&a.plus_minus(b).0 * &a.plus_minus(b).0).limbs,
+    "loose_differences" => |a, b| (&a.plus_minus(b).1 * &b.plus_minus(a).1).limbs
 """
 TRACES = {
-    "ifma": f'crate::trace!("ifma", EightLanes, Wide, {ARITHMETIC}, "least" => |a, _| a.least());',
+    "ifma": f'crate::trace!("ifma", EightLanes, Wide, {ARITHMETIC});',
     "avx2": f'crate::trace!("avx2", FourLanes, Quad, {ARITHMETIC}, {LOOSE});',
 }
 

@@ -7,7 +7,7 @@
 //! *The lanes are eight neighbouring positions*, so a factor of half the length takes half the passes.
 
 use crate::edwards::{Affine, Point};
-use crate::field::{LANES_MAX, Lanes, Mask, Serial};
+use crate::field::{Lanes, Mask};
 use crate::ranking::{POSITIONS, Ranking};
 use crate::{Element, Factor};
 use alloc::{vec, vec::Vec};
@@ -50,7 +50,7 @@ impl Digits {
 pub(crate) fn sum<L: Lanes>(lanes: L, factors: &mut [Digits], points: &[Affine]) -> Element {
     let (width, passes) = plan(factors);
     // Rank 0 has a tail too, which is never read.
-    let mut tails = vec![Point::IDENTITY; ((1 << (width - 1)) + 1) * L::COUNT];
+    let mut tails = vec![Point::IDENTITY.splat(lanes); (1 << (width - 1)) + 1];
     let mut sums = vec![Point::IDENTITY; passes * POSITIONS];
     let mut ranking = Ranking::new(factors.len());
     for (pass, sums) in sums.chunks_mut(POSITIONS).enumerate() {
@@ -70,21 +70,22 @@ fn find_tails<L: Lanes>(
     points: &[Affine],
     ranking: &Ranking,
     first: usize,
-    tails: &mut [Point<Serial>],
+    tails: &mut [Point<L::Field>],
 ) {
     let mut tail = Point::IDENTITY.splat(lanes);
     for [picks, next] in ranking.rows(first..first + L::COUNT).array_windows() {
         let (picks, next) = (&picks[first..][..L::COUNT], &next[first..][..L::COUNT]);
-        let (mut negate, mut ends_a_rank) = (0, false);
-        for lane in 0..L::COUNT {
-            negate |= Mask::from(picks[lane].negative) << lane;
-            ends_a_rank |= picks[lane].rank != next[lane].rank;
+        let mut negate = 0;
+        for (lane, pick) in picks.iter().enumerate() {
+            negate |= Mask::from(pick.negative) << lane;
         }
         let addend = Affine::gather(lanes, |lane| &points[picks[lane].term as usize]);
         tail = tail.add_affine(&addend, negate);
-        if ends_a_rank {
-            // A lane in the middle of its rank is written too, and again at the end of it.
-            tail.scatter(tails, |lane| usize::from(picks[lane].rank) * L::COUNT + lane);
+        for lane in 0..L::COUNT {
+            if picks[lane].rank != next[lane].rank {
+                let kept = &mut tails[usize::from(picks[lane].rank)];
+                *kept = kept.select(&tail, 1 << lane);
+            }
         }
     }
 }
@@ -93,19 +94,19 @@ fn find_tails<L: Lanes>(
 #[inline(always)]
 fn add_tails<L: Lanes>(
     lanes: L,
-    tails: &[Point<Serial>],
+    tails: &[Point<L::Field>],
     ranking: &Ranking,
     first: usize,
 ) -> Point<L::Field> {
     let mut total = Point::IDENTITY.splat(lanes);
-    let mut latest = [&Point::IDENTITY; LANES_MAX];
-    for (rank, tails) in tails.chunks(L::COUNT).enumerate().skip(1).rev() {
+    let mut latest = total;
+    for (rank, tail) in tails.iter().enumerate().skip(1).rev() {
+        let mut occurs = 0;
         for lane in 0..L::COUNT {
-            if ranking.occurs(first + lane, rank) {
-                latest[lane] = &tails[lane];
-            }
+            occurs |= Mask::from(ranking.occurs(first + lane, rank)) << lane;
         }
-        total = total.add(&Point::gather(lanes, |lane| latest[lane]).addend(lanes), 0);
+        latest = latest.select(tail, occurs);
+        total = total.add(&latest.addend(lanes), 0);
     }
     total
 }

@@ -60,7 +60,7 @@ impl<F: Field> Point<F> {
     /// Adds `other`, but subtracts it in the lanes of `negate`.
     #[inline(always)]
     pub fn add(&self, other: &Addend<F>, negate: Mask) -> Self {
-        self.add_parts([&other.sum, &other.difference, &other.twice_dt], self.z * other.twice_z, negate)
+        self.add_parts([&other.sum, &other.difference, &other.twice_dt], self.z.times(&other.twice_z), negate)
     }
 
     /// As [`Self::add`], with one product fewer.
@@ -74,10 +74,10 @@ impl<F: Field> Point<F> {
     fn add_parts(&self, [sum, difference, twice_dt]: [&F; 3], d: F, negate: Mask) -> Self {
         // Negating a point swaps its sum and difference and changes the sign of `c`, which swaps `f` and `g`.
         let (own_sum, own_difference) = self.y.plus_minus(self.x);
-        let a = own_difference.times(difference.select(*sum, negate));
-        let b = own_sum.times(sum.select(*difference, negate));
-        let ((h, e), (g, f)) = (b.plus_minus(a), d.plus_minus(self.t * *twice_dt));
-        Self::complete(e, f.select(g, negate), g.select(f, negate), h)
+        let a = own_difference.times(&difference.select(*sum, negate));
+        let b = own_sum.times(&sum.select(*difference, negate));
+        let ((h, e), (g, f)) = (b.plus_minus(a), d.plus_minus(self.t.times(twice_dt)));
+        Self::complete(&e, &f.select(g, negate), &g.select(f, negate), &h)
     }
 
     /// Multiplies by `2^count`.
@@ -215,7 +215,7 @@ pub(crate) fn invert_all(values: &mut [Serial]) {
         product = product * value;
     }
     // `p - 2` is eight times `(p - 5) / 8`, and three.
-    let [power] = power_p_minus_5_over_8([product]);
+    let [power] = power_p_minus_5_over_8(&[product]);
     let mut inverse = power.square().square().square() * product.square() * product;
     for (value, before) in values.iter_mut().zip(before).rev() {
         (*value, inverse) = (inverse * before, inverse * *value);

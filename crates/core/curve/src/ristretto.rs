@@ -17,7 +17,8 @@ pub(crate) fn decode_all<L: Lanes>(lanes: L, encodings: &[[u8; 32]]) -> Vec<Opti
         for (decoding, encodings) in decodings.iter_mut().zip(encodings.chunks(L::COUNT)).skip(1) {
             *decoding = Decoding::begin(lanes, encodings);
         }
-        let powers = power_p_minus_5_over_8(decodings.map(|it| it.radicand));
+        let powers =
+            power_p_minus_5_over_8::<_, CHAINS>(&core::array::from_fn(|chain| decodings[chain].radicand));
         for ((decoding, power), encodings) in decodings.iter().zip(powers).zip(encodings.chunks(L::COUNT)) {
             let (decoded, valid) = decoding.finish(lanes, power);
             let mut points = [Point::IDENTITY; LANES_MAX];
@@ -85,7 +86,7 @@ impl<F: Field> Decoding<F> {
 fn encode<L: Lanes>(lanes: L, &Point { x, y, z, t }: &Point<L::Field>) -> L::Field {
     let (u1, u2) = ((z + y) * (z - y), x * y);
     let radicand = u1 * u2.square();
-    let (inverse, _) = inverse_square_root(lanes, radicand, power_p_minus_5_over_8([radicand])[0]);
+    let (inverse, _) = inverse_square_root(lanes, radicand, power_p_minus_5_over_8(&[radicand])[0]);
     let (den1, den2) = (inverse * u1, inverse * u2);
     let z_inverse = den1 * den2 * t;
     let rotate = (t * z_inverse).is_negative();
@@ -104,32 +105,25 @@ pub(crate) fn inverse_square_root<L: Lanes>(lanes: L, v: L::Field, r: L::Field) 
     (r.select(r * lanes.splat(&SQRT_M1), flipped), flipped | (check - one).is_zero())
 }
 
-/// Raises each to `2^252 - 3`. Each `ones_k` is `v^(2^k - 1)`.
+/// Raises each to `2^252 - 3`.
 #[inline(always)]
-pub(crate) fn power_p_minus_5_over_8<F: Field, const N: usize>(v: [F; N]) -> [F; N] {
-    let ones_2 = squared_times(v, 1, v);
-    let ones_4 = squared_times(ones_2, 2, ones_2);
-    let ones_5 = squared_times(ones_4, 1, v);
-    let ones_10 = squared_times(ones_5, 5, ones_5);
-    let ones_20 = squared_times(ones_10, 10, ones_10);
-    let ones_40 = squared_times(ones_20, 20, ones_20);
-    let ones_50 = squared_times(ones_40, 10, ones_10);
-    let ones_100 = squared_times(ones_50, 50, ones_50);
-    let ones_200 = squared_times(ones_100, 100, ones_100);
-    let ones_250 = squared_times(ones_200, 50, ones_50);
-    squared_times(ones_250, 2, v)
-}
-
-/// Squares each value so many times, and then multiplies it by its factor.
-#[inline(always)]
-fn squared_times<F: Field, const N: usize>(mut values: [F; N], squarings: usize, factors: [F; N]) -> [F; N] {
-    for _ in 0..squarings {
-        for value in &mut values {
-            *value = value.square();
+pub(crate) fn power_p_minus_5_over_8<F: Field, const N: usize>(v: &[F; N]) -> [F; N] {
+    // Each step squares so many times, multiplies by one of the kept powers, and keeps the result in one place. The
+    // exponents on the way are runs of 2, 4, 5, 10, 20, 40, 50, 100, 200 and 250 ones.
+    const SQUARINGS: [u8; 11] = [1, 2, 1, 5, 10, 20, 10, 50, 100, 50, 2];
+    const FACTORS: [usize; 11] = [0, 1, 0, 1, 2, 1, 2, 2, 1, 2, 0];
+    const PLACES: [usize; 11] = [1, 1, 1, 2, 1, 1, 2, 1, 1, 1, 1];
+    let (mut values, mut kept) = (*v, [*v; 3]);
+    for step in 0..SQUARINGS.len() {
+        for _ in 0..SQUARINGS[step] {
+            for value in &mut values {
+                *value = value.square();
+            }
         }
-    }
-    for (value, factor) in values.iter_mut().zip(factors) {
-        *value = *value * factor;
+        for (chain, value) in values.iter_mut().enumerate() {
+            *value = value.times(&kept[FACTORS[step]][chain]);
+            kept[PLACES[step]][chain] = *value;
+        }
     }
     values
 }

@@ -8,6 +8,7 @@
 
 use super::{Field, Lanes, Loose, Mask, Serial};
 use core::arch::x86_64::__m256i as Vector;
+use core::hint::black_box;
 use core::ops::{Add, Mul, Sub};
 use pulp::bytemuck::cast;
 
@@ -81,30 +82,41 @@ impl FourLanes {
         Quad { cpu: self, limbs }
     }
 
+    /// Not inlined, so that an addition of points fits the processor's cache of decoded instructions.
+    #[inline(never)]
+    fn multiply(self, a: &[Vector; 10], b: &[Vector; 10]) -> Quad {
+        self.enter(
+            #[inline(always)]
+            move || self.product::<false, 9>(a, black_box(b)),
+        )
+    }
+
     /// The schoolbook product. For a square, only half of the pairs are taken, twice each. The last `WRAPPED`
     /// limbs of `b` are in pairs that lie beyond `2^255`.
     ///
     /// A pair counts double if both limbs are odd, as their places are each rounded up by half a bit, and 19
     /// times if it lies beyond `2^255`. Even with loose limbs no factor reaches 2^32, and no column 2^63.
     #[inline(always)]
-    fn product<const SQUARE: bool, const WRAPPED: usize>(self, a: [Vector; 10], b: [Vector; 10]) -> Quad {
-        // If the compiler can see that these fit in 32 bits, it forgets again later and multiplies all 64.
-        let a = core::hint::black_box(&a);
-        let b = if SQUARE { a } else { core::hint::black_box(&b) };
+    fn product<const SQUARE: bool, const WRAPPED: usize>(self, a: &[Vector; 10], b: &[Vector; 10]) -> Quad {
         let mut wrapped = [self.all(0); WRAPPED];
         for j in 10 - WRAPPED..10 {
             wrapped[j + WRAPPED - 10] = self.mul(b[j], self.all(19));
         }
-        let wrapped = core::hint::black_box(&wrapped);
-        let mut columns = [self.all(0); 10];
-        unrolled!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
-            let twice = self.add(a[i], a[i]);
-            let multiples = [a[i], twice, self.add(twice, twice)];
-            for j in if SQUARE { i } else { 0 }..10 {
-                let left = multiples[(i & j & 1) + usize::from(SQUARE && i != j)];
-                let right = if i + j < 10 { b[j] } else { wrapped[j + WRAPPED - 10] };
-                columns[(i + j) % 10] = self.add(columns[(i + j) % 10], self.mul(left, right));
+        let wrapped = black_box(&wrapped);
+        let (a, mut columns) = (*a, [self.all(0); 10]);
+        // There are 16 registers. Column by column, `a` stays in ten of them, if `b` is read anew for each.
+        unrolled!(k in [9, 7, 5, 3, 1, 8, 6, 2, 4, 0] {
+            if !SQUARE {
+                black_box(());
             }
+            unrolled!(i in [0, 1, 2, 3, 4, 5, 6, 7, 8, 9] {
+                let (j, twice) = ((10 + k - i) % 10, self.add(a[i], a[i]));
+                if !SQUARE || i <= j {
+                    let left = [a[i], twice, self.add(twice, twice)][(i & j & 1) + usize::from(SQUARE && i != j)];
+                    let right = if i <= k { b[j] } else { wrapped[j + WRAPPED - 10] };
+                    columns[k] = self.add(columns[k], self.mul(left, right));
+                }
+            });
         });
         self.carry(columns)
     }
@@ -143,18 +155,44 @@ pub(crate) struct Quad {
 }
 
 impl Quad {
+    /// The limbs of the least residue.
     #[inline(always)]
-    fn test(self, test: fn(Serial) -> Mask) -> Mask {
-        let mut mask = 0;
-        self.scatter(|lane, value| mask |= test(value) << lane);
-        mask
+    fn least(self) -> [Vector; 10] {
+        let Self { cpu, mut limbs } = self;
+        // The value is below 2p, and is p or more exactly if adding 19 carries out of bit 255.
+        let mut over = cpu.all(19);
+        for i in 0..10 {
+            over = cpu.split(cpu.add(limbs[i], over), i).1;
+        }
+        let mut carry = cpu.mul(over, cpu.all(19));
+        for i in 0..10 {
+            (limbs[i], carry) = cpu.split(cpu.add(limbs[i], carry), i);
+        }
+        limbs
     }
+}
+
+/// The lanes whose numbers pass the test.
+#[inline(always)]
+fn lanes_where(vector: Vector, test: impl Fn(u64) -> bool) -> Mask {
+    let (numbers, mut mask): ([u64; 4], _) = (cast(vector), 0);
+    for lane in 0..4 {
+        mask |= Mask::from(test(numbers[lane])) << lane;
+    }
+    mask
 }
 
 impl Field for Quad {
     #[inline(always)]
-    fn square(self) -> Self {
-        self.cpu.product::<true, 5>(self.limbs, self.limbs)
+    fn square(&self) -> Self {
+        // If the compiler can see that limbs fit in 32 bits, it forgets again later and multiplies all 64.
+        let limbs = black_box(&self.limbs);
+        self.cpu.product::<true, 5>(limbs, limbs)
+    }
+
+    #[inline(always)]
+    fn times(&self, other: &Self) -> Self {
+        self.cpu.multiply(&self.limbs, &other.limbs)
     }
 
     #[inline(always)]
@@ -169,12 +207,16 @@ impl Field for Quad {
 
     #[inline(always)]
     fn is_zero(self) -> Mask {
-        self.test(Serial::is_zero)
+        let mut sum = self.cpu.all(0);
+        for limb in self.least() {
+            sum = self.cpu.add(sum, limb);
+        }
+        lanes_where(sum, |sum| sum == 0)
     }
 
     #[inline(always)]
     fn is_negative(self) -> Mask {
-        self.test(Serial::is_negative)
+        lanes_where(self.least()[0], |limb| limb & 1 == 1)
     }
 
     #[inline(always)]
@@ -232,7 +274,7 @@ impl Mul for Quad {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        self.cpu.product::<false, 9>(self.limbs, other.limbs)
+        self.times(&other)
     }
 }
 

@@ -146,8 +146,8 @@ impl Wide {
 
 impl Field for Wide {
     #[inline(always)]
-    fn square(self) -> Self {
-        let Self { cpu, limbs: a } = self;
+    fn square(&self) -> Self {
+        let &Self { cpu, limbs: a } = self;
         let mut columns = [cpu.all(0); 10];
         // Products of different limbs occur twice, so their halves count 4 and 2 times, and squares' 2 and 1.
         for i in 0..5 {

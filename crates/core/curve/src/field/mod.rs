@@ -55,7 +55,7 @@ pub(crate) trait Lanes: Copy + Send + Sync {
 pub(crate) trait Field:
     Copy + Send + Sync + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self>
 {
-    fn square(self) -> Self;
+    fn square(&self) -> Self;
     /// Takes `other` in the lanes of `mask`.
     fn select(self, other: Self, mask: Mask) -> Self;
     fn is_zero(self) -> Mask;
@@ -63,6 +63,12 @@ pub(crate) trait Field:
     fn is_negative(self) -> Mask;
     /// Hands out each lane.
     fn scatter(self, put: impl FnMut(usize, Serial));
+
+    /// The product. Unlike `*`, it copies neither factor.
+    #[inline(always)]
+    fn times(&self, other: &Self) -> Self {
+        *self * *other
+    }
 
     /// The sum and the difference, for a product to take.
     #[inline(always)]
@@ -82,17 +88,17 @@ impl<F: Field> Loose<F> {
     }
 
     #[inline(always)]
-    pub fn times(self, other: F) -> F {
-        self.0 * other
+    pub fn times(&self, other: &F) -> F {
+        self.0.times(other)
     }
 }
 
-impl<F: Field> Mul for Loose<F> {
+impl<F: Field> Mul for &Loose<F> {
     type Output = F;
 
     #[inline(always)]
     fn mul(self, other: Self) -> F {
-        self.0 * other.0
+        self.0.times(&other.0)
     }
 }
 

@@ -62,8 +62,8 @@ impl Narrow {
 
 impl Field for Narrow {
     #[inline(always)]
-    fn square(self) -> Self {
-        self * self
+    fn square(&self) -> Self {
+        *self * *self
     }
 
     #[inline(never)]

@@ -43,7 +43,7 @@ impl Serial {
 
 impl Field for Serial {
     #[inline(always)]
-    fn square(self) -> Self {
+    fn square(&self) -> Self {
         let mut square = Tight([0; 5]);
         fiat_25519_carry_square(&mut square, &Loose(self.0));
         Self(square.0)

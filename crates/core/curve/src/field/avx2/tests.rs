@@ -46,7 +46,7 @@ fn short_limbs_at_their_bounds_give_right_answers() {
         for (b, y) in (0..1024).step_by(33).map(value) {
             let (sum, difference) = a.plus_minus(b);
             let tight = [(a + b, x + y), (a - b, x - y), (a * b, x * y), (a.square(), x * x)];
-            let loose = [(sum * sum, (x + y).square()), (difference * difference, (x - y).square())];
+            let loose = [(&sum * &sum, (x + y).square()), (&difference * &difference, (x - y).square())];
             for (ours, theirs) in tight.into_iter().chain(loose) {
                 assert!((0..10).all(|i| cast::<_, [u64; 4]>(ours.limbs[i])[0] <= largest(i)));
                 ours.scatter(|_, lane| assert_eq!(lane.to_bytes(), theirs.to_bytes()));
