@@ -23,7 +23,7 @@ impl Multiples {
     pub fn new(encoding: &[u8; 32]) -> Option<Self> {
         let y = Serial::from_bytes(*encoding);
         let (u, v) = (y.square() - ONE, D * y.square() + ONE);
-        let (root, is_square) = inverse_square_root(OneLane, u * v, power_p_minus_5_over_8([u * v])[0]);
+        let (root, is_square) = inverse_square_root(OneLane, u * v, power_p_minus_5_over_8(&[u * v])[0]);
         let x = u * root;
         let x = x.select(ZERO - x, x.is_negative() ^ encoding[31] >> 7);
         let mut point = Point { x, y, z: ONE, t: x * y };
