@@ -14,7 +14,7 @@ from .vectors import P
 WORD = 2**32
 
 # Of the source that was transcribed, without its comments and spaces.
-TRANSCRIBED = "ae668d288bd8dbf1"
+TRANSCRIBED = "62cdfe428b841cd7"
 
 
 def check_transcription():
