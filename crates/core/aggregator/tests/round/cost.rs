@@ -160,3 +160,20 @@ fn while_every_lane_is_held_up_nobody_repeats_the_proofs_of_others() {
     let proofs = ALL.iter().map(|&operator| bench.counters(operator).signatures_checked).sum::<u64>();
     assert!((3 * 70..=4 * 70).contains(&proofs), "{proofs}");
 }
+
+/// Otherwise a lane would grow by its lead only once in two ticks, which would limit the rate of a burst.
+#[test]
+fn a_lane_that_waits_for_peers_goes_on_as_soon_as_their_statuses_come() {
+    let mut bench = miniature(200);
+    let entries = real(&mut bench, 200);
+    let (batches, _) = branch(&mut bench, 7, &entries);
+    (1..=6).for_each(|to| say(&mut bench, to, &batches));
+    bench.run_until(100);
+    assert_eq!(followed(&mut bench, 1), 80);
+    for (from, _, message) in
+        std::mem::take(&mut bench.in_flight).into_iter().filter(|it| it.1.operator.0 == 1)
+    {
+        bench.tell(1, Event::Message(from, message));
+    }
+    assert_eq!(followed(&mut bench, 1), 160);
+}
