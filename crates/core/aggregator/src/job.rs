@@ -15,6 +15,9 @@ use rand_chacha::ChaCha20Rng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+/// A job reads its reports so many at a time, so that it never holds them all twice.
+const DECODED_AT_ONCE: usize = 128;
+
 /// Work that a round wants done. Every job must be run, and its result handed back as [`crate::Event::Done`].
 pub struct Job {
     pub(crate) seat: Arc<Seat>,
@@ -168,7 +171,7 @@ fn place_fetched(
 fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, Vec<Located>) {
     let (mut loaded, mut unreadable) = (Vec::with_capacity(wanted.len()), Vec::new());
     let (mut open, mut reports) = (None, Vec::with_capacity(CHUNK_REPORTS));
-    let bytes = |Located { location, .. }: &Located| {
+    let mut bytes = |Located { location, .. }: &Located| {
         if open.is_none_or(|(id, _)| id != location.chunk()) {
             let chunk = chunks.get(&location.chunk())?;
             open = Some((location.chunk(), chunk));
@@ -177,9 +180,10 @@ fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, 
         }
         Some(open?.1.0.slice_ref(reports.get(location.position())?))
     };
-    for (located, report) in
-        wanted.iter().zip(Report::decode_all(wanted.iter().map(bytes).map(Option::unwrap_or_default)))
-    {
+    let decoded = wanted
+        .chunks(DECODED_AT_ONCE)
+        .flat_map(|some| Report::decode_all(some.iter().map(|it| bytes(it).unwrap_or_default())));
+    for (located, report) in wanted.iter().zip(decoded) {
         match report.filter(|report| report.id() == located.entry.id) {
             Some(report) => loaded.push((*located, report)),
             None => unreadable.push(*located),

@@ -21,8 +21,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::OnceLock;
 use tokio::sync::Notify;
 
-/// The most chunks in one call of the system, which is 1.4 MB.
+/// So many chunks, or 1.4 MB, are the most in one read, and are written without waiting for a sync.
 const RUN_CHUNKS: usize = 128;
+/// The most in one write. On a busy machine each write waits milliseconds for its threads, so it must catch up by as much.
+const WRITE_CHUNKS_MAX: usize = 1024;
 /// A read takes in a gap of up to this many bytes, which costs less than another call.
 const GAP_BYTES_MAX: u64 = 2048;
 const CHECKSUM_BYTES: usize = 4;
@@ -124,7 +126,8 @@ impl<E: Runtime> ReportLog<E> {
         let storage = self.storage.lock().await;
         let mut left = self.index.lock().unwritten.len();
         while left > 0 {
-            let run = Vec::from_iter(self.index.lock().unwritten.range(..left.min(RUN_CHUNKS)).cloned());
+            let run =
+                Vec::from_iter(self.index.lock().unwritten.range(..left.min(WRITE_CHUNKS_MAX)).cloned());
             let file = match self.file.get() {
                 Some(file) => file,
                 None => {
@@ -210,13 +213,13 @@ impl Extent {
         self.offset.saturating_add(self.size.into())
     }
 
-    /// The part of a chunk from the first of these reports to the last, unless that is all of it.
+    /// The part of a chunk from the first of these reports to the last, if that is at most half of it. A part must be copied.
     fn part(self, stride: u32, members: u32) -> Option<Self> {
         let stride = Some(stride).filter(|stride| *stride as usize > FRAMING_BYTES_MAX)?;
         let (count, first, after) =
             (self.size / stride, members.trailing_zeros(), members.checked_ilog2()? + 1);
         let start = self.end().checked_sub(CHECKSUM_BYTES as u64 + u64::from(count * stride))?;
-        (after <= count && after - first < count)
+        (after <= count && 2 * (after - first) <= count)
             .then(|| Self { offset: start + u64::from(first * stride), size: (after - first) * stride })
     }
 }

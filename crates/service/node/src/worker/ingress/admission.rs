@@ -23,6 +23,8 @@ use tokio::sync::mpsc;
 /// How many repeats may be queued. The round empties the queue at every tick, so this is reached only when the round
 /// itself is held up.
 pub(super) const REPEATS_QUEUED_MAX: usize = 65_536;
+/// So many reports take 3 MB, and still fill most of their chunks. At a million a second, a tick's would take 40 MB.
+const LONG_QUEUE: usize = 8_192;
 /// Time is cut into periods this long, and at most one of a meter's polls in each counts as fresh. No honest meter
 /// polls more often.
 const POLL_SPACING_MS: u64 = 250;
@@ -49,6 +51,7 @@ pub(crate) struct AdmissionQueue {
     /// period of [`POLL_SPACING_MS`] in which it came.
     polled: Vec<AtomicU64>,
     queue: Mutex<(Vec<OpenRequest>, Arrivals)>,
+    queued: AtomicUsize,
     repeats_queued: AtomicUsize,
     requests: AtomicU64,
     late_arrivals: AtomicU64,
@@ -106,6 +109,7 @@ impl AdmissionQueue {
             reported: (0..meters).map(|_| AtomicU8::default()).collect(),
             polled: (0..meters).map(|_| AtomicU64::default()).collect(),
             queue: Mutex::default(),
+            queued: 0.into(),
             repeats_queued: 0.into(),
             requests: 0.into(),
             late_arrivals: 0.into(),
@@ -191,6 +195,7 @@ impl AdmissionQueue {
             let late = arrivals.iter().filter(|arrival| !arrival.on_time);
             self.late_arrivals.fetch_add(late.count() as u64, Relaxed);
             let (requests, queued) = &mut *self.queue.lock();
+            self.queued.fetch_add(arrivals.len(), Relaxed);
             requests.push(OpenRequest { request, reports: arrivals.len(), answers });
             arrivals.iter().for_each(|arrival| queued.push(self.seat.line(arrival.entry.slot), arrival));
         }
@@ -199,7 +204,14 @@ impl AdmissionQueue {
     /// Empties the queue.
     pub fn take(&self) -> (Vec<OpenRequest>, Arrivals) {
         self.repeats_queued.store(0, Relaxed);
-        std::mem::take(&mut self.queue.lock())
+        let mut queue = self.queue.lock();
+        self.queued.store(0, Relaxed);
+        std::mem::take(&mut queue)
+    }
+
+    /// Whether the queue is so long that it should be emptied before the next tick.
+    pub fn is_long(&self) -> bool {
+        self.queued.load(Relaxed) >= LONG_QUEUE
     }
 
     /// Takes the round's progress, from which the reading threads learn its backlog and whether it has its list.

@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 /// The cache's size for each of the worker's meters. That is a thirtieth of a report, so the cache holds about one
 /// second's arrivals when they are spread over the default window of 30 s.
 const BYTES_PER_METER: usize = 12;
+/// A backlog of twice what the cache holds gains nothing by it.
+const HALF_REPORT_BYTES: usize = 172;
 
 pub(super) struct ChunkCache {
     chunks: BTreeMap<ChunkId, Chunk>,
@@ -32,9 +34,12 @@ impl ChunkCache {
         }
     }
 
-    pub fn clear(&mut self) {
-        self.chunks.clear();
-        self.bytes = 0;
+    /// Frees all chunks if no report waits for a job, or if so many do that each chunk would be dropped before its turn.
+    pub fn note_backlog(&mut self, reports: usize) {
+        if !(1..=self.bytes_max / HALF_REPORT_BYTES).contains(&reports) {
+            self.chunks.clear();
+            self.bytes = 0;
+        }
     }
 
     /// Returns those of the chunks that are here, and what is wanted of the rest.
@@ -53,6 +58,17 @@ impl ChunkCache {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn chunks_are_kept_only_for_a_short_backlog() {
+        let is_kept = [0, 1, 1_000, 10_000].map(|backlog| {
+            let mut cache = ChunkCache::new(30_000);
+            cache.insert(0, Chunk(vec![0; 344].into()));
+            cache.note_backlog(backlog);
+            cache.find(vec![(0, 1)]).1.is_empty()
+        });
+        assert_eq!(is_kept, [false, true, true, false]);
+    }
 
     #[test]
     fn the_oldest_chunks_make_room_for_new_ones() {

@@ -48,7 +48,7 @@ impl<E: Runtime> Work<E> {
 impl<E: Runtime> Jobs<E> {
     pub fn new(context: E, services: Arc<Services<E>>, report_log: Arc<ReportLog<E>>, meters: usize) -> Self {
         // The channel's capacity is the limit on running jobs. It is a little above the number of cores, so that none
-        // idles while its next job's chunks are being read.
+        // idles while the round picks its next job.
         let (finish, finished) = mpsc::channel(services.cores.count() * 3 / 2 + 1);
         Self { context, services, report_log, cache: ChunkCache::new(meters), out: 0, finish, finished }
     }
@@ -59,9 +59,9 @@ impl<E: Runtime> Jobs<E> {
         self.cache.insert(id, chunk.clone());
     }
 
-    /// Frees the memory of the chunks that were kept for jobs, when no report waits for one.
-    pub fn clear_cache(&mut self) {
-        self.cache.clear();
+    /// Says how many reports wait for a job.
+    pub fn note_backlog(&mut self, reports: usize) {
+        self.cache.note_backlog(reports);
     }
 
     /// Takes jobs from `next` and starts them, until the limit on running jobs is reached or there are no more.
