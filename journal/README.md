@@ -61,6 +61,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A receipt that fits a short report](short-receipt.md): joined signatures, short tickets, and one door for arrivals.
 - [A report of half the bytes](short-report.md): six options, the attacks on the chosen one, and what it gains.
 - [Moving to wire format 4](upgrade-to-format-4.md): why a node refuses old reports, and a meter retires old readings.
+- [One copy from the door to the disk](one-copy.md): hashes in lanes, chunks packed at the door, and jobs that read for themselves.
 - [The round's thread](the-round-thread.md), and the work after the decision.
 - [Five million meters on a machine](five-million.md): fewer wake-ups, a backlog that fed itself, and a meter that spun.
 - [What the round costs](slower-ticks.md): slower ticks until the cutoff, and where a node's memory is.

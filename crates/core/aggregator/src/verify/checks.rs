@@ -116,12 +116,13 @@ fn sums(
     unzipped.extend(submissions);
     let (indices, batch): (Vec<usize>, Vec<Submission>) = unzipped;
     let mut sums: Vec<_> = reports.iter().map(|(located, _)| (located.key, None)).collect();
+    // A total is opened less the shifts of the enrolled classes. So a report under a former class gets the difference.
+    let differences = Vec::from_iter(reports.iter().map(|(located, report)| {
+        seat.roster.meter(seat.enrolled(located.entry.slot)).class.shift() - report.header().class.shift()
+    }));
     // Shares are cloned, and not moved, so that the vector is wiped.
     for (index, dealt) in indices.into_iter().zip(&mut take(&batch)) {
-        let ((located, report), Some((share, commitments))) = (&reports[index], dealt) else { continue };
-        // A total is opened less the shifts of the enrolled classes. So a report under a former class gets the difference.
-        let difference = seat.roster.meter(seat.enrolled(located.entry.slot)).class.shift()
-            - report.header().class.shift();
+        let (difference, Some((share, commitments))) = (differences[index], dealt) else { continue };
         if difference != 0 {
             share.value += scalar_from_i64(difference);
         }

@@ -135,9 +135,11 @@ impl AdmissionQueue {
 
     /// Brings what is known of these meters into the processor's cache. In a loop this tight, the waits for memory overlap.
     pub fn prefetch(&self, slots: impl Iterator<Item = Slot>) {
-        std::hint::black_box(
-            slots.filter(|&it| self.has_report(it) ^ self.relayed.was_forwarded(it)).count(),
-        );
+        let touch = |slot| {
+            self.seat.roster.meter(slot).class as u8
+                ^ u8::from(self.has_report(slot) ^ self.relayed.was_forwarded(slot))
+        };
+        std::hint::black_box(slots.map(touch).fold(0, |all, byte| all ^ byte));
     }
 
     /// Which of its meter's slots a report or a question is for. `key` is its good ticket's.

@@ -325,3 +325,35 @@ fn a_probe_is_told_how_far_forwards_lag_and_a_padded_poll_is_not() {
         assert_eq!(waits, [5, 0]);
     });
 }
+
+#[test]
+fn each_member_of_a_forward_stands_by_its_own_ticket_and_one_wrong_try_ends_the_tries_within_it() {
+    play(async |rig| {
+        let peer = rig.admission.seat.committee.worker(PEER, 0).unwrap().link_key;
+        let member = |meter: usize, ticketer: usize| {
+            let report = rig.report(meter, OPEN);
+            let ticket = rig.meters[ticketer].ticket_keys()[0].short_ticket(&report.id());
+            (Forwarded::Report(report.bytes().clone()), ticket)
+        };
+        let stranger = (Forwarded::Question(999, Default::default()), Default::default());
+        let question = (Forwarded::Question(2, rig.report(2, OPEN).id()), member(2, 2).1);
+        let groups = vec![
+            ForwardedGroup::new(None, [member(0, 0), member(1, 0)]),
+            ForwardedGroup::new(Some(0), [stranger, question, member(3, 3), member(1, 1)]),
+            ForwardedGroup::new(Some(1), [member(4, 5), member(5, 5)]),
+        ];
+        let forward = |groups| RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
+        for tickets in [1, 3] {
+            let mut groups = groups.clone();
+            groups[2].tickets.resize(tickets, Default::default());
+            assert_eq!(
+                rig.ingress.receive_relayed(peer, forward(groups)).await,
+                Err(DropReason::MalformedRelay)
+            );
+        }
+        rig.ingress.receive_relayed(peer, forward(groups)).await.unwrap();
+        let taken =
+            rig.arrivals().into_iter().map(|it| (it.entry.slot, it.asker.position(), it.report.is_some()));
+        assert_eq!(Vec::from_iter(taken), [(2, 1, false), (3, 2, true), (5, 33, true), (0, 0, true)]);
+    });
+}
