@@ -128,6 +128,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The fleet](fleet.md): millions of separate meters on a few cores, and two things that they found in the node.
 - [Liars](liars.md): six attacks that worked.
 - [The simulator](simulator.md): six bugs that it found.
+- [Cheap mutants](cheap-mutants.md): one shared build, and a search among seeds that are alike.
 - [What the simulator missed](what-the-simulator-missed.md): five planted bugs, accidents below the links, and 1,500 mutants.
 - [A proof](proof.md), and keeping it true of the code.
 - [Modelling changes, and attacking them](attacking-changes.md): a home read with an innocent approval, and three ways to stall.

@@ -22,13 +22,27 @@ In seconds from the cutoff to the totals. The simulator of load has two million 
 |---|---|--:|--:|
 | The holder's word, and 0.25 s for one that is done | a liar that keeps a batch's ids, on the round's bench | 9.12 | under 0.6 |
 | | one that never serves a report that it passed | 2.42 | under 0.6 |
-| A peer that has closed its connection is not waited for, nor is its view | two nodes killed 0.1 s before the cutoff, in the simulator | over 0.5 | under 0.5 |
+| A peer that has closed its connection is not waited for, nor is its view | two nodes killed 0.1 s before the cutoff, on real nodes | 2.45 | 0.14 |
 | Those, and a known cheat's view is skipped | `all`, in the simulator of load | 2.34 | 1.62 |
 | A malformed status or proposal makes a known cheat | `all` | 1.62 | 0.39 |
 | | `probe` | 1.88 | 0.40 |
 | | `flood` | 8.64 | 3.56 |
 
 A pass whose meter has another report certified is no longer waited for either. Only a unit test shows that: the trial with two-faced meters took 0.32 s both ways.
+
+On real nodes, `scripts/close-times` plays 20,000 meters, of which a twentieth are hostile beside liars. All seven nodes shared three cores, mostly with a build or the simulator at a low priority.
+Each figure is one interval. The old programs are release builds and the new one is a debug build. No run met every order of leaders.
+
+| case | before | after |
+|---|--:|--:|
+| no fault | 0.09, 0.13 | 0.30 |
+| a tenth hacked | 1.19, 2.14 | 1.32 |
+| `phantom` | 2.46, 2.65 | 0.47 |
+| `all` | 0.20, 0.31 | 0.43 |
+| `probe`, first interval; before is 8f8c1c2c, and above 1bd5d95f | 9.16, 10.26 | 1.07 |
+| `flood`, the same | 10.84 | 0.48 |
+
+The old program's later intervals beside `probe` and `flood` took 0.3 s. Which of its guesses held the first was not traced.
 
 ## What is left
 

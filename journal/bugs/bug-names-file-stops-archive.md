@@ -8,6 +8,6 @@
 
 **Fix.** It is synced once in a run of the node, and replaced if the runtime refuses it for that reason (`store/totals.rs`).
 
-**Test.** `a_failed_sync_of_the_districts_names_keeps_no_totals_from_the_disk` plays two of those seeds.
+**Test.** `a_file_of_names_whose_sync_has_failed_is_written_anew`, which needs no seed. `a_failed_sync_of_the_districts_names_keeps_no_totals_from_the_disk` plays two of those seeds.
 
 **Cost.** None: most intervals save a sync.

@@ -5,7 +5,7 @@ use super::files::{BlobFile, FileReadError};
 use super::interval_store::{IntervalStore, read_checksummed};
 use crate::Runtime;
 use crate::net::TotalsPiece;
-use commonware_runtime::{Blob, Error, WriteOptions};
+use commonware_runtime::{Blob, Error, Storage, WriteOptions};
 use gridsum_protocol::totals::{Publication, SignedSummary};
 use gridsum_protocol::{Hash, Interval, wire};
 use gridsum_public::{EncodedTotals, NamesFile, ReadAt, TotalsFile};
@@ -134,7 +134,7 @@ async fn open_names<E: Runtime>(
 }
 
 async fn put_names(
-    storage: &impl Runtime,
+    storage: &impl Storage,
     digest: Hash,
     bytes: Vec<u8>,
     is_synced: bool,
@@ -158,4 +158,55 @@ async fn put_names(
     let (blob, _) = storage.open(NAMES_FOLDER, &digest.0).await?;
     blob.write_at(0, bytes, WriteOptions::default()).await?;
     Ok(blob.sync().await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use commonware_runtime::{BlobVersion, Runner, deterministic};
+    use std::ops::RangeInclusive;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    /// Storage whose one file has failed a sync.
+    struct Refusing<S> {
+        storage: S,
+        was_removed: AtomicBool,
+    }
+
+    impl<S: Storage> Storage for Refusing<S> {
+        type Blob = S::Blob;
+
+        async fn open_versioned(
+            &self,
+            folder: &str,
+            name: &[u8],
+            versions: RangeInclusive<BlobVersion>,
+        ) -> Result<(S::Blob, u64, BlobVersion), Error> {
+            let opened = self.storage.open_versioned(folder, name, versions).await;
+            let full = std::io::Error::from(std::io::ErrorKind::StorageFull);
+            match self.was_removed.load(Ordering::Relaxed) {
+                true => opened,
+                false => Err(Error::BlobSyncFailed(folder.into(), String::new(), full.into())),
+            }
+        }
+
+        async fn remove(&self, folder: &str, name: Option<&[u8]>) -> Result<(), Error> {
+            self.was_removed.store(true, Ordering::Relaxed);
+            self.storage.remove(folder, name).await
+        }
+
+        async fn scan(&self, folder: &str) -> Result<Vec<Vec<u8>>, Error> {
+            self.storage.scan(folder).await
+        }
+    }
+
+    #[test]
+    fn a_file_of_names_whose_sync_has_failed_is_written_anew() {
+        deterministic::Runner::default().start(async |storage| {
+            let (storage, digest) = (Refusing { storage, was_removed: false.into() }, Hash::default());
+            put_names(&storage, digest, b"Abbey".to_vec(), false).await.unwrap();
+            let (blob, _) = storage.open(NAMES_FOLDER, &digest.0).await.unwrap();
+            assert_eq!(BlobFile(blob).read_at(0, 5).await.unwrap(), b"Abbey");
+        });
+    }
 }
