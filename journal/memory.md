@@ -70,3 +70,30 @@ We had expected the allocator's settings at run time to do most of it. The best 
 
 **Not tried.** The pads are 240 of the remaining bytes. Reading them from their file would only move them to the page cache. Their 16 bytes of padding could be halved, for a second kind of table.
 The links' mailboxes take 30 MiB from the start, since they are sized for the largest committee.
+
+## Five hundred bytes
+
+The next target was 500 bytes a meter, and the aim 300. [The short report](short-report.md) needs each exchange key for good, so the rows with a fingerprint saved nothing any more, and are gone.
+
+| what a worker keeps before any report comes | bytes a meter |
+|---|--:|
+| 15 pads, and whether they are known | 248 |
+| the ticket key, now in a table of its own | 16 |
+| the row, and its place in the index | 80 and 5 to 10 |
+
+So the aim is out of reach while the pads are in memory, and the target leaves 150 bytes for a round's table, its buffers, the program and the mirror. A heap profile of a burst of 500,000 meters had 186 MiB in use before it and 248 at most, while the node held 234 and 393.
+In that one run, on three cores, each node had another setting:
+
+| setting | peak with the mirror, MiB | CPU, µs a reading |
+|---|--:|--:|
+| as it is | 450 | 31.4 |
+| no huge pages | 409 | 34.6 |
+| parts of huge pages returned | 440 | 32.1 |
+| memory returned after 40 ms | 449 | 32.7 |
+| no full pages retained, and tidying a hundred times as often | 443 | 30.4 |
+| that, and no huge pages | 406 | 34.5 |
+
+We changed none. The only clear gain costs a tenth of the CPU.
+
+**Pads in their file** would meet the target at once, since the page cache does not count as a process's memory. We did not build it. A burst reads all of the file at random within seconds, so it must be in the cache, and the machine needs the same memory.
+Each reading would also cost a system call and a checksum more. The figure would improve, and no operator would gain.
