@@ -187,7 +187,9 @@ mod tests {
     use super::*;
     use crate::net::{AmendmentMessage, ArchiveMessage, EngineChannel};
     use gridsum_aggregator::message::Message;
+    use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, RelayMessage};
     use gridsum_protocol::Hash;
+    use gridsum_protocol::ticket::ShortTicket;
 
     #[test]
     fn catching_up_relaying_and_open_intervals_have_a_queue_each() {
@@ -196,7 +198,7 @@ mod tests {
             Envelope::Engine(1, EngineChannel::Votes, Bytes::new()),
             Envelope::Archive(ArchiveMessage::WantTotals { interval: 1, piece: 0 }),
             Envelope::Amendment(AmendmentMessage::Want(Hash::default())),
-            Envelope::Relay(gridsum_aggregator::relay::message::RelayMessage::Received(1)),
+            Envelope::Relay(RelayMessage::Received(1)),
         ];
         let topics = envelopes.map(|envelope| Topic::of(&envelope.encode()));
         assert_eq!(
@@ -211,6 +213,24 @@ mod tests {
             let (queue, _receiver) = PeerQueue::new(OTHER_BYTES_MAX);
             assert_eq!((0..5000).take_while(|_| queue.push(vec![0; bytes].into())).count(), fit);
         }
+    }
+
+    #[test]
+    fn one_of_five_relays_never_waits_at_a_million_readings_a_second_unless_it_goes_on_without_end() {
+        const METERS: usize = 15_000_000;
+        let member = (Forwarded::Report(vec![0; 342].into()), ShortTicket::default());
+        let groups = vec![ForwardedGroup::new(Some(0), vec![member; 16]); 8];
+        let forward = Envelope::Relay(RelayMessage::Forward(Forward { number: 0, interval: 0, groups }));
+        let verdict = gridsum_protocol::wire::take(&mut &[0; 256][..]).unwrap();
+        let verdicts = Envelope::Relay(RelayMessage::Verdicts(vec![verdict; 8]));
+        let cost_us = forward.encode().len() as u64 / 1000 + forward.cost_us() + verdicts.cost_us();
+        let mut budget = Budget::new(Topic::Relaying);
+        let waits = |readings: &usize| {
+            let now = SystemTime::UNIX_EPOCH + Duration::from_micros(*readings as u64);
+            budget.spend(now, cost_us, || METERS).is_some()
+        };
+        let first_wait = (0..100 * METERS).step_by(5 * 8 * 16).find(waits);
+        assert!(first_wait > Some(METERS), "{first_wait:?}");
     }
 
     #[test]

@@ -4,7 +4,7 @@ use crate::lanes::KnownBatch;
 use crate::message::{Message, Order, RUN_BATCHES_MAX, RUN_BYTES_MAX, WANT_IDS_MAX, run, runs};
 use crate::{Context, Handled, Lanes, Misbehaviour, Table, ensure};
 use gridsum_protocol::compact::Form;
-use gridsum_protocol::lane::Entry;
+use gridsum_protocol::lane::{Body, Entry};
 use gridsum_protocol::{Operator, ReportId};
 
 /// Answers a [`Message::Pull`] with a run, here meaning consecutive batches of one lane in one message. `order` is the
@@ -42,7 +42,11 @@ fn form(batch: &KnownBatch, order: Order, table: &Table, cx: &Context) -> Form {
     let passes = |entry: &Entry| table.find(entry).map_or(0, |key| table[key].passes.len());
     let is_known = |entry: &Entry| !order.whole && passes(entry) >= cx.threshold.witnesses();
     // A known batch holds keys into the table in place of ids. `restore` makes it again as its author signed it.
-    Form::new(batch.restore(table), is_known)
+    let whole = batch.restore(table);
+    if let Body::Attested { passes, .. } = &whole.body {
+        table.prefetch(passes.iter().map(|entry| entry.slot));
+    }
+    Form::new(whole, is_known)
 }
 
 /// Only the last run has the request's number, so that the peer does not ask again for what is on its way.

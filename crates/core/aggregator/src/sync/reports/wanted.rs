@@ -5,6 +5,9 @@
 use crate::{Key, Table, Uptime};
 use std::collections::VecDeque;
 
+/// A sample of this size all but surely shows it if one report in a hundred has come.
+const SAMPLE_REPORTS: usize = 512;
+
 /// A report that arrives is not searched for here. It is dropped when its turn comes, by the caller's `is_needed`.
 #[derive(Default)]
 pub(super) struct WantedReports {
@@ -32,7 +35,14 @@ impl WantedReports {
         self.recent.len() + self.overdue.len() + self.retries.len()
     }
 
+    /// Strikes off the reports that are no longer needed, unless a sample shows none. The ids that a liar has invented stay
+    /// for the whole round, and would be gone through at every status.
     pub fn retain(&mut self, is_needed: impl Fn(Key) -> bool) {
+        let step = self.len() / SAMPLE_REPORTS + 1;
+        let timed = self.recent.iter().step_by(step).chain(self.retries.iter().step_by(step));
+        if timed.map(|(key, _)| key).chain(self.overdue.iter().step_by(step)).all(|&key| is_needed(key)) {
+            return;
+        }
         self.recent.retain(|&(key, _)| is_needed(key));
         self.overdue.retain(|&key| is_needed(key));
         self.retries.retain(|&(key, _)| is_needed(key));
@@ -110,6 +120,19 @@ mod tests {
         wanted.note_overdue(Uptime(1_000), 0, |_| true);
         let taken = [1_000, 1_249, 1_250].map(|now| wanted.take(Uptime(now), 250, 2, &table, |_| true));
         assert_eq!(taken, [vec![], vec![], vec![Key(3), Key(2)]]);
+    }
+
+    #[test]
+    fn a_long_debt_is_gone_through_only_once_some_of_it_has_come() {
+        let (mut wanted, looked_at) = (WantedReports::default(), std::cell::Cell::new(0));
+        (0..40_000).for_each(|key| wanted.add(Uptime(0), Key(key)));
+        wanted.retain(|_| {
+            looked_at.update(|count| count + 1);
+            true
+        });
+        assert!(looked_at.get() <= SAMPLE_REPORTS);
+        wanted.retain(|key| !(20_000..20_400).contains(&key.0));
+        assert_eq!(wanted.len(), 39_600);
     }
 
     #[test]
