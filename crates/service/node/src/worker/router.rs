@@ -170,6 +170,10 @@ impl<E: Runtime> Router<E> {
     }
 
     async fn serve_list(&self, to: PublicKey, interval: Interval, after: u32) -> Routed {
+        // No thread is woken only to find that out.
+        if !self.services.archive.has_list(interval) {
+            return Err(DropReason::Unanswerable);
+        }
         let (services, positions) = (self.services.clone(), after as usize..after as usize + PIECE_ENTRIES);
         let reply = async move {
             let entries = services.archive.lists().entries(interval, positions).await.ok()?;
