@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 /// A worker relays for one meter once in this many seconds, on average. That is also how long it keeps a request, so a
-/// hacked meter can have at most two in its memory. An honest meter tries all other operators before it comes back to
-/// this one.
+/// hacked meter can have at most two in its memory, besides the one that brought its report. An honest meter tries all other
+/// operators before it comes back to this one.
 const RELAY_SPACING_S: u32 = FOLLOW_UP.as_secs() as u32;
 /// How many extra requests are relayed at once, for a meter that has rebooted or lost its receipt.
 const RELAY_BURST: u32 = 1;

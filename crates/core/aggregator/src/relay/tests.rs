@@ -4,7 +4,7 @@ use super::message::Forwarded;
 use super::*;
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret};
-use gridsum_protocol::answer::{Answer, Group, Verdict};
+use gridsum_protocol::answer::{Answer, Group, Notice, Verdict};
 use gridsum_protocol::datagram::{Request, Response, Subject};
 use gridsum_protocol::note::SavedTag;
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -18,6 +18,7 @@ struct Town {
     rehearsal: Rehearsal,
     committee: Arc<Committee>,
     meter: Relayed,
+    keys: Vec<TicketKey>,
     now: UnixMs,
 }
 
@@ -44,7 +45,7 @@ impl Town {
         let dealer = Dealer::alone(7, Class::Household, MeterSecret::random(&mut rng), &committee).unwrap();
         let (parcel, now) = (dealer.parcel(1, 420).unwrap(), committee.schedule().close(1));
         let meter = Relayed::new(committee.clone(), parcel, dealer.ticket_keys(), *b"abcd", now, now);
-        Self { rehearsal, committee, meter, now }
+        Self { rehearsal, committee, meter, keys: dealer.ticket_keys().into(), now }
     }
 
     /// The meter's next relay puts its request first in a full group. After a second, each operator in turn gives a verdict
@@ -52,8 +53,16 @@ impl Town {
     fn ask_next_relay(&mut self, verdict: Verdict) {
         self.now = self.now.max(self.meter.poll_timeout().unwrap());
         let (me, datagram) = self.meter.poll_transmit(self.now).unwrap();
-        let (caller, Request::Relay(it)) = coap::read_request(&datagram).unwrap() else {
-            panic!("for a relay")
+        let (caller, it) = match coap::read_request(&datagram).unwrap() {
+            (caller, Request::Relay(it)) => (caller, it),
+            // A probe is told that the verdict is ready, as by a node.
+            (caller, Request::Poll(credential, Subject { meter, id, .. })) => {
+                let (key, counter) = (Some(self.keys[me.index()]), credential.counter);
+                let question = Question { from: (), caller, meter, id, key, counter };
+                assert!(self.meter.handle(self.now, &question.notice(Notice::Pending, 0).unwrap().1));
+                return self.ask_next_relay(verdict);
+            }
+            _ => panic!("for a relay"),
         };
         assert!(it.report.is_some(), "it is an envelope, and has no padding");
         let Subject { interval, meter, id } = it.subject;
