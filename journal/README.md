@@ -68,6 +68,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [What the round costs](slower-ticks.md): slower ticks until the cutoff, and where a node's memory is.
 - [Six hundred bytes a meter](memory.md): shorter rows, and smaller pages in the allocator.
 - [Short lanes](short-lanes.md): passes that travel without their ids.
+- [One signature for a group](group-verdicts.md): lines of checkers, the oldest first, and verdicts checked side by side.
 - [Should lanes attest groups?](group-attestation.md) It saves 0.2 µs, and lets a lying relay stall honest lanes.
 - [Overload](overload.md): slow the senders, and refuse nobody.
 - [Timeouts that liars cannot inflate](timeouts.md): measure the links, and count time, not views.

@@ -1,6 +1,6 @@
 # Who checks each proof
 
-**Current,** but only for signatures: with [the short report](short-report.md), every operator checks the proof. Signatures, which it says are always checked, are now skipped as proofs are, since [tickets](tickets.md) keep junk out.
+**Current,** but only for signatures: with [the short report](short-report.md), every operator checks the proof. Signatures, which it says are always checked, are now skipped as proofs are, since [tickets](tickets.md) keep junk out. [Lines](group-verdicts.md) have replaced its strides.
 
 ## The problem
 

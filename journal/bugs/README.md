@@ -75,6 +75,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
+- [early-reports-wait-longest](bug-early-reports-wait-longest.md): in a backlog, a report whose checker was its relay, or was absent, went to the back.
 - [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
 - [empty-database-passes-for-new](bug-empty-database-passes-for-new.md) (a limit): a database that names no journal cannot miss one.
 - [empty-home-never-counted](bug-empty-home-never-counted.md): a home that used nothing was never counted.
@@ -159,6 +160,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
 - [idle-restart-shows-load](bug-idle-restart-shows-load.md) (a limit): a restart just after an idle interval shows one bit of the load.
+- [ids-asked-twice](bug-ids-asked-twice.md): a node that was behind asked several peers for the same ids.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
 - [index-hides-means](bug-index-hides-means.md): one flipped bit in an index let two estimates show a neighbour's statement.
 - [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.
