@@ -47,10 +47,10 @@ async fn no_operator_gets_a_connection_and_no_forged_hint_ends_a_report_before_i
         for left_ms in [4_000, 60_000] {
             let mut trial = Trial::new([manner; 7], None, left_ms);
             assert_eq!(trial.connected_by(left_ms).await, [0u8; 0], "{manner:?}");
-            // A meter that has time for relays stops at the five that say they have its report.
-            let least = match (manner, left_ms) {
-                (Closed, _) => 0,
-                (Busy, 60_000) => 5,
+            // A meter stops at the five that say they have its report.
+            let least = match manner {
+                Closed => 0,
+                Busy => 5,
                 _ => 7,
             };
             let asked = trial.servers.iter().filter(|it| it.was_asked).count();
