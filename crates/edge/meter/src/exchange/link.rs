@@ -16,6 +16,8 @@ const TURN_BYTES: u32 = 50;
 const SPARE_TURNS_MAX: u32 = 6;
 /// An envelope and its receipt beside two faulty relays, on a link that is two thirds full.
 const RECEIPTED_READING_BYTES: u32 = 1_500;
+/// An envelope and its note beside two faulty relays, on a link that can idle for a fifth of the time.
+const RESPREAD_READING_BYTES: u32 = 900;
 /// A poll and its receipt, with a quarter to spare.
 const RECEIPT_BYTES: u32 = 1_100;
 /// The quiet time begins this long after the cutoff, when the totals are out, and ends this long before the next close.
@@ -63,6 +65,14 @@ impl SharedLink {
     pub(super) fn spare_turns(self, schedule: &Schedule) -> u32 {
         let fits = |turns: &u32| self.time_ms(NOTED_READING_BYTES + turns * TURN_BYTES) <= schedule.cutoff_ms;
         (1..SPARE_TURNS_MAX + 1).take_while(fits).last().unwrap_or(0)
+    }
+
+    /// The time over which meters spread their second tries, if the first were met with silence so long before the cutoff.
+    ///
+    /// They may all have sent together, as after an outage. If they have not, this leaves the link partly idle at first.
+    pub(super) fn respread_ms(self, schedule: &Schedule, left_ms: u64) -> u64 {
+        let pays = self.is_thin(schedule) && self.time_ms(RESPREAD_READING_BYTES) <= schedule.cutoff_ms;
+        if pays { left_ms.saturating_sub(schedule.cutoff_ms / 5 * 2) } else { 0 }
     }
 
     /// When a meter first asks for the receipt that it lacks at this cutoff.

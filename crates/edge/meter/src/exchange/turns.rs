@@ -64,7 +64,11 @@ impl Turns {
     pub fn silent_ms(&self, asked: UnixMs, is_first: bool, silences: u8) -> u64 {
         match usize::from(silences).checked_sub(self.threshold.witnesses()) {
             Some(doublings) => (BACKOFF_MS << doublings.min(8)).max(self.queue_ms(asked)),
-            None if is_first => FIRST_TIMEOUT_MS.max(self.queue_ms(asked)),
+            None if is_first => {
+                let left_ms = self.times.cutoff.saturating_sub(asked);
+                let spread_ms = self.times.link.map_or(0, |link| link.respread_ms(&self.schedule, left_ms));
+                FIRST_TIMEOUT_MS.max(self.queue_ms(asked)) + jitter(spread_ms, self.seed(1))
+            }
             None => (TIMEOUT_MS + 2 * self.round_trip_ms()).max(self.queue_ms(asked)),
         }
     }

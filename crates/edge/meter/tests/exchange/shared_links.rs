@@ -48,6 +48,12 @@ fn nor_do_eight_hundred_that_all_send_within_eight_seconds() {
 }
 
 #[test]
+fn nor_do_all_two_thousand() {
+    let world = World::on_timetable(110_000, 96_000);
+    collectors().for_each(|mesh| _ = assert_all_count(Mesh { burst_ms: 8_000, ..mesh }, &world));
+}
+
+#[test]
 fn under_twice_its_load_a_link_carries_mostly_first_copies_and_is_quiet_within_ten_minutes() {
     let world = World::on_timetable(110_000, 96_000);
     for mesh in collectors() {
