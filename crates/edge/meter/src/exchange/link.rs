@@ -69,10 +69,12 @@ impl SharedLink {
 
     /// The time over which meters spread their second tries, if the first were met with silence so long before the cutoff.
     ///
-    /// They may all have sent together, as after an outage. If they have not, this leaves the link partly idle at first.
+    /// They may all have sent together, as after an outage. If they have not, their second tries join later meters' first.
+    /// So it is seven tenths of the time for the very first to send, and soon falls to nothing.
     pub(super) fn respread_ms(self, schedule: &Schedule, left_ms: u64) -> u64 {
         let pays = self.is_thin(schedule) && self.time_ms(RESPREAD_READING_BYTES) <= schedule.cutoff_ms;
-        if pays { left_ms.saturating_sub(schedule.cutoff_ms / 5 * 2) } else { 0 }
+        let passed_ms = schedule.cutoff_ms.saturating_sub(left_ms);
+        if pays { 4 * (schedule.cutoff_ms / 40 * 7).saturating_sub(passed_ms) } else { 0 }
     }
 
     /// When a meter first asks for the receipt that it lacks at this cutoff.
