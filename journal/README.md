@@ -69,6 +69,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Six hundred bytes a meter](memory.md): shorter rows, and smaller pages in the allocator.
 - [Short lanes](short-lanes.md): passes that travel without their ids.
 - [One signature for a group](group-verdicts.md): lines of checkers, the oldest first, and verdicts checked side by side.
+- [The round's thread](round-thread.md): columns, batches that jobs check, and one node among stand-ins.
 - [Should lanes attest groups?](group-attestation.md) It saves 0.2 µs, and lets a lying relay stall honest lanes.
 - [Overload](overload.md): slow the senders, and refuse nobody.
 - [Timeouts that liars cannot inflate](timeouts.md): measure the links, and count time, not views.

@@ -5,7 +5,7 @@
 ## The problem
 
 A relay forwards reports in groups of 16, and every operator already computes each group's root for its verdict. A lane could attest `(root, mask)`, and a pass would be defined by expanding that.
-The first estimate of the gain was 6 µs a reading. That was most of what lanes cost before their checks left the round's thread.
+The first estimate of the gain was 6 µs a reading. That was most of what lanes cost before [their checks left the round's thread](round-thread.md).
 
 ## What was measured
 
