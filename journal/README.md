@@ -83,6 +83,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Restarts](restarts.md): rebuild the sums on idle cores, and wait for nobody after the cutoff.
 - [Sending](sending.md) two million reports to seven operators.
 - [Relaying](relaying.md): why polls choked the links, one datagram against seven, and a lane that ran ahead.
+- [The links between operators](links.md): a task for each peer, and what two liars cost an honest node.
 - [Thin links and slow receipts](thin-links.md): a meter asks before it resends, and readings go before receipts.
 - [Meshes](meshes.md): shared links in the lab, a gateway that paces its receipts, and the planner.
 - [Gateways that speak datagrams](gateways.md): send the receipt and do not predict it, and make room for newcomers.
