@@ -68,7 +68,7 @@ Against stand-ins, with a million readings, a node spent 0.64 µs on the relay's
 |---|--:|--:|
 | 2,000 readings a second: µs a reading; p99 | 98; 0.87 s | 97; 0.87 s |
 | 30,000 meters, a tenth of them hacked | 99; 2.3 s | 90; 1.0 s |
-| 30,000 through gateways | 59; 1.1 s | 67; 1.2 s |
+| 30,000 through gateways, three times | 59, 60, 57; 1.1, 1.9, 1.5 s | 67, 54, 53; 1.2, 1.4, 0.9 s |
 | 150,000 through gateways, twice | 37, 36; 11.3, 13.9 s | 27, 27; 5.6, 6.9 s |
 
 ## What is left

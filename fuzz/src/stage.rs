@@ -83,7 +83,7 @@ impl Stage {
                 relaying: None,
             })
         };
-        let arrivals = upload.reports.into_iter().zip(0..).filter_map(arrival).collect();
+        let arrivals: Vec<_> = upload.reports.into_iter().zip(0..).filter_map(arrival).collect();
         self.tell(to, Event::Arrived(arrivals.into(), 0));
     }
 
