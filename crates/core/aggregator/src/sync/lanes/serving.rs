@@ -41,6 +41,7 @@ pub(in crate::sync) fn send_runs<'a>(
 fn form(batch: &KnownBatch, order: Order, table: &Table, cx: &Context) -> Form {
     let passes = |entry: &Entry| table.find(entry).map_or(0, |key| table[key].passes.len());
     let is_known = |entry: &Entry| !order.whole && passes(entry) >= cx.threshold.witnesses();
+    table.prefetch(batch.passes.unpack().iter().map(|key| key.0));
     // A known batch holds keys into the table in place of ids. `restore` makes it again as its author signed it.
     let whole = batch.restore(table);
     if let Body::Attested { passes, .. } = &whole.body {
