@@ -46,7 +46,7 @@ Of 1,000 meters that were told nothing of 150 kbit/s with 5% loss, all counted w
 
 - **Old witnesses gave liars long turns.** In a real backlog of 150,000 meters beside two liars, p99 was 50 s, where it had been 34. What honest operators had said in the backlog still counted towards three.
   The first long waits now need fresh witnesses. Two runs then had 11 and 14 s, on nodes that had also become faster. The model had not shown it, since its operators' estimates are exact.
-- **Second tries came in waves.** When all 2,000 sent within 8 s, 180 to 310 were lost on 150 kbit/s. Spreading the earliest senders' second tries leaves none, or about one with a queue of 30 s.
+- **Second tries came in waves.** When all 2,000 sent within 8 s, 180 to 310 were lost on 150 kbit/s. Spreading the earliest senders' second tries leaves none, on real nodes too. [With a queue of 30 s it is not enough](bugs/bug-deep-queue-after-outage.md).
   Spreading those of all who send in the first minute did harm in an even burst: it lost about 50 on 120 kbit/s, and up to 1% of 200 meters on 15. So it ends after 19 s, and links as tight as 130 kbit/s do without.
 - **Readings were the smaller part.** A receipt that comes after 57 s does not date the next reading, so meters ask for the time. And a handover is 23 kB a meter.
   `collector.rs` plays 2,000 whole devices through one, beside two dead operators. Told nothing, they lose 27,410 of 28,000 readings, and never recover.

@@ -65,6 +65,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [dated-line-undoes-move](bug-dated-line-undoes-move.md): a sync dropped a meter's move beside its dated swap.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
+- [deep-queue-after-outage](bug-deep-queue-after-outage.md) (open): a full mesh with a deep queue loses readings if all its meters send at once.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
 - [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md): a forged deferral stops a meter's resends to its gateway.
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.

@@ -168,3 +168,13 @@ fn figures() {
     }
     show("mesh, all down until 300 s".into(), &mesh, Mesh { outage_ms: 300_000, ..Mesh::COLLECTOR });
 }
+
+#[test]
+#[should_panic(expected = "known issue: deep-queue-after-outage")]
+fn a_deep_queue_loses_none_of_two_thousand_that_send_within_eight_seconds_on_any_seed() {
+    let world = World::on_timetable(110_000, 96_000);
+    let mesh = Mesh { burst_ms: 8_000, queue_ms: 30_000, fault: Fault::Dead, ..Mesh::COLLECTOR };
+    let lost = Vec::from_iter((0..12).map(|seed| mesh.meters - Mesh { seed, ..mesh }.run(&world).counted));
+    assert!(lost.iter().all(|&it| it < 20), "{lost:?}");
+    assert!(lost.iter().all(|&it| it == 0), "known issue: deep-queue-after-outage, {lost:?}");
+}
