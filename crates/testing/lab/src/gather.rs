@@ -1,9 +1,10 @@
 //! Bringing the outcomes of a fleet's parts to one machine, over plain HTTP.
 //!
 //! A part is one `PUT /outcomes/I` whose body is its `outcomes-I.csv`, with its other figures as JSON in a header.
+//! Those of shared links can outgrow a header, so they go ahead in a `PUT /links/I`.
 //! There is no authentication: like all of the lab, this is for a network of your own.
 
-use crate::record::{FleetFigures, OUTCOMES_HEADER, OwnFigures, Percentiles};
+use crate::record::{FleetFigures, LinkUsage, OUTCOMES_HEADER, OwnFigures, Percentiles};
 use anyhow::{Context, Result, ensure};
 use axum::body::Body;
 use axum::extract::{Path as Segment, State};
@@ -11,6 +12,7 @@ use axum::http::{HeaderMap, StatusCode};
 use futures::StreamExt;
 use gridsum_client::access::Access;
 use gridsum_protocol::Interval;
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::net::SocketAddr;
@@ -21,6 +23,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 const FIGURES_HEADER: &str = "gridsum-figures";
+const LINKS_BYTES_MAX: usize = 32 << 20;
 const PART_BYTES_MAX: usize = 16 << 30;
 
 /// Receives parts. Their senders wait until [`Self::complete`] is called, so that gigabytes of outcomes never share
@@ -35,6 +38,7 @@ struct Inbox {
     parts: usize,
     /// Keyed by the part's number modulo `parts`, since 0 and `parts` name the same one.
     received: watch::Sender<BTreeMap<usize, (PathBuf, Option<OwnFigures>)>>,
+    links: Mutex<BTreeMap<usize, Vec<LinkUsage>>>,
 }
 
 impl Gatherer {
@@ -43,7 +47,12 @@ impl Gatherer {
         ensure!(parts > 0, "a fleet has at least one part");
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-        let inbox = Arc::new(Inbox { folder: folder.to_owned(), parts, received: watch::Sender::default() });
+        let inbox = Arc::new(Inbox {
+            folder: folder.to_owned(),
+            parts,
+            received: watch::Sender::default(),
+            links: Mutex::default(),
+        });
         Ok(Self { inbox, listener: Some(listener) })
     }
 
@@ -51,6 +60,7 @@ impl Gatherer {
     pub async fn complete(&mut self) {
         let Some(listener) = self.listener.take() else { return };
         let routes = axum::Router::new().route("/outcomes/{part}", axum::routing::put(receive));
+        let routes = routes.route("/links/{part}", axum::routing::put(receive_links));
         let (mut received, parts) = (self.inbox.received.subscribe(), self.inbox.parts);
         let all_received = async move { drop(received.wait_for(|received| received.len() == parts).await) };
         let serve = axum::serve(listener, routes.with_state(self.inbox.clone()));
@@ -115,8 +125,23 @@ async fn receive(
     }
 }
 
+async fn receive_links(
+    State(inbox): State<Arc<Inbox>>,
+    Segment(part): Segment<usize>,
+    body: Body,
+) -> (StatusCode, String) {
+    let json = axum::body::to_bytes(body, LINKS_BYTES_MAX).await.unwrap_or_default();
+    match serde_json::from_slice(&json) {
+        Ok(links) if part <= inbox.parts => {
+            inbox.links.lock().insert(part, links);
+            (StatusCode::OK, String::new())
+        }
+        _ => (StatusCode::BAD_REQUEST, format!("these are not the links of one of {} parts", inbox.parts)),
+    }
+}
+
 impl Inbox {
-    async fn store(&self, part: usize, figures: Option<OwnFigures>, body: Body) -> Result<()> {
+    async fn store(&self, part: usize, mut figures: Option<OwnFigures>, body: Body) -> Result<()> {
         ensure!(part <= self.parts, "there is no part {part} of {}", self.parts);
         let mut draft = tempfile::NamedTempFile::new_in(&self.folder)?;
         let (mut chunks, mut bytes, mut head) = (body.into_data_stream(), 0, Vec::<u8>::new());
@@ -129,6 +154,9 @@ impl Inbox {
         ensure!(head == OUTCOMES_HEADER.as_bytes(), "this is not a table of outcomes");
         let path = self.folder.join(format!("outcomes-{part}.csv"));
         draft.persist(&path)?;
+        if let Some((figures, links)) = figures.as_mut().zip(self.links.lock().get(&part)) {
+            figures.links.clone_from(links);
+        }
         self.received.send_modify(|received| _ = received.insert(part % self.parts, (path, figures)));
         Ok(())
     }
@@ -144,11 +172,22 @@ pub async fn upload(
 ) -> Result<()> {
     let (http, body) =
         (Access::default().client()?.build()?, bytes::Bytes::from(tokio::fs::read(file).await?));
-    let url = format!("{}/outcomes/{part}", url.trim_end_matches('/'));
+    let [links_url, url] =
+        ["links", "outcomes"].map(|it| format!("{}/{it}/{part}", url.trim_end_matches('/')));
+    let links = serde_json::to_string(&figures.links)?;
+    let rest = serde_json::to_string(&OwnFigures { links: Vec::new(), ..figures.clone() })?;
     let deadline = Instant::now() + patience;
     loop {
-        let request = http.put(&url).header(FIGURES_HEADER, serde_json::to_string(figures)?);
-        match request.body(body.clone()).timeout(patience).send().await {
+        let sending = async {
+            if !figures.links.is_empty() {
+                let response = http.put(&links_url).body(links.clone()).timeout(patience).send().await?;
+                if !response.status().is_success() {
+                    return Ok(response);
+                }
+            }
+            http.put(&url).header(FIGURES_HEADER, &rest).body(body.clone()).timeout(patience).send().await
+        };
+        match sending.await {
             Ok(response) if response.status().is_success() => return Ok(()),
             Ok(response) => anyhow::bail!("{url} refused the outcomes: {}", response.text().await?),
             Err(error) if Instant::now() > deadline => {
@@ -156,5 +195,24 @@ pub async fn upload(
             }
             Err(_) => tokio::time::sleep(Duration::from_millis(rand::random_range(200..1000))).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_part_with_34_000_links_is_gathered() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let mut gatherer = Gatherer::start("127.0.0.1:0".parse()?, 1, folder.path()).await?;
+        let url = format!("http://{}", gatherer.listener.as_ref().context("it listens")?.local_addr()?);
+        let file = folder.path().join("part");
+        std::fs::write(&file, OUTCOMES_HEADER)?;
+        let figures = OwnFigures { links: vec![LinkUsage::default(); 34_000], ..OwnFigures::default() };
+        let gathered = futures::FutureExt::map(gatherer.complete(), Ok);
+        tokio::try_join!(upload(&url, 1, &file, &figures, Duration::from_secs(60)), gathered)?;
+        assert_eq!(gatherer.figures()?.own.map(|own| own.links.len()), Some(34_000));
+        Ok(())
     }
 }
