@@ -40,3 +40,39 @@ These are parcels lost of 2,000, in the simulated time of `coap_server/pacer/tes
 **The aim of 75 kbit/s is met only with a deep queue.** Parcels and deferrals are then 108% of the link during the window. A queue of 2 s drops deferrals as often as parcels, and their probes use up the rest. A shorter parcel would do it, but its tickets cannot be cut as a relay's are.
 
 A deferral is a `wait_ms` above any that a meter obeyed, so earlier meters take it for 30 s and need no new format. [It can be forged.](bugs/bug-deferral-is-not-authenticated.md)
+
+## On real nodes
+
+These are debug builds on four shared cores, with up to five committees at a time. Several trials of `scripts/benchmark-mesh` were joined into one town, so that each run had many links.
+Unless a row says otherwise, two operators lied in one run and were dead in another. A figure is the living meters' readings that one link lost.
+
+| 2,000 meters over 96 s, queue of 2 s | with liars | with two dead | with no fault |
+|---|--:|--:|--:|
+| relays, 150 kbit/s | 0 on four links | 0 on three | |
+| 130 | 0 on two | 0 | |
+| 120 | 10 | 83 | |
+| 115; 100 | 51; 222 | | 0 on 100, and on 90 |
+| a gateway, 100, 90 and 80 kbit/s | 0 | 0 | |
+| 75 | 39, but 0 with a queue of 30 s | 52 | |
+
+| other trials | through relays | through a gateway |
+|---|---|---|
+| eight uneven meshes, of 28 to 2,000 meters | none lost | none lost, with two dead |
+| 800 meters within 8 s on 150 kbit/s, queues of 2 and 30 s | none, on eight links | none, on two |
+| 2,000 within 8 s | **59 to 305 lost** on 150 kbit/s, before [the meter's retries were spread](thin-links.md) | none on 100 |
+| 1,000 meters that are not told, with 5% loss, and 3 s of delay or a queue of 30 s | all counted | |
+| 5,000 meters, about twice what fits: the link's share for first copies that were counted | 81% with no fault, and 68% with liars. With two dead, 4,000 meters gave 56%. | 87% |
+| then the last answer, after the cutoff | 5.0 minutes | 6.9 |
+| all seven down from the close until 10 s after a cutoff of 60 s, on wide links | 9.0 datagrams a meter | |
+| a handover, with no fault | none lost, and all 133 followed it | the same |
+
+The handover was played at a fifteenth of the meters, the window and the interval, on the full rate and with a notice of 10. At full size it would take six hours.
+In its 20 intervals a meter spent 44 kB on the announcement, the handover and the time, or 18 kB through a gateway. No reading was sent under the new keys.
+
+The cases `mesh-*` of the promise check each ran once. `mesh-kills` broke M2, and the rule was at fault: it did not know notes, and so counted a meter whose relay died after serving it as waiting until its receipt.
+It now takes an honest relay's note for the receipt, and B1 holds such a reading to be listed. The same record then kept every rule.
+
+## The planner
+
+`gridsum mesh` gives each meter 900 bytes in the window through relays, and 600 through a gateway. The runs needed 780 and 480, on links that lose nothing by themselves, so the rest is for radios that do.
+For the whole interval it asks for 4,000 and 1,800, where the runs across a handover took 3,456 and 1,672. A meter that is told of its link works out the rest itself.
