@@ -68,6 +68,7 @@ Unless a row says otherwise, two operators lied in one run and were dead in anot
 
 The handover was played at a fifteenth of the meters, the window and the interval, on the full rate and with a notice of 10. At full size it would take six hours.
 In its 20 intervals a meter spent 44 kB on the announcement, the handover and the time, or 18 kB through a gateway. No reading was sent under the new keys.
+With a notice of 1 the fetches filled the gateway's link: 30 of 266 readings were lost, and no meter had the handover after two intervals. The planner does not look at the notice.
 
 The cases `mesh-*` of the promise check each ran once. `mesh-kills` broke M2, and the rule was at fault: it did not know notes, and so counted a meter whose relay died after serving it as waiting until its receipt.
 It now takes an honest relay's note for the receipt, and B1 holds such a reading to be listed. The same record then kept every rule.
