@@ -3,9 +3,11 @@
 use crate::bench::{self, Bench, CUTOFF_MS};
 use gridsum_aggregator::message::{Message, Order};
 use gridsum_aggregator::{Event, Phase, Record, Round, Tuning};
+use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::lane::{Batch, Body, Entry, Head, Proposal};
 use gridsum_protocol::{Operator, ReportId};
-use rand::SeedableRng;
+use rand::seq::{IndexedRandom, index};
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 fn sign(bench: &mut Bench, author: u8, previous: Head, body: Body) -> (Batch, Head) {
@@ -45,6 +47,53 @@ fn records_that_do_not_fit_are_passed_over() {
         assert_eq!(serves(&mut bench, Message::Backfill { head, after: 0, order }), fits);
         assert_eq!(serves(&mut bench, Message::WantProposal(digest)), fits);
     }
+}
+
+/// An honest lane's record may leave out an id that only a liar's record has. So one batch that did not come back would
+/// cost an operator its own lane.
+#[test]
+fn every_abridged_batch_comes_back_whatever_liars_and_hacked_meters_have_had_passed() {
+    let mut abridged = 0;
+    for seed in 0..12 {
+        let tuning = Tuning { long_entries: 1 + seed % 4, ..Tuning::default() };
+        let (mut bench, mut rng) = (Bench::new(&[60]).tuned(tuning), ChaCha20Rng::seed_from_u64(seed as u64));
+        (bench.node(6).round, bench.node(7).round) = (None, None);
+        let reports = Vec::from_iter((0..60).map(|meter| [1, 2].map(|wh| bench.report(meter, wh))));
+        // Jobs take an id that ends in zeros for absent, and a replay puts zeros where no id is implied.
+        let invented = [ReportId::default(), ReportId(std::array::from_fn(|at| u8::from(at < 24)))];
+        let mut heads = [Head::default(); 2];
+        for step in 0..10 {
+            for (liar, head) in (6..).zip(&mut heads) {
+                let slots = index::sample(&mut rng, 60, 3).into_iter().map(|slot| {
+                    let ids = [reports[slot].each_ref().map(|it| it.id()), invented].concat();
+                    Entry { slot: slot as u32, id: *ids.choose(&mut rng).unwrap() }
+                });
+                let batch;
+                let body = Body::Attested { passes: slots.collect(), fails: Vec::new() };
+                (batch, *head) = sign(&mut bench, liar, *head, body);
+                let (from, message) = (bench.node(liar).seat.me, Message::Batches(vec![batch]));
+                (1..=5).for_each(|to| bench.tell(to, Event::Message(from, message.clone())));
+            }
+            for to in 1..=5 {
+                let honest = reports[5 * step..][..5].iter().map(|it| &it[0]);
+                let sent = Vec::from_iter(honest.chain(reports[50 + step].choose(&mut rng)).cloned());
+                bench.send(&sent, &[to]);
+            }
+            bench.run_until(bench.now + rng.random_range(1..300));
+        }
+        for operator in 1..=5 {
+            let node = bench.node(operator);
+            abridged += node.ledger.iter().filter(|it| matches!(it, Record::Abridged(_))).count();
+            let followed = node.round.as_ref().map(Round::heads);
+            bench.restart(operator);
+            assert_eq!(bench.node(operator).round.as_ref().map(Round::heads), followed, "seed {seed}");
+        }
+        assert!(bench.finish().statements[0].counted >= 50, "seed {seed}");
+        for evidence in bench.nodes.iter().flat_map(|node| &node.evidence) {
+            assert!(matches!(evidence.accused(), Culprit::Meter(50..) | Culprit::Operator(Operator(6..))));
+        }
+    }
+    assert!(abridged > 1_000, "{abridged}");
 }
 
 #[test]
