@@ -59,7 +59,7 @@ Unless a row says otherwise, two operators lied in one run and were dead in anot
 |---|---|---|
 | eight uneven meshes, of 28 to 2,000 meters | none lost | none lost, with two dead |
 | 800 meters within 8 s on 150 kbit/s, queues of 2 and 30 s | none, on eight links | none, on two |
-| 2,000 within 8 s | **59 to 305 lost** on 150 kbit/s, before [the meter's retries were spread](thin-links.md) | none on 100 |
+| 2,000 within 8 s | **59 to 305 lost** on 150 kbit/s, before [the meter's retries were spread](thin-links.md). Then none, on two links with two dead, but [a deep queue still loses some](bugs/bug-deep-queue-after-outage.md). | none on 100 |
 | 1,000 meters that are not told, with 5% loss, and 3 s of delay or a queue of 30 s | all counted | |
 | 5,000 meters, about twice what fits: the link's share for first copies that were counted | 81% with no fault, and 68% with liars. With two dead, 4,000 meters gave 56%. | 87% |
 | then the last answer, after the cutoff | 5.0 minutes | 6.9 |
