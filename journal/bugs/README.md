@@ -45,6 +45,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [common-token-to-former-url](bug-common-token-to-former-url.md): the common token still goes to a URL that its operator has given up.
 - [compose-restart-strands-mirror](bug-compose-restart-strands-mirror.md): under Compose, a restart of the node cut off its mirror and its alerts.
 - [copied-key-names-nobody](bug-copied-key-names-nobody.md): one liar stopped a ceremony by copying a key.
+- [copied-note-says-wait](bug-copied-note-says-wait.md): a copy of a note passed for an honest operator's word.
 - [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md) (a limit): five overtaking copies still give two lying relays second turns.
 - [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md): one overtaking copy let two lying relays delay a receipt twice.
 - [copy-without-notes](bug-copy-without-notes.md): a record's copy vouched for notes of votes that were gone.
@@ -106,6 +107,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [fetch-waits-for-disk](bug-fetch-waits-for-disk.md): each round trip for reports waited for the syncs of a slow disk.
+- [few-copies-on-bad-path](bug-few-copies-on-bad-path.md): a very lossy path and two dead operators can cost a reading.
 - [few-witnesses-strand-meters](bug-few-witnesses-strand-meters.md): a meter never followed a handover that only one or two operators still served.
 - [finer-prices](bug-finer-prices.md): an hourly committee took each hour's first price.
 - [firmware-outgrew-flash](bug-firmware-outgrew-flash.md): the Cortex-M0's image no longer fitted 256 KB.
@@ -185,6 +187,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [leavers-token-to-former-url](bug-leavers-token-to-former-url.md): the token of an operator that has left goes to every URL that it ever had.
 - [liar-paces-history](bug-liar-paces-history.md): one liar set the pace of the history.
 - [liar-spoils-next-authority](bug-liar-spoils-next-authority.md): a liar's part of the file of authorities could hide its neighbour's.
+- [liars-choose-round-trip](bug-liars-choose-round-trip.md): liars lengthened their own turns by answering late.
 - [liars-first-turns](bug-liars-first-turns.md) (a limit): a meter that has little time to spare for catching up loses it to the liars' first turns.
 - [liars-pass-hides-lone-report](bug-liars-pass-hides-lone-report.md): one liar could make a slow holder check its lone report last.
 - [liars-slow-catching-up](bug-liars-slow-catching-up.md): two liars made a meter late that had slept through many rotations.
@@ -275,6 +278,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [reboot-holds-calendars](bug-reboot-holds-calendars.md) (a limit): after reboots beside absent operators, calendars wait.
 - [reboot-waits](bug-reboot-waits.md): after a reboot beside two absent operators, the open intervals wait.
 - [recall-misses-statements](bug-recall-misses-statements.md): a meter dropped statements that a restored office lacked.
+- [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
 - [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
@@ -431,6 +435,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
 - [very-late-calendar-skipped](bug-very-late-calendar-skipped.md): a calendar that came a whole period too late was never stated.
+- [volunteer-inherits-backoff](bug-volunteer-inherits-backoff.md): a liar took 16 s by answering a probe late.
 - [votes-rot](bug-votes-rot.md): damaged votes are cut off in silence.
 - [waiting-reports-dropped](bug-waiting-reports-dropped.md): a node that starts or wakes throws away the reports that wait for it.
 - [waiting-reports-lost-at-restart](bug-waiting-reports-lost-at-restart.md): a node without its roster loses what waits when it restarts.

@@ -251,7 +251,7 @@ impl<A: Copy> RelayedGroup<A> {
     /// Writes the receipt of a member that is rejected. It also has any acks, which show the meter that it need not ask
     /// those operators again.
     ///
-    /// A poll has room for a quorum of verdicts, and a meter needs no more. An envelope may have room for fewer. Those
+    /// A meter needs a quorum of verdicts at most. A poll has room for `f + 1`, and an envelope may have less. Those
     /// wait for this relay's own and begin with it, so that each relay that the meter asks adds to what it has.
     fn rejection(
         &self,

@@ -3,12 +3,15 @@
 use super::timer::{ExchangeTimes, WAIT_MS_MAX, jitter};
 use gridsum_protocol::datagram::HOLD_MS;
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::{Threshold, UnixMs};
+use gridsum_protocol::{Operator, OperatorSet, Threshold, UnixMs};
 
 /// The wait for the first answer, on a link of which nothing is known. A mesh's round trip fits in it.
 const FIRST_TIMEOUT_MS: u64 = 3_500;
 /// The wait for a later answer, beyond two round trips. It can be short, since only a probe follows it.
 const TIMEOUT_MS: u64 = HOLD_MS + 400;
+/// A meter with scant time believes nothing of a round trip that liars may have chosen. One with ample time believes 3 s of it.
+const SCANT_TIME_MS: u32 = 10_000;
+const AMPLE_TIME_MS: u64 = 58_000;
 /// The wait once `f + 1` operators in a row are silent, so that the link or the whole committee is at fault. It then doubles.
 const BACKOFF_MS: u64 = 8_000;
 /// The longest that the first relay's word alone keeps the meter waiting.
@@ -40,6 +43,8 @@ pub(super) struct Turns {
     pub last_resort: UnixMs,
     /// The shortest that has been seen, since a liar can make its own as long as it likes.
     round_trip_ms: Option<u32>,
+    /// The operators whose round trips have been seen.
+    timed: OperatorSet,
     jitter_seed: u32,
 }
 
@@ -48,10 +53,12 @@ impl Turns {
         let usual_ms = LAST_RESORT_MS + jitter(LAST_RESORT_MS, jitter_seed);
         let lasts_ms = usual_ms.min(times.cutoff.saturating_sub(times.began) / 2).max(LAST_COPY_MS * 3 / 2);
         let last_resort = times.cutoff.saturating_sub(lasts_ms);
-        Self { times, schedule, threshold, last_resort, round_trip_ms: None, jitter_seed }
+        let timed = OperatorSet::default();
+        Self { times, schedule, threshold, last_resort, round_trip_ms: None, timed, jitter_seed }
     }
 
-    pub fn note_round_trip(&mut self, took_ms: u64) {
+    pub fn note_round_trip(&mut self, operator: Operator, took_ms: u64) {
+        self.timed.insert(operator);
         let took_ms = took_ms.min(WAIT_MS_MAX) as u32;
         self.round_trip_ms = Some(self.round_trip_ms.map_or(took_ms, |it| it.min(took_ms)));
     }
@@ -69,7 +76,7 @@ impl Turns {
                 let spread_ms = self.times.link.map_or(0, |link| link.respread_ms(&self.schedule, left_ms));
                 FIRST_TIMEOUT_MS.max(self.queue_ms(asked)) + jitter(spread_ms, self.seed(1))
             }
-            None => (TIMEOUT_MS + 2 * self.round_trip_ms()).max(self.queue_ms(asked)),
+            None => (TIMEOUT_MS + 2 * self.round_trip_ms(asked)).max(self.queue_ms(asked)),
         }
     }
 
@@ -77,15 +84,17 @@ impl Turns {
     pub fn relay_ms(&self, asked: UnixMs, is_first: bool, wait_ms: u64) -> u64 {
         let share_ms = self.times.cutoff.saturating_sub(asked) / 4;
         let turn_ms = match is_first {
-            true => (wait_ms + self.round_trip_ms()).min(share_ms).clamp(FIRST_TIMEOUT_MS, FIRST_TURN_MS_MAX),
-            false => TURN_MS + self.round_trip_ms(),
+            true => {
+                (wait_ms + self.round_trip_ms(asked)).min(share_ms).clamp(FIRST_TIMEOUT_MS, FIRST_TURN_MS_MAX)
+            }
+            false => TURN_MS + self.round_trip_ms(asked),
         };
         turn_ms.max(self.queue_ms(asked))
     }
 
     /// The same for an operator that was probed.
-    pub fn probed_ms(&self) -> u64 {
-        PROBED_TURN_MS + self.round_trip_ms()
+    pub fn probed_ms(&self, asked: UnixMs) -> u64 {
+        PROBED_TURN_MS + self.round_trip_ms(asked)
     }
 
     /// The turn while `f + 1` operators say that no verdict is due before `ready`.
@@ -94,12 +103,13 @@ impl Turns {
         (claimed_ms + claimed_ms / 8).max(waited_ms / 2).clamp(WITNESSED_TURN_MS_MIN, WAIT_MS_MAX)
     }
 
-    /// How many copies the last resort may send. Those who have long been silent are unlikely to hear many.
+    /// How many copies the last resort may send. A committee that has never been heard is unlikely to hear many.
     pub fn last_copies(&self, silences: u8) -> u8 {
         let (witnesses, all) = (self.threshold.witnesses() as u8, self.threshold.size() as u8);
         match self.times.link.filter(|_| self.is_link_thin()) {
             Some(link) => (link.spare_turns(&self.schedule) as u8 / 2).clamp(1, witnesses),
-            None => all.saturating_sub(silences).max(witnesses),
+            None if self.timed.is_empty() => all.saturating_sub(silences.saturating_sub(1)).max(witnesses),
+            None => all,
         }
     }
 
@@ -145,8 +155,17 @@ impl Turns {
         }
     }
 
-    fn round_trip_ms(&self) -> u64 {
-        self.round_trip_ms.unwrap_or(0).into()
+    /// Until `f + 1` operators have answered, liars may have chosen it, and with it their own turns. So it is cut to what lets two
+    /// of them cost half of the meter's time. But before the cutoff of a thin link, haste would cost other meters' readings.
+    fn round_trip_ms(&self, asked: UnixMs) -> u64 {
+        let mut seen_ms = self.round_trip_ms.unwrap_or(0);
+        if self.timed.len() < self.threshold.witnesses()
+            && (asked > self.times.cutoff || !self.is_link_thin())
+        {
+            let had_ms = self.times.cutoff.saturating_sub(self.times.began).min(AMPLE_TIME_MS) as u32;
+            seen_ms = seen_ms.min(had_ms.saturating_sub(SCANT_TIME_MS) / 16);
+        }
+        seen_ms.into()
     }
 
     fn seed(&self, time: UnixMs) -> u32 {

@@ -29,6 +29,8 @@ pub enum Fault {
     Swallow,
     /// They pass reports on, but bring nothing back, and answer each probe so as to be made the relay.
     Withhold,
+    /// They bring notes whose quorum needs their own tags. At this time they tell all those meters that they lack the report.
+    Recant(u64),
 }
 
 /// Times count from the close.
@@ -259,6 +261,13 @@ impl Mesh {
                 Response::Verdict(world.verdict(operator, verdict, world.subject()))
             }
             _ if meter.arrived_ms.is_none() => late.clone(),
+            (Fault::Recant(at_ms), _) if wants_note => {
+                let mut note = Note::new(world.committee.threshold());
+                (1..=5).map(Operator).for_each(|it| note.set(it, meter.keys[it.index()].saved_tag(&id)));
+                let missing = caller.respond_for_now(&notice(Notice::Missing, 0)).unwrap();
+                let note = caller.respond(&Response::Note(note)).unwrap();
+                return vec![(ready_ms.max(now_ms), note), (at_ms.max(now_ms + HOLD_MS), missing)];
+            }
             _ if wants_note => {
                 let mut note = Note::new(world.committee.threshold());
                 (3..=7).map(Operator).for_each(|it| note.set(it, meter.keys[it.index()].saved_tag(&id)));

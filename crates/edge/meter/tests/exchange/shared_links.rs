@@ -54,6 +54,17 @@ fn nor_do_all_two_thousand() {
 }
 
 #[test]
+fn liars_that_take_back_their_tags_all_at_once_set_off_no_burst() {
+    let world = World::on_timetable(110_000, 96_000);
+    let lost = [70_000, 85_000, 95_000, 100_000].map(|at_ms| {
+        let mesh = Mesh { fault: Fault::Recant(at_ms), kbit_s: 130, ..Mesh::COLLECTOR };
+        let it = mesh.run(&world);
+        (mesh.meters - it.counted, it.envelopes - mesh.meters)
+    });
+    assert_eq!(lost, [(0, 0); 4]);
+}
+
+#[test]
 fn under_twice_its_load_a_link_carries_mostly_first_copies_and_is_quiet_within_ten_minutes() {
     let world = World::on_timetable(110_000, 96_000);
     for mesh in collectors() {
@@ -173,8 +184,10 @@ fn figures() {
 #[should_panic(expected = "known issue: deep-queue-after-outage")]
 fn a_deep_queue_loses_none_of_two_thousand_that_send_within_eight_seconds_on_any_seed() {
     let world = World::on_timetable(110_000, 96_000);
-    let mesh = Mesh { burst_ms: 8_000, queue_ms: 30_000, fault: Fault::Dead, ..Mesh::COLLECTOR };
-    let lost = Vec::from_iter((0..12).map(|seed| mesh.meters - Mesh { seed, ..mesh }.run(&world).counted));
-    assert!(lost.iter().all(|&it| it < 20), "{lost:?}");
+    let mesh = Mesh { burst_ms: 8_000, queue_ms: 30_000, ..Mesh::COLLECTOR };
+    let [beside_dead, lost] = [Fault::Dead, Fault::Swallow].map(|fault| {
+        Vec::from_iter((0..12).map(|seed| mesh.meters - Mesh { seed, fault, ..mesh }.run(&world).counted))
+    });
+    assert!(beside_dead == [0; 12] && lost.iter().all(|&it| it < 20), "{beside_dead:?}, {lost:?}");
     assert!(lost.iter().all(|&it| it == 0), "known issue: deep-queue-after-outage, {lost:?}");
 }
