@@ -144,6 +144,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Attacking the range, overlaps and short receipts](attacking-the-range.md): no wrong total, and three rules that overlooked a former row.
 - [A fresh attack on totals](fresh-attack-on-totals.md): spares, restores and reports that wait, and what found nothing.
 - [A fresh attack on the deadline](fresh-attack-on-the-deadline.md): meters that send only to a far operator, and what found nothing.
+- [Attacking a report's way through a node](attacking-a-reports-way.md): kills, damaged logs and the upgrade in a burst, which lost nothing.
 - [An attack from outside](outside-attack.md): eight ways to stop a gateway, a node or a handover, and what closed them.
 - [The fault campaign](fault-campaign.md), its [results before the cutoff was exact](earlier-results.md), and [rare failures of the tests](rare-failures.md).
 - [The check of the promises](promise-check.md): real processes that fail under load, judged from the wire, after the fixes below.
