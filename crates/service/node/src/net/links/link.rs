@@ -44,9 +44,11 @@ pub(super) struct Outlet {
 enum State {
     #[default]
     Down,
-    /// Down, and by the peer's own doing.
+    /// Closed or reset, by the peer or by something on the way.
+    Closed,
+    /// The same, and a dial has failed since.
     HungUp,
-    /// The same, and its calls are turned away.
+    /// Cut off for junk, and its calls are turned away.
     Banned,
     Up(SendQueue),
 }
@@ -73,7 +75,7 @@ impl Outlet {
     }
 
     pub fn takes_calls(&self) -> bool {
-        matches!(*self.state.lock(), State::Down | State::HungUp)
+        matches!(*self.state.lock(), State::Down | State::Closed | State::HungUp)
     }
 
     pub fn has_hung_up(&self) -> bool {
@@ -122,7 +124,11 @@ impl Link {
                 *self.outlet.state.lock() = State::Banned;
                 context.sleep(time).await;
             }
-            *self.outlet.state.lock() = if ended == Ended::Failed { State::Down } else { State::HungUp };
+            *self.outlet.state.lock() = match ended {
+                Ended::Failed => State::Down,
+                Ended::HungUp => State::Closed,
+                Ended::Banned(_) => State::HungUp,
+            };
         }
     }
 
@@ -136,6 +142,9 @@ impl Link {
             let address = self.address.borrow().clone();
             if let Some(connection) = self.connector.dial(context, &self.peer, &address).await {
                 return connection;
+            }
+            if let state @ State::Closed = &mut *self.outlet.state.lock() {
+                *state = State::HungUp;
             }
         }
     }

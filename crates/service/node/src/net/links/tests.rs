@@ -1,5 +1,6 @@
 use super::*;
 use commonware_runtime::{Runner as _, Spawner as _, Supervisor as _, tokio as runtime};
+use parking_lot::Mutex;
 use std::net::Ipv4Addr;
 use std::time::Instant;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -8,6 +9,30 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 const PROMPT: [Option<Duration>; 2] = [Some(Duration::ZERO); 2];
+/// Only a road with a delay leads past the [`Meddler`].
+const MEDDLED: [Option<Duration>; 2] = [Some(Duration::from_millis(100)); 2];
+/// No handshake and no ping is as long.
+const MEDDLED_BYTES_MIN: usize = 1000;
+
+/// Sits on both roads, and may alter the next long write that it carries.
+#[derive(Default)]
+struct Meddler {
+    alter: Option<Alter>,
+    previous: Vec<u8>,
+}
+
+/// Is given the previous long write and this one. It returns what to pass on, or `None` to cut the connection.
+type Alter = fn(&[u8], &[u8]) -> Option<Vec<u8>>;
+
+impl Meddler {
+    fn pass_on(&mut self, bytes: &[u8]) -> Option<Vec<u8>> {
+        if bytes.len() < MEDDLED_BYTES_MIN {
+            return Some(bytes.into());
+        }
+        let previous = std::mem::replace(&mut self.previous, bytes.into());
+        self.alter.take().map_or(Some(bytes.into()), |alter| alter(&previous, bytes))
+    }
+}
 
 /// While this is held the kernel gives its port to nobody, but a listener that names the port can have it.
 fn reserve_port() -> TcpSocket {
@@ -18,13 +43,19 @@ fn reserve_port() -> TcpSocket {
 }
 
 /// Returns an address that leads to `target`, with this delay each way. With none, it hangs up on callers.
-async fn road_to(target: SocketAddr, delay: Option<Duration>) -> String {
-    async fn carry(mut from: OwnedReadHalf, mut to: OwnedWriteHalf, delay: Duration) {
+async fn road_to(target: SocketAddr, delay: Option<Duration>, meddler: Arc<Mutex<Meddler>>) -> String {
+    async fn carry(
+        mut from: OwnedReadHalf,
+        mut to: OwnedWriteHalf,
+        delay: Duration,
+        meddler: Arc<Mutex<Meddler>>,
+    ) {
         let mut buffer = vec![0; 1 << 16];
         loop {
             let count = from.read(&mut buffer).await.unwrap_or(0);
             sleep(delay).await;
-            if count == 0 || to.write_all(&buffer[..count]).await.is_err() {
+            let Some(bytes) = meddler.lock().pass_on(&buffer[..count]) else { return };
+            if count == 0 || to.write_all(&bytes).await.is_err() {
                 return;
             }
         }
@@ -38,8 +69,8 @@ async fn road_to(target: SocketAddr, delay: Option<Duration>) -> String {
         while let Ok((near, _)) = listener.accept().await {
             if let (Some(delay), Ok(far)) = (delay, TcpStream::connect(target).await) {
                 let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
-                tokio::spawn(carry(near_in, far_out, delay));
-                tokio::spawn(carry(far_in, near_out, delay));
+                tokio::spawn(carry(near_in, far_out, delay, meddler.clone()));
+                tokio::spawn(carry(far_in, near_out, delay, meddler.clone()));
             }
         }
     });
@@ -52,6 +83,7 @@ struct End {
     peers: Arc<Peers<Context>>,
     wanted: watch::Sender<BTreeMap<PublicKey, String>>,
     heard: mpsc::UnboundedReceiver<Bytes>,
+    meddler: Arc<Mutex<Meddler>>,
 }
 
 impl End {
@@ -100,7 +132,9 @@ fn with_link(delays: [Option<Duration>; 2], test: impl AsyncFnOnce([End; 2])) {
         let reserved = [reserve_port(), reserve_port()];
         let address = |socket: &TcpSocket| (Ipv4Addr::LOCALHOST, socket.local_addr().unwrap().port()).into();
         let ports = reserved.each_ref().map(address);
-        let roads = [road_to(ports[0], delays[0]).await, road_to(ports[1], delays[1]).await];
+        let meddler = Arc::<Mutex<Meddler>>::default();
+        let road = |to: usize| road_to(ports[to], delays[to], meddler.clone());
+        let roads = [road(0).await, road(1).await];
         let mut ends = [0, 1].map(|me: usize| {
             let (links, peer) = (Links::open(&context, &keys[me], ports[me]).unwrap(), keys[1 - me].public());
             let (wanted, list) = watch::channel([(peer, roads[1 - me].clone())].into());
@@ -112,7 +146,7 @@ fn with_link(delays: [Option<Duration>; 2], test: impl AsyncFnOnce([End; 2])) {
             context
                 .child("links")
                 .spawn(|context| links.run(context, list, |_, it| Some(it.clone()), deliver));
-            End { peer, peers, wanted, heard }
+            End { peer, peers, wanted, heard, meddler: meddler.clone() }
         });
         timeout(Duration::from_secs(120), greet(&mut ends)).await.expect("the link never formed");
         timeout(Duration::from_secs(120), test(ends)).await.expect("the test never ended");
@@ -175,6 +209,40 @@ fn a_worker_that_is_no_longer_a_peer_is_hung_up_on_and_kept_out() {
         ends[0].wanted.send_replace(list);
         greet(&mut ends).await;
         assert!(!has_hung_up(&ends[1]));
+    });
+}
+
+#[test]
+fn a_live_peer_whose_connection_is_cut_on_the_way_has_not_hung_up() {
+    with_link(MEDDLED, async |ends| {
+        ends[0].meddler.lock().alter = Some(|_, _| None);
+        ends[0].send(vec![0; MEDDLED_BYTES_MIN]);
+        until(|| !ends[1].is_up()).await;
+        assert!(!ends[1].peers.has_hung_up(&ends[1].peer));
+    });
+}
+
+#[test]
+fn a_message_that_is_changed_replayed_or_skipped_on_the_way_ends_the_connection_unheard() {
+    /// The sealed length before a message.
+    const HEADER: usize = 20;
+    let alterations: [Alter; 4] = [
+        |_, it| Some([&it[..500], &[!it[500]], &it[501..]].concat()),
+        |previous, _| Some(previous.into()),
+        |previous, it| Some([&it[..HEADER], &previous[HEADER..]].concat()),
+        |_, _| Some(Vec::new()),
+    ];
+    with_link(MEDDLED, async |mut ends| {
+        // One length for each cipher.
+        for (alter, length) in alterations.into_iter().flat_map(|it| [(it, MEDDLED_BYTES_MIN), (it, 5000)]) {
+            ends[0].send(vec![1; length]);
+            assert_eq!(ends[1].heard.recv().await.unwrap(), vec![1; length]);
+            ends[0].meddler.lock().alter = Some(alter);
+            ends[0].send(vec![2; length]);
+            until(|| !ends[1].is_up() || !ends[1].heard.is_empty()).await;
+            assert!(ends[1].heard.is_empty());
+            greet(&mut ends).await;
+        }
     });
 }
 
