@@ -162,6 +162,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
   [a second implementation](second-implementation.md), [a newcomer](newcomer.md), and [outside readers of the code](outside-readers.md).
 - [Attacking the meter's exchange](attacking-the-exchange.md): liars that time their answers, notes that are copied or taken back, and the rewritten tests of its timers.
+- [Attacking the close and the links](attacking-the-close.md): two ways in which a shorter wait left out a lone reading.
 - [Attacking the recovery](attacking-recovery.md): the shelf, the skipping of history, countersigning and `restore`.
 - Attacks on [the anchor](attacking-the-anchor.md), [the office's journal](attacking-the-office-journal.md), [the steady pace](attacking-the-steady-pace.md) and [announced handovers](attacking-announced-handovers.md).
 

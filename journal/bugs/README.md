@@ -72,6 +72,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
+- [done-on-a-lost-pass](bug-done-on-a-lost-pass.md): a holder was done thanks to a pass that only it had heard.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
 - [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
@@ -296,6 +297,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [reports-dropped-at-start](bug-reports-dropped-at-start.md): a node that restarted with a wrong clock gave up an interval's reports.
 - [reread-reports-dropped](bug-reread-reports-dropped.md): good reports were read back from the disk into a full queue.
 - [reset-hides-leap-in-parts](bug-reset-hides-leap-in-parts.md): a leap in parts is billed as exact if the register is reset after its fall.
+- [reset-taken-for-death](bug-reset-taken-for-death.md): a live peer whose connection was cut was not waited for.
 - [reset-taken-for-leap](bug-reset-taken-for-leap.md): a young register that is reset loses the energy before.
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
 - [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.

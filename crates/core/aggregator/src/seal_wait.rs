@@ -11,6 +11,7 @@
 use crate::lanes::Lane;
 use crate::params::{AWAITED_STATUSES, GRACE_MOMENTS, GRACES_TO_SETTLE, LAG_MS, LAG_MS_MAX, LAG_PARTS};
 use crate::{Context, Lanes, Uptime};
+use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Operator, OperatorSet};
 
 /// What the wait has seen of this close.
@@ -29,11 +30,13 @@ pub(crate) struct SealWait {
 
 /// What an operator last said of its checks.
 #[derive(Clone, Copy)]
-pub(crate) struct Word {
+pub(crate) struct Word<'a> {
     pub from: Operator,
     pub heard_at: Uptime,
     /// When it stopped saying that it is checking. `None` while it says so.
     pub done_at: Option<Uptime>,
+    /// How far it has followed each lane.
+    pub heads: &'a [Head],
 }
 
 impl SealWait {
@@ -58,7 +61,12 @@ impl SealWait {
     }
 
     /// When this operator may seal, unless it hears more. `None` until a quorum of lanes has settled.
-    pub fn deadline(&self, peers: impl Iterator<Item = Word>, lanes: &Lanes, cx: &Context) -> Option<Uptime> {
+    pub fn deadline<'a>(
+        &self,
+        peers: impl Iterator<Item = Word<'a>>,
+        lanes: &Lanes,
+        cx: &Context,
+    ) -> Option<Uptime> {
         let (quorum_at, limit, grace_ms) = (self.quorum_at?, self.limit(lanes, cx), cx.tuning.grace_ms);
         let awaited_until = |word: Word| {
             let lane = lanes.lane(word.from);
@@ -68,10 +76,26 @@ impl SealWait {
             let graces = if lane.has_ended() { GRACES_TO_SETTLE } else { 1 };
             let gone_at = word.heard_at + AWAITED_STATUSES * cx.tuning.status_ms;
             let latest = limit.max(quorum_at + graces * grace_ms).min(gone_at);
-            word.done_at
-                .map_or(latest, |done_at| latest.min(done_at.max(quorum_at) + grace_ms / GRACE_MOMENTS))
+            let after_ms = if self.has_heard_more(word, lanes, cx) {
+                graces * grace_ms
+            } else {
+                grace_ms / GRACE_MOMENTS
+            };
+            word.done_at.map_or(latest, |done_at| latest.min(done_at.max(quorum_at) + after_ms))
         };
-        peers.chain([Word { from: cx.me, heard_at: cx.now(), done_at: None }]).map(awaited_until).max()
+        peers
+            .chain([Word { from: cx.me, heard_at: cx.now(), done_at: None, heads: &[] }])
+            .map(awaited_until)
+            .max()
+    }
+
+    /// Whether a peer has more than this operator of some lane that is not waited for. It may then be done thanks to a pass that
+    /// only it was sent, and to fetch that takes longer than a moment.
+    fn has_heard_more(&self, word: Word, lanes: &Lanes, cx: &Context) -> bool {
+        cx.threshold.operators().zip(word.heads).any(|(author, head)| {
+            let lane = lanes.lane(author);
+            head.entries > lane.head().entries && (lane.has_nothing_to_add() || self.hung_up.contains(author))
+        })
     }
 
     /// From when an operator that is checking gets only its graces, or now if that has passed. A liar can say so for ever.

@@ -34,7 +34,7 @@ impl Rig {
         self.lanes.settle(&self.table);
         self.wait.observe(&self.lanes, &self.cx);
         let (now, done_at) = (self.cx.now(), done_ms.map(|ms| Uptime(CUTOFF + ms)));
-        let words = [Word { from: Operator(7), heard_at: now, done_at }];
+        let words = [Word { from: Operator(7), heard_at: now, done_at, heads: &[] }];
         Some(self.wait.deadline(words.into_iter(), &self.lanes, &self.cx)?.max(now) - now)
     }
 }
