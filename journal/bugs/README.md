@@ -279,6 +279,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [reboot-holds-calendars](bug-reboot-holds-calendars.md) (a limit): after reboots beside absent operators, calendars wait.
 - [reboot-waits](bug-reboot-waits.md): after a reboot beside two absent operators, the open intervals wait.
 - [recall-misses-statements](bug-recall-misses-statements.md): a meter dropped statements that a restored office lacked.
+- [last-resort-too-late](bug-last-resort-too-late.md): a lying relay and a slow network kept out readings that were sent in time.
 - [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
 - [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.

@@ -30,6 +30,8 @@ const LATE_TURN_MS_MAX: u64 = 18_000;
 pub(super) const BUSY_TURN_MS_MAX: u64 = 9_000;
 /// The last resort begins between this long and twice this long before the cutoff, unless that is over half of the meter's time.
 const LAST_RESORT_MS: u64 = 4_000;
+/// The network may take the last so long. The last resort begins no later, and all but `f` of its copies leave by then.
+const TRANSIT_MS: u64 = 3_000;
 /// Its last copy leaves this long before the cutoff.
 const LAST_COPY_MS: u64 = 1_000;
 
@@ -51,7 +53,7 @@ pub(super) struct Turns {
 impl Turns {
     pub fn new(schedule: Schedule, threshold: Threshold, times: ExchangeTimes, jitter_seed: u32) -> Self {
         let usual_ms = LAST_RESORT_MS + jitter(LAST_RESORT_MS, jitter_seed);
-        let lasts_ms = usual_ms.min(times.cutoff.saturating_sub(times.began) / 2).max(LAST_COPY_MS * 3 / 2);
+        let lasts_ms = usual_ms.min(times.cutoff.saturating_sub(times.began) / 2).max(TRANSIT_MS);
         let last_resort = times.cutoff.saturating_sub(lasts_ms);
         let timed = OperatorSet::default();
         Self { times, schedule, threshold, last_resort, round_trip_ms: None, timed, jitter_seed }
@@ -115,7 +117,11 @@ impl Turns {
 
     /// The time between the copies of the last resort, of which so many are still to follow.
     pub fn last_resort_ms(&self, now: UnixMs, copies: u8) -> Option<u64> {
-        self.times.cutoff.saturating_sub(now + LAST_COPY_MS).checked_div(copies.into())
+        let (margin_ms, copies) = match copies.saturating_sub(self.threshold.faults() as u8) {
+            0 => (LAST_COPY_MS, copies),
+            early => (TRANSIT_MS, early),
+        };
+        self.times.cutoff.saturating_sub(now + margin_ms).checked_div(copies.into())
     }
 
     /// When a turn ends. It is shortened at random, so that meters that began together drift apart.
