@@ -191,3 +191,15 @@ void log_event(const GridsumEvent *event, GridsumBytes receipt) {
     put(receipt.bytes, receipt.length);
     reply(NULL, 0);
 }
+
+#ifdef __ARM_ARCH_6M__
+/* Rust's own takes 1.3 KB of flash, and the meter moves little. */
+void __aeabi_memmove(volatile uint8_t *to, const uint8_t *from, size_t length) {
+    for (size_t done = 0; done < length; done++) {
+        size_t at = (uintptr_t)to < (uintptr_t)from ? done : length - 1 - done;
+        to[at] = from[at];
+    }
+}
+void __aeabi_memmove4(volatile uint8_t *, const uint8_t *, size_t) __attribute__((alias("__aeabi_memmove")));
+void __aeabi_memmove8(volatile uint8_t *, const uint8_t *, size_t) __attribute__((alias("__aeabi_memmove")));
+#endif
