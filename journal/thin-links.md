@@ -42,11 +42,44 @@ One run had ten links beside two liars (`all`), and passed the check.
 120 is the edge: a run beside two dead operators lost 83 there. At 60 kbit/s the model has 84 to 90% of the link carrying first copies.
 Of 1,000 meters that were told nothing of 150 kbit/s with 5% loss, all counted with a round trip of 6 s, and all with a queue of 30 s.
 
+## When all send at once
+
+[Retries kept a deep queue full.](bugs/bug-deep-queue-after-outage.md) These are readings lost of 2,000 on 150 kbit/s, beside two relays that swallow reports, as the mean of four seeds. Each attempt stands alone.
+
+| burst, and queue | 8 s, 60 s | 15 s, 30 s | 30 s, 30 s | its harm elsewhere |
+|---|--:|--:|--:|---|
+| before | 27 | 39 | 120 | |
+| a backoff of two round trips at least | 0 | 1 | 148 | |
+| any answer ends the silences | 0 | 1 | 275 | |
+| no copy without a probe | 0 | 9 | 122 | |
+| second tries spread for a minute's senders | 47 | 0 | 0 | |
+| the first turn doubled | 0 | 0 | 0 | loses 160 of a burst behind a queue of 2 s |
+| a sixth more for each silence | 0 | 0 | 0 | the tries stay in waves: a burst on 130 kbit/s loses 630, and not 490 |
+| **later turns stretched at random** | 0 | 0 | 0 | on 200 kbit/s with 20% loss, 1.9% are lost, and not 0.5%. So the stretch shrinks as the link widens, to none at that rate. |
+
+Two more changes came with it. A relay's `pending` no longer shortens its turn, which saves 120 to 150 bytes a meter when notes are slow. And second tries begin up to 10 s sooner, since a shallow queue left the link idle from the 10th second to the 17th.
+That costs 25 bytes behind a deep queue, and saves 41 readings beside liars that *lure*: they ask for a report, and drop it. With slow notes 12 are still lost there. Beginning twice as much sooner loses 3, but nearly fills a link with a deep queue. Spreading for 28 s loses 2 to 9, but harms an even burst.
+
+All three together, on seeds that played no part in the choice:
+
+| mean lost | before, 20 seeds | now, 60 seeds |
+|---|--:|--:|
+| 8 s, a queue of 30 s, two dead, slow notes | 99 | 0 |
+| 22 s, a queue of 30 s, two swallow; with slow notes | 128; 233 | 0; 0 |
+| 8 s, a queue of 60 s, two swallow | 19 | 0 |
+| 8 s, a queue of 2 s, two lure; with slow notes | 155; 219 | 0; [2.6](bugs/bug-burst-needs-wider-link.md) |
+| 96 s, on 120 and 110 kbit/s, two swallow (20 seeds) | 0.9 and 185 | 0 and 123 |
+
+On real nodes with two killed, three links with a queue of 30 s lost 93, 108 and 105. The same run now loses none, nor does its link with a queue of 2 s.
+
+**The price** is paid when all seven are down for so long that the link cannot carry every report in the time left. If they are back after 70 s, 870 are lost, and not 800; behind a deep queue 850, and not 670. After 52 s it is 390, and not 480.
+Leaving the stretch out from the third silence wins back little of that, and loses readings of a burst again. Of the other rows of `figures`, only one on 85 kbit/s loses more, by 0.5%.
+
 ## What went wrong
 
 - **Old witnesses gave liars long turns.** In a real backlog of 150,000 meters beside two liars, p99 was 50 s, where it had been 34. What honest operators had said in the backlog still counted towards three.
   The first long waits now need fresh witnesses. Two runs then had 11 and 14 s, on nodes that had also become faster. The model had not shown it, since its operators' estimates are exact.
-- **Second tries came in waves.** When all 2,000 sent within 8 s, 180 to 310 were lost on 150 kbit/s. Spreading the earliest senders' second tries leaves none, on real nodes too. [With a queue of 30 s it is not enough](bugs/bug-deep-queue-after-outage.md).
+- **Second tries came in waves.** When all 2,000 sent within 8 s, 180 to 310 were lost on 150 kbit/s. Spreading the earliest senders' second tries leaves none, on real nodes too. A deep queue [needed more](#when-all-send-at-once).
   Spreading those of all who send in the first minute did harm in an even burst: it lost about 50 on 120 kbit/s, and up to 1% of 200 meters on 15. So it ends after 19 s, and links as tight as 130 kbit/s do without.
 - **Readings were the smaller part.** A receipt that comes after 57 s does not date the next reading, so meters ask for the time. And a handover is 23 kB a meter.
   `collector.rs` plays 2,000 whole devices through one, beside two dead operators. Told nothing, they lose 27,410 of 28,000 readings, and never recover.

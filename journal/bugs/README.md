@@ -24,6 +24,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
 - [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
 - [breaker-in-words](bug-breaker-in-words.md): a breaker that was `OFF` counted as closed.
+- [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
 - [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md): beside two faulty operators, `busy` kept a relayed meter from its receipt for over a minute.
@@ -66,7 +67,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [dated-line-undoes-move](bug-dated-line-undoes-move.md): a sync dropped a meter's move beside its dated swap.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
-- [deep-queue-after-outage](bug-deep-queue-after-outage.md) (open): a full mesh with a deep queue loses readings if all its meters send at once.
+- [deep-queue-after-outage](bug-deep-queue-after-outage.md): a full mesh with a deep queue lost readings if all its meters sent at once.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
 - [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md): a forged deferral stops a meter's resends to its gateway.
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.

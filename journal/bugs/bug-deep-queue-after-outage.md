@@ -1,12 +1,14 @@
-# deep-queue-after-outage: a full mesh with a deep queue loses readings if all its meters send at once
+# deep-queue-after-outage: a full mesh with a deep queue lost readings if all its meters sent at once
 
-**Open.** If 2,000 meters on 150 kbit/s all send within 8 s, the link queues for 30 s and two operators are faulty, some readings can be late. Their meters are told so.
+**Fixed.** 2,000 meters on 150 kbit/s sent within 8 s, the link queued for 30 s, and two operators were faulty.
 
-**How it showed.** On real nodes with two killed, 90 were lost. The same run lost none behind a queue of 2 s. In simulated time two seeds of twelve lost 11 and 1. With 800 meters none is lost.
-Since [late answers to probes draw no copy](bug-volunteer-inherits-backoff.md), 36 seeds lose none beside dead operators, and two lose 6 and 2 beside liars. Real nodes were not run again.
+**How it showed.** Real nodes lost 90 to 108 on each of five links. The model lost 11 and 1 on two seeds of twelve, but about 130 on every seed if the burst lasted 22 s.
 
-**Cause.** It was not traced. A meter's later turns last a sixth of the time left, which is less than this queue. So probes and copies probably go out while their answers still wait.
+**Causes.**
 
-**Not yet tried.** Longer turns for a meter that has seen a long round trip.
+- Later turns lasted a sixth of the time left: 5 s, when a round trip took 25. Meters took slow answers for silence, and sent up to 1,000 needless copies. So the queue never drained, and the last resort's copies were still in it at the cutoff.
+- Real notes took 1.2 s, and the model's 0.4. After 0.9 s a relay says `pending`. That notice came through the queue, and set a turn that was long over. So the meter probed, with its note half a second away. With notes as slow, the model loses 99 too.
 
-**Test.** `a_deep_queue_loses_none_of_two_thousand_that_send_within_eight_seconds_on_any_seed` is expected to fail.
+**Fix.** On a tight link, later turns are stretched at random. On a thin one, a relay's `pending` leaves its turn as it was. Neither uses a round trip, so a liar gains nothing by timing its answer. [The journal](../thin-links.md#when-all-send-at-once) has each attempt.
+
+**Tests.** `a_deep_queue_loses_none_of_two_thousand_that_send_within_eight_seconds_on_any_seed`, `nor_do_they_keep_a_deep_queue_full_with_turns_that_are_shorter_than_it`, `a_relay_that_says_to_wait_through_a_deep_queue_is_given_time_for_its_note`.

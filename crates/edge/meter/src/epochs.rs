@@ -88,3 +88,9 @@ impl Epochs {
         Ok(store.write(Record::Epochs, &(self.root, self.from, self.newest.file(), next.file(), earliest))?)
     }
 }
+
+/// How long before its first interval a handover must be announced.
+#[inline(never)]
+pub(crate) fn notice_ms(committee: &Committee) -> u64 {
+    committee.schedule().interval_ms.saturating_mul(committee.terms().notice_intervals)
+}

@@ -4,6 +4,7 @@
 //! that fetches pieces is followed by a rest. A meter whose reading needs the handover does not rest.
 
 use super::network::TokenGenerator;
+use crate::epochs::notice_ms;
 use crate::exchange::SharedLink;
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::committee::Committee;
@@ -37,7 +38,7 @@ impl HandoverRest {
         };
         if self.until <= now {
             let random = u32::from_le_bytes(tokens.draw());
-            let notice_ms = schedule.interval_ms.saturating_mul(committee.terms().notice_intervals);
+            let notice_ms = notice_ms(committee);
             let mean_ms = link.time_ms(TURN_BYTES).min(notice_ms / NOTICE_PARTS);
             let rest_ms = if core::mem::take(&mut self.has_fetched) {
                 mean_ms / 2 + u64::from(random) % (mean_ms + 1)

@@ -13,7 +13,10 @@ const ENVELOPE_BYTES: u32 = 426;
 const NOTED_READING_BYTES: u32 = 514;
 /// What each further turn adds to the average, since only some meters need it.
 const TURN_BYTES: u32 = 50;
-const SPARE_TURNS_MAX: u32 = 6;
+/// With room for so many, a link's queue drains even if every meter's turns are shorter than it.
+const SPARE_TURNS_MAX: u32 = 16;
+/// The most eighths of the time left by which a later turn is stretched.
+const STRETCH_EIGHTHS_MAX: u32 = 6;
 /// An envelope and its receipt beside two faulty relays, on a link that is two thirds full.
 const RECEIPTED_READING_BYTES: u32 = 1_500;
 /// An envelope and its note beside two faulty relays, on a link that can idle for a fifth of the time.
@@ -75,6 +78,14 @@ impl SharedLink {
         let pays = self.is_thin(schedule) && self.time_ms(RESPREAD_READING_BYTES) <= schedule.cutoff_ms;
         let passed_ms = schedule.cutoff_ms.saturating_sub(left_ms);
         if pays { 4 * (schedule.cutoff_ms / 40 * 7).saturating_sub(passed_ms) } else { 0 }
+    }
+
+    /// The time over which they spread each later try: an eighth of the time left for each spare turn that the link lacks.
+    ///
+    /// A meter cannot tell a dead operator from a deep queue. If it takes turns faster than answers come, its requests keep that
+    /// queue full until the cutoff. A link with room is better served by many turns, since silence there means loss.
+    pub(super) fn stretch_ms(self, schedule: &Schedule, left_ms: u64) -> u64 {
+        left_ms / 8 * u64::from((SPARE_TURNS_MAX - self.spare_turns(schedule)).min(STRETCH_EIGHTHS_MAX))
     }
 
     /// When a meter first asks for the receipt that it lacks at this cutoff.

@@ -156,8 +156,9 @@ impl Timer {
 }
 
 /// A pseudorandom time from 0 up to `most`.
+#[inline(never)]
 pub(super) fn jitter(most: u64, jitter_seed: u32) -> u64 {
-    most.saturating_mul(jitter_seed.wrapping_mul(0x9e37_79b9).into()) >> u32::BITS
+    (most.min(u32::MAX.into()) * u64::from(jitter_seed.wrapping_mul(0x9e37_79b9))) >> u32::BITS
 }
 
 /// A seed for [`jitter`] that differs by report and by server. It is taken from the report's id, which is a hash, so

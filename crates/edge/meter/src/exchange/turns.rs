@@ -28,6 +28,8 @@ const WITNESSED_TURN_MS_MIN: u64 = 5_000;
 const LATE_TURN_MS_MAX: u64 = 18_000;
 /// The same once a stall is over. An operator that is busy must get its next turn within that minute too.
 pub(super) const BUSY_TURN_MS_MAX: u64 = 9_000;
+/// The time left is shared among at most so many turns that wait for a link's queue.
+const QUEUED_TURNS_MAX: u32 = 6;
 /// The last resort begins between this long and twice this long before the cutoff, unless that is over half of the meter's time.
 const LAST_RESORT_MS: u64 = 4_000;
 /// The network may take the last so long. The last resort begins no later, and all but `f` of its copies leave by then.
@@ -71,20 +73,28 @@ impl Turns {
 
     /// The turn of an operator that is silent, as the last of so many in a row.
     pub fn silent_ms(&self, asked: UnixMs, is_first: bool, silences: u8) -> u64 {
-        match usize::from(silences).checked_sub(self.threshold.witnesses()) {
-            Some(doublings) => (BACKOFF_MS << doublings.min(8)).max(self.queue_ms(asked)),
-            None if is_first => {
-                let left_ms = self.times.cutoff.saturating_sub(asked);
-                let spread_ms = self.times.link.map_or(0, |link| link.respread_ms(&self.schedule, left_ms));
-                FIRST_TIMEOUT_MS.max(self.queue_ms(asked)) + jitter(spread_ms, self.seed(1))
+        let timeout_ms = match usize::from(silences).checked_sub(self.threshold.witnesses()) {
+            Some(doublings) => BACKOFF_MS << doublings.min(8),
+            None if is_first => FIRST_TIMEOUT_MS,
+            None => TIMEOUT_MS + 2 * self.round_trip_ms(asked),
+        };
+        let left_ms = self.left_ms(asked);
+        let (mut least_ms, mut spread_ms) = (self.queue_ms(asked), 0);
+        match self.times.link {
+            // Some second tries come early, or a shallow queue that has dropped most of a burst would leave the link idle.
+            Some(link) if is_first => {
+                spread_ms = link.respread_ms(&self.schedule, left_ms);
+                least_ms = least_ms.saturating_sub(spread_ms / 8);
             }
-            None => (TIMEOUT_MS + 2 * self.round_trip_ms(asked)).max(self.queue_ms(asked)),
+            Some(link) => spread_ms = link.stretch_ms(&self.schedule, left_ms),
+            None => {}
         }
+        timeout_ms.max(least_ms + jitter(spread_ms, self.seed(left_ms)))
     }
 
     /// The turn of a relay that says to wait so long, while fewer than `f + 1` operators say so.
     pub fn relay_ms(&self, asked: UnixMs, is_first: bool, wait_ms: u64) -> u64 {
-        let share_ms = self.times.cutoff.saturating_sub(asked) / 4;
+        let share_ms = self.left_ms(asked) / 4;
         let turn_ms = match is_first {
             true => {
                 (wait_ms + self.round_trip_ms(asked)).min(share_ms).clamp(FIRST_TIMEOUT_MS, FIRST_TURN_MS_MAX)
@@ -121,7 +131,7 @@ impl Turns {
             0 => (LAST_COPY_MS, copies),
             early => (TRANSIT_MS, early),
         };
-        self.times.cutoff.saturating_sub(now + margin_ms).checked_div(copies.into())
+        self.left_ms(now + margin_ms).checked_div(copies.into())
     }
 
     /// When a turn ends. It is shortened at random, so that meters that began together drift apart.
@@ -130,8 +140,7 @@ impl Turns {
     /// which every meter of the link asks. So that is put off by up to the time that all their polls take.
     pub fn end(&self, asked: UnixMs, turn_ms: u64, is_stall_over: bool) -> UnixMs {
         let late_ms = if is_stall_over { BUSY_TURN_MS_MAX } else { LATE_TURN_MS_MAX };
-        let (most_ms, seed) =
-            (self.times.cutoff.saturating_sub(asked).saturating_add(late_ms), self.seed(asked));
+        let (most_ms, seed) = (self.left_ms(asked).saturating_add(late_ms), self.seed(asked));
         let link_ms = match self.times.link.filter(|_| asked > self.times.cutoff && turn_ms > HURRY_MS) {
             Some(link) if turn_ms > most_ms => link.envelopes_ms() / 2 + jitter(link.receipts_ms(), seed),
             Some(link) => link.envelopes_ms() / 3,
@@ -153,12 +162,13 @@ impl Turns {
     /// How long an answer may be queueing on a shared link, as far as the meter can afford to wait for it.
     fn queue_ms(&self, asked: UnixMs) -> u64 {
         let Some(link) = self.times.link else { return 0 };
-        match self.times.cutoff.checked_sub(asked) {
-            Some(left_ms) => {
-                link.envelopes_ms().min(2 * left_ms / u64::from(2 * link.spare_turns(&self.schedule)).max(1))
-            }
-            None => 0,
-        }
+        let (left_ms, turns) = (self.left_ms(asked), link.spare_turns(&self.schedule));
+        link.envelopes_ms().min(2 * left_ms / u64::from((2 * turns).clamp(1, 2 * QUEUED_TURNS_MAX)))
+    }
+
+    #[inline(never)]
+    fn left_ms(&self, now: UnixMs) -> u64 {
+        self.times.cutoff.saturating_sub(now)
     }
 
     /// Until `f + 1` operators have answered, liars may have chosen it, and with it their own turns. So it is cut to what lets two
@@ -168,7 +178,7 @@ impl Turns {
         if self.timed.len() < self.threshold.witnesses()
             && (asked > self.times.cutoff || !self.is_link_thin())
         {
-            let had_ms = self.times.cutoff.saturating_sub(self.times.began).min(AMPLE_TIME_MS) as u32;
+            let had_ms = self.left_ms(self.times.began).min(AMPLE_TIME_MS) as u32;
             seen_ms = seen_ms.min(had_ms.saturating_sub(SCANT_TIME_MS) / 16);
         }
         seen_ms.into()

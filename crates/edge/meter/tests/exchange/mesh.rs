@@ -29,6 +29,8 @@ pub enum Fault {
     Swallow,
     /// They pass reports on, but bring nothing back, and answer each probe so as to be made the relay.
     Withhold,
+    /// They answer each probe so as to be made the relay, and then say nothing and pass nothing on.
+    Lure,
     /// They bring notes whose quorum needs their own tags. At this time they tell all those meters that they lack the report.
     Recant(u64),
 }
@@ -229,6 +231,9 @@ impl Mesh {
             Request::Poll(it, _) => (it.counter, false, false),
             _ => panic!("that is for a gateway"),
         };
+        if has_report && fault == Fault::Lure {
+            return Vec::new();
+        }
         let cutoff_ms = world.committee.schedule().cutoff_ms;
         if has_report && now_ms <= cutoff_ms && fault != Fault::Swallow {
             meter.arrived_ms.get_or_insert(now_ms);
@@ -244,7 +249,7 @@ impl Mesh {
             || meter.arrived_ms.is_some_and(|it| it + self.forward_ms <= now_ms);
         let ready_ms = meter.arrived_ms.map_or(cutoff_ms + LISTING_MS, |it| it + self.ack_ms);
         let answer = match (fault, request) {
-            (Fault::Withhold, _) if !has_report && now_ms <= cutoff_ms => {
+            (Fault::Withhold | Fault::Lure, _) if !has_report && now_ms <= cutoff_ms => {
                 return only(now_ms, notice(Notice::Missing, 0));
             }
             (Fault::Swallow | Fault::Withhold, _) => {

@@ -54,6 +54,35 @@ fn nor_do_all_two_thousand() {
 }
 
 #[test]
+fn nor_do_they_keep_a_deep_queue_full_with_turns_that_are_shorter_than_it() {
+    let world = World::on_timetable(110_000, 96_000);
+    for (burst_ms, queue_ms) in [(8_000, 60_000), (15_000, 30_000), (22_000, 30_000), (30_000, 30_000)] {
+        assert_all_count(Mesh { burst_ms, queue_ms, fault: Fault::Swallow, ..Mesh::COLLECTOR }, &world);
+    }
+}
+
+#[test]
+fn a_relay_that_says_to_wait_through_a_deep_queue_is_given_time_for_its_note() {
+    let mesh = Mesh { burst_ms: 8_000, queue_ms: 30_000, fault: Fault::Dead, ..Mesh::COLLECTOR };
+    let world = World::on_timetable(110_000, 96_000);
+    let [quick, slow] = [400, 1_200].map(|ack_ms| assert_all_count(Mesh { ack_ms, ..mesh }, &world).bytes);
+    // The notice itself has 55 bytes, and a probe with its answer over 200.
+    assert!(slow < quick + 110 * u64::from(mesh.meters), "{quick} and {slow} bytes");
+}
+
+/// Pins a limit: journal/bugs/bug-burst-needs-wider-link.md
+#[test]
+fn a_burst_beside_liars_that_lure_reports_needs_150_kbit_s_or_160_if_notes_are_slow() {
+    let mesh = Mesh { burst_ms: 8_000, fault: Fault::Lure, ..Mesh::COLLECTOR };
+    let world = World::on_timetable(110_000, 96_000);
+    assert_all_count(mesh, &world);
+    assert_all_count(Mesh { kbit_s: 160, ack_ms: 1_200, ..mesh }, &world);
+    let it = Mesh { kbit_s: 140, ack_ms: 1_200, ..mesh }.run(&world);
+    let busy_ms = it.bytes * 8 / 140;
+    assert!((1_800..2_000).contains(&it.counted) && it.unanswered == 0 && busy_ms > 100_000, "{it:?}");
+}
+
+#[test]
 fn liars_that_take_back_their_tags_all_at_once_set_off_no_burst() {
     let world = World::on_timetable(110_000, 96_000);
     let lost = [70_000, 85_000, 95_000, 100_000].map(|at_ms| {
@@ -181,7 +210,6 @@ fn figures() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: deep-queue-after-outage")]
 fn a_deep_queue_loses_none_of_two_thousand_that_send_within_eight_seconds_on_any_seed() {
     let world = World::on_timetable(110_000, 96_000);
     let mesh = Mesh { burst_ms: 8_000, queue_ms: 30_000, ..Mesh::COLLECTOR };
