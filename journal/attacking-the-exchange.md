@@ -6,7 +6,7 @@ This covers what changed after 8f8c1c2c between a meter and the committee: probe
 
 - [Liars chose the round trip](bugs/bug-liars-choose-round-trip.md), and [one inherited a backoff](bugs/bug-volunteer-inherits-backoff.md). Every liar of the earlier tests answered at once.
 - [Liars took back their tags](bugs/bug-recanted-tags.md), which cost a mesh readings. [A copied note said to wait.](bugs/bug-copied-note-says-wait.md)
-- [A very lossy path costs readings](bugs/bug-few-copies-on-bad-path.md) that 8f8c1c2c kept. That is rarer now, and still open.
+- [A very lossy path costs readings](bugs/bug-few-copies-on-bad-path.md) that 8f8c1c2c kept. That is rarer now, and a limit.
 
 With the fixes, meshes of 120 to 150 kbit/s still lose nothing. Meters that are not told of an overloaded link send up to a fifth more envelopes, and lose about as many readings, or a third more in the worst row.
 

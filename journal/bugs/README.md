@@ -109,7 +109,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [fetch-waits-for-disk](bug-fetch-waits-for-disk.md): each round trip for reports waited for the syncs of a slow disk.
-- [few-copies-on-bad-path](bug-few-copies-on-bad-path.md): a very lossy path and two dead operators can cost a reading.
+- [few-copies-on-bad-path](bug-few-copies-on-bad-path.md) (a limit): a very lossy path and two dead operators can cost a reading.
 - [few-witnesses-strand-meters](bug-few-witnesses-strand-meters.md): a meter never followed a handover that only one or two operators still served.
 - [finer-prices](bug-finer-prices.md): an hourly committee took each hour's first price.
 - [firmware-outgrew-flash](bug-firmware-outgrew-flash.md): the Cortex-M0's image no longer fitted 256 KB.

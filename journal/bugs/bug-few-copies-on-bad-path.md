@@ -1,19 +1,29 @@
 # few-copies-on-bad-path: a very lossy path and two dead operators can cost a reading
 
-**Open.** A relayed meter that hears nobody sends about six copies before the cutoff, so that a committee which is down gets ten datagrams at most. Some go to the dead, and a path that loses a quarter can lose the rest. The meter is told `late`.
+**A limit.** A relayed meter that hears nobody sends nine datagrams before the cutoff, so that a committee which is down across it gets ten at most. Some go to the dead, and a bad path can lose the rest. The meter is told `late`. At 8f8c1c2c it sent about 29, and kept those readings.
 
-**How it showed.** The test of such a path has 200 seeds, and passed by luck. These are 6,000, with delays of up to 3 s:
+**How it showed.** The test of such a path had 200 seeds, and passed by luck. Of 6,000, 7 lost their readings. Now 6 do.
 
-| the last resort | lost |
-|---|--:|
-| to all, again and again, as in 8f8c1c2c | 0 |
-| `n` copies less the silences in a row | 26 |
-| the same, once [only the latest operator can volunteer](bug-volunteer-inherits-backoff.md) | 45 |
-| as now: `n` if any operator has ever answered, and otherwise one more than before, but for the floor of `f + 1` | 7 |
-| `2n` if any has answered | 7 |
+**What was fixed.** The last resort never repeated a copy, even when the committee had been heard. It now does, on the direct route's timers, except on a thin link. And a meter that hears nobody now uses all nine datagrams.
 
-With a tenth lost and short delays, none of 15,000 was lost even before that change.
+Lost of 50,000 readings, from 200 meters beside two dead operators that are drawn at random, in simulated time:
 
-**Why it is open.** A meter cannot tell such a path from an outage. More copies would break the bound of ten datagrams.
+| time left, s | loss each way | delay up to, s | 8f8c1c2c | before | now | of those, had heard anyone | with ten | with no bound |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 30 to 60 | 10% | 3 | 0 | 1 | 0 | 0 | 0 | |
+| | 25% | 0.1 | 0 | 46 | 15 | 0 | 3 | 0 |
+| | 25% | 3 | 0 | 106 | 48 | 0 | 17 | 0 |
+| | 50% | 0.1 | 0 | 1,921 | 1,149 | 0 | 687 | 1 |
+| | 50% | 3 | 0 | 2,832 | 1,973 | 10 | 1,242 | 59 |
+| 10 to 30 | 10% | 3 | 0 | 10 | 0 | 0 | 0 | |
+| | 25% | 3 | 0 | 249 | 50 | 3 | 17 | 0 |
+| | 50% | 3 | 2 | 3,693 | 2,022 | 63 | 1,274 | 127 |
+| 3 to 10 | 10% | 3 | 0 | 11 | 1 | 0 | 1 | |
+| | 25% | 3 | 1 | 202 | 53 | 9 | 36 | 8 |
+| | 50% | 3 | 32 | 2,651 | 1,579 | 109 | 1,135 | 414 |
 
-**Tests.** `a_bad_path_loses_a_reading_in_five_hundred_at_most` passes. `a_bad_path_loses_no_reading` is expected to fail.
+**Why the rest stays.** A meter cannot tell such a path from an outage. Even nine prompt copies, spread evenly, would lose 10 of those 50,000 at 25%. Only dropping the bound in `Turns::spare_requests` cures that. A meter could drop it once earlier intervals have shown it loss, which was not tried.
+
+**Cost.** Meters that are not told of an overloaded link send up to 60% more envelopes, and lose about as many readings. On such a link with delays of 3 s, 8 were lost in six runs, where 4 had been. A committee that is behind gets no more copies in the benchmark.
+
+**Tests.** `a_bad_path_loses_a_reading_in_five_hundred_at_most` pins the limit. The fixes have `a_bad_path_loses_no_reading_once_an_operator_has_been_heard` and `a_meter_that_hears_nobody_sends_all_of_its_nine_requests_before_the_cutoff`.

@@ -115,13 +115,19 @@ impl Turns {
         (claimed_ms + claimed_ms / 8).max(waited_ms / 2).clamp(WITNESSED_TURN_MS_MIN, WAIT_MS_MAX)
     }
 
-    /// How many copies the last resort may send. A committee that has never been heard is unlikely to hear many.
-    pub fn last_copies(&self, silences: u8) -> u8 {
+    /// How many requests may follow so many before the cutoff. A committee that has never been heard may be down, and gets
+    /// `n + f` in all. Once an operator has answered, silence is taken for loss.
+    pub fn spare_requests(&self, requests: u8) -> u8 {
+        let most = (self.threshold.size() + self.threshold.faults()) as u8;
+        if self.timed.is_empty() { most.saturating_sub(requests) } else { u8::MAX }
+    }
+
+    /// How many turns the last resort has, if it begins after so many requests.
+    pub fn last_copies(&self, requests: u8) -> u8 {
         let (witnesses, all) = (self.threshold.witnesses() as u8, self.threshold.size() as u8);
         match self.times.link.filter(|_| self.is_link_thin()) {
             Some(link) => (link.spare_turns(&self.schedule) as u8 / 2).clamp(1, witnesses),
-            None if self.timed.is_empty() => all.saturating_sub(silences.saturating_sub(1)).max(witnesses),
-            None => all,
+            None => self.spare_requests(requests).min(all).max(witnesses),
         }
     }
 
