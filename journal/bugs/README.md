@@ -401,6 +401,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
 - [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
 - [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
+- [thin-link-turns](bug-thin-link-turns.md): on a thin link, two faulty relays can cost a meter most of its time.
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
