@@ -63,7 +63,7 @@ Unless a row says otherwise, two operators lied in one run and were dead in anot
 | 1,000 meters that are not told, with 5% loss, and 3 s of delay or a queue of 30 s | all counted | |
 | 5,000 meters, about twice what fits: the link's share for first copies that were counted | 81% with no fault, and 68% with liars. With two dead, 4,000 meters gave 56%. | 87% |
 | then the last answer, after the cutoff | 5.0 minutes | 6.9 |
-| all seven down from the close until 10 s after a cutoff of 60 s, on wide links | 9.0 datagrams a meter | |
+| all seven down from the close until 10 s after a cutoff of 60 s, on wide links | 9.0 datagrams a meter; since then [only if it is told of its link](bugs/bug-few-copies-on-bad-path.md) | |
 | a handover, with no fault | none lost, and all 133 followed it | the same |
 
 The handover was played at a fifteenth of the meters, the window and the interval, on the full rate and with a notice of 10. At full size it would take six hours.

@@ -1,14 +1,14 @@
 # few-copies-on-bad-path: a very lossy path and two dead operators can cost a reading
 
-**A limit.** A relayed meter that hears nobody sends nine datagrams before the cutoff, so that a committee which is down across it gets ten at most. Some go to the dead, and a bad path can lose the rest. The meter is told `late`. At 8f8c1c2c it sent about 29, and kept those readings.
+**A limit.** A relayed meter that is told of a shared link, and hears nobody, sends nine datagrams before the cutoff, so that a committee which is down across it gets ten at most. Some go to the dead, and a bad path can lose the rest. The meter is told `late`. Other meters have no such bound, and lose readings only if about half of their datagrams are lost.
 
-**How it showed.** The test of such a path had 200 seeds, and passed by luck. Of 6,000, 7 lost their readings. Now 6 do.
+**How it showed.** The test of such a path had 200 seeds, and passed by luck. Of 6,000, 7 lost their readings. With the bound 6 do, and without it none.
 
 **What was fixed.** The last resort never repeated a copy, even when the committee had been heard. It now does, on the direct route's timers, except on a thin link. And a meter that hears nobody now uses all nine datagrams.
 
 Lost of 50,000 readings, from 200 meters beside two dead operators that are drawn at random, in simulated time:
 
-| time left, s | loss each way | delay up to, s | 8f8c1c2c | before | now | of those, had heard anyone | with ten | with no bound |
+| time left, s | loss each way | delay up to, s | 8f8c1c2c | before | with nine | of those, had heard anyone | with ten | with no bound |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
 | 30 to 60 | 10% | 3 | 0 | 1 | 0 | 0 | 0 | |
 | | 25% | 0.1 | 0 | 46 | 15 | 0 | 3 | 0 |
@@ -22,8 +22,8 @@ Lost of 50,000 readings, from 200 meters beside two dead operators that are draw
 | | 25% | 3 | 1 | 202 | 53 | 9 | 36 | 8 |
 | | 50% | 3 | 32 | 2,651 | 1,579 | 109 | 1,135 | 414 |
 
-**Why the rest stays.** A meter cannot tell such a path from an outage. Even nine prompt copies, spread evenly, would lose 10 of those 50,000 at 25%. Only dropping the bound in `Turns::spare_requests` cures that. A meter could drop it once earlier intervals have shown it loss, which was not tried.
+**Why the rest stays.** A meter cannot tell such a path from an outage. Even nine prompt copies, spread evenly, would lose 10 of those 50,000 at 25%. Only dropping the bound in `Turns::spare_requests` cures that. So the target of ten datagrams and the promise that loss costs only time exclude each other. We first kept the bound for all meters, on an estimate that proved ten times too low. Now it holds only where repeats would crowd out other meters, and the rest send about 25 in an outage, and 30 at most. A meter could choose once earlier intervals have shown it loss, which was not tried.
 
 **Cost.** Meters that are not told of an overloaded link send up to 60% more envelopes, and lose about as many readings. On such a link with delays of 3 s, 8 were lost in six runs, where 4 had been. A committee that is behind gets no more copies in the benchmark.
 
-**Tests.** `a_bad_path_loses_a_reading_in_five_hundred_at_most` pins the limit. The fixes have `a_bad_path_loses_no_reading_once_an_operator_has_been_heard` and `a_meter_that_hears_nobody_sends_all_of_its_nine_requests_before_the_cutoff`.
+**Tests.** `a_meter_that_hears_nobody_on_a_shared_link_sends_all_of_its_nine_requests_before_the_cutoff` pins the limit. The fixes have `a_bad_path_loses_no_reading_once_an_operator_has_been_heard` and `a_bad_path_loses_no_reading`.

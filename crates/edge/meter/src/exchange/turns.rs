@@ -115,11 +115,15 @@ impl Turns {
         (claimed_ms + claimed_ms / 8).max(waited_ms / 2).clamp(WITNESSED_TURN_MS_MIN, WAIT_MS_MAX)
     }
 
-    /// How many requests may follow so many before the cutoff. A committee that has never been heard may be down, and gets
-    /// `n + f` in all. Once an operator has answered, silence is taken for loss.
+    /// How many requests may follow so many before the cutoff. Silence may be loss, which only repeats cure. But a shared
+    /// link has no room for those, so there a committee that has never been heard gets `n + f` in all.
     pub fn spare_requests(&self, requests: u8) -> u8 {
         let most = (self.threshold.size() + self.threshold.faults()) as u8;
-        if self.timed.is_empty() { most.saturating_sub(requests) } else { u8::MAX }
+        if self.timed.is_empty() && self.times.link.is_some() {
+            most.saturating_sub(requests)
+        } else {
+            u8::MAX
+        }
     }
 
     /// How many turns the last resort has, if it begins after so many requests.

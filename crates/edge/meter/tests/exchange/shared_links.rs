@@ -141,10 +141,13 @@ fn on_a_wide_link_two_faulty_relays_cost_the_slowest_meters_under_eight_seconds(
 #[test]
 fn a_committee_that_is_down_gets_few_datagrams_but_all_readings_if_it_is_back_two_seconds_before_the_cutoff()
 {
-    let (world, mesh) = (World::new(7), Mesh { meters: 500, ..Mesh::WIDE });
-    assert_all_count(Mesh { outage_ms: 58_000, ..mesh }, &world);
-    let it = Mesh { outage_ms: 70_000, ..mesh }.run(&world);
-    assert!(it.counted == 0 && it.unanswered == 0 && it.datagrams_max <= 10, "{it:?}");
+    // A meter that knows of no shared link takes the silence for loss: journal/bugs/bug-few-copies-on-bad-path.md.
+    for (is_known, most) in [(true, 10), (false, 30)] {
+        let (world, mesh) = (World::new(7), Mesh { meters: 500, is_known, ..Mesh::WIDE });
+        assert_all_count(Mesh { outage_ms: 58_000, ..mesh }, &world);
+        let it = Mesh { outage_ms: 70_000, ..mesh }.run(&world);
+        assert!(it.counted == 0 && it.unanswered == 0 && it.datagrams_max <= most, "{it:?}");
+    }
 }
 
 /// Prints the tables of `journal/thin-links.md`.
