@@ -95,5 +95,14 @@ In that one run, on three cores, each node had another setting:
 
 We changed none. The only clear gain costs a tenth of the CPU.
 
-**Pads in their file** would meet the target at once, since the page cache does not count as a process's memory. We did not build it. A burst reads all of the file at random within seconds, so it must be in the cache, and the machine needs the same memory.
-Each reading would also cost a system call and a checksum more. The figure would improve, and no operator would gain.
+**Pads in their file** would take 248 bytes off the figure, since the page cache does not count as a process's memory. [An experiment](../experiments/pads_in_a_file.rs) timed the reads alone, three times:
+
+| a meter's pads come from | µs |
+|---|--:|
+| the process's memory | 0.05, 0.04, 0.15 |
+| the page cache | 1.0, 1.1, 1.2 |
+| the disk, eight at a time | 15, 17, 25 |
+
+From the disk a burst would take 30 to 50 s. So the whole file must be in the cache, and the machine needs the same memory and more CPU. The figure would improve, and no operator would gain. We kept them in memory, and **miss the target**.
+
+A round adds about 85 bytes a meter when it opens: 16 for the table, 32 for ids, 21 against replays and floods, and the waiters. The draft of the list adds 40. What could still go is the draft's copy of the ids, the marks of replays for meters that another operator relays, and the allocator's slack.
