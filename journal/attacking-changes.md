@@ -36,7 +36,7 @@ In the same way, of an exchange of 960 meters in a district of 1,000 it could ta
 **The utility and two silent liars could hold up the totals.** Once leaders no longer left a change out of some views, every honest voter had to have it. The utility can give a run to three signers alone, just before the close.
 The other two fetch it, and each waiting amendment was billed as the longest possible, against the 2 MiB a second that a peer gets during a round. By that rate, 128 amendments of one row each take 96 s, and the cutoff is at 60.
 Now each is billed by its length, and the test has all 128 served within 10 s of simulated time. But a run can really be long, and a voter can lack a change for other reasons, such as a failed write. The only limit was the
-next interval's opening, 14 minutes on. So a change is now given up 30 s after the cutoff. [Totals take about 3 s beside two liars](../docs/performance.md#liars-narrow-links-and-power-cuts), which leaves adoption ample room.
+next interval's opening, 14 minutes on. So a change is now given up 30 s after the cutoff. [Totals take about 3 s beside two liars](earlier-performance.md#liars-narrow-links-and-power-cuts), which leaves adoption ample room.
 
 **A register could end every node that read it.** A download was limited to 1 GiB, but a line of two bytes took 88 of memory, and each comma of an endless row took eight. A node reads its register as it starts, so it would not have come back.
 A row is now limited to 1 MiB, and lines without keys to four million.

@@ -92,7 +92,7 @@ Beside two liars that is a third fault. Nothing on its disk could safely say tha
 ## Under load
 
 The target was that two million meters under load lose no reading to 100,000 rows and a rotation, and that no total is over 2 s later. `scripts/benchmark-changes` plays that on one machine, and
-[performance](../docs/performance.md#changes-under-load) has its table. Two million did not fit: reports for the new keys can only be made after the ceremony, and the same 32 cores must derive seven nodes' pads meanwhile.
+[performance](earlier-performance.md#changes-under-load) has its table. Two million did not fit: reports for the new keys can only be made after the ceremony, and the same 32 cores must derive seven nodes' pads meanwhile.
 So there were three smaller runs, once each, on an idle machine, with a notice of two intervals.
 
 | enrolled | reporting | rows | interval | the rows | the rotation |
@@ -137,7 +137,7 @@ Two tests with real nodes fail on the earlier code, where the change was adopted
 Two older tests handed over to a committee that had never run, which can no longer happen. Their newcomers now run until the adoption, and are then killed and put back as they were before their first start.
 
 **The failed run, again.** It had the same command, readings and notice. The driver now follows the adoption, and the intervals that this puts in carry no load. It ran once, with its files in memory, on a machine
-that others were using: the load average was 130 to 210 on 32 cores. [Performance](../docs/performance.md#changes-under-load) has the table.
+that others were using: the load average was 130 to 210 on 32 cores. [Performance](earlier-performance.md#changes-under-load) has the table.
 
 No reading was lost. The nodes took 16 s for the rows' pads, and 42 to 151 s for the new epoch's. The handover came three intervals later than before, and the new keys' first totals took 208 ms, against 251 without changes.
 
@@ -146,7 +146,7 @@ For about a minute the nodes hardly ran: even one that had finished all its pads
 otherwise took 0.1 s. So we think that the machine was overloaded from outside. But some nodes were still deriving the next epoch's pads then, and the driver was making reports, and this run cannot clear either.
 It was not repeated on that machine.
 
-**Two million on separate machines** then [lost nothing](../docs/performance.md#changes-under-load), and no total was more than 51 ms later than without changes. There, too, nodes derived pads during a burst.
+**Two million on separate machines** then [lost nothing](earlier-performance.md#changes-under-load), and no total was more than 51 ms later than without changes. There, too, nodes derived pads during a burst.
 
 ## The ceiling
 

@@ -54,7 +54,7 @@ A profile of a slow machine, at 67,000 readings a second, before the stubs were 
 | meters' datagrams, in and out | 2.5 |
 
 **The must of 0.8 was missed.** With 800,000 meters in 12 s, three machines gave 0.82 to 0.89 partway through this work, and we expected the later changes to close the gap.
-They did not: on the final code and two million meters, three alternated pairs gave [0.90, 0.99 and 0.97](../docs/performance.md#against-version-02). We compared too seldom to say what each later change cost. What we know:
+They did not: on the final code and two million meters, three alternated pairs gave [0.90, 0.99 and 0.97](earlier-performance.md#against-version-02). We compared too seldom to say what each later change cost. What we know:
 
 | since then | effect |
 |---|---|

@@ -95,7 +95,7 @@ It then took 17.3 s, and 10.5 datagrams. The rest is the slowest node following 
 ## What is not good yet
 
 **Receipts are slower from 400 machines than from 24.** The failed run, played again from 400, now has its totals 2.6 s after the cutoff and loses nothing. But the p99 of receipts is 44.9 s, against 18.8 s from 24 machines,
-and without faults it is 25.9 s. Nodes used two fifths more CPU. [Performance](../docs/performance.md#from-400-machines) has the figures. The cause was not found. A profile of a node under many senders is the next step.
+and without faults it is 25.9 s. Nodes used two fifths more CPU. [Performance](earlier-performance.md#from-400-machines) has the figures. The cause was not found. A profile of a node under many senders is the next step.
 
 **Narrow links are used at about half of their rate,** where 70% was wanted. With 200,000 meters, the reports are 150 MB for each node.
 
