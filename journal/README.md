@@ -60,6 +60,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Proofs on shares](proofs-on-shares.md): Prio3, tried and not taken, and the first design of a cheaper proof.
 - [A receipt that fits a short report](short-receipt.md): joined signatures, short tickets, and one door for arrivals.
 - [A report of half the bytes](short-report.md): six options, the attacks on the chosen one, and what it gains.
+- [The data path, rebuilt](the-data-path.md): each step, the runs at full size, and what is left to the roofline. [The figures before](earlier-performance.md) are kept too.
 - [The curve, once more](the-curve-again.md): its roofline with AVX2, a quarter saved, and a cheaper fleet.
 - [Moving to wire format 4](upgrade-to-format-4.md): why a node refuses old reports, and a meter retires old readings.
 - [One copy from the door to the disk](one-copy.md): hashes in lanes, chunks packed at the door, and jobs that read for themselves.
