@@ -456,3 +456,38 @@ The same reader wrote a meter in Python from [the wire format](../docs/wire-form
 - One receipt was changed in each of its 312 bytes in turn, and none of those verified.
 
 The page lacked nothing for that. The meter had no retries, signed times or handovers. Elsewhere the page still limited a roster to 8,192 districts, which is mended.
+
+## All 130 cases, on the rebuilt data path
+
+Someone who wrote none of the code, but for the fix of B9 below, played every case with seed 0. Fixes landed meanwhile, so **no one build played them all, and none was played on 27127d85,** the last change to the meter's repeats.
+**No saved reading was lost, no total was wrong, and no two differed.** B1 was judged 1,404,598 times, and the judge caught all 57 doctored copies of `small`. As before, `snapshot-liars` had an interval with no totals.
+
+| programs | seed | cases | kept every rule |
+|---|--:|---|--:|
+| bc1cc7d2 | 0 | the liars, meshes, restores, clones, storms, long stalls and most depots | 58 of 59 |
+| bc1cc7d2 | 48213 | `liars-grind` | 1 of 1 |
+| c4e381e9 | 0 | `liars`, three real deployments, and the other direct cases but the anchors' | 34 of 35 |
+| b8f8705c | 0 | all the rest, and again `liars`, `liars-*` and `mesh-*` | 46 of 50 |
+| b8f8705c | 14130 | `ack-drop-kill`, `clones-within`, `hacked-meters`, `kill-all`, `liars`, `liars-grind`, `mesh-kills`, `mesh-liars`, `resumed-with-memory`, `storm-relayed` | 8 of 10 |
+| 5e339327 | 14130 | `cut-off-two`, `liars`, `mesh-censor`, `real` | 3 of 4 |
+
+They had 10 to 18 cores, and files in tmpfs. The machine's load was near 100, and twice over 350. A build spoilt eight more runs, of anchors' cases, which then kept every rule on b8f8705c. The campaign's cases and `--anchors` were not played.
+
+| case | rule | what happened | on 8f8c1c2c |
+|---|---|---|---|
+| `liars`, on bc1cc7d2 | B9 | 22 readings that were sent 3 to 5 s before the cutoff were late. [It is fixed](bugs/bug-last-resort-too-late.md), and four later runs kept it. | Kept. |
+| `mesh-liars`, `mesh-censor`, `mesh-kills`, in all six runs from b8f8705c on | M2 | 20 to 51 of about 2,660 meters lost over half of their time. All were counted. [It is open.](bugs/bug-thin-link-turns.md) | It has no such cases. |
+| `liars-haul`, on b8f8705c | B14 | Nine meters that began 2 to 4 s before the cutoff were counted, but still had only four acks 200 s after it. All lacked the same honest operator's. It ran at the load's peak, and was kept on bc1cc7d2. **It is not fixed.** | Not played again. |
+| `new-late-two-away` | B8, B15 | Totals came 151 s after the cutoff, as above. | Known. |
+
+### The check's changes since 8f8c1c2c
+
+The list has lost no line, and no older case has changed. It lacked 21 promises, from PD1 on.
+
+| change | as strict? |
+|---|---|
+| M3 adds a shared link's time. | Yes without a link. It is generous with one: 416 s, where 153 were needed. |
+| M2 takes a note for having got through. | Yes. It must come from no liar, and B1 then demands that the reading be listed. But the judge verifies no tag, and no doctored copy has a note. |
+| `gridsum-lab check` excuses a link that has no room. | Yes. Without `links.csv` it judges as before. |
+| DG3 said "copy" for "datagram". | **No.** It has its words again, and a note that the product promises less. So have M2 and DG5. |
+| A committee that is down may get 30 datagrams from a meter that knows of no link, and not 10. | Looser than that new test was. It is about what 8f8c1c2c sent, and what DG2 needs. |
