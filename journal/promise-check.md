@@ -477,7 +477,7 @@ They had 10 to 18 cores, and files in tmpfs. The machine's load was near 100, an
 |---|---|---|---|
 | `liars`, on bc1cc7d2 | B9 | 22 readings that were sent 3 to 5 s before the cutoff were late. [It is fixed](bugs/bug-last-resort-too-late.md), and four later runs kept it. | Kept. |
 | `mesh-liars`, `mesh-censor`, `mesh-kills`, in all six runs from b8f8705c on | M2 | 20 to 51 of about 2,660 meters lost over half of their time. All were counted. [It is open.](bugs/bug-thin-link-turns.md) | It has no such cases. |
-| `liars-haul`, on b8f8705c | B14 | Nine meters that began 2 to 4 s before the cutoff were counted, but still had only four acks 200 s after it. All lacked that of an honest operator with a round trip of over a second. The meter that was traced only ever probed it. Each turn ended before the answer came, and the poll of a liar that followed made that answer stale. The case was kept on bc1cc7d2. **It is not fixed.** | Not played again. |
+| `liars-haul`, on b8f8705c | B14 | Nine meters that began 2 to 4 s before the cutoff were counted, but still had only four acks 200 s after it. All lacked that of an honest operator with a round trip of over a second. The meter that was traced only ever probed it. Each turn ended before the answer came, and the poll of a liar that followed made that answer stale. The case was kept on bc1cc7d2. It was [fixed afterwards](bugs/bug-far-operator-only-probed.md). | Not played again. |
 | `new-late-two-away` | B8, B15 | Totals came 151 s after the cutoff, as above. | Known. |
 
 ### The check's changes since 8f8c1c2c

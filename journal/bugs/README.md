@@ -106,6 +106,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
 - [far-lone-holder](bug-far-lone-holder.md) (a limit): hundreds of readings that only a very far operator holds are left out.
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
+- [far-operator-only-probed](bug-far-operator-only-probed.md): a counted meter could wait for its receipt for ever.
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [fetch-waits-for-disk](bug-fetch-waits-for-disk.md): each round trip for reports waited for the syncs of a slow disk.
