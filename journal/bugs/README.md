@@ -266,6 +266,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
 - [paused-uploads](bug-paused-uploads.md): an upload that lies in its socket at the cutoff is late.
+- [pending-without-report](bug-pending-without-report.md): an overloaded operator told a meter that it held a report that it lacked.
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-key-read-twice](bug-piped-key-read-twice.md): a second try of `roster change` read the utility's key again.
 - [planned-enrolled-at-once](bug-planned-enrolled-at-once.md): `roster change` took a planned line, and passed over its date.

@@ -128,11 +128,16 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
             let is_due = !may_hear_more || age + 2 * PERIOD >= Duration::from_millis(HOLD_MS);
             if is_due && !*is_pending {
                 *is_pending = true;
-                let notice = if admission.is_some() { Notice::Pending } else { Notice::Busy };
-                let wait_ms = follow_up_ms(backlog_ms);
-                ingress.services.metrics().note_answers(Answer::Notice(notice), questions.open.len() as u32);
-                responses
-                    .extend(questions.open.values_mut().filter_map(|it| it.notice_for_now(notice, wait_ms)));
+                let (wait_ms, time) = (follow_up_ms(backlog_ms), ingress.services.now());
+                for question in questions.open.values_mut() {
+                    // Until the cutoff, a meter takes `Pending` to mean that this worker holds its report.
+                    let is_held =
+                        |it: &Arc<AdmissionQueue>| time > it.cutoff || it.has_report_of(question.meter);
+                    let notice =
+                        if admission.as_ref().is_some_and(is_held) { Notice::Pending } else { Notice::Busy };
+                    ingress.services.metrics().note_answers(Answer::Notice(notice), 1);
+                    responses.extend(question.notice_for_now(notice, wait_ms));
+                }
             }
             let is_kept = may_hear_more && !questions.open.is_empty() && age < FOLLOW_UP;
             if !is_kept {

@@ -201,6 +201,20 @@ fn a_request_is_answered_in_time_and_a_slow_verdict_follows_unasked() {
     });
 }
 
+/// A meter takes `pending` to mean that the operator holds its report, and stops sending once a quorum say so.
+#[test]
+fn a_slow_round_does_not_make_a_worker_say_pending_of_a_report_that_it_lacks() {
+    play(async |mut rig| {
+        let reports = [0, 1].map(|meter| rig.report(meter, OPEN));
+        rig.send(2, &rig.copy(&reports[1], 7), 1);
+        rig.wait(HOLD_MS).await;
+        (0..2).for_each(|meter| rig.send(meter, &rig.poll(&reports[meter], 8), 1));
+        rig.wait(HOLD_MS).await;
+        assert!(matches!(rig.responses(0)[..], [Response::Notice { notice: Notice::Busy, .. }]));
+        assert!(matches!(rig.responses(1)[..], [Response::Notice { notice: Notice::Pending, .. }]));
+    });
+}
+
 #[test]
 fn a_request_whose_round_never_answers_is_forgotten() {
     play(async |mut rig| {
