@@ -21,6 +21,25 @@ They were built side by side, so most were timed on crowded cores, with others l
 | A meter asks before it resends. | 0.02 resends a meter, and not 1.3, for two short questions | [thin links](thin-links.md) |
 | The wait before a seal is one rule. | Liars that do not claim to lag add 1 s, and not 9. | [the seal](seal-wait.md) |
 
+## At full size
+
+1bd5d95f and daa4e401 ran in turn on an EPYC with 32 threads and AVX2 only, with two million meters, a sharp burst and the seed 978676758. The ratios are of medians.
+
+| | 1bd5d95f | daa4e401 | ratio | must / aim |
+|---|--:|--:|--:|--:|
+| CPU for a reading, µs | 138, 138, 145 | 42, 40, 71 | 0.30 | 0.4 / 0.25 |
+| beside two liars | 172, 167, 184 | 56, 65, 79 | 0.38 | 0.4 / 0.25 |
+| wait for a receipt, p99, s | 84, 82, 85 | 17, 15, 73 | 0.21 | 0.35 / 0.15 |
+| beside two liars | 107, 107, 121 | 30, 38, 66 | **0.36** | 0.35 / 0.2 |
+| cutoff to the last total, s | 19, 20, 24 | 0.27, 0.27, 13.4 | | 1 / 0.5 s |
+| beside two liars | 27, 29, 37 | 0.46, 0.58, 8.8 | | 5 / 2 s |
+| peak bytes a meter | 1,090, 951, 765 | **646, 644, 762** | | 500 / 300 |
+| beside two liars | 926, 910, 921 | **764, 787, 786** | | |
+| seconds that the host withheld | 5, 35, 36 | 7, 107, 1,481 | | |
+
+The new build's second and third runs beside liars [left out 3 and 1,116 readings](bugs/bug-pending-without-report.md), and so failed the check. The other ten passed. Beside liars the slowest receipt still took 78 to 84 s.
+[The memory](memory.md#five-hundred-bytes) has its own entry. One node took 148,000 readings a second on 4 threads and 343,000 on 16, in one run of an earlier build. That is 2.3 times, and the target was 3.
+
 ## What is left to the roofline
 
 This is one profile of one node, with two million meters and no faults, at 41d3f17d. The floors are calculated, in the entries above.
