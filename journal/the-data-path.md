@@ -38,7 +38,11 @@ They were built side by side, so most were timed on crowded cores, with others l
 | seconds that the host withheld | 5, 35, 36 | 7, 107, 1,481 | | |
 
 The new build's second and third runs beside liars [left out 3 and 1,116 readings](bugs/bug-pending-without-report.md), and so failed the check. The other ten passed. Beside liars the slowest receipt still took 78 to 84 s.
-[The memory](memory.md#five-hundred-bytes) has its own entry. One node took 148,000 readings a second on 4 threads and 343,000 on 16, in one run of an earlier build. That is 2.3 times, and the target was 3.
+[The memory](memory.md#five-hundred-bytes) has its own entry.
+
+16744a10, which has later fixes to the meter, played the same seed beside liars on 32, 26 and 20 threads. All three passed the check. CPU was 51, 47 and 48 µs, p99 25, 26 and 35 s, and the last total came after 0.4 to 0.6 s. But the slowest receipt took 103, 100 and 91 s, and we have not traced why.
+
+With `scripts/benchmark-cores`, one node of that build took 163, 155 and 155 thousand readings a second on 4 threads, and 520, 501 and 477 thousand on 16. That is 3.19, 3.24 and 3.07 times, where the target was 3 and the aim 3.6. From the first reading to the last it was 3.14, 2.94 and 2.92.
 
 ## What is left to the roofline
 

@@ -5,7 +5,7 @@ This is the state of version 0.3.0, which is not yet released. [Promises](../doc
 ## Since 1bd5d95f
 
 Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
-[The short report](short-report.md) and [many districts](many-districts.md) have their own figures.
+[The short report](short-report.md), [the data path](the-data-path.md), [thin links](meshes.md) and [many districts](many-districts.md) have their own figures.
 
 | target | must / aim | measured |
 |---|---|---|
@@ -20,7 +20,7 @@ Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 | a release build, core-minutes | 35 / 25 | [**38.1: missed**](the-loop.md), where 1bd5d95f took 43.6 |
 | `.ci/run` on 32 cores, minutes | 18 / 12 | [**missed**](the-loop.md#ci): the quick orders overloaded the machine |
 | words in the README | 800 / 600 | 691 |
-| words in docs/ | 60,000 / 48,000 | **114,500: not begun** |
+| words in docs/ | 60,000 / 48,000 | **about 81,000: missed** so far |
 
 These are steps back from 1bd5d95f, each the price of a fix. They are in the limits, the threat model or the changelog.
 
@@ -30,12 +30,14 @@ These are steps back from 1bd5d95f, each the price of a fix. They are in the lim
 - At five minutes, a band must begin on a quarter hour.
 - An operator who has used two anchors, or whose old machine still runs while the anchor forgets, can help two liars to a second total.
 - A node that was down for 5 s, and whose anchor restarted meanwhile, waits beside two absent operators.
+- A meter that is told of a shared link [can lose a reading](bugs/bug-few-copies-on-bad-path.md) if a quarter of its datagrams are lost beside two dead operators.
 - A false register can refuse districts that list 90%.
 - A handover takes twice as long, and a new meter's first bill is marked.
 
 These doubts come from reading the code, and none has been played:
 
 - A wiped node votes for no change while it fetches history. With two more votes withheld, [totals may take 12 s](attacking-recovery.md).
+- One meter that asks for a note keeps its round for up to 600 s. At one-minute intervals that is ten rounds in memory.
 - With several workers and under 32 retained lists, a lagging worker may stall until it is 32 intervals behind.
 - [Planned devices](attacking-the-roster-sync.md) can give cover for 5% of a district, if one honest operator is kept from its register beside two liars. One that stays planned raises no alert.
 

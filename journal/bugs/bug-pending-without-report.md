@@ -10,4 +10,6 @@ Now a meter whose relay is a liar probes the others. Three such answers and two 
 
 **Fix.** Before the cutoff such a worker says `busy`, unless the meter's report has come through its door.
 
-**Test.** `a_slow_round_does_not_make_a_worker_say_pending_of_a_report_that_it_lacks`.
+**Test.** `a_slow_round_does_not_make_a_worker_say_pending_of_a_report_that_it_lacks` fails without the fix.
+
+**Not shown.** We have not shown that this was the cause of those runs, or the only one. Four more large runs of later builds without the fix passed the check, as did the one with it, which had a million meters.
