@@ -20,7 +20,7 @@ Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 | a release build, core-minutes | 35 / 25 | [**38.1: missed**](the-loop.md), where 1bd5d95f took 43.6 |
 | `.ci/run` on 32 cores, minutes | 18 / 12 | [**missed**](the-loop.md#ci): the quick orders overloaded the machine |
 | words in the README | 800 / 600 | 691 |
-| words in docs/ | 60,000 / 48,000 | **about 81,000: missed** so far |
+| words in docs/ | 60,000 / 48,000 | **84,700: missed** so far |
 
 These are steps back from 1bd5d95f, each the price of a fix. They are in the limits, the threat model or the changelog.
 
