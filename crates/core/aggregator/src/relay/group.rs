@@ -202,7 +202,7 @@ impl<A: Copy> RelayedGroup<A> {
     pub fn give_up(&mut self, spares_firsts: bool, responses: &mut Responses<A>) {
         let told = mask(self.questions.iter().map(|it| spares_firsts && !it.caller.is_owed_response()));
         let spared = self.firsts & told & !self.notes.sent;
-        responses.extend(self.dismiss(!spared).filter_map(|question| question.give_up(0)));
+        responses.extend(self.dismiss(!spared).filter_map(|question| question.give_up(Notice::Pending, 0)));
     }
 
     /// Whether there is nobody left to answer, and nothing to forward.

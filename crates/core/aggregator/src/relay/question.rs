@@ -68,11 +68,11 @@ impl<A: Copy> Question<A> {
 
     /// What to send when the question is dropped without an answer: a last notice, if the meter is still owed a
     /// response.
-    pub fn give_up(&self, backlog_ms: u64) -> Option<(A, Vec<u8>)> {
+    pub fn give_up(&self, notice: Notice, backlog_ms: u64) -> Option<(A, Vec<u8>)> {
         if !self.caller.is_owed_response() {
             return None;
         }
-        self.notice(Notice::Pending, wait_ms(Notice::Pending, backlog_ms))
+        self.notice(notice, wait_ms(notice, backlog_ms))
     }
 
     fn notice_response(&self, notice: Notice, wait_ms: u16) -> Response {

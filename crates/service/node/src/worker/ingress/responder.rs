@@ -109,6 +109,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
     fn answer(&mut self, responses: &mut Vec<(A, Vec<u8>)>) {
         let (ingress, now) = (&self.ingress, self.ingress.services.context.current());
         let (mut verdicts, lag_ms) = (BTreeMap::<(Interval, Verdict), Vec<_>>::new(), ingress.relay.lag_ms());
+        let time = ingress.services.now();
         self.held.retain_mut(|Outstanding { questions, admission, since, is_pending }| {
             let (interval, backlog_ms) =
                 (questions.interval, admission.as_ref().map_or(0, |it| it.backlog_ms()));
@@ -126,22 +127,25 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
             // A clock that is set back must not keep questions for ever.
             let age = now.duration_since(*since).unwrap_or(FOLLOW_UP);
             let is_due = !may_hear_more || age + 2 * PERIOD >= Duration::from_millis(HOLD_MS);
+            // Until the cutoff, a meter takes `Pending` to mean that this worker holds its report.
+            let notice_for = |meter| match &*admission {
+                Some(it) if time > it.cutoff || it.has_report_of(meter) => Notice::Pending,
+                _ => Notice::Busy,
+            };
             if is_due && !*is_pending {
                 *is_pending = true;
-                let (wait_ms, time) = (follow_up_ms(backlog_ms), ingress.services.now());
+                let wait_ms = follow_up_ms(backlog_ms);
                 for question in questions.open.values_mut() {
-                    // Until the cutoff, a meter takes `Pending` to mean that this worker holds its report.
-                    let is_held =
-                        |it: &Arc<AdmissionQueue>| time > it.cutoff || it.has_report_of(question.meter);
-                    let notice =
-                        if admission.as_ref().is_some_and(is_held) { Notice::Pending } else { Notice::Busy };
+                    let notice = notice_for(question.meter);
                     ingress.services.metrics().note_answers(Answer::Notice(notice), 1);
                     responses.extend(question.notice_for_now(notice, wait_ms));
                 }
             }
             let is_kept = may_hear_more && !questions.open.is_empty() && age < FOLLOW_UP;
             if !is_kept {
-                responses.extend(questions.open.values().filter_map(|it| it.give_up(backlog_ms)));
+                responses.extend(
+                    questions.open.values().filter_map(|it| it.give_up(notice_for(it.meter), backlog_ms)),
+                );
             }
             is_kept
         });

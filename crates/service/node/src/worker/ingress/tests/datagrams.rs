@@ -215,6 +215,23 @@ fn a_slow_round_does_not_make_a_worker_say_pending_of_a_report_that_it_lacks() {
     });
 }
 
+/// A client that does not observe gets only one response, which comes when the round fails or the worker gives up.
+#[test]
+fn nor_does_a_round_that_never_answers() {
+    for has_failed in [false, true] {
+        play(async |mut rig| {
+            let report = rig.report(0, OPEN);
+            let ticket = rig.meters[0].ticket_keys()[0]
+                .ticket(&gridsum_protocol::datagram::poll_digest(OPEN, &report.id()), 7);
+            let poll = Request::poll(Credential { counter: 7, ticket }, (&report).into());
+            rig.send(0, &coap::request(1, b"token", poll), 1);
+            let _kept = Some(rig.submissions()).filter(|_| !has_failed);
+            rig.wait(31_000).await;
+            assert!(matches!(rig.responses(0)[..], [Response::Notice { notice: Notice::Busy, .. }]));
+        });
+    }
+}
+
 #[test]
 fn a_request_whose_round_never_answers_is_forgotten() {
     play(async |mut rig| {
