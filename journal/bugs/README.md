@@ -73,6 +73,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
+- [districts-share-numbers](bug-districts-share-numbers.md): a register took two districts for one, if it had over 65,536.
 - [done-on-a-lost-pass](bug-done-on-a-lost-pass.md): a holder was done thanks to a pass that only it had heard.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
 - [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.

@@ -12,13 +12,13 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// Counts each meter's lapses, in 16 bytes a meter however many intervals it is shown.
+/// Counts each meter's lapses, in 18 bytes a meter however many intervals it is shown.
 #[derive(Debug, Default)]
 pub struct Attendance {
     /// In order of meter.
     tracks: Vec<Track>,
     /// A number for each district's name.
-    districts: BTreeMap<String, u16>,
+    districts: BTreeMap<String, u32>,
     /// How many intervals have ended, which is also the number of the one being shown.
     intervals: u16,
 }
@@ -44,7 +44,7 @@ impl Attendance {
         let (now, mut newcomers) = (self.intervals, Vec::new());
         let Some(intervals) = now.checked_add(1) else { return };
         for (name, part) in parts {
-            let next = u16::try_from(self.districts.len()).unwrap_or(u16::MAX);
+            let next = u32::try_from(self.districts.len()).unwrap_or(u32::MAX);
             let district = *self.districts.entry(name.to_owned()).or_insert(next);
             for &Listed { meter, .. } in part {
                 match self.tracks.binary_search_by_key(&meter, |track| track.meter) {
@@ -98,19 +98,20 @@ pub struct Flapping {
 }
 
 #[derive(Debug)]
+#[repr(C, packed(2))]
 struct Track {
     meter: MeterId,
-    district: u16,
+    district: u32,
     /// The last interval in which it was counted.
     last: u16,
     counted: u16,
     lapses: u16,
 }
 
-const _: () = assert!(size_of::<Track>() == 16);
+const _: () = assert!(size_of::<Track>() == 18);
 
 impl Track {
-    fn attend(&mut self, now: u16, district: u16) {
+    fn attend(&mut self, now: u16, district: u32) {
         // A list that names a meter twice fails the audit, but must not overflow a count.
         self.counted += u16::from(now > self.last);
         self.lapses += u16::from(now - self.last > 1);

@@ -24,12 +24,12 @@ pub struct Register {
     /// The devices that are to replace installed ones, in the same order.
     planned: Vec<(MeterId, Entry)>,
     /// The number by which entries name each district.
-    districts: BTreeMap<String, u16>,
+    districts: BTreeMap<String, u32>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 enum Entry {
-    Installed(u16, Enrolment),
+    Installed(u32, Enrolment),
     /// The district, the class or a key is missing, so the utility could supply its own.
     Incomplete,
     Removed,
@@ -59,7 +59,7 @@ impl Register {
                     );
                     let number = districts.get(district).copied().unwrap_or_else(|| {
                         // A roster's names have composed accents, unless it is an old one that spells them as this does.
-                        let next = districts.len() as u16;
+                        let next = districts.len() as u32;
                         let number = *districts.entry(composed(district).into_owned()).or_insert(next);
                         *districts.entry(district.to_owned()).or_insert(number)
                     });

@@ -14,6 +14,18 @@ fn listed(meters: impl Iterator<Item = MeterId>) -> Vec<Listed> {
 }
 
 #[test]
+fn a_meter_is_named_in_its_own_district_among_the_most() {
+    let last = gridsum_protocol::roster::DISTRICTS_MAX as MeterId - 1;
+    let parts = Vec::from_iter((0..=last).map(|meter| (format!("D{meter}"), listed(meter..=meter))));
+    let mut attendance = Attendance::default();
+    for absent in [None, Some(70_000), None] {
+        let present = parts.iter().filter(|(_, list)| Some(list[0].meter) != absent);
+        attendance.add(present.map(|(name, list)| (&name[..], &list[..])));
+    }
+    assert_eq!(Vec::from_iter(attendance.flapping(1).into_keys()), ["D70000"]);
+}
+
+#[test]
 fn a_lapse_is_a_return_however_long_the_absence() {
     let rolls = ["#.#.#.#.#.", "#..#...#.#", "#########.", "....######", "#........#", "##.##.####"];
     let mut attendance = Attendance::default();

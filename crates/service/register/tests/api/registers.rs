@@ -3,7 +3,7 @@
 use crate::operator::{Operator, enrolment, register};
 use gridsum_protocol::application::Objection::{self, *};
 use gridsum_protocol::certificate::Ground;
-use gridsum_protocol::roster::{Class, Enrolment};
+use gridsum_protocol::roster::{Class, DISTRICTS_MAX, Enrolment};
 use gridsum_register::{Basis, Register, RowChange};
 
 #[test]
@@ -95,4 +95,16 @@ fn a_register_as_an_authority_exports_it_confirms_what_a_plain_one_does() {
         }
         assert_eq!(register.confirms(RowChange::Remove(9)), Ok(()));
     }
+}
+
+#[test]
+fn a_register_tells_the_most_districts_apart() {
+    let row = enrolment(0, 2);
+    let keys = [row.signing_key, row.exchange_key]
+        .map(|key| String::from_iter(key.0.iter().map(|byte| format!("{byte:02x}"))))
+        .join(",");
+    let csv = String::from_iter((0..DISTRICTS_MAX).map(|at| format!("{at},D{at},household,{keys}\n")));
+    let register = Register::parse(csv.as_bytes()).unwrap();
+    let is_home = |at: &usize| register.confirms(RowChange::Enrol(&format!("D{at}"), &row)).is_ok();
+    assert_eq!(Vec::from_iter((0..DISTRICTS_MAX).filter(is_home)), [0]);
 }
