@@ -8,17 +8,18 @@
 //! as lanes name the disowned ones. Another worker than the lead knows them only if its lead has told it.
 
 use crate::lanes::{KnownBatch, Lanes};
-use crate::{Context, ServedRoster, Table};
+use crate::{Context, Table};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::lane::{Batch, Body, Declaration, Names, Proposal, Slot, set_slots};
 use gridsum_protocol::list::List;
+use gridsum_protocol::slice_roster::SliceRoster;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The enrolled meters that an operator's register disowns, by the name of their district.
 pub type Disowned = BTreeMap<String, BTreeSet<MeterId>>;
 
 /// The batches in which a lead worker says so, if it has anything to say.
-pub(crate) fn declaration(disowned: &Disowned, roster: &ServedRoster) -> Vec<Body> {
+pub(crate) fn declaration(disowned: &Disowned, roster: &SliceRoster) -> Vec<Body> {
     let districts = (0..).zip(roster.districts());
     let named =
         Vec::from_iter(districts.filter_map(|(index, it)| Some((index, it, disowned.get(&it.name)?))));
@@ -51,7 +52,7 @@ pub(crate) fn listed(
     lanes: &Lanes,
     list: &List,
     table: &Table,
-    roster: &ServedRoster,
+    roster: &SliceRoster,
     cx: &Context,
 ) -> Vec<u32> {
     let all = || list.districts().iter().map(|(part, _)| part.count).collect();
@@ -110,7 +111,6 @@ mod tests {
     use gridsum_crypto::Point;
     use gridsum_protocol::lane::NAMED_SLOTS_MAX;
     use gridsum_protocol::roster::{Class, Enrolment, Roster};
-    use gridsum_protocol::slice_roster::SliceRoster;
 
     #[test]
     fn a_lead_names_the_meters_of_a_slice_that_is_too_large_for_one_bitmap() {

@@ -26,7 +26,7 @@ pub struct Seat {
     /// Its operator's secrets.
     pub secrets: OperatorSecrets,
     /// The meters of its slice.
-    pub roster: Arc<ServedRoster>,
+    pub roster: Arc<SliceRoster>,
     /// The pads that it shares with them.
     pub keyring: Keyring,
     /// In an overlap, a seat for the rows that have been replaced and still count. In a round they have the slots after
@@ -35,9 +35,6 @@ pub struct Seat {
     /// Checks reports, and takes this operator's shares of them.
     pub verifier: Verifier,
 }
-
-/// The slice of the roster that a worker serves.
-pub type ServedRoster = SliceRoster;
 
 impl Seat {
     /// Checks that the secrets are a member's, and picks this worker's meters out of the roster.

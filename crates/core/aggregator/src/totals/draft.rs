@@ -6,15 +6,16 @@
 
 use super::OWNER;
 use crate::params::DRAFT_STEP_METERS;
-use crate::{Key, ServedRoster, Table};
+use crate::{Key, Table};
 use gridsum_crypto::{Hash, merkle};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::list::{List, Listed, Part, page_leaves, slice_leaves};
+use gridsum_protocol::slice_roster::SliceRoster;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(crate) struct Draft {
-    roster: Arc<ServedRoster>,
+    roster: Arc<SliceRoster>,
     districts: Vec<DistrictDraft>,
     /// Districts that have had new certificates since they were drawn. Until drafting begins that is any district, and
     /// there is no set, so that a burst does not pay for finding each report's.
@@ -41,7 +42,7 @@ pub(crate) struct Finished {
 }
 
 impl Draft {
-    pub fn new(roster: Arc<ServedRoster>) -> Self {
+    pub fn new(roster: Arc<SliceRoster>) -> Self {
         Self { districts: vec![DistrictDraft::default(); roster.districts().len()], roster, stale: None }
     }
 

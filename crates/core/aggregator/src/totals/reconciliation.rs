@@ -2,11 +2,12 @@
 
 use super::draft::Finished;
 use super::{OWNER, Step, Sum};
+use crate::Task;
 use crate::message::{DistrictTally, PIECE_DISTRICTS, Tally};
 use crate::params::JOB_REPORTS;
 use crate::reports::{Inclusion, Key, Table};
-use crate::{ServedRoster, Task};
 use gridsum_protocol::list::List;
+use gridsum_protocol::slice_roster::SliceRoster;
 use std::sync::Arc;
 
 pub(super) struct Reconciliation {
@@ -50,7 +51,7 @@ impl Reconciliation {
     pub fn correct(
         &mut self,
         weights: Vec<(Key, Option<Sum>)>,
-        roster: &ServedRoster,
+        roster: &SliceRoster,
         table: &mut Table,
     ) -> u64 {
         let before = self.mismatched;

@@ -1,12 +1,12 @@
 use super::*;
+use crate::Origin;
 use crate::testing::{METERS, entry, store};
-use crate::{Origin, ServedRoster};
 use gridsum_crypto::{Point, Scalar, Share};
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_protocol::slice_roster::SliceRoster;
 
 /// Meters 0 to 34 are in one district, and the rest in another.
-fn roster() -> Arc<ServedRoster> {
+fn roster() -> Arc<SliceRoster> {
     let enrol = |meter| {
         let key = Point([meter as u8 + 1; 32]);
         let enrolment = Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
