@@ -127,6 +127,30 @@ fn disowned_meters_are_counted_under_the_roster_of_the_first_interval_that_is_no
     });
 }
 
+/// After a blackout, that round's list may be on no operator's disk.
+#[test]
+fn a_restart_just_after_an_epochs_last_totals_keeps_its_secrets_for_that_round() {
+    Runner::default().start(async |context| {
+        let record = Participation::default();
+        let mut it = Scene::start(context, record.clone()).await;
+        it.hand_over(&it.successor().sign().unwrap()).await;
+        let last = it.committee.terms().notice_intervals - 1;
+        futures::future::join_all((1..last).map(|interval| it.publish(interval, None))).await;
+        it.wait(it.committee.schedule().cutoff(last) + 2_000 - it.worker.now()).await;
+        it.publish(last, None).await;
+        it.tasks.abort();
+        let context = it.context.child("again");
+        drop(it);
+
+        let it = Scene::start(context, record).await;
+        it.wait(2_000).await;
+        assert_eq!(it.worker.membership.configuration().settled, last + 1);
+        assert!(it.worker.membership.oldest_live() <= last);
+        it.wait(120_000).await;
+        assert_eq!(it.worker.membership.oldest_live(), last + 1);
+    });
+}
+
 /// The second worker has fallen behind, and can learn from nobody else that its epoch is over.
 #[test]
 fn a_lead_still_serves_the_worker_that_was_dropped_when_their_epoch_has_ended() {
