@@ -14,6 +14,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Agreement](agreement.md): one Simplex instance for each interval.
 - [The wait before a seal](seal-wait.md): the holder says when it is done, and views that are not worth their timeout.
 - [Workers](workers.md): a committee for each slice, and one opening.
+- [Timing every feature](timing-every-feature.md), at two sizes, and the walls that are left before a national fleet.
 - [Many districts](many-districts.md): sums in pieces, totals in 70 bytes, and one district's own proof. [Countersigning](countersigning.md), so that dead workers stop no totals.
 - [Slices](slices.md): a worker and an audit that hold only one slice of the roster, and the lab at twenty million.
 - [The ceremony](ceremony.md): making 21 keys among seven operators who trust nobody.
@@ -61,6 +62,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A receipt that fits a short report](short-receipt.md): joined signatures, short tickets, and one door for arrivals.
 - [A report of half the bytes](short-report.md): six options, the attacks on the chosen one, and what it gains.
 - [The data path, rebuilt](the-data-path.md): each step, the runs at full size, and what is left to the roofline. [The figures before](earlier-performance.md) are kept too.
+- [The new data path on separate machines](separate-machines.md): receipts, eight million meters, streets, minutes and power cuts on seven machines of 8 cores.
 - [The curve, once more](the-curve-again.md): its roofline with AVX2, a quarter saved, and a cheaper fleet.
 - [Moving to wire format 4](upgrade-to-format-4.md): why a node refuses old reports, and a meter retires old readings.
 - [One copy from the door to the disk](one-copy.md): hashes in lanes, chunks packed at the door, and jobs that read for themselves.
@@ -123,6 +125,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [What a page does not know](what-a-page-does-not-know.md): a failed fetch, a missing total and an old one.
 - [Opening what an early build stored](opening-early-files.md).
 - [A shorter loop](the-loop.md): the release build, and CI side by side.
+- [What is written twice](repeats.md): the limiters and windows that were merged or kept, and distinct types.
 - [The manual](the-manual.md): nine pages from nineteen, and where the rest went.
 - [One harness](one-harness.md) for real processes.
 - [What changed before the anchor](changes-before-the-anchor.md): the long changelog of version 0.3.0.
@@ -165,8 +168,12 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Attacking the meter's exchange](attacking-the-exchange.md): liars that time their answers, notes that are copied or taken back, and the rewritten tests of its timers.
 - [Attacking the close and the links](attacking-the-close.md): two ways in which a shorter wait left out a lone reading.
 - [Attacking the recovery](attacking-recovery.md): the shelf, the skipping of history, countersigning and `restore`.
+- [Attacking an overloaded committee](attacking-overload.md): a lost reading reproduced, and why the slowest receipts take 80 s beside liars.
+- [Attacking a home's privacy and the one total](attacking-homes-and-totals.md): old keys that a restore leaves behind, and which attack had which aim.
 - Attacks on [the anchor](attacking-the-anchor.md), [the office's journal](attacking-the-office-journal.md), [the steady pace](attacking-the-steady-pace.md) and [announced handovers](attacking-announced-handovers.md).
 
 ## Bugs
 
 [Each bug has an entry](bugs/README.md): how it showed, its cause, the fix, its test and its cost.
+
+[A trial of the manual](manual-trial.md) records how far a model got with the packages and the manual alone.

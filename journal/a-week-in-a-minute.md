@@ -67,3 +67,14 @@ the work. On 7 cores the bill came 18 and 22 s after the start in two runs, agai
 - **The verdict stands beside the district's name.** As the last column it was cut off on a screen of 1,280 pixels, which only a screenshot showed.
 
 The view has not been timed with two million statements.
+
+## The week that is played
+
+| when | what happens |
+|---|---|
+| all week | One home has solar panels. The largest in Hill reports the truth to the committee, and states half of it for its bill. |
+| Tuesday | Two meters take no samples for three hours, across two bands. The utility proposes a handover to new keys. |
+| Thursday | A household moves. Two meters' reports are late for six hours. Six others' are for one, so that Harbour's totals are refused. |
+| Friday, Saturday | The office is killed, and then aggregators 6 and 7. |
+| Sunday | All three come back. Summer time ends, so the week has 676 intervals. A meter dies, and never states. |
+| afterwards | The meters state. The office then loses its database, so every bill comes from [its journal](../docs/billing.md#the-journal). |

@@ -10,7 +10,7 @@ No attack kept a reading out of the totals, or crashed anything. Four kept recei
 ## The simulator did not play the route
 
 Its cutoff comes 1.5 s after the close, and a meter with under 10 s left uses no relay. Running the meters' clocks ten times as fast was considered and dropped, since a relay's 900 ms before its notice would
-have looked like silence. So each plan now has its own timetable, and [seeds with relays](../docs/simulator.md#seeds-with-relays) have a cutoff of 12 s.
+have looked like silence. So each plan now has its own timetable, and [seeds with relays](../docs/testing.md#the-simulator) have a cutoff of 12 s.
 
 The old rule `on-time` asks only about reports that reached three honest operators, and a meter that wrongly stops at one relay would pass it. In half of the new seeds nothing is wrong but liars and the stranger,
 and there every honest meter must end with a receipt.

@@ -44,7 +44,7 @@ Against seven real nodes with 100,000 meters in 400 districts, `gridsum audit` t
 checking.
 
 Twenty times these figures is 62 CPU-seconds, and about 10 s on 8 free cores. **That is an extrapolation:** no audit of
-2 million meters was run for this entry. All of it predates the [faster verifier](../docs/verifier.md).
+2 million meters was run for this entry. All of it predates the [faster verifier](../docs/cryptography.md#the-arithmetic).
 
 **Left out: range proofs.** They would take the download from 262 to 680 bytes a meter, and cost several times all
 the rest. They would catch only a quorum that vouched for a reading outside its class. The docs say so.
@@ -76,7 +76,7 @@ total that covers it, so one fault does not bury itself in its consequences.
 
 ### What it needs
 
-The audit takes one [slice](../docs/scaling.md#how-it-works) at a time, and keeps of each only a sum for each district. So its memory follows one worker's meters, however many
+The audit takes one [slice](../docs/scaling.md#several-workers) at a time, and keeps of each only a sum for each district. So its memory follows one worker's meters, however many
 workers there are. It keeps the first roster in a temporary file, at 73 bytes a meter, and makes each slice from that. Set `TMPDIR` if the usual folder is small, or is itself memory.
 
 - **Range proofs.** The audit sees each report's stub, of 159 bytes, which has only a hash of the proof and of the

@@ -1,6 +1,6 @@
 # Breaking up the round
 
-**Current.** Its counts of lines and fields are of that time. [The architecture](../docs/architecture.md#inside-a-round) lists today's parts.
+**Current.** Its counts of lines and fields are of that time. [The crate's comment](../crates/core/aggregator/src/lib.rs) lists today's parts.
 
 ## The problem
 

@@ -316,4 +316,4 @@ A worker derives for one application and one committee at a time, and erases the
 - A node keeps every adopted amendment in memory and on disk, at 73 bytes a row, and holds two rosters with their pads for
   about two intervals around a change, and from a committee's approval until it takes over. In a stall it holds one more for each adopted change that has yet to hold.
 - Daily, and in every interval while rows wait, an operator's first worker reads the first roster and its register, and plays the history again.
-- A scenario of the lab has one roster and one epoch. Only [a benchmark](../docs/lab.md#benchmarks-and-the-campaign) plays changes under load, and it strikes no faults.
+- A scenario of the lab has one roster and one epoch. Only [a benchmark](../docs/testing.md) plays changes under load, and it strikes no faults.

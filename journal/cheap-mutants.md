@@ -1,6 +1,6 @@
 # Cheap mutants
 
-**Current.** [The simulator's page](../docs/simulator.md#does-it-catch-anything) has the commands.
+**Current.** [The simulator's page](../docs/testing.md#does-it-catch-anything) has the commands.
 
 **Problem.** The mutants were seldom planted, since `scripts/mutants` built the whole lab and every dependency a second time, and then played one seed at a time.
 A test checked that each patch had its place, but not that it compiled. Two no longer did.
@@ -19,3 +19,6 @@ The test for `fetched-report-is-not-due` had stopped catching it, so it has a ne
 
 **What went wrong.** Seeds with a handover are slow. A search among them for `any-certificate-will-do` was stopped after five minutes.
 So none was made for `a-round-opens-beyond-the-notice`, `a-restart-abandons-an-epochs-last-round` and `totals-travel-in-one-message`, whose seeds no longer catch them.
+
+Those three, `no-request-is-ever-lost` and `pruning-takes-a-live-ledger` now name a test each, since a seed's catch is lost whenever the timing shifts. One of the tests is new.
+All 83 are caught, 16 of them by tests. We did not search again, so whether the simulator can still catch those five is not known.

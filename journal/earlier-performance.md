@@ -16,9 +16,9 @@ These are the figures of version 0.3.0. Seven aggregators each had a virtual mac
 | the same at 2,000 a second, [without IFMA](#without-ifma) | 1 | 0.7 / 0.5 | **0.57, 0.56, 0.54**; aim missed |
 | meters on one machine, beside two liars, with totals within 10 s of the cutoff | 2 million | 4 / 5 million | **5 million**, in 2.9 s |
 | a node's peak memory for each meter, bytes | 740 | 600 / 400 | 588 to 598 at 17 nodes of 21, and **623 to 628 at the other 4: missed** |
-| a worker's memory, and its restart, with a roster of 20 million against one of 2 | | 1.2 / 1.05 | **1.00 and 0.8**; but [a start that must scan the roster](../docs/scaling.md#how-it-works) takes **8.6 s against 0.9: missed** |
+| a worker's memory, and its restart, with a roster of 20 million against one of 2 | | 1.2 / 1.05 | **1.00 and 0.8**; but [a start that must scan the roster](../docs/scaling.md#several-workers) takes **8.6 s against 0.9: missed** |
 | cutoff to last total, a tenth hacked and two nodes down, s | 12.3 | 6 / 3 | **4.4**; aim missed |
-| meters in one committee, with two operators killed at the peak | | 20 / 35 million | **20 million**, with [totals after 32 s](../docs/scaling.md#measured); aim not tried |
+| meters in one committee, with two operators killed at the peak | | 20 / 35 million | **20 million**, with [totals after 32 s](five-million.md#the-runs); aim not tried |
 
 The rows without a series are single runs, of builds shortly before `a63d6ef`.
 
@@ -71,7 +71,7 @@ This is the default route of version 0.3: a meter sends one datagram to an opera
 | aggregators | seven virtual machines, each with 8 cores that have AVX-512 IFMA, 50 ms apart. One was often slower than the rest. |
 | meters | 2,000,000 in 400 very uneven districts, on 24 more machines. 0.5% die mid-send. The cutoff is 60 s. |
 | links | tunnels that carry about 100,000 datagrams a second, and large packets for streams. Where a row gives a rate, each node's link was also limited to that. |
-| commands | `gridsum-lab scenario --burst sharp`, and then [as the lab describes](../docs/lab.md#on-many-machines), with `--relayed` |
+| commands | `gridsum-lab scenario --burst sharp`, and then [as the lab describes](../docs/testing.md#on-many-machines), with `--relayed` |
 
 Each figure is one run, from one of several builds made before the fixes of [the attack on relays](attacking-relays.md), unless a row says otherwise. All passed `gridsum-lab check`, with no reading lost.
 
@@ -147,7 +147,7 @@ This is from before [the work on CPU](#more-meters-on-each-machine). The same ma
 | aggregators | seven virtual machines, each with 8 cores that have AVX-512 IFMA, 50 ms apart. A unit was 33 to 43 µs. |
 | meters | 2,000,000 in 400 very uneven districts, each with its own keys and proof, on eight more machines. 0.5% die mid-send. |
 | links | tunnels that carry about 100,000 datagrams a second, so separate meters sent within 30 s. At 15 s the tunnels collapsed. Uploads went over plain HTTP. |
-| commands | in [the lab](../docs/lab.md#on-many-machines). To save time the cutoff was 35 s unless a table says otherwise. |
+| commands | in [the lab](../docs/testing.md#on-many-machines). To save time the cutoff was 35 s unless a table says otherwise. |
 
 Each figure is one run, from one of several builds made as version 0.2.0 was finished. All runs shown passed `gridsum-lab check`, with no
 reading lost that was sent 3 s or more before the cutoff. Eight others did not: in each, 1 to 11 dying meters' only datagrams were dropped by the sending machine's own queue, which
@@ -163,7 +163,7 @@ Each meter sends its own datagrams within 30 s, keeps its own timers and verifie
 | for comparison: shared uploads, beside the first and last of those | 0.46, 0.43 s | 0.7, 0.5 s | 52, 51 µs | 1.4 GiB | |
 | direct, with 5% each lost, duplicated and reordered | 0.45 s | 2.4 s | 53 µs | 1.4 GiB | 6,975 |
 | direct, two liars (`shun`) | 1.2 s | 0.9 s | 52 µs | 1.4 GiB | 7,014 |
-| direct, a tenth [hacked](../docs/lab.md#hacked-meters), reports held back, and two nodes down | 12.0, 12.3 s | 0.9, 2.9 s | 89, 96 µs | 1.5 GiB | |
+| direct, a tenth [hacked](../docs/testing.md#hacked-meters), reports held back, and two nodes down | 12.0, 12.3 s | 0.9, 2.9 s | 89, 96 µs | 1.5 GiB | |
 | through eight gateways | 0.46, 0.46 s | 0.5, 0.6 s | 45, 46 µs | 1.4 GiB | 1,402 |
 
 | target | version 0.1 | must / aim | measured |

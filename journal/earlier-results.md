@@ -60,7 +60,7 @@ Eight runs at a time shared 32 cores, at a load of over 160. So the times show a
 
 Seven machines with 8 cores each, 30 to 80 ms apart, took the readings of two million meters from four more. Of the meters, 0.5% died
 mid-send and 1% were hostile. In the first table the readings came evenly over 38 s, with the cutoff at 40 s. A power cut
-dropped every write that was not synced. Each time is from one run of one interval, [driven as the lab describes](../docs/lab.md#on-many-machines)
+dropped every write that was not synced. Each time is from one run of one interval, [driven as the lab describes](../docs/testing.md#on-many-machines)
 by someone who wrote none of the code. The machines were virtual, and their speed varies.
 
 | faults at commit 054bbf5, with their times after the close | saved | of those, lost | cutoff to last total |
@@ -116,7 +116,7 @@ These were on [the performance page](../docs/performance.md). All meters shared 
 
 Seven aggregators had a virtual machine each, with 8 cores of an AMD EPYC that has AVX-512 IFMA, and 32 GB. Added delay put them
 30 to 80 ms apart. Four more such machines played 2,000,000 meters in 400 very uneven districts, each with its own keys and proof,
-0.5% of them dying mid-send. Traffic went through tunnels that took up to a quarter of each machine. The unit was 41 µs (35 to 45 over the seven machines), measured once, after the runs. [The lab](../docs/lab.md#on-many-machines) has the commands, and each row names its options for
+0.5% of them dying mid-send. Traffic went through tunnels that took up to a quarter of each machine. The unit was 41 µs (35 to 45 over the seven machines), measured once, after the runs. [The lab](../docs/testing.md#on-many-machines) has the commands, and each row names its options for
 `gridsum-lab scenario`. Every run in the table passed `gridsum-lab check`; those that did not, on earlier code, are in [the journal](overload.md).
 
 To save machine time most runs had a cutoff of 30 s in place of 60, which leaves a burst less time to drain. Nodes served
@@ -166,7 +166,7 @@ With two liars as well, and the slowest honest link at 300 Mbit/s, they came [af
 #### How many meters can one 8-core aggregator serve?
 
 **Two million, with time to spare,** even if all send in the last five seconds and two operators lie or are down. **Eight million is about the
-limit.** One such machine [served that many](../docs/scaling.md#measured), as four workers, with the totals 6.5 s after the cutoff and two operators down; but
+limit.** One such machine [served that many](five-million.md#the-runs), as four workers, with the totals 6.5 s after the cutoff and two operators down; but
 the meters had to send in the first ten seconds, and acks took up to a minute. Without IFMA a reading costs two and a half times as much, so stay under
 two million.
 

@@ -93,7 +93,7 @@ These were judged by reading, and by playing seeds with the programs of `d208022
 | The test of the mutants' seeds skips some | Yes. | Of 49 distinct seeds it skips 36, which three other tests play through the same function and from the same constants. |
 | `on-time` is waived in plans with forced seals | Yes. | Only new plans force seals, and `saved` still holds in them. It is looser than it need be: it covers the whole plan, even if every command was refused or came after the seal. That is 8 of the test's 15 seeds with a stall. |
 
-Beside these, `timeouts-leap` and `pruning-takes-a-live-ledger` [have no seed that catches them](../docs/simulator.md#does-it-catch-anything). Their kept seeds guard nothing, which is weaker than at `d208022`.
+Beside these, `timeouts-leap` and `pruning-takes-a-live-ledger` [have no seed that catches them](../docs/testing.md#does-it-catch-anything). Their kept seeds guard nothing, which is weaker than at `d208022`.
 
 Both weaknesses have since been mended. The test plays seeds 0 to 399, and every mutant has a seed that catches it.
 

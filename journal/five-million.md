@@ -101,8 +101,39 @@ The bug was in the meter's own library. A copy of the report may fall due just b
 A real meter would have spun until its receipt came. In the lab that one meter's timer came first for ever, and starved 250,000 others. It needs a meter that still lacks a quorum at the cutoff, which had been rare.
 The meter now drops that timeout, and the lab never sets a timer in the past.
 
-**The same scenario then passed,** on new machines, with totals 32 s after the cutoff. [Scaling](../docs/scaling.md#measured) has its figures.
+**The same scenario then passed,** on new machines, with totals 32 s after the cutoff. [The table below](#the-runs) has its figures.
 
 That is ten times as long as with five million and liars. The nodes were short of CPU from the start: in the first run one had all eight cores nearly full, over two of them outside the node, which we take to be the virtual network.
 At the end of the window it had only three fifths of its reports, so forwards lagged, and a meter's next relay took its report for new. The rule above does not help there.
 We did not separate the network's part from ours, and did not try the aim of 35 million.
+
+## The runs
+
+[The sizing table](../docs/scaling.md#sizing) rests on these runs, which had the long report. Without IFMA a reading then cost two to three times as much.
+
+Each worker had a virtual machine with 8 cores and AVX-512 IFMA, 50 ms from every other. Separate meters sent through relays, evenly over the default window of 30 s, and 0.5% died mid-send. The cutoff was 60 s.
+Each column is one run of version 0.3, and passed `gridsum-lab check` with no reading lost. A range is over the honest workers, whose machines differed in speed by up to a half.
+
+| | 2 million, no faults | 5 million, two liars (`all`) | 20 million, two operators killed at 15 s |
+|---|--:|--:|--:|
+| workers for each operator | 1 | 1 | 4 |
+| machines that played the meters | 24 | 24 | 40 |
+| cutoff to last total; 60 s are allowed | 0.4 s | **2.9 s** | **32 s** |
+| wait for a receipt: p50, p99 | 0.7, 0.9 s | 18, 87 s | 59, 86 s |
+| datagrams that a meter sent | 1.01 | 3.4 | 8.8 |
+| CPU for a reading | 38 to 59 µs | 69 to 82 µs | 61 to 86 µs |
+| a worker's peak memory | 1.1 to 1.2 GiB | 4.1 to 4.4 GiB | 4.5 to 5.4 GiB |
+
+**Five million meters are the limit of such a machine, and not a comfortable load.** With two operators away every other one is needed, so the slowest machine sets the pace. In the run of twenty million the workers were
+short of CPU throughout, of which the virtual network took about a quarter. Up to two fifths of the reports were still uncertified at the cutoff, and most meters had their receipts only after it.
+
+In that run only one worker was given the whole roster. The others started from their own slice's copy, as they do after a restart. The sharp burst has been run with two million meters a worker, and no more.
+A rotation took 3.4 GiB with two million meters. With five million meters and five lanes, an open interval took 920 to 980 bytes of disk a meter.
+
+The totals followed the cutoff by three steps:
+
+| step | takes | with two million meters |
+|---|---|---|
+| fetching | the reports that reached only other operators | nothing on links that meet [the rule](../docs/scaling.md#choosing-the-cutoff) |
+| verifying | what is still queued | nothing after a window of 30 s; 3 s if a tenth are hacked and strike at the cutoff, with two operators down |
+| deciding and signing | a few round trips, and a timeout for each faulty leader | 0.5 s; up to 3.4 s with two liars |

@@ -14,7 +14,7 @@ of 10,000 is already 50, and an attacker can bring its own crowd. So nothing is 
 district, where a bad network cannot bury a lone home elsewhere.
 
 **Memory.** A bit for each meter and interval would be 24 MB a day at two million, and grow with the range. A running
-count is 16 bytes a meter for any range, in one sorted vector, and one interval's list is held at a time.
+count is 18 bytes a meter for any range, in one sorted vector, and one interval's list is held at a time.
 
 **The threshold** must grow with the range, or chance fills the output. With two million meters that each miss one
 interval in 200, and `3 + intervals / 16` lapses:

@@ -50,7 +50,7 @@ Seven nodes ran on one busy machine, with two killed. Each had as many hacked me
 
 | hacked meters, and judging threads | what each sends | cutoff to total, before | after |
 |---|---|--:|--:|
-| 25,000, one | [the lab's mixture](../docs/lab.md#hacked-meters) | 23.9 s | 2.1 s |
+| 25,000, one | [the lab's mixture](../docs/testing.md#hacked-meters) | 23.9 s | 2.1 s |
 | 90,000, four | the same | 7.7 s | 2.3 s |
 | 25,000, one | a bad proof, or one in 12 a bad share: the dearest for the new hunt | 13.5 s | 2.1 s |
 | 25,000, one | a valid report to one operator, which four must fetch | 4.2 s | 1.9 s |

@@ -82,7 +82,7 @@ Every run passed the checker.
 
 The pool is one set, so it is added up in one job. From the first row to the second, meters and districts grew 4.5 times and the time 7.8 times. Why is not known, and the runs above do not show it.
 
-The 2.9 MB is the size of an excerpt, which a test holds, times 2,880. A whole month was not read: `gridsum-lab past` makes every statement of an interval for each proof, and beside a build it had sent 1.6 MB after 200 s.
+The 2.9 MB is the size of an excerpt, which a test holds, times 2,880. [A whole month](timing-every-feature.md#history) took 3.3 MB on the wire.
 A reader that asks a second operator only doubles such a server's work, so an operator's head start was raised from 40 to 100 ms an interval. A slow one is asked last the next time.
 
 With the last row's roster, each step of a ceremony took under a second, the audit 4.1 s, the office's first start 1.4 s, and one district's proof 2 ms.

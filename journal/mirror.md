@@ -111,8 +111,8 @@ A flaw in the mirror reaches no key, and a crowd of readers takes nothing that a
 
 | process | user | holds | listens for | limited by |
 |---|---|---|---|---|
-| `gridsum node` | `gridsum` | keys, pads, reports | meters' datagrams at `listen`, peers at `peer_listen`, holders of tokens at `upload_listen` | [fixed quotas](../docs/resource-bounds.md) |
-| `gridsum mirror` | `gridsum-mirror` | the certificate's key | readers, over TCP at `listen` | [fair shares](../docs/resource-bounds.md#mirrors-and-gateways), and its unit's limits on memory, CPU and disk |
+| `gridsum node` | `gridsum` | keys, pads, reports | meters' datagrams at `listen`, peers at `peer_listen`, holders of tokens at `upload_listen` | [fixed quotas](../docs/scaling.md#resource-bounds) |
+| `gridsum mirror` | `gridsum-mirror` | the certificate's key | readers, over TCP at `listen` | [fair shares](../docs/scaling.md#mirrors-and-gateways), and its unit's limits on memory, CPU and disk |
 
 It uses `data_dir`, `listen`, `[tls]`, `[access]` and `[limits]`, and the same `GRIDSUM_NODE_` variables. Each worker has a mirror of its own. It starts to listen once its node has written the folder.
 A node notices within a minute that its mirror does not answer, and `gridsum_reachable{path="tcp"}` then falls to 0.

@@ -74,7 +74,7 @@ So the report log has its old format, and a job still checks every report agains
 
 In a heap profile with eight threads, and about half a million arrivals a second, chunks took 23 MiB at most with the log in memory, and 31 on a busy disk. Jobs' reports took 15.
 Both follow the rate and the threads, and not the number of meters. The cache takes 12 bytes a meter, and none in a long backlog.
-A disk that takes no writes still leaves all of an interval's reports in memory, as [the bounds](../docs/resource-bounds.md) say.
+A disk that takes no writes still leaves all of an interval's reports in memory, as [the bounds](../docs/scaling.md#resource-bounds) say.
 
 While the live heap grew by 73 MiB, the process grew by 140 to 190, and kept most of that. The rest is the allocator's.
 

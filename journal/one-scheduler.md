@@ -8,7 +8,7 @@
 
 ## A model first
 
-[The load model](../docs/simulator.md#under-load) plays the real workers and liars with 31,250 meters that stand for two million. All figures here are from it, one run each, unless
+[The load model](../docs/testing.md#under-load) plays the real workers and liars with 31,250 meters that stand for two million. All figures here are from it, one run each, unless
 they say otherwise. *Narrow* means that a needed node has 300 Mbit/s and the meters send in the first 10 s. Bytes are those from peers into that node, for each reading.
 
 | the old code, its limits cut to scale | real machines | model |

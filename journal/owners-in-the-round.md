@@ -1,6 +1,6 @@
 # An owner for each part of the synchronizer, and a writer for each field
 
-**Current.** [The architecture](../docs/architecture.md#inside-a-round) lists the parts.
+**Current.** [The crate's comment](../crates/core/aggregator/src/lib.rs) lists the parts.
 
 ## The problem
 

@@ -161,5 +161,5 @@ Every error is `application/problem+json`:
 | 500 | this worker cannot read its disk; ask another operator |
 | 503 | busy; wait for `Retry-After`, or ask another operator |
 
-Readers must not slow the counting, so they have a process of their own, whose [threads and memory](../docs/resource-bounds.md#mirrors-and-gateways) they share fairly. When
+Readers must not slow the counting, so they have a process of their own, whose [threads and memory](../docs/scaling.md#mirrors-and-gateways) they share fairly. When
 that memory is full, the connections that have stalled longest are closed. A token gets its holder a separate pool, and a larger share of the threads.

@@ -46,7 +46,7 @@ and lost what `rush-*` is for, which is a node that is still busy at the cutoff.
 | The outbox's tests | Obsolete: the files are gone. | Each has a successor. Power is now cut at each of 16 writes in four ways, and every byte is damaged in turn. |
 | The firmware's torn writes | Wrong: a tear that left out only padding had stored a receipt, and the reading was called lost. | Excuses only what that one write had saved. A second signature is never excused. |
 | The fleet's pacing of datagrams | Wrong: after a stall it overflowed its own machine's queue, as separate meters cannot. | It may lag by 200 ms. The record has the true time of each send, and `sent-on-schedule` fails a run in which that mattered. |
-| The tests of quotas | Obsolete: there are none. | Tickets and [shares](../docs/resource-bounds.md) have their own. |
+| The tests of quotas | Obsolete: there are none. | Tickets and [shares](../docs/scaling.md#resource-bounds) have their own. |
 
 ## The changes after `d208022`
 
@@ -122,7 +122,7 @@ The third check covers the switch to relays, [certified changes](certified-chang
 
 | mutant | why no seed caught it | now |
 |---|---|---|
-| `timeouts-leap` | Other seeds allow 60 s, in which one view of 48 s fits. The plans with a bound of 10 s had no seeds. | They have [a range of seeds](../docs/simulator.md#seeds-with-liars-that-use-up-views). We first drew the liar `burn` there, and 30 seeds caught nothing, since the returning operator decides at once. With `hold` the first seed does. |
+| `timeouts-leap` | Other seeds allow 60 s, in which one view of 48 s fits. The plans with a bound of 10 s had no seeds. | They have [a range of seeds](../docs/testing.md#the-simulator). We first drew the liar `burn` there, and 30 seeds caught nothing, since the returning operator decides at once. With `hold` the first seed does. |
 | `pruning-takes-a-live-ledger` | Its seed stood for another plan, and a node that finds its log gone now sits out. | The mutant switches that safeguard off too. Three of 84 seeds of `new_roster` catch it. Its seed passes if only the safeguards are off. |
 
 Each of the 66 was then played once more with its seed. With the narrower `rejoin`, the first 300 seeds with a handover pass, and call it once.

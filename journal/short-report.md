@@ -40,7 +40,7 @@ We first chose P. [An attack on it](#the-attacks) showed that one restored snaps
 
 ## The attacks
 
-The design was attacked twice from within the project before it was built. It has had no outside review. [The traps](../docs/range-proof.md#traps) are what was found, and each has a test.
+The design was attacked twice from within the project before it was built. It has had no outside review. [The traps](../docs/cryptography.md#traps) are what was found, and each has a test.
 
 | found | repair |
 |---|---|

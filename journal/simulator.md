@@ -105,3 +105,52 @@ an order that every leader shares, might bound the wait. We have not tried it, n
 - Corruption first chose files evenly, and mostly hit tiny markers. It now goes by the root of their size.
 - We expected corruption to reach the ledger's own repair code. No seed has: the journal beneath it seems to cut
   itself off at a bad page first, without an error.
+
+## What 6,000 seeds reached
+
+This is a record of an earlier build.
+
+Seeds 2,000,000 to 2,005,999 all pass. They took 278 s on 12 threads of a busy machine. Of those, 3,119 had four operators,
+2,705 seven and 176 ten, and 1,220 had three workers.
+
+| reached | times |
+|---|--:|
+| a datagram lost / duplicated / replayed | 156,645 / 209,152 / 176,640 |
+| a reading owed as on time | 111,746 |
+| the same, from a meter that also sent junk | 2,358 |
+| a copy that came by the cutoff and was read over 200 ms after it | 4,896 |
+| a report that was late everywhere | 10,082 |
+| a fork seen | 42,509 |
+| a meter's conflict seen | 17,148 |
+| a report fetched | 141,721 |
+| a change of leader | 28,975 |
+| totals taken from a peer | 36,683 |
+| a power cut / a wipe / a rollback | 4,537 / 832 / 907 |
+| sums checked for privacy | 6,520 |
+
+Seeds 1,000,000,000 to 1,000,000,999 all pass too, 330 of them with the `filibuster`. They published 2,230 intervals under the second
+committee, 244 of those with opened sums, and 14,090 of their reports went to a committee that was not in charge.
+Of the next 2,000 seeds, one failed: in 1,000,001,602 the handover was [adopted too late](simulator.md#handovers). All that was before changes needed
+[certificates](certified-changes.md). Since then, seeds 1,000,001,500 to 1,000,001,699 have been played, and pass.
+
+Two classic mistakes cannot be made here as they are usually put, so `tests/mutants.toml` has their nearest kin. There is no
+"`fail` for a corrupt copy", because an id covers every byte of a report and a damaged one is another report. There
+is no "`fail` for an unknown roster", because a round cannot be opened without its roster.
+
+## The model of load
+
+The workers, the engine and the liars are the real ones, but each simulated meter stands for 64 real ones. Whatever grows with the meters costs that much more, and the
+aggregator's two sizes are cut to match. The liars lead the first two views.
+The limit on [batches that travel whole near the cutoff](../docs/protocol.md#compact-batches) is cut only in the tests that ask for it. In a seed all batches are under it, so a test plays 210 seeds again with that limit at zero.
+
+| what is modelled | how |
+|---|---|
+| a node's inbound link | Busy connections share it equally. Uploads wait for it. Datagrams are dropped beyond 100 ms of queue, and sent again on CoAP's timers. |
+| accidents | In some trials, three honest operators have one each for 5 s of the burst: a clock a day ahead, reads that fail, and a full disk that costs a restart. |
+| delay | 25 ms each way, and 5 ms for a sync. One honest operator can be farther away, from the start or from some moment, or have a slower disk. |
+| awkward senders | In some tests, a tenth of the meters send to that operator alone or sign another reading for it, or two sevenths leave it out. For the second of these, tags are cut until they mislead as often as real ones. |
+| verifying | 6 µs of the node for each report from a meter |
+| the round's thread | 60 µs for a batch and 0.2 µs for an entry, of which each peer may use a sixth |
+
+It leaves out outbound links, TCP's losses and timeouts, answers to meters, and the work of serving and checking fetched reports. Small batches weigh more than
+they should. So it compares designs, and [measurements on real machines](../docs/performance.md) decide. [The journal](one-scheduler.md) has its results.

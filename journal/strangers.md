@@ -11,7 +11,7 @@
 | `/v1/totals.xml` on 65,000 such streams | 2.5 MB | 128 MB became 8,449 MB |
 
 Each limit that we had was a number of places, taken by whoever came first: 16 downloads, 4,096 watchers, one mutex, 64 MiB of
-queue. Such a limit protects the machine and hands the service to the attacker. [The bounds](../docs/resource-bounds.md) are what replaced them.
+queue. Such a limit protects the machine and hands the service to the attacker. [The bounds](../docs/scaling.md#resource-bounds) are what replaced them.
 
 ## Choices
 

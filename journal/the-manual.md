@@ -62,3 +62,32 @@ It had its total then, but its last check found no `spool-` file to try. A node 
 
 The steps to an invoice were followed on seven nodes with 65 made-up homes, at 2 s an interval. All 65 stated, the district closed, and a home's check passed, though each home's 112 Wh round to 0 kWh.
 That found one gap: `interval_hours = 3` is refused in Brussels' time zone, and works in UTC.
+
+## The pages of the design
+
+Seven pages with 33,500 words became five with under 18,000. This time the text was rewritten, and only some 450 words moved to the journal.
+
+| what went | where it is |
+|---|---|
+| the range proof and the verifier | [one page](../docs/cryptography.md), with both proofs unchanged |
+| resource bounds | [scaling](../docs/scaling.md#resource-bounds), and their tests' names in [a list](../tests/promises/BOUNDS.md) |
+| the runs behind the sizing table | [five million](five-million.md#the-runs) |
+| a meter's exact waits, the rebuilding of compact batches, the windows for requests, the order of proposed seals, the bounds on limbs, the lists of parts and threads, and the smallest queues | the code and its comments |
+
+The wire format shrank least, from 11,500 words to 8,000, since a client must still be written from it alone. Its formulas were copied by a script. Another found every hash tag and route of the old page in the new one, and every tag in the code.
+
+Four statements were out of date. A report takes 426 bytes on the wire, and not 750. A stub takes 160 on disk, and not 150. A short cutoff no longer turns relays off. And the page did not say that early statements were signed without `carried`.
+The rule of 1,500 bytes a meter for an operator's link dates from the long report. It stays, since nodes ration their replies by it.
+
+## Meters, testing and the promises
+
+Ten pages with 32,600 words became nine with 17,900. The lab, the checker and the simulator are now [testing](../docs/testing.md) and [scenarios](../docs/scenarios.md).
+
+| what left the manual | where it is |
+|---|---|
+| the promises' tests, and a few promises about a node's inner workings | [their list](../tests/promises/LIST.md), which already had most |
+| options, the simulator's themes, and the table of mutants | `--help`, the comments in the simulator's `plan`, and `tests/mutants.toml` |
+| results of earlier builds | [the campaign](fault-campaign.md), [the simulator](simulator.md) |
+| a meter's finest timers, and its finest rules for registers | [one device](one-device.md#reference), [real meters](real-meters.md#reference) |
+
+Part of the fall is only in the count: `wc` takes a table's bars for words, and several tables became lists.

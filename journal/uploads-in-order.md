@@ -3,7 +3,7 @@
 **Current.**
 
 **Problem.** A needed node with 300 Mbit/s is to take at most 100 bytes a reading from its peers. Under `ambush` it took [149](one-scheduler.md#the-design) on separate machines,
-where a wide link takes 42 and [the load model](../docs/simulator.md#under-load) said 93. Nothing showed where the bytes went.
+where a wide link takes 42 and [the load model](../docs/testing.md#under-load) said 93. Nothing showed where the bytes went.
 
 ## Counting
 

@@ -11,7 +11,7 @@ only three proofs in seven checked, and 8.1 with 1% bad.
 All figures come from `cargo run --release -p gridsum-crypto --example costs`, or small variations of it, in thread
 CPU time. The machine was an Emerald Rapids Xeon under heavy load from other work, so the unit is timed again beside
 each step. Even so, runs differ by about 10%, and on one lane by up to 25%. "1% bad" is half bad shares and half bad
-proofs, all well-formed, so that only a hunt finds them. [docs/verifier.md](../docs/verifier.md) has the algebra.
+proofs, all well-formed, so that only a hunt finds them. [The manual](../docs/cryptography.md#the-arithmetic) has the algebra.
 
 ## Result
 

@@ -17,10 +17,38 @@ Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 | an office restored from any backup, or none | every statement | every one, on both databases |
 | homes at 0, 100 and 1,500 W | counted alike | alike from five kinds of source. Home Assistant needs a sensor that shows life. |
 | estimates and empty homes | not taken for average ones | **missed** for those whose registers stand at multiples of 50 Wh, with no power shown |
+| an operator's CPU against 1bd5d95f's; beside liars | 0.4 / 0.25 | 0.30; 0.38 (medians of three, at daa4e401, as are the next three rows) |
+| receipts' p99 against 1bd5d95f's; beside liars | 0.35 / 0.15; 0.35 / 0.2 | 0.21; **0.36: missed** |
+| cutoff to last total; beside liars, s | 1 / 0.5; 5 / 2 | 0.27; 0.58. On a starved host, **13.4; 8.8** |
+| memory for a meter, bytes | 500 / 300 | **644 to 787: missed** |
+| the close at 20,000 meters beside liars, s | 5 / 2 | 1.3 |
+| work outside the curve, against the roofline | 3 / 2 | **about 6: missed** |
+| 16 cores against 4 | 3 / 3.6 | 3.07 to 3.24, or **2.92** to 3.14 from first to last |
+| [on 8-core machines](separate-machines.md), receipts' p99; two killed; two liars, s | 5 / 3; 10 / 6; 15 / 8 | **8.8; 26; 21: all missed** |
+| meters on one machine | 8 / 15 million | **missed.** Five million passed, and eight lost 5.8%. |
+| a mesh through relays, kbit/s | 150 / 100 | 130 earlier. **Not confirmed:** a trial meter on a starved machine lost 0, 0 and 3 on 150, and 1 to 26 on 130. |
+| through a gateway | 100 / 75 | 80 |
+| counted on the two narrow links | 999 / 1,000 | 1,000 |
+| 800 meters in 8 s, lost | none | none |
+| first copies at twice the load | 80% / 90% | 81%, but **56 to 68% beside two faulty operators** |
+| and then the last answer, minutes | 10 / 5 | 5 to 6.9 |
+| datagrams while all are down | 10 / 6 | 10 if told of a link, and otherwise **29: missed** |
+| districts signed in time | 34,000 in 10 s / 82,000 in 3 s | 1.1 s / 2.5 s |
+| bytes kept for a total | 100 / 72 | 70 |
+| one district's 30 days, MB | 6 / 3 | 3.3 by the command, but **510** once from a starved server, and **7.3** by the page |
+| a wiped node with a year of history | the next interval | it skips the year in 0.9 s |
+| 120 minutes in a row, worst close to total, s | 30 / 25 | 20.6 with only 20,000 meters. With 2.4 million, **35 and lost readings** through relays, and 22.4 in two minutes through gateways. |
+| the page; the feed, at 34,000 districts, s | 2; 1 | 1.65; 0.41. Beside other work, **2.56; 1.38** |
+| silent meters at two million | a tenth of a core | 5% at worst |
+| a national roster | 35 million | [**missed**](timing-every-feature.md): six or seven million |
+| [a newcomer with the manual](manual-trial.md) | six tasks, a total, an invoice | the tasks and a total, but **no invoice, and no upgrade of a running committee** |
 | a release build, core-minutes | 35 / 25 | [**38.1: missed**](the-loop.md), where 1bd5d95f took 43.6 |
-| `.ci/run` on 32 cores, minutes | 18 / 12 | [**missed**](the-loop.md#ci): the quick orders overloaded the machine |
-| words in the README | 800 / 600 | 691 |
-| words in docs/ | 60,000 / 48,000 | **84,700: missed** so far |
+| `.ci/run` on 32 cores, minutes | 18 / 12 | 14.3, in one run with the tools installed |
+| words in the README | 800 / 600 | about 700 |
+| words in docs/ | 60,000 / 48,000 | about 55,000 |
+
+Unfinished fixes are on branches: `wip-mesh` (a meter's turns on thin links), `wip-liars` (the slowest receipts, and rounds that notes keep), `wip-snoop` (secrets that a restore moves aside) and `wip-loop` (a release build of 30 core-minutes).
+The last four [open bugs](../docs/limits.md#open-bugs) have no expected failure yet.
 
 These are steps back from 1bd5d95f, each the price of a fix. They are in the limits, the threat model or the changelog.
 

@@ -32,7 +32,7 @@ Every operator must run the same number of workers, which we accept.
 
 ## Measured
 
-[Scaling](../docs/scaling.md#measured) has the runs. With eight million meters on 28 machines, four workers cost 46 µs a reading where one cost 50, and
+[Another entry](five-million.md#the-runs) has later runs. With eight million meters on 28 machines, four workers cost 46 µs a reading where one cost 50, and
 the totals came 0.79 s after the cutoff where one worker took 0.62 s. The difference is about two trips inside the operator, whose workers were as far apart as strangers.
 One decision for all workers would have made five such trips. With two operators killed the totals took 1.4 s, against 1.2 s for one worker, so a faulty first leader in
 some slice costs little.

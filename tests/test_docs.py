@@ -66,7 +66,7 @@ def test_every_test_that_a_guide_names_exists():
     sources = (path.read_text() for suffix in (".rs", ".py") for path in files(suffix))
     functions = {name for source in sources for name in re.findall(r"\b(?:fn|def) (\w+)", source)}
     names = found(r"`(?!gridsum_)([a-z0-9]+(?:_[a-z0-9]+){4,}…?)`", GUIDES)
-    names += found(r"`([a-z0-9]+(?:_[a-z0-9]+)+…?)`", [ROOT / "docs/promises.md"])
+    names += found(r"`(?!net_wh`)([a-z0-9]+(?:_[a-z0-9]+)+…?)`", [ROOT / "tests/promises/LIST.md"])
 
     def exists(name):
         return any(it.startswith(name[:-1]) for it in functions) if name.endswith("…") else name in functions

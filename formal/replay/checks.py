@@ -10,7 +10,7 @@ from . import simulator
 from .projection import project
 from .steps import Refused, Replay
 
-# Each with the simulator's options. docs/simulator.md says what each range of seeds plays.
+# Each with the simulator's options. docs/testing.md says what each range of seeds plays.
 SEEDS = [
     (range(200), []),
     (range(200, 240), ["--lose-reports"]),

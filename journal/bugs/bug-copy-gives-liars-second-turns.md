@@ -2,7 +2,7 @@
 
 **Fixed.** If a meter's first two relays lied, and a stranger's copy overtook its request to the third, the liars could each get a second turn before the meter had its receipt. In the simulator it came 6 s after the cutoff, where 5 s are allowed. The reading was counted, and the totals were not delayed.
 
-**How it showed.** Seed 3,000,800,089, one of 20,000 fresh seeds, failed the stricter `on-time` of [the seeds with relays](../../docs/simulator.md#seeds-with-relays). Operators 6 and 7 lie, and the cutoff is at 17.5 s.
+**How it showed.** Seed 3,000,800,089, one of 20,000 fresh seeds, failed the stricter `on-time` of [the seeds with relays](../../docs/testing.md#the-simulator). Operators 6 and 7 lie, and the cutoff is at 17.5 s.
 
 | at | the meter asks | what happens |
 |--:|---|---|

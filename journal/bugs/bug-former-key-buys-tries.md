@@ -1,6 +1,6 @@
 # former-key-buys-tries: a former row's key gave free tries at a short ticket
 
-**Fixed.** In an overlap, a lying operator that had the old device's key could guess without end at its replacement's short ticket. One try in 2^32 takes the replacement's place at that peer, which is trap 10 of [the range proof](../../docs/range-proof.md).
+**Fixed.** In an overlap, a lying operator that had the old device's key could guess without end at its replacement's short ticket. One try in 2^32 takes the replacement's place at that peer, which is trap 10 of [the range proof](../../docs/cryptography.md).
 
 **How it showed.** By reading. The search itself was not run.
 

@@ -17,7 +17,7 @@ Having the readers wait a few seconds for the round would have mended only a sta
 With real processes, `test_reports_that_lie_in_the_sockets_of_starting_nodes_count_and_late_ones_do_not` counts 0 of 52 without the fix. Run again, `slow-restart` and `paused-early` keep every promise, and all sixty reports are saved.
 
 **Cost.** A new folder, `store/waiting/`, which older programs ignore. One more thread, which sleeps while nothing waits. While an interval has no round, a file is written every 250 ms.
-[The bounds](../../docs/resource-bounds.md#reports-that-wait-for-a-round) come to about 330 MB. A stranger can hold up the end of admission at a node that is still deriving its pads: by 2.6 s, and the time for 65,536 of those pads. Nothing changes for a report that finds its round.
+[The bounds](../../docs/scaling.md#reports-that-wait-for-a-round) come to about 330 MB. A stranger can hold up the end of admission at a node that is still deriving its pads: by 2.6 s, and the time for 65,536 of those pads. Nothing changes for a report that finds its round.
 
 **Attack.** Four breaks were shown, each by a test that failed, and all are mended.
 

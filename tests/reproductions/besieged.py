@@ -22,7 +22,7 @@ isolate()
 resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
 
 ADDRESSES, SECONDS = int(os.environ.get("ADDRESSES", "1000")), 75
-# The sums of docs/resource-bounds.md for strangers: the pools, and 50 KiB for each connection that may be open.
+# The sums of docs/scaling.md for strangers: the pools, and 50 KiB for each connection that may be open.
 CONNECTIONS = min(16_384, os.sysconf("SC_OPEN_MAX"))
 BOUND_MIB = {"mirror": 192 + CONNECTIONS * 50 // 1024, "gateway": 192 + 768 + 64 + CONNECTIONS * 50 // 1024}
 TOWN = "town --committee operator1/committee.toml"

@@ -1,7 +1,7 @@
 //! `cargo build --release && valgrind target/release/secret-timing`, on x86-64.
 //!
 //! Secrets are marked as uninitialised, so memcheck reports each branch and address that depends on one.
-//! `docs/verifier.md` lists the reports to expect. Valgrind has no AVX-512, so this covers the AVX2
+//! `docs/cryptography.md` lists the reports to expect. Valgrind has no AVX-512, so this covers the AVX2
 //! engine, or with `--features gridsum-curve/no-avx2` the portable one.
 
 use gridsum_crypto::dealing::{Dealing, HEADER_BYTES, MeterKeys, Prover, Submission, Verifier, Width};

@@ -5,7 +5,7 @@
 //! *lanes*, and an [`Engine`] runs them on eight points at once with AVX-512 IFMA, on four with AVX2, or on
 //! one anywhere else. [`StoredBases`] serves the other extreme, a meter with a few kilobytes of RAM.
 //!
-//! Every operation is tested against `curve25519-dalek` on every engine. `docs/verifier.md` has the details.
+//! Every operation is tested against `curve25519-dalek` on every engine. `docs/cryptography.md` has the details.
 //!
 //! # Example
 //!

@@ -197,7 +197,7 @@ pub enum Refusal {
 mod tests {
     use super::*;
 
-    /// Trap 4 of `docs/range-proof.md`.
+    /// Trap 4 of `docs/cryptography.md`.
     #[test]
     fn a_glitch_in_any_byte_of_either_run_releases_no_report() {
         let release = |runs: [Vec<u8>; 2]| {

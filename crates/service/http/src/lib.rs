@@ -6,7 +6,7 @@
 //! | [`Server`], in `fair` | anyone | the mirror, the gateway, the office and a ceremony's relay | a fair share of what there is |
 //!
 //! The first is short, since it stands beside the keys. The second schedules threads and takes memory back, and no
-//! process that holds an operator's keys runs it. `docs/resource-bounds.md` has the bounds of both.
+//! process that holds an operator's keys runs it. `docs/scaling.md` has the bounds of both.
 //!
 //! None of this protects a reading: reports are hidden and signed before they travel. It protects a machine's
 //! time and memory, and keeps who reports when from eavesdroppers.

@@ -3,7 +3,7 @@
 //! The scheme is Bulletproofs+ (Chung, Han, Ju, Kim and Seo, 2020), exactly as `tari_bulletproofs_plus` has it.
 //! Tests hold the prover to that library's bytes and the verifier to its verdicts. The library itself needs
 //! `std`, proves in a time that depends on the reading, and is several times slower. Names follow
-//! `docs/wire-format.md`, and `docs/verifier.md` has the algebra.
+//! `docs/wire-format.md` at 1bd5d95f, where `docs/verifier.md` has the algebra.
 
 mod lockstep;
 mod proof;

@@ -11,7 +11,7 @@ pub struct Args {
     /// A new folder, for every party's files
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// The folder of measured homes that docs/lab.md describes [default: generated homes]
+    /// The folder of measured homes that docs/testing.md describes [default: generated homes]
     #[arg(long, value_name = "DIR")]
     households: Option<PathBuf>,
     /// Report once an hour, and not every 15 minutes

@@ -1,4 +1,4 @@
-//! The order of an operator's checks: traps 3 and 7 of `docs/range-proof.md`.
+//! The order of an operator's checks: traps 3 and 7 of `docs/cryptography.md`.
 
 use crate::bench::{ALL, Bench};
 use crate::system;

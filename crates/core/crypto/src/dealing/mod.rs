@@ -8,7 +8,7 @@
 //! A [`Prover`] makes the bytes, anyone reads them as a [`Dealing`], and a [`Verifier`] turns that into a share.
 //!
 //! **This is a new composition of known parts, and has had no outside review.** Names follow `docs/wire-format.md`, and
-//! `docs/range-proof.md` argues that it is safe.
+//! `docs/cryptography.md` argues that it is safe.
 
 mod field;
 mod lanes;

@@ -98,7 +98,7 @@ fn two_roots_and_a_false_root_are_rivals_for_one_interval() {
     }
 }
 
-/// Trap 9 of `docs/range-proof.md`.
+/// Trap 9 of `docs/cryptography.md`.
 #[test]
 fn a_basis_without_the_offsets_would_make_an_honest_operators_sums_evidence_against_it() {
     let world = World::new(7);

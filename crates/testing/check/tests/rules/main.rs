@@ -87,8 +87,8 @@ fn a_good_record_passes_and_yields_its_figures() {
 fn each_rule_can_fail_and_is_documented() {
     for &rule in Rule::ALL {
         assert!(violate(rule, &mut Run::good()).broken().contains(&rule), "{rule:?} did not fail");
-        let row = format!("| {} | `{}` | {} |", rule.promise(), rule.name(), rule.statement());
-        assert!(include_str!("../../../../../docs/checking.md").contains(&row), "the docs lack {row}");
+        let row = format!("- {} `{}`: {}\n", rule.promise(), rule.name(), rule.statement());
+        assert!(include_str!("../../../../../docs/scenarios.md").contains(&row), "the docs lack {row}");
     }
 }
 

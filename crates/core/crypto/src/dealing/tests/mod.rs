@@ -1,5 +1,5 @@
 //! The committee that these tests share. Most show an attack that works once a defence is left out, and then that it
-//! fails. The traps are numbered as in `docs/range-proof.md`.
+//! fails. The traps are numbered as in `docs/cryptography.md`.
 
 #![allow(clippy::unwrap_used)]
 
