@@ -48,7 +48,7 @@ Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 | words in docs/ | 60,000 / 48,000 | about 55,000 |
 
 Unfinished fixes are on branches: `wip-mesh` (a meter's turns on thin links), `wip-liars` (the slowest receipts, and rounds that notes keep), `wip-snoop` (secrets that a restore moves aside) and `wip-loop` (a release build of 30 core-minutes).
-The last four [open bugs](../docs/limits.md#open-bugs) have no expected failure yet.
+The last four [open bugs](../README.md#known-issues) have no expected failure yet.
 
 These are steps back from 1bd5d95f, each the price of a fix. They are in the limits, the threat model or the changelog.
 
