@@ -84,5 +84,6 @@ fn statement() -> Statement {
         unmetered: 2,
         over_class: true,
         carried: 0,
+        falls: Default::default(),
     }
 }

@@ -79,6 +79,7 @@ fn model(calendar: &Calendar) -> Statement {
         spread: vec![0; 3],
         unmetered: 0,
         over_class: false,
+        falls: Default::default(),
         carried: 0,
     }
 }

@@ -27,6 +27,7 @@ fn main() {
             spread,
             unmetered: 0,
             over_class: false,
+            falls: Default::default(),
             carried: 0,
         }
         .sign(&key)

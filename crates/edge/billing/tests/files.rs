@@ -197,6 +197,7 @@ fn a_home_finds_whatever_is_wrong_with_an_invoice() {
         spread: vec![0; 2],
         unmetered: 0,
         over_class: false,
+        falls: Default::default(),
         carried: 0,
     };
     let invoice: Invoice = serde_json::from_value(json!({

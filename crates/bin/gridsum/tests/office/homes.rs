@@ -36,6 +36,7 @@ pub fn statement(
         spread: vec![0; count],
         unmetered: 0,
         over_class: false,
+        falls: Default::default(),
         carried: 0,
     }
 }

@@ -21,7 +21,7 @@ pub use calendar::{Approval, Bands, Calendar, CalendarError, SignedCalendar, Sta
 pub use call::{Call, Enquiry, SealedCall, SignedCall};
 pub use message::{PIECE_BYTES, Refusal, Request, Response, batch};
 pub use office::{OfficeKeys, OfficeSecret};
-pub use statement::{Figure, Receipt, Sealed, SignedStatement, Statement};
+pub use statement::{Figure, OpenFalls, Receipt, Sealed, SignedStatement, Statement};
 
 use core::ops::RangeInclusive;
 

@@ -18,6 +18,9 @@ const SIGNED_BYTES: usize = 8 + 32 + 2 + 2 * (4 + BANDS_MAX * 10) + (4 + BANDS_M
 const OVER_CLASS_BIT: u16 = 1 << 15;
 /// That count's own top bit, which only a month of minutes needs, travels in this one of [`Statement::carried`].
 const UNMETERED_BIT: u32 = 1 << 31;
+/// [`Statement::falls`] travels in the two bits below that.
+const FALL_NOW_BIT: u32 = 1 << 30;
+const FALL_BEFORE_BIT: u32 = 1 << 29;
 
 /// What a meter's registers moved during one stay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +47,25 @@ pub struct Statement {
     /// spread evenly. If this one is blank too, it is carried further.
     #[serde(default)]
     pub carried: u32,
+    /// Whether the meter watches for a register's return from a fall.
+    #[serde(default, skip_serializing_if = "OpenFalls::are_none")]
+    pub falls: OpenFalls,
+}
+
+/// Whether a register has fallen and not come back. Its return would be no energy, and only a meter that remembers the
+/// fall can tell. If one statement says `now` and the next lacks `at_last_statement`, the meter has forgotten it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenFalls {
+    /// Whether the meter knows that its last statement said so.
+    pub at_last_statement: bool,
+    /// Whether that was so when this statement was made.
+    pub now: bool,
+}
+
+impl OpenFalls {
+    fn are_none(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl Statement {
@@ -83,9 +105,13 @@ impl Statement {
 
 impl BorshSerialize for Statement {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried } = self;
+        let Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried, falls } =
+            self;
         let last = unmetered & !OVER_CLASS_BIT | if *over_class { OVER_CLASS_BIT } else { 0 };
         let carried = carried | u32::from(unmetered & OVER_CLASS_BIT) << u16::BITS;
+        let carried = carried
+            | (u32::from(falls.now) * FALL_NOW_BIT)
+            | (u32::from(falls.at_last_statement) * FALL_BEFORE_BIT);
         BorshSerialize::serialize(&(meter, calendar, stay, import, export, spread, last, carried), writer)
     }
 }
@@ -97,8 +123,10 @@ impl BorshDeserialize for Statement {
             (wire::read_list(reader)?, wire::read_list(reader)?, wire::read_list(reader)?);
         let (last, carried) = <(u16, u32)>::deserialize_reader(reader)?;
         let unmetered = last & !OVER_CLASS_BIT | ((carried & UNMETERED_BIT) >> u16::BITS) as u16;
-        let (over_class, carried) = (last & OVER_CLASS_BIT != 0, carried & !UNMETERED_BIT);
-        Ok(Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried })
+        let falls =
+            OpenFalls { at_last_statement: carried & FALL_BEFORE_BIT != 0, now: carried & FALL_NOW_BIT != 0 };
+        let (over_class, carried) = (last & OVER_CLASS_BIT != 0, carried % FALL_BEFORE_BIT);
+        Ok(Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried, falls })
     }
 }
 

@@ -47,6 +47,7 @@ fn statement(calendar: &Calendar, figures: Vec<Figure>) -> Statement {
         spread,
         unmetered: 0,
         over_class: false,
+        falls: Default::default(),
         carried: 0,
     }
 }
