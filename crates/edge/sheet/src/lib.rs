@@ -4,12 +4,14 @@
 //! Commas, semicolons or tabs may part its cells.
 
 mod lines;
+mod number;
 mod row;
 #[cfg(test)]
 mod tests;
 mod writer;
 
-pub use row::{Row, composed, names};
+pub use number::DecimalMarks;
+pub use row::{Row, composed, is_no_value, names};
 pub use writer::{Guarded, writer};
 
 use csv::{ByteRecord, Reader, ReaderBuilder};

@@ -5,6 +5,34 @@ use csv::StringRecord;
 use std::borrow::Cow;
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
+/// What databases, spreadsheets, R and Python write for no value.
+const NO_VALUES: &[&str] = &[
+    "null",
+    "(null)",
+    "<null>",
+    "[null]",
+    "\\N",
+    "na",
+    "<na>",
+    "n/a",
+    "n.a.",
+    "#n/a",
+    "#nv",
+    "nan",
+    "none",
+    "nil",
+    "undefined",
+    "-",
+    "--",
+    "?",
+    "#null!",
+    "#ref!",
+    "#value!",
+    "#name?",
+    "#div/0!",
+    "#num!",
+];
+
 /// One row.
 #[derive(Debug, Default)]
 pub struct Row {
@@ -62,30 +90,6 @@ impl Row {
         (0..self.cells.len()).rfind(|&at| !self.cells[at].is_empty()).map_or(0, |last| last + 1)
     }
 
-    /// A cell that should hold a number, with a point for its decimal mark.
-    ///
-    /// Where that mark is a comma, spreadsheets part cells by semicolons or tabs. The other mark may set off thousands.
-    pub fn number(&self, at: usize) -> Result<String, SheetError> {
-        let cell = self.cells.get(at).unwrap_or_default().replace('\u{2212}', "-");
-        let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
-        let parts = |mark| {
-            let parts = cell.trim_start_matches(['-', '+']).split_once(mark);
-            parts.filter(|(whole, fraction)| is_digits(whole) && is_digits(fraction))
-        };
-        let (doubtful, separators) = match self.separator {
-            b';' => ('.', "semicolons"),
-            b'\t' => (',', "tabs"),
-            _ => return Ok(cell),
-        };
-        if parts(doubtful).is_some_and(|(whole, rest)| rest.len() == 3 && whole.len() <= 3 && whole != "0") {
-            return Err(self.error(format!(
-                "between {separators}, a number like 1{doubtful}234 may be in thousands; \
-                 write it without that mark, or with a fourth decimal"
-            )));
-        }
-        Ok(if parts(',').is_some() { cell.replace(',', ".") } else { cell })
-    }
-
     /// Says what is wrong with this row.
     pub fn error(&self, why: impl Into<String>) -> SheetError {
         SheetError::Row { line: self.line, why: why.into() }
@@ -103,4 +107,9 @@ pub fn names(heading: &str, column: &str) -> bool {
 /// A name with each accent joined to its letter (NFC), as keyboards type it. Some systems save them apart.
 pub fn composed(name: &str) -> Cow<'_, str> {
     if is_nfc(name) { name.into() } else { name.nfc().collect() }
+}
+
+/// Whether a cell is empty, or has a word that stands for that, such as `NULL` or `#N/A`.
+pub fn is_no_value(cell: &str) -> bool {
+    cell.is_empty() || NO_VALUES.iter().any(|word| word.eq_ignore_ascii_case(cell))
 }

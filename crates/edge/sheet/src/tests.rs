@@ -56,10 +56,10 @@ fn a_number_has_either_decimal_mark_unless_it_could_be_two() {
     for text in ["a,-81.20", "a;-81,20", "a;-81.20", "a\t-81,20", "a\t\u{2212}81.20"] {
         assert_eq!(number(text).unwrap(), "-81.20");
     }
-    for text in ["a,798.113", "a;798,113", "a\t798.113"] {
+    for text in ["a,798.113", "a;798,113"] {
         assert_eq!(number(text).unwrap(), "798.113");
     }
-    for text in ["a;798.113", "a\t798,113"] {
+    for text in ["a;798.113", "a\t798,113", "a\t798.113", "a,\"798,113\""] {
         assert!(number(text).is_err_and(|why| why.contains("may be in thousands") && !why.contains("798")));
     }
     assert_eq!(read(b"1,5;798.113"), ["1: 1|5;798.113"]);
@@ -114,4 +114,33 @@ fn written_text_is_no_formula_and_is_read_back_as_it_was() {
     let line = "'=1+1,'-2+3,'+A1,'@x,\"'=A(\"\"b\"\",c)\",''=1,-12.5,'s-Gravendeel,a=b\n";
     assert!(text == line.repeat(1000).as_bytes());
     assert_eq!(rows(&text).next().unwrap().unwrap().cells, cells[..]);
+}
+
+#[test]
+fn the_other_numbers_of_a_file_settle_a_mark_or_put_it_in_doubt() {
+    for (text, expected) in [
+        ("1.113\t87.5", Some("1.113")),
+        ("1.113\t0.875", Some("1.113")),
+        ("1.113\t87,5", None),
+        ("1.113\t87", None),
+        ("1.113\t87.5\t87,5", None),
+        ("1.113\t1.113.000", None),
+        ("sep=;\n8,113;987,5", Some("8.113")),
+        ("sep=;\n8,113;987.5", None),
+        ("sep=;\n8,113;1,987.5", None),
+        ("sep=;\n8,113;1,987,000", None),
+        ("1.113,87", Some("1.113")),
+        ("1.113,\"87,5\"", None),
+    ] {
+        let row = rows(text.as_bytes()).next().unwrap().unwrap();
+        assert_eq!(row.number_among(0, row.cells.iter().collect()).ok().as_deref(), expected, "{text:?}");
+    }
+}
+
+#[test]
+fn a_word_for_no_value_is_told_from_a_name() {
+    assert!(
+        ["", "NULL", "NA", "n/a", "#N/A", "\\N", "None", "NaN", "-", "#REF!"].into_iter().all(is_no_value)
+    );
+    assert!(!["0", "Nullarbor", "N", "Nantes"].into_iter().any(is_no_value));
 }
