@@ -63,7 +63,7 @@ class Town:
             self.run(f"gridsum ceremony card --dir operator{i} --exchange {exchange} --name Operator{i} {addresses}")
         planned = self.run(f"gridsum ceremony plan --exchange {exchange} --utility-key utility.key {plan}")
         fingerprint = planned.split("fingerprint ")[1].split()[0]
-        for step in (f"contribute --register meters.csv --fingerprint {fingerprint}", "sign", "finish"):
+        for step in (f"contribute --register meters.csv --fingerprint {fingerprint}", "sign", "finish --no-anchor"):
             for i in range(7):
                 self.run(f"gridsum ceremony {step} --dir operator{i} --exchange {exchange}")
 

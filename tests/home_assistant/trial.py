@@ -113,7 +113,7 @@ def start_committee():
         f"gridsum ceremony plan --exchange epoch0 --utility-key utility.key --meters meters.csv --first-close {terms}"
     )
     fingerprint = re.search(r"(?i)fingerprint\D*?([0-9a-f]{64})", plan)[1]
-    for step in (f"contribute --fingerprint {fingerprint} --register meters.csv", "sign", "finish"):
+    for step in (f"contribute --fingerprint {fingerprint} --register meters.csv", "sign", "finish --no-anchor"):
         for n in OPERATORS:
             run(f"gridsum ceremony {step} --exchange epoch0 --dir operator{n}")
     shutil.copy("operator1/committee.toml", ".")

@@ -267,7 +267,7 @@ def by_ceremony(
     )
     plan = run(f"gridsum ceremony plan --exchange epoch0 --utility-key utility.key {terms} --json").stdout
     fingerprint = json.JSONDecoder().raw_decode(plan)[0]["fingerprint"]
-    for step in (f"contribute --fingerprint {fingerprint} --register meters.csv", "sign", "finish"):
+    for step in (f"contribute --fingerprint {fingerprint} --register meters.csv", "sign", "finish --no-anchor"):
         for o in ALL:
             run(f"gridsum ceremony {step} --exchange epoch0 --dir operator{o}")
     run("gridsum ceremony finish --exchange epoch0")

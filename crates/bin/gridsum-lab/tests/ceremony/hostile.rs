@@ -185,7 +185,9 @@ fn an_operator_in_league_with_the_relay_is_named_for_a_wrong_secret() {
 #[test]
 fn a_relay_that_stalls_is_given_up_on() {
     let attack = Attack::new();
-    let join = |view, op| attack.site.start(&format!("join {}/{view} {} --wait 1s", attack.url, details(op)));
+    let join = |view, op| {
+        attack.site.start(&format!("join {}/{view} {} --no-anchor --wait 1s", attack.url, details(op)))
+    };
     for operator in [join("silent", 2), join("dripping", 3), join("failing", 4), join("empty", 5)] {
         assert!(operator.ends(1).contains("gave up"));
     }

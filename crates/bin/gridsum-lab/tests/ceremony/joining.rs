@@ -32,7 +32,7 @@ fn a_ceremony_and_a_rotation_take_one_command_from_each_party() {
 }
 
 #[test]
-fn each_operator_names_an_anchor_or_declines_one_and_a_script_that_does_neither_is_warned() {
+fn each_operator_names_an_anchor_or_declines_one_and_a_script_that_does_neither_is_stopped() {
     let site = Site::new();
     let (host, relay) = site.host(&format!("--exchange epoch0 --operators 4 {FIRST}"));
     let join = |operator, choice| format!("join {relay} --take-utilitys-word {} {choice}", details(operator));
@@ -42,17 +42,19 @@ fn each_operator_names_an_anchor_or_declines_one_and_a_script_that_does_neither_
         script.args(["-qec", &at_a_terminal, "/dev/null"]).current_dir(site.path("")).output().unwrap();
     assert!(said.status.code() == Some(3) && String::from_utf8_lossy(&said.stdout).contains("--no-anchor"));
 
-    let choices = ["--anchor second.example", "--anchor [::1]:7601", "--no-anchor", ""];
+    assert!(site.run(3, &join(4, "--wait 1s")).contains("--no-anchor"));
+    assert!(site.run(3, "finish --exchange epoch0 --dir op4").contains("--no-anchor"));
+    assert!(!site.path("op4").exists());
+
+    let choices = ["--anchor second.example", "--anchor [::1]:7601", "--no-anchor", "--no-anchor"];
     let operators = (1..).zip(choices).map(|(operator, choice)| site.start(&join(operator, choice)));
     let screens = carry_through(host, operators.collect());
-    let warned = Vec::from_iter(screens[..4].iter().map(|screen| screen.contains("has no anchor")));
-    assert_eq!(warned, [false, false, false, true]);
     let anchor =
         |operator| gridsum_node::Config::load(&site.path(&format!("op{operator}/node.toml"))).unwrap().anchor;
     let addresses = [1, 2].map(|operator| anchor(operator).unwrap().address.unwrap());
     assert_eq!(addresses, ["second.example:7600", "[::1]:7601"]);
     assert!(anchor(1).unwrap().key_file.unwrap().exists() && screens[0].contains("Copy op1/keys/anchor.key"));
-    assert!(anchor(3).unwrap().declined && anchor(4).is_none());
+    assert!(anchor(3).unwrap().declined);
 }
 
 #[test]
@@ -80,7 +82,7 @@ fn an_operator_by_files_takes_part_with_those_that_join() {
             online[0].line_after("with fingerprint ")
         ),
     );
-    for (awaited, next) in [("contribution", "sign"), ("signature", "finish")] {
+    for (awaited, next) in [("contribution", "sign"), ("signature", "finish --no-anchor")] {
         let file = |folder, operator| site.path(&format!("{folder}/{awaited}s/{operator}.toml"));
         (1..=3).for_each(|operator| appears(&file("epoch0", operator)));
         files::write_public(&file("epoch0", 4), &std::fs::read(file("post", 4)).unwrap()).unwrap();
@@ -150,7 +152,10 @@ fn a_spoilt_ceremony_is_started_over_only_on_the_operators_word() {
     let (host, relay) = site.host(&format!("--exchange epoch0 --operators 4 {FIRST}"));
     assert!(site.join(&relay, 1).ends(1).contains("--start-over"));
     let again = FOUR.map(|operator| {
-        site.start(&format!("join {relay} {} --take-utilitys-word --start-over", details(operator)))
+        site.start(&format!(
+            "join {relay} {} --take-utilitys-word --no-anchor --start-over",
+            details(operator)
+        ))
     });
     carry_through(host, again.into());
     site.assert_finished("epoch0", &FOUR);
@@ -166,7 +171,7 @@ fn strangers_can_neither_take_a_seat_nor_spoil_a_file_nor_read_the_utilitys_fold
         ("--name OP1 --url http://a", "same name"),
         ("--name B --url http://OP1.example:7200 --peer-address b:1", "both at"),
     ] {
-        assert!(site.run(1, &format!("join {relay} --dir op9 {card}")).contains(why));
+        assert!(site.run(1, &format!("join {relay} --dir op9 --no-anchor {card}")).contains(why));
     }
     let operators = FOUR.map(|operator| site.join(&relay, operator));
     operators[0].code();
@@ -209,7 +214,7 @@ fn the_node_serves_the_certificate_and_reads_the_register_that_join_was_given() 
     let (host, relay) = site.host(&format!("--exchange epoch0 --operators 4 {FIRST}"));
     expect(0, gridsum("certificate --host op1.example --out").arg(site.path("op1/tls")));
     let card = details(1).replace("public", "op1/tls/ca.pem");
-    let first = site.start(&format!("join {relay} --register meters.csv {card}"));
+    let first = site.start(&format!("join {relay} --register meters.csv --no-anchor {card}"));
     let screens =
         carry_through(host, [first].into_iter().chain([2, 3, 4].map(|it| site.join(&relay, it))).collect());
     let advice = |screen: &String| ["needs a [tls]", "names your `register`"].map(|it| screen.contains(it));

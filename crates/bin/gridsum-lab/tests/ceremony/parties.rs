@@ -46,7 +46,7 @@ impl Site {
     }
 
     pub fn join(&self, relay: &str, operator: usize) -> Party {
-        self.start(&format!("join {relay} --take-utilitys-word {}", details(operator)))
+        self.start(&format!("join {relay} --take-utilitys-word --no-anchor {}", details(operator)))
     }
 
     pub fn card(&self, exchange: &str, operator: usize) {

@@ -93,7 +93,9 @@ fn newcomers_take_no_roster_from_a_past_for_which_too_few_stay_to_vouch() {
     std::fs::write(site.path("register.csv"), rows.lines().next().unwrap()).unwrap();
 
     let (_host, relay) = site.host("--exchange epoch1 --after epoch0 --utility-key utility.key");
-    let join = |operator| site.start(&format!("join {relay} --register register.csv {}", details(operator)));
+    let join = |operator| {
+        site.start(&format!("join {relay} --no-anchor --register register.csv {}", details(operator)))
+    };
     for party in [11, 12, 13, 14].map(join) {
         assert!(party.line_after("refused: ").contains("this is no first ceremony"));
         assert!(!party.ends(1).contains("your code"));

@@ -5,7 +5,6 @@ use anyhow::ensure;
 use gridsum_anchor::{Key, PORT};
 use gridsum_ceremony::{Address, files};
 use gridsum_node::AnchorSettings;
-use std::io::IsTerminal;
 use std::path::PathBuf;
 
 const ANCHOR_KEY: &str = "anchor.key";
@@ -23,19 +22,16 @@ pub struct AnchorChoice {
 }
 
 impl AnchorChoice {
-    /// Makes a person choose. A script that names no anchor goes on, and its node raises an alert.
-    pub fn insist(&self, folder: &Folder) -> anyhow::Result<()> {
-        let is_open = self.settings().is_none() && folder.is_new() && !has_chosen(folder);
-        ensure!(
-            !(is_open && std::io::stdin().is_terminal()),
-            "say where your anchor will run, with --anchor HOST, or decline one with --no-anchor; {ADVICE}"
-        );
-        Ok(())
-    }
-
-    /// Keeps the choice in the key folder, so that every worker and spare has it, and makes the anchor's key.
+    /// Keeps the choice in the key folder, so that every worker and spare has it, and makes the anchor's key. An
+    /// operator's first ceremony stops here unless it has chosen.
     pub fn note(&self, folder: &Folder) -> anyhow::Result<()> {
-        let Some(settings) = self.settings() else { return Ok(()) };
+        let Some(settings) = self.settings() else {
+            ensure!(
+                !folder.is_new() || has_chosen(folder),
+                "say where your anchor will run, with --anchor HOST, or decline one with --no-anchor; {ADVICE}"
+            );
+            return Ok(());
+        };
         let file = file(folder);
         gridsum_files::create_folder(gridsum_files::folder_of(&file), 0o700)?;
         settings.key_file.as_ref().map(|name| Key::establish(&file.with_file_name(name))).transpose()?;
