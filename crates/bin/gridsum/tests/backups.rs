@@ -21,7 +21,8 @@ const KEPT: [&str; 9] = [
     "lib/keys/approved-rows/0-00.rows",
     "lib/keys/calendars/96",
 ];
-const LEFT_OUT: [&str; 5] = [
+const LEFT_OUT: [&str; 6] = [
+    "lib/keys/epoch-0-00.key.before-restore",
     "lib/data/store/votes-3",
     "lib/anchor/cells",
     "lib/keys/ceremony.key",
@@ -152,4 +153,32 @@ fn a_backup_is_outdated_when_secrets_come_and_again_when_old_ones_are_erased() {
     fs::remove_file(it.path("lib/keys/epoch-1-00.key")).unwrap();
     it.run(3, "backup absent/third", "cannot create");
     assert!(!it.keys().is_backed_up());
+}
+
+#[test]
+fn a_new_key_that_was_not_put_in_use_is_never_taken_for_the_present_one() {
+    let (it, recipient) = (Machine::new(), "lib/keys/backup.recipient");
+    fs::rename(it.path(recipient), it.path("aside")).unwrap();
+    fs::create_dir(it.path(recipient)).unwrap();
+    it.run(3, "backup second --new-key new", "backup.recipient");
+    assert!(!it.path("new").exists(), "it opens no backup");
+    fs::remove_dir(it.path(recipient)).unwrap();
+    it.run(0, "backup second --new-key new", "");
+    it.run(0, "restore second --key new --root trial", "");
+
+    fs::rename(it.path("aside"), it.path(recipient)).unwrap();
+    it.run(3, "backup third --new-key new", "backups are not sealed to it");
+}
+
+#[test]
+fn no_backup_is_sealed_to_a_damaged_recipient() {
+    let (it, recipient) = (Machine::new(), "lib/keys/backup.recipient");
+    let sound = it.read(recipient).unwrap();
+    let (label, digits) = sound.split_once(':').unwrap();
+    it.write(recipient, &format!("{label}:{}{}", u8::from(digits.starts_with('0')), &digits[1..]));
+    it.run(3, "backup second", "make another with --new-key");
+
+    it.write(recipient, &format!("gridsum-backup-recipient-1:{}\n", &digits[..128]));
+    it.run(0, "backup second", "");
+    it.run(0, "restore second --key key --root trial", "");
 }

@@ -97,11 +97,11 @@ pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Ve
     Ok(entries)
 }
 
-/// Whether a file of the key folder must not come back: an operator's word that nothing was restored, or a key of an open
-/// ceremony, which would forget the plan that it had answered.
+/// Whether a file of the key folder must not come back: an operator's word that nothing was restored, a key of an open
+/// ceremony, which would forget the plan that it had answered, or what an earlier restore has moved aside.
 fn is_passing(name: &str) -> bool {
     ["not-restored", "ceremony.key"].contains(&name)
-        || [".draft", ".opener", "-rotation.key"].iter().any(|end| name.ends_with(end))
+        || [".draft", ".opener", "-rotation.key", ".before-restore"].iter().any(|end| name.ends_with(end))
 }
 
 fn files_in(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> anyhow::Result<Vec<PathBuf>> {

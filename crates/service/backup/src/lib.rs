@@ -9,7 +9,7 @@ mod sealing;
 
 pub use restore::{Restored, restore};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use gridsum_ceremony::KeyFolder;
 use gridsum_files::{Draft, folder_of};
 use gridsum_node::Config;
@@ -20,13 +20,28 @@ use std::path::{Path, PathBuf};
 const RECIPIENT: &str = "backup.recipient";
 
 /// Makes the key that opens a node's backups from now on.
+///
+/// The former recipient goes before the key appears. So however this ends, no later backup is sealed to a former key
+/// while the new one lies ready to be taken for its own.
 pub fn new_key(settings: &Path, key_file: &Path) -> anyhow::Result<()> {
-    let (config, (key, recipient)) = (Config::load(settings)?, sealing::new_key()?);
+    let (config, (key, text)) = (Config::load(settings)?, sealing::new_key()?);
     keep_outside(&config, key_file)?;
-    Draft::with(key_file, 0o600, key.as_bytes()).and_then(Draft::create).with_context(|| {
-        format!("cannot create {}; leave --new-key out to keep the present key", key_file.display())
-    })?;
-    write_beside_keys(&folder_of(&config.key_file).join(RECIPIENT), &recipient)
+    let (recipient, name) = (folder_of(&config.key_file).join(RECIPIENT), key_file.display());
+    if key_file.symlink_metadata().is_ok() {
+        match sealing::are_a_pair(key_file, &recipient) {
+            true => bail!("{name} exists, and is the present key; leave --new-key out to keep it"),
+            false => bail!("{name} exists, and backups are not sealed to it; give --new-key another name"),
+        }
+    }
+    let cannot_write = |file: &Path| format!("cannot write {}; run this again as it is", file.display());
+    let key = Draft::with(key_file, 0o600, key.as_bytes()).with_context(|| cannot_write(key_file))?;
+    let void = || {
+        let draft = draft_beside_keys(&recipient, &text)?;
+        draft_beside_keys(&recipient, "")?.replace().map(|()| draft)
+    };
+    let draft = void().with_context(|| cannot_write(&recipient))?;
+    key.create().with_context(|| cannot_write(key_file))?;
+    draft.replace().with_context(|| cannot_write(&recipient))
 }
 
 /// Writes a backup of the node with these settings to a new file. Returns the files that it holds.
@@ -49,7 +64,10 @@ pub fn back_up(settings: &Path, out: &Path) -> anyhow::Result<Vec<PathBuf>> {
         anyhow::Ok(draft.create()?)
     };
     write().with_context(|| format!("cannot create {}", out.display()))?;
-    write_beside_keys(&keys.backup_note(), &held)?;
+    let note = keys.backup_note();
+    draft_beside_keys(&note, &held)
+        .and_then(Draft::replace)
+        .with_context(|| format!("cannot write {}", note.display()))?;
     Ok(entries
         .iter()
         .filter(|it| it.kind != contents::Kind::Folder)
@@ -65,11 +83,7 @@ fn keep_outside(config: &Config, file: &Path) -> anyhow::Result<()> {
 }
 
 /// The file belongs to the folder's owner, even if root writes it.
-fn write_beside_keys(path: &Path, text: &str) -> anyhow::Result<()> {
-    let write = || {
-        let (draft, folder) = (Draft::with(path, 0o600, text.as_bytes())?, folder_of(path).metadata()?);
-        fchown(draft.file(), Some(folder.uid()), None)?;
-        draft.replace()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+fn draft_beside_keys(path: &Path, text: &str) -> std::io::Result<Draft> {
+    let (draft, folder) = (Draft::with(path, 0o600, text.as_bytes())?, folder_of(path).metadata()?);
+    fchown(draft.file(), Some(folder.uid()), None).map(|()| draft)
 }
