@@ -11,6 +11,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
+- [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
 - [band-of-one-evening](bug-band-of-one-evening.md): with five-minute intervals, a bill could show a single evening.
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
@@ -235,6 +236,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
+- [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
 - [office-ready-on-full-disk](bug-office-ready-on-full-disk.md): an office that could store nothing was ready.
