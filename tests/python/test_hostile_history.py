@@ -1,6 +1,7 @@
 """Liars that serve a rival handover, or that make the history slow or long."""
 
 import time
+from contextlib import nullcontext
 
 import pytest
 import requests
@@ -95,3 +96,17 @@ def test_an_operator_that_has_taken_a_second_in_all_is_asked_last():
         asked.append(next(transport.answers(urls, request)).url)
         transport.charge(asked[-1], 0.9)
     assert len(set(asked)) >= 3
+
+
+@pytest.mark.parametrize(("adopted", "says_the_liar"), [(19, 5), (5, 19)])
+def test_a_later_file_verifies_totals_only_of_a_committee_that_is_still_in_charge(monkeypatch, adopted, says_the_liar):
+    set_clock(monkeypatch, 20)
+    later = FIRST.successor(schedule=FIRST.file["terms"]["schedule"])
+    bodies = history({20: FIRST}) | {"/v1/committee": FIRST.file}
+
+    def serve(url, path, _):
+        interval = says_the_liar if url in FIRST.committee.urls()[5:] else adopted
+        return FIRST.hand_over(later, interval) if path == "/v1/epochs/1" else bodies.get(path)
+
+    with nullcontext() if adopted == 19 else pytest.raises(Stale):
+        assert len(Client(later.committee, session=Network(serve)).totals()) == 3

@@ -56,7 +56,7 @@ class Client:
     ) -> None:
         """
         Args:
-            committee: the committee file that you trust. It verifies its own epoch and later ones.
+            committee: the committee file that you trust. It verifies no epoch that had ended before its own.
             fingerprint: if given, the file must have this fingerprint.
             ca: a PEM file of the operators' own authorities. Each is trusted only for the operator whose card names it.
             tokens: for operators that demand one, by number in this committee file or by public key in hex.

@@ -1,12 +1,13 @@
 """Which committee is in charge of which interval."""
 
+from contextlib import suppress
 from operator import attrgetter
 
 from . import clock
 from .amendments import Place, handover_digest
 from .committee import CardUrl, Committee, Member
 from .encoding import Record
-from .errors import require
+from .errors import Invalid, require
 from .totals import SignedSummary
 
 _CLOCK_ERROR_MS = 60_000
@@ -58,6 +59,12 @@ class Epochs:
 
     def follow(self, handover: "Handover") -> None:
         self._reigns.append((self.check(handover), handover.committee))
+
+    def begin_with(self, earlier: Committee, handovers: "list[Handover]") -> None:
+        """Puts a committee before the only one, if any of these proves that it hands over to that."""
+        for handover in (each for each in handovers if each.committee.fingerprint == self.newest.fingerprint):
+            with suppress(Invalid):
+                self._reigns = [(0, earlier), (Epochs(earlier).check(handover), self.newest)]
 
     def check(self, handover: "Handover") -> int:
         """The first interval of the committee that a handover from the newest brings."""

@@ -52,6 +52,10 @@ pub fn audit(
     let mut until_then =
         history.committee_chain().epochs().filter(|(from, _)| *from <= publication.interval());
     let is_trusted = until_then.any(|(_, other)| other.fingerprint() == committee.fingerprint());
+    let epoch = publication.signed.summary.epoch;
+    if !is_trusted && epoch < committee.terms().epoch {
+        return Err(BundleError::Earlier(epoch));
+    }
     if !is_trusted && publication.verify(committee).is_ok() {
         return Err(damaged("adoptions", "they do not lead to the committee that signed the totals"));
     }
@@ -160,6 +164,9 @@ impl<W: Write> Writer<W> {
 /// Why a bundle cannot be read.
 #[derive(Debug, thiserror::Error)]
 pub enum BundleError {
+    /// The committee file can neither verify nor refute it.
+    #[error("it is of epoch {0}, which is before that of the committee file; audit it with an older file")]
+    Earlier(u32),
     /// Some other file.
     #[error("this is not a bundle; `gridsum export` makes one")]
     NotABundle,

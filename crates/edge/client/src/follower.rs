@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// Ten operators with 64 workers each take under a quarter of this.
-const HANDOVER_BYTES_MAX: usize = 1 << 20;
+pub(crate) const HANDOVER_BYTES_MAX: usize = 1 << 20;
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Keeps a chain of committees up to date by asking the operators for handovers.

@@ -35,7 +35,8 @@ struct Saved {
     deployment: (Hash, u64),
     /// None until the first figures have come.
     next: Option<Interval>,
-    /// Earlier ones that the operators lacked. After a partition they may be published out of order.
+    /// Earlier ones that the operators lacked, or that need an older committee file. After a partition totals may be
+    /// published out of order.
     unpublished: VecDeque<Interval>,
 }
 
@@ -76,7 +77,7 @@ impl Backlog {
 
     /// The oldest that is owed and can be had. It is the same until [`Self::strike`] is called.
     pub(crate) async fn next(&mut self) -> anyhow::Result<Arc<Snapshot>> {
-        let mut has_complained = false;
+        let mut stuck = None;
         loop {
             let newest = self.feed.newest.borrow_and_update().as_ref().map(|it| it.times.interval);
             let due = self.saved.next.filter(|&next| Some(next) <= newest);
@@ -94,15 +95,21 @@ impl Backlog {
                     }
                     return Ok(snapshot);
                 }
-                Err(NoTotals::Unanswered(errors)) if errors.is_absent() => {
-                    if due.is_some() {
+                Err(NoTotals::Unanswered(errors)) if errors.is_absent() || errors.is_earlier() => {
+                    if due.is_some() && errors.is_absent() {
                         tracing::warn!(interval, "not published; it will go out if it ever is");
+                    } else if due.is_some() {
+                        tracing::warn!(
+                            interval,
+                            "before the committee file's epoch; it will go out with an older file"
+                        );
                     }
+                    stuck = None;
                     self.pass(interval);
                     self.saved.unpublished.push_back(interval);
                 }
                 Err(error) => {
-                    if !std::mem::replace(&mut has_complained, true) {
+                    if stuck.replace(self.feed.stuck.subscribe()).is_none() {
                         tracing::warn!(interval, "cannot catch up, and will keep trying: {error}");
                     }
                     tokio::time::sleep(RETRY_PAUSE).await;

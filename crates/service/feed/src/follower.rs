@@ -21,6 +21,8 @@ pub(crate) type Newest = watch::Receiver<Option<Arc<Snapshot>>>;
 #[derive(Clone)]
 pub struct Feed {
     pub(crate) newest: Newest,
+    /// Each output that cannot go on holds a receiver.
+    pub(crate) stuck: watch::Sender<()>,
     reader: watch::Receiver<Reader>,
     tree: Arc<Tree>,
 }
@@ -29,7 +31,12 @@ impl Feed {
     /// It has figures only while the future runs, which never ends.
     pub fn new(reader: Reader, tree: Tree) -> (Self, impl Future<Output = anyhow::Result<()>> + use<>) {
         let (newest, reader) = (watch::Sender::new(None), watch::Sender::new(reader));
-        let feed = Self { newest: newest.subscribe(), reader: reader.subscribe(), tree: Arc::new(tree) };
+        let feed = Self {
+            newest: newest.subscribe(),
+            stuck: watch::Sender::new(()),
+            reader: reader.subscribe(),
+            tree: Arc::new(tree),
+        };
         (feed.clone(), feed.follow(reader, newest))
     }
 
@@ -84,7 +91,7 @@ impl Feed {
         }
     }
 
-    /// Warns when the roster and the tree part, since an area may then be short.
+    /// Warns when the roster and the tree part, since areas are then partial.
     fn check_tree(&self, snapshot: &Snapshot, misfits: &mut (usize, usize)) {
         let unknown =
             Vec::from_iter(self.tree.districts().filter(|it| snapshot.find(Level::District, it).is_none()));

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 
 /// `broker` says whether MQTT is being delivered, if that is an output.
 pub fn router(feed: Feed, broker: Option<watch::Receiver<bool>>) -> Router {
+    let stuck = feed.stuck.clone();
     let state = move || (feed.current(), broker.as_ref().map(|it| *it.borrow()));
     let (for_metrics, for_readiness) = (state.clone(), state);
     let metrics = async move || {
@@ -30,6 +31,9 @@ pub fn router(feed: Feed, broker: Option<watch::Receiver<bool>>) -> Router {
         ),
         (_, Some(false)) => {
             (StatusCode::SERVICE_UNAVAILABLE, "not ready: the broker takes nothing; the log says why\n")
+        }
+        _ if !stuck.is_closed() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "not ready: it cannot catch up; the log says why\n")
         }
         _ => (StatusCode::OK, "ready\n"),
     };

@@ -61,7 +61,7 @@ async fn a_liar_that_drips_does_not_keep_totals_from_a_reader_who_waits_for_them
     assert!(all_up.len() <= 3 && two_down == [true], "{all_up:?} {two_down:?}");
 }
 
-fn history_of(committee: &Rehearsal, adoptions: u64) -> History {
+pub fn history_of(committee: &Rehearsal, adoptions: u64) -> History {
     let mut history = no_history(committee);
     for interval in 0..adoptions {
         let change = Change::Roster(RosterChange { remove: vec![interval], enrol: vec![] });

@@ -16,16 +16,16 @@ pub struct Args {
     /// Print one line of JSON for each amendment, with every meter that it names
     #[arg(long)]
     json: bool,
-    /// Print only the newest committee file, for meters and readers that are set up from now on
+    /// Print only the file of the committee that is in charge, for meters and readers that are set up from now on
     #[arg(long, conflicts_with = "json")]
     newest_committee: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (_, history) = tokio::runtime::Runtime::new()?.block_on(args.connection.history())?;
+    let (reader, history) = tokio::runtime::Runtime::new()?.block_on(args.connection.history())?;
     let first = history.committee_chain().trusted();
     if args.newest_committee {
-        print!("{}", history.committee_chain().newest().to_toml());
+        print!("{}", reader.with_committee_chain(history.committee_chain().clone()).committee().to_toml());
         return Ok(ExitCode::SUCCESS);
     }
     if !args.json {

@@ -1,7 +1,7 @@
 //! Reading billing calendars, and handing them in.
 
 use super::body::Body;
-use super::{Failure, ReadError, Reader, Unanswered, WorkerSource};
+use super::{Failure, ReadError, Reader, SPREAD_PATIENCE, Unanswered, WorkerSource};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use gridsum_protocol::billing::{Approval, Backing, CALENDAR_BYTES_MAX, Calendar, SignedCalendar};
@@ -42,6 +42,21 @@ impl Reader {
         });
         all.dedup_by(|later, earlier| later.calendar == earlier.calendar);
         Ok(all)
+    }
+
+    /// Whether a quorum serve all of these within a short while. Then no later call of [`Self::calendars`] lacks one.
+    pub async fn have_spread(&self, calendars: &[SignedCalendar]) -> bool {
+        let has_all = |served: Vec<SignedCalendar>| {
+            calendars.iter().all(|wanted| served.iter().any(|it| it.calendar == wanted.calendar))
+        };
+        let served = |source: WorkerSource| async move {
+            while !source.clone().calendars(0).await.is_ok_and(has_all) {
+                tokio::time::sleep(POLL_PAUSE).await;
+            }
+        };
+        let running: FuturesUnordered<_> = self.sources(0).map(served).collect();
+        let quorum = running.take(self.committee.threshold().quorum()).count();
+        tokio::time::timeout(SPREAD_PATIENCE, quorum).await.is_ok()
     }
 
     /// Hands a calendar to every operator, and returns why any did not take it. It is an error unless a quorum did.

@@ -16,12 +16,14 @@ pub enum NoTotals {
     Stale(#[from] Stale),
 }
 
-/// The operators that answer have no later amendment, but are too few to show that there is none.
+/// The operators that answer have no later amendment, but are too few to show where the history ends.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("it may be stale: fewer than {needed} operators say that nothing follows it{}", errors.lines())]
+#[error("it may be stale: fewer than {needed} operators {lacks}{}", errors.lines())]
 pub struct Incomplete {
     /// How many it takes.
     pub needed: usize,
+    /// What too few of them do.
+    pub lacks: &'static str,
     /// What each operator said when asked for the next adoption.
     pub errors: Unanswered,
 }
@@ -69,6 +71,11 @@ pub enum Failure {
     /// Any other refusal.
     #[error("HTTP {0}: {1}")]
     Refused(u16, String),
+    /// It served totals of this epoch, which the reader's committee file can neither verify nor refute.
+    #[error(
+        "they are of epoch {0}, which is before that of the committee file; read them with an older file"
+    )]
+    Earlier(u32),
     /// It answered, and the answer is too long, malformed, or not what the committee signed.
     #[error("a wrong answer: {0}")]
     Wrong(String),
@@ -104,6 +111,11 @@ impl Unanswered {
     /// Whether more operators than can be lying gave a wrong answer.
     pub fn is_wrong(&self) -> bool {
         self.is_witnessed(self.count(|failure| matches!(failure, Failure::Wrong(_))))
+    }
+
+    /// Whether more operators than can be lying served totals of an epoch before the committee file's.
+    pub fn is_earlier(&self) -> bool {
+        self.is_witnessed(self.count(|failure| matches!(failure, Failure::Earlier(_))))
     }
 
     /// How many operators said that there is no such thing.

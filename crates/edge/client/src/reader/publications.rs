@@ -82,11 +82,13 @@ impl WorkerSource {
             let body = Body::open(request, wait, bytes_max).await?;
             let offer = if body.is_of_type(SUMMARY_MEDIA_TYPE) {
                 let signed: SignedSummary = body.json().await?;
-                signed.verify(chain.committee_at(signed.summary.interval)).map_err(Failure::wrong)?;
+                signed.verify(self.reader.signers_of(&signed.summary)?).map_err(Failure::wrong)?;
                 Offer::Summary(signed.summary)
             } else {
                 let publication: Publication = body.json().await?;
-                publication.verify(chain.committee_at(publication.interval())).map_err(Failure::wrong)?;
+                publication
+                    .verify(self.reader.signers_of(&publication.signed.summary)?)
+                    .map_err(Failure::wrong)?;
                 Offer::Whole(publication)
             };
             check_interval(which, offer.interval()).map(|()| offer)

@@ -65,9 +65,7 @@ impl WorkerSource {
             let request = self.get(&format!("intervals/{which}/total"))?.query(&[("district", district)]);
             let total: SignedTotal =
                 Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
-            total
-                .verify(self.reader.committee_chain().committee_at(total.signed.summary.interval))
-                .map_err(Failure::wrong)?;
+            total.verify(self.reader.signers_of(&total.signed.summary)?).map_err(Failure::wrong)?;
             check_interval(which, total.signed.summary.interval)?;
             if total.statement.district.as_deref() != district {
                 return Err(Failure::wrong("it is another district's total"));

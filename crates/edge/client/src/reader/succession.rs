@@ -16,7 +16,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 /// How long the operators have to answer, as for any request.
-const PATIENCE: Duration = Duration::from_secs(15);
+pub(super) const PATIENCE: Duration = Duration::from_secs(15);
 /// The same once enough have denied a successor. The rest could only bring news of one that has just been adopted.
 const PATIENCE_AFTER_DENIALS: Duration = Duration::from_secs(5);
 
@@ -31,7 +31,8 @@ impl Reader {
             match self.next(&committee_chain, Proof::Handover).await {
                 Ok(longer) => committee_chain = Arc::new(longer),
                 Err(in_doubt_from) => {
-                    return Self { committee_chain, in_doubt_from, ..self.clone() }.in_charge_now();
+                    let reader = Self { committee_chain, in_doubt_from, ..self.clone() }.in_charge_now();
+                    return if in_doubt_from.is_none() { reader.look_back().await } else { reader };
                 }
             }
         }

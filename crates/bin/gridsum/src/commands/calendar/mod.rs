@@ -106,6 +106,8 @@ async fn list(connection: &Connection, json: bool) -> anyhow::Result<()> {
     let published = reader.calendars(0).await.context("cannot fetch the calendars")?;
     if published.is_empty() {
         eprintln!("No calendar is published. `gridsum calendar propose` has the operators' nodes sign one.");
+    } else if !reader.have_spread(&published).await {
+        eprintln!("Too few operators serve all of these yet, so a later list may lack one.");
     }
     for signed in published {
         table::print(&signed.calendar, None, json)?;
