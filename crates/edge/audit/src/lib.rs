@@ -51,6 +51,7 @@ pub mod record;
 mod statements;
 mod sums;
 mod turns;
+mod verdicts;
 
 pub use audit::{Audit, Claims, Conclusion, EvidenceError, Offence, Receipted, SliceAudit};
 pub use finding::{FINDINGS_MAX, Finding, Flaw, Subject};

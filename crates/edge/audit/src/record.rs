@@ -1,11 +1,13 @@
 //! An auditor's record: one signed line of JSON for each interval, in a file for each month of UTC.
 //!
 //! A line names its deployment and its interval, so none can be moved, and one that is taken out leaves a gap.
+//! An interval gets a further line when evidence comes after its audit.
 
-use crate::Conclusion;
+use crate::{Conclusion, Offence};
 use anyhow::{Context, ensure};
 use borsh::BorshSerialize;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::keys::{PublicKey, Signature, SigningKey};
 use gridsum_protocol::row::utc;
 use gridsum_protocol::schedule::Schedule;
@@ -17,8 +19,11 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 const VERSION: u8 = 1;
-/// A line keeps so many findings, and as many offences.
-const REMARKS_MAX: usize = 10;
+/// A line keeps so many findings, and so many offences of meters. It keeps all those of operators.
+const FINDINGS_MAX: usize = 10;
+const OFFENCES_MAX: usize = 1000;
+/// What stands for the offences beyond that.
+const MORE_OFFENCES: &str = "more meters than a line keeps";
 
 /// What became of one interval.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize)]
@@ -36,7 +41,7 @@ pub struct Entry {
     pub reports: u64,
     /// The first findings, or why there was no audit.
     pub findings: Vec<String>,
-    /// The first offences that evidence proved. Operators come before meters.
+    /// The offences that evidence proved.
     pub offences: Vec<String>,
 }
 
@@ -55,16 +60,34 @@ pub enum Outcome {
 impl Entry {
     /// Sums up an audit.
     pub fn of(conclusion: &Conclusion, audited_ms: UnixMs) -> Self {
-        let offences = conclusion.offences.iter().map(|it| format!("{}: {}", it.culprit, it.kind));
-        Self {
+        let mut entry = Self {
             interval: conclusion.publication.interval(),
             outcome: if conclusion.passed() { Outcome::Passed } else { Outcome::Failed },
             audited_ms,
             summary: conclusion.publication.signed.summary.digest(),
             reports: conclusion.reports,
-            findings: conclusion.findings.iter().take(REMARKS_MAX).map(ToString::to_string).collect(),
-            offences: offences.take(REMARKS_MAX).collect(),
-        }
+            findings: conclusion.findings.iter().take(FINDINGS_MAX).map(ToString::to_string).collect(),
+            offences: Vec::new(),
+        };
+        conclusion.offences.iter().for_each(|offence| entry.add(offence));
+        entry
+    }
+
+    /// Whether [`Self::add`] would change anything.
+    pub fn lacks(&self, offence: &Offence) -> bool {
+        self.news_of(offence).is_some()
+    }
+
+    /// Notes an offence that has been proved.
+    pub fn add(&mut self, offence: &Offence) {
+        self.offences.extend(self.news_of(offence));
+    }
+
+    fn news_of(&self, Offence { culprit, kind, .. }: &Offence) -> Option<String> {
+        let new = |words: String| (!self.offences.contains(&words)).then_some(words);
+        let words = new(format!("{culprit}: {kind}"))?;
+        let is_full = matches!(culprit, Culprit::Meter(_)) && self.offences.len() >= OFFENCES_MAX;
+        if is_full { new(MORE_OFFENCES.into()) } else { Some(words) }
     }
 }
 
@@ -163,11 +186,17 @@ impl Record {
                 }
             }
         }
-        // Of two lines for one interval, one that has found a fault stands.
+        // Of two lines for one interval, one that has found a fault stands, with the offences of both.
         contents
             .entries
             .sort_by_key(|it| (it.interval, it.outcome != Outcome::Failed, it.outcome != Outcome::Passed));
-        contents.entries.dedup_by_key(|entry| entry.interval);
+        contents.entries.dedup_by(|other, kept| {
+            if other.interval == kept.interval {
+                other.offences.retain(|offence| !kept.offences.contains(offence));
+                kept.offences.append(&mut other.offences);
+            }
+            other.interval == kept.interval
+        });
         Ok(contents)
     }
 

@@ -1,5 +1,6 @@
 //! `gridsum audit --follow`.
 
+use super::late_evidence::Watched;
 use super::metrics::Metrics;
 use super::{Options, PUBLIC_KEY};
 use crate::remote::{self, Connection};
@@ -11,7 +12,7 @@ use gridsum_audit::record::{Entry, Outcome, Record};
 use gridsum_ceremony::files::establish_key;
 use gridsum_cli::printable;
 use gridsum_client::now_ms;
-use gridsum_client::reader::{Reader, WAIT_MAX, Which};
+use gridsum_client::reader::{NoTotals, Reader, WAIT_MAX, Which};
 use gridsum_files::{Draft, create_folder};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::SigningKey;
@@ -21,7 +22,7 @@ use std::io::BufWriter;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::{Handle, Runtime};
 
 /// An interval that cannot be audited is given up after so many tries, once so many later ones have closed. Nodes keep
@@ -50,7 +51,9 @@ pub fn run(
     recent.iter().for_each(|entry| metrics.note(entry, reader.committee().schedule()));
 
     let (router, handle, downloads) = (metrics.router(), runtime.handle().clone(), Downloads::default());
-    let follower = Follower { runtime: handle, reader, downloads, folder, record, key, metrics, json };
+    let watched = Watched::resume(&recent);
+    let follower =
+        Follower { runtime: handle, reader, downloads, watched, folder, record, key, metrics, json };
     let outcome = runtime.block_on(async {
         let admin = gridsum_http::Server::bind(options.admin_listen, Default::default());
         let admin = admin
@@ -72,6 +75,7 @@ struct Follower {
     runtime: Handle,
     reader: Reader,
     downloads: Downloads,
+    watched: Watched,
     folder: PathBuf,
     record: Record,
     key: SigningKey,
@@ -79,43 +83,84 @@ struct Follower {
     json: bool,
 }
 
+enum Step {
+    NotDue,
+    OfEarlierEpoch,
+    Recorded(Entry),
+}
+
 impl Follower {
     fn run(mut self, mut last: Option<Entry>) {
         let schedule = *self.reader.committee().schedule();
         let pause = Duration::from_millis((schedule.interval_ms / 8).max(500));
         let first = schedule.last_closed(now_ms()).unwrap_or(0).saturating_sub(TRIES);
+        let mut interval = last.as_ref().map_or(first, |last| last.interval + 1);
         let (mut tries, mut said) = (0, String::new());
         loop {
-            let interval = last.as_ref().map_or(first, |last| last.interval + 1);
+            self.look_again();
             let has_proof = last.as_ref().is_some_and(|last| last.outcome == Outcome::Failed);
             match self.step(interval, &mut tries, has_proof) {
-                Ok(None) => {}
-                Ok(Some(entry)) => {
+                Ok(Step::NotDue) => {}
+                Ok(Step::OfEarlierEpoch) => {
+                    tracing::warn!(interval, "not audited, since it is before the committee file's epoch");
+                    interval += 1;
+                }
+                Ok(Step::Recorded(entry)) => {
                     self.metrics.note(&entry, &schedule);
                     self.print(&entry);
-                    (last, tries) = (Some(entry), 0);
+                    self.watched.begin(entry.clone());
+                    (interval, last, tries) = (interval + 1, Some(entry), 0);
                 }
                 Err(error) => {
                     if std::mem::replace(&mut said, format!("{interval}: {error}")) != said {
                         tracing::warn!(interval, "{}; trying again", printable(&error));
                     }
-                    sleep(pause);
+                    self.rest(pause);
                 }
             }
         }
     }
 
-    /// Adds an interval to the record, unless its totals are not due yet.
-    fn step(
-        &mut self,
-        interval: Interval,
-        tries: &mut u64,
-        has_proof: bool,
-    ) -> anyhow::Result<Option<Entry>> {
+    fn rest(&mut self, pause: Duration) {
+        let began = Instant::now();
+        while let Some(left) = pause.checked_sub(began.elapsed()) {
+            sleep(self.watched.rest(left));
+            self.look_again();
+        }
+    }
+
+    fn look_again(&mut self) {
+        if let Err(error) = self.add_late_evidence() {
+            tracing::warn!("cannot record new evidence, and will try again: {}", printable(&error));
+        }
+    }
+
+    /// Gives an interval a further line if more offences can be proved than at its audit.
+    fn add_late_evidence(&mut self) -> anyhow::Result<()> {
+        let due = self.watched.take_due();
+        let proved =
+            self.downloads.offences(&self.runtime, &self.reader, &due, |it| self.watched.lacks(it))?;
+        for interval in due {
+            let Some(recorded) = self.watched.entry(interval) else { continue };
+            let mut entry = recorded.clone();
+            proved.iter().filter(|it| it.interval == interval).for_each(|offence| entry.add(offence));
+            if entry != *recorded {
+                self.record.append(&entry, &self.key)?;
+                recorded.clone_from(&entry);
+                self.print(&entry);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds an interval to the record, if it can.
+    fn step(&mut self, interval: Interval, tries: &mut u64, has_proof: bool) -> anyhow::Result<Step> {
         let due_ms = *self.reader.committee_chain().freshness(interval.saturating_sub(1)).end();
-        let fetch = remote::wait_for(&mut self.reader, Which::Interval(interval), WAIT_MAX);
+        let fetch =
+            remote::wait_for(&mut self.reader, Which::Interval(interval), self.watched.rest(WAIT_MAX));
         let publication = match self.runtime.block_on(fetch) {
-            Err(_) if now_ms() <= due_ms => return Ok(None),
+            Err(NoTotals::Unanswered(errors)) if errors.is_earlier() => return Ok(Step::OfEarlierEpoch),
+            Err(_) if now_ms() <= due_ms => return Ok(Step::NotDue),
             fetched => fetched.context("cannot fetch the totals")?,
         };
         let behind =
@@ -158,7 +203,7 @@ impl Follower {
                 ),
             }
         }
-        Ok(Some(entry))
+        Ok(Step::Recorded(entry))
     }
 
     fn export(&mut self, publication: &Publication, path: &Path) -> anyhow::Result<()> {

@@ -1,6 +1,7 @@
 //! The parts of `gridsum audit` that keep a record of every interval, and report on it.
 
 mod follow;
+mod late_evidence;
 mod metrics;
 mod report;
 

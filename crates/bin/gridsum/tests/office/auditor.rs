@@ -4,6 +4,10 @@ use crate::town;
 use gridsum_audit::record::{Entry, Outcome, Record};
 use gridsum_ceremony::files::establish_key;
 use gridsum_client::access::Access;
+use gridsum_meter::{Dealer, MeterSecret, Recipient};
+use gridsum_protocol::amendment::RosterChange;
+use gridsum_protocol::evidence::{Accusation, Evidence};
+use gridsum_protocol::roster::Class;
 use serde_json::{Value, json};
 use std::fs::File;
 use std::process::Command;
@@ -74,4 +78,52 @@ fn an_auditor_that_was_away_records_the_gap_and_false_totals_fail_with_a_proof_a
     );
     assert!(run(3, "--record record --month 2025-09").contains("no interval of 2025-09 is due"));
     assert!(run(2, "--follow").contains("--record"));
+}
+
+#[test]
+fn evidence_that_is_served_only_after_the_audit_comes_into_the_record_and_slander_does_not() {
+    let town = town(None, &[("Harbour", 0..60)]);
+    town.served.write().unwrap().lists = Some(Default::default());
+    let secrets = Vec::from_iter((0..13).map(|meter| (meter, MeterSecret::random(&mut rand::rng()))));
+    // Meter 12 keeps its own key, so the proof against it is false.
+    let rows = secrets[..12].iter().map(|(meter, it)| ("Harbour", it.enrolment(*meter, Class::Household)));
+    town.adopt(15, RosterChange::split(&[], rows).remove(0));
+    town.publish(22, |_, _| Some(100));
+    let (key, folder) =
+        (establish_key(&town.path("record.key"), &mut rand::rng()).unwrap(), town.path("record"));
+    std::fs::create_dir(&folder).unwrap();
+    let record = Record::new(&folder, &town.committee, key.public());
+    let ((summary, findings, offences), audited_ms) = (Default::default(), gridsum_client::now_ms());
+    let outcome = Outcome::Passed;
+    let before_the_restart =
+        Entry { interval: 20, outcome, audited_ms, summary, reports: 60, findings, offences };
+    record.append(&before_the_restart, &key).unwrap();
+
+    let mut auditor = Command::new(env!("CARGO_BIN_EXE_gridsum"));
+    auditor.args(
+        "audit --committee committee.toml --follow --record record --admin-listen 127.0.0.1:0".split(' '),
+    );
+    let log = File::create(town.path("office.log")).unwrap();
+    let auditor = auditor.current_dir(town.path("")).stdout(log.try_clone().unwrap()).stderr(log);
+    let _auditor = Killed(auditor.spawn().unwrap());
+    town.eventually("the audit", || town.log().contains("Interval 21"));
+
+    let recipient = Recipient::new(town.committee.terms()).unwrap();
+    let dealers = secrets.into_iter().map(|(meter, it)| Dealer::new(meter, Class::Household, it, &recipient));
+    let twice = |it: &Dealer, interval| Box::new([7, 8].map(|wh| it.report(interval, wh).unwrap().stub()));
+    let proofs = dealers.flat_map(|it| [20, 21].map(|interval| Evidence::TwoReadings(twice(&it, interval))));
+    town.served.write().unwrap().evidence = proofs.map(Accusation).collect();
+    let entries = || record.read(20..22).unwrap().entries;
+    town.eventually("the offences", || entries().iter().all(|it| !it.offences.is_empty()));
+    let cheats = Vec::from_iter((0..12).map(|meter| format!("meter {meter}: two_readings")));
+    let found = Vec::from_iter(entries().into_iter().map(|it| (it.outcome, it.offences)));
+    assert_eq!(found, [(Outcome::Passed, cheats.clone()), (Outcome::Failed, cheats)]);
+}
+
+struct Killed(std::process::Child);
+
+impl Drop for Killed {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }
