@@ -32,7 +32,7 @@ def statements(past, interval):
 @pytest.mark.parametrize(("interval", "days"), [(NOON + 7 * DAY, (7, 14, 21)), (2 * DAY + 5, (1, 2))])
 def test_each_district_is_sorted_and_shaded_against_its_usual(page, past, interval, days):
     def means(interval):
-        return {name: it["outcome"]["wh"] / it["counted"] for name, it in statements(past, interval).items() if name}
+        return {name: it["outcome"]["wh"] / it["enrolled"] for name, it in statements(past, interval).items() if name}
 
     earlier = [means(interval - each * DAY) for each in days]
     changes = {
@@ -53,6 +53,18 @@ def test_each_district_is_sorted_and_shaded_against_its_usual(page, past, interv
         expect(page.get_by_role("option", name=name)).to_have_class(re.compile(f"tile {shade}"))
 
 
+def test_a_dark_district_is_furthest_from_usual_and_the_system_names_the_meters_that_it_lacks(page, past):
+    system = statements(past, NOON)[None]
+    page.goto(f"{past.page}/#interval={NOON}")
+    lost = system["enrolled"] - system["counted"]
+    usual = page.locator(".system .facts > *", has_text="Against usual")
+    assert re.search(f"\N{MINUS SIGN}\\d\\d%, {lost:,} meters missing", usual.inner_text())
+    page.get_by_role("button", name="Table").click()
+    page.get_by_role("button", name="Change").click()
+    expect(cells(page, 1).first).to_have_text("District 002")
+    expect(cells(page, 4).first).to_have_text("No total")
+
+
 def test_the_first_day_has_no_usual_and_no_earlier_days(page, past):
     page.goto(f"{past.page}/#interval=5")
     page.get_by_role("button", name="Table").click()
@@ -70,17 +82,30 @@ def test_a_chart_has_the_same_time_on_the_day_and_the_week_before(page, past):
         expect(page.locator(".system .tip")).to_contain_text(f"{name} before: {megawatts:#.3g} MW")
 
 
+def open_hosted(page, past, file, address):
+    folder = file.parent
+    subprocess.run([GRIDSUM, "page", "--committee", past.file, "--areas", file, "--out", folder], check=True)
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=folder)) as host:
+        threading.Thread(target=host.serve_forever, daemon=True).start()
+        page.goto(f"http://127.0.0.1:{host.server_port}/#{address}")
+        page.get_by_role("button", name="Regions").click()
+        host.shutdown()
+
+
+def test_a_hosted_page_calls_no_area_whole_beside_a_district_that_its_tree_lacks(page, past, tmp_path):
+    file = tmp_path / "areas.csv"
+    file.write_text("district,region\nDistrict 001,North\nDistrict 002,North\nDistrict 003,South\n")
+    open_hosted(page, past, file, "area=region South")
+    assert "Partial. The tree of areas lacks 1 district: District 004." in page.locator(".area").inner_text()
+    expect(page.locator(".tile.partial", has_text="South")).to_be_visible()
+
+
 def test_a_hosted_page_adds_up_areas_as_python_does_and_names_what_one_lacks(page, past, tmp_path):
     file, odd = tmp_path / "areas.csv", "<b>North & #1"
     rows = (f"District 00{number},{substation},{odd}\n" for number, substation in enumerate([odd] * 3 + ["South"], 1))
     file.write_text("district,substation,region\n" + "".join(rows))
-    subprocess.run([GRIDSUM, "page", "--committee", past.file, "--areas", file, "--out", tmp_path], check=True)
     region, north, _ = next(Client(past.file).follow(areas=file, after=NOON - 1)).partial_wh
-    with ThreadingHTTPServer(("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)) as host:
-        threading.Thread(target=host.serve_forever, daemon=True).start()
-        page.goto(f"http://127.0.0.1:{host.server_port}/#interval={NOON}")
-        page.get_by_role("button", name="Regions").click()
-        host.shutdown()
+    open_hosted(page, past, file, f"interval={NOON}")
     for wh, below, tiles in [(region, "Substations", 2), (north, "Districts", 3)]:
         page.locator(".tile.partial", has_text=odd).click()
         expect(page.locator(".area data")).to_have_attribute("value", str(wh))

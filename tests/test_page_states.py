@@ -64,6 +64,18 @@ def expect_days_verified(page):
     expect(page.locator(".days")).to_contain_text(re.compile(r"Verified here: ([\d,]+) of \1 "))
 
 
+def expect_stale_in_sight(page):
+    """Even at the page's end. The figures are marked too."""
+    expect(page.locator(".alarm.stale")).to_be_visible(timeout=90_000)
+    page.evaluate("scrollTo(0, document.body.scrollHeight)")
+    is_on_top = """(alarm) => {
+      const { left, top } = alarm.getBoundingClientRect();
+      return scrollY > 0 && alarm.contains(document.elementFromPoint(left + 20, top + 20));
+    }"""
+    assert page.locator(".alarm.stale").evaluate(is_on_top)
+    assert "out of date" in page.locator(".figure").first.evaluate("it => getComputedStyle(it, '::after').content")
+
+
 def saved(page, button):
     with page.expect_download() as download:
         page.get_by_role("button", name=button).click()
@@ -305,3 +317,24 @@ def test_a_reload_keeps_the_interval_and_the_dates(page, past):
     expect_interval(page, past.page, interval)
     expect(page.get_by_role("button", name="3 days")).to_have_attribute("aria-pressed", "true")
     expect(page.locator(".days tbody tr")).to_have_attribute("data-day", str(day))
+
+
+def test_no_other_alarm_covers_the_mark_of_stale_totals(page, past):
+    forgers = []
+
+    def answer(route):
+        node = route.request.url.split("/v1/")[0]
+        forgers[:] = forgers or [node]
+        if node not in forgers:
+            return route.continue_()
+        totals = route.fetch().json()
+        totals["statements"][-1]["counted"] -= 1
+        return route.fulfill(json=totals, headers=ANY_ORIGIN)
+
+    page.route(PUBLICATIONS, answer)
+    page.goto(past.page)
+    expect(page.get_by_role("alert")).to_contain_text("Tampering")
+    latest_of(page)
+    page.unroute_all(behavior="ignoreErrors")
+    page.context.set_offline(True)
+    expect_stale_in_sight(page)

@@ -20,6 +20,7 @@ import requests
 from conftest import GRIDSUM, GRIDSUM_LAB, LAN_HOST, PATIENCE_S, ROOT
 from lxml import etree
 from playwright.sync_api import expect
+from test_page_states import expect_stale_in_sight
 
 OVERVIEW = "v1/periods/2025-10-20"
 ESPI_SCHEMA = ROOT.parent / "shared/data/green-button/espi.xsd"
@@ -262,3 +263,30 @@ def test_with_a_token_nothing_is_shown_without_it(page, week):
         page.keyboard.press("Enter")
         expect(page.locator(".bill")).to_be_visible()
         assert downloaded(page, "invoices.csv") == week.gridsum("office invoices --tariff tariff.toml").stdout
+
+
+def test_a_request_that_is_never_answered_is_given_up_and_made_again(page, week):
+    tariff, hung = week.folder / "changing.toml", []
+    shutil.copy(week.folder / "tariff.toml", tariff)
+    with week.view("--tariff changing.toml") as (url, _):
+        page.goto(url)
+        expect(page.locator(".bill .figure")).to_contain_text("CHF")
+        for path in (f"**/{OVERVIEW}", f"**/{OVERVIEW}/meters/*"):
+            page.route(path, lambda route: hung.append(route), times=1)
+        while len(hung) < 2:
+            page.wait_for_timeout(100)
+        tariff.write_text(tariff.read_text().replace("CHF", "EUR"))
+        expect(page.get_by_role("alert")).to_contain_text("may be out of date", timeout=90_000)
+        expect(page.locator(".bill .figure")).to_contain_text("EUR")
+        expect(page.get_by_label("Billed on statements")).to_contain_text("EUR")
+        expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_all_of_a_period_that_cannot_be_refreshed_is_marked_and_no_other_alarm_covers_that(page, week):
+    (week.folder / "bad.toml").write_text("currency = 'CHF'\nimport = { dusk = 1 }\nexport = {}")
+    with week.view("--tariff bad.toml") as (url, _):
+        page.set_viewport_size({"width": 360, "height": 500})
+        page.goto(url)
+        expect(page.get_by_role("alert")).to_contain_text("The tariff cannot be used")
+        page.route(f"**/{OVERVIEW}", lambda route: route.abort("connectionreset"))
+        expect_stale_in_sight(page)

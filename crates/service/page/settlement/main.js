@@ -40,15 +40,15 @@ function App() {
     </header>
     <main>
       ${needsToken && html`<${SignIn} done=${() => redraw({})} />`}
-      ${error && !needsToken && html`<${Alarm} title=${periods ? "These figures may be out of date" : "Could not fetch the periods"} reason=${error.message} />`}
+      ${error && !needsToken && html`<${periods ? Stale : Alarm} title="Could not fetch the periods" reason=${error.message} />`}
       ${periods?.length === 0 && html`<p class="empty">No calendar has been published yet, so there is no period to settle.</p>`}
       ${usual && !period && html`<p class="empty">No period begins on ${choices.period}. Choose one in the top bar.</p>`}
-      ${period && html`<${Period} key=${period.first_day} period=${period} choices=${choices} choose=${chooseHere} />`}
+      ${period && html`<${Period} key=${period.first_day} period=${period} isMarked=${error && !needsToken} choices=${choices} choose=${chooseHere} />`}
     </main>
   `;
 }
 
-function Period({ period, choices, choose }) {
+function Period({ period, isMarked, choices, choose }) {
   const day = period.first_day;
   const answer = useAnswer(`/${day}`);
   const { value: overview, error } = answer;
@@ -57,6 +57,7 @@ function Period({ period, choices, choose }) {
   const unnamed = overClass?.length > NAMED_MAX ? ` and ${overClass.length - NAMED_MAX} more, all in reconciliation.csv` : "";
   const meter = choices.meter ?? (invoices?.stated.first[0] ?? invoices?.estimated.first[0])?.meter ?? null;
   return html`
+    ${overview && error && !isMarked && html`<${Stale} reason=${error.message} />`}
     ${error?.status && html`<${Alarm} title="This period cannot be settled" reason=${error.message} />`}
     ${overview?.tariff_error && html`<${Alarm} title="The tariff cannot be used" reason=${overview.tariff_error} />`}
     ${overClass?.length > 0 &&
@@ -97,8 +98,10 @@ function SignIn({ done }) {
   `;
 }
 
-const Alarm = ({ title, reason }) => html`
-  <section class="alarm" role="alert"><${Icon} name="warning" /><div><h2>${title}</h2><p>${reason}</p></div></section>
+const Stale = ({ reason }) => html`<${Alarm} kind="stale" title="These figures may be out of date" reason=${reason} />`;
+
+const Alarm = ({ title, reason, kind = "" }) => html`
+  <section class="alarm ${kind}" role="alert"><${Icon} name="warning" /><div><h2>${title}</h2><p>${reason}</p></div></section>
 `;
 
 render(html`<${App} />`, document.body);

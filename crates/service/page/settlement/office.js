@@ -5,8 +5,10 @@ import { useEffect, useState } from "../static/vendor/preact.js";
 /** The pause between questions. It grows with the time that they take, which is seconds for millions of meters. */
 const REFRESH_MS = { min: 3000, max: 60_000, factor: 10 };
 
-/** Settling a period may take minutes, but the list of periods comes sooner, or the office has hung. */
-const LIST_PATIENCE_MS = 30_000;
+/** How long an answer is waited for. Settling a period may take minutes, so this grows with the time that the last one took. */
+const PATIENCE_MS = { min: 30_000, max: 30 * 60_000, factor: 3 };
+
+const scaled = ({ min, max, factor }, tookMs) => Math.min(max, Math.max(min, factor * tookMs));
 
 /** Kept in memory alone, so that it ends with the page. */
 let token = null;
@@ -20,9 +22,9 @@ export const hasToken = () => token !== null;
 const locate = (path) => new URL(`../v1/periods${path}`, location);
 
 /** Gives the `body` of the answer, as "json" or "blob". Fails with the office's own words, and its `status` if it answered. */
-async function ask(path, body) {
+async function ask(path, body, patienceMs) {
   const headers = token ? { authorization: `Bearer ${token}` } : {};
-  const signal = path === "" ? AbortSignal.timeout(LIST_PATIENCE_MS) : null;
+  const signal = AbortSignal.timeout(Math.ceil(patienceMs));
   const response = await fetch(locate(path), { headers, signal }).catch(() => null);
   if (response?.ok) return response[body]().catch(() => Promise.reject(new Error("the office's answer was cut off")));
   const problem = await response?.json().catch(() => null);
@@ -33,14 +35,14 @@ async function ask(path, body) {
 export function useAnswer(path) {
   const [answer, setAnswer] = useState({});
   useEffect(() => {
-    let [timer, isWanted] = [null, true];
+    let [timer, isWanted, tookMs] = [null, true, 0];
     const refresh = async () => {
       const began = performance.now();
-      const news = await ask(path, "json").then((value) => ({ value }), (error) => ({ error }));
+      const news = await ask(path, "json", scaled(PATIENCE_MS, tookMs)).then((value) => ({ value }), (error) => ({ error }));
       if (!isWanted) return;
       setAnswer((old) => ({ path, value: old.path === path && !news.error?.status ? old.value : undefined, ...news }));
-      const { min, max, factor } = REFRESH_MS;
-      timer = setTimeout(refresh, Math.min(max, Math.max(min, factor * (performance.now() - began))));
+      tookMs = performance.now() - began;
+      timer = setTimeout(refresh, news.error && !news.error.status ? REFRESH_MS.min : scaled(REFRESH_MS, tookMs));
     };
     if (path !== null) refresh();
     return () => {
@@ -53,7 +55,7 @@ export function useAnswer(path) {
 
 /** The file is fetched first. A link could show no token, and would not tell the page that it had failed. */
 export async function download(day, name) {
-  save(`${day}-${name}`, await ask(`/${day}/files/${name}`, "blob"));
+  save(`${day}-${name}`, await ask(`/${day}/files/${name}`, "blob", PATIENCE_MS.max));
 }
 
 export function save(name, blob) {

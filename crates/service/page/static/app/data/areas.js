@@ -4,10 +4,14 @@
 export function addUpAreas(areas, { districts }) {
   const byName = new Map();
   for (const total of areas.length ? districts : []) byName.set(total.district.normalize(), total);
+  // A district that is in no area may belong to any, so none is whole beside it.
+  const placed = new Set(areas.flatMap((area) => area.districts));
+  const unplaced = [...byName].filter(([name, total]) => total.enrolled > 0 && !placed.has(name)).map(([name]) => name);
   return areas.map(({ level, name, parent, districts: names }) => {
     const found = names.map((name) => byName.get(name));
     const parts = found.filter(Boolean);
     const published = parts.filter((total) => total.wh !== null);
+    const missing = names.filter((_, at) => (found[at]?.wh ?? null) === null);
     const sum = (totals, field) => totals.reduce((all, total) => all + Number(total[field]), 0);
     return {
       id: areaId([level, name]),
@@ -19,7 +23,9 @@ export function addUpAreas(areas, { districts }) {
       counted: sum(published, "counted"),
       enrolled: sum(parts, "enrolled"),
       parts,
-      missing: names.filter((_, at) => (found[at]?.wh ?? null) === null),
+      missing,
+      unplaced,
+      isPartial: missing.length + unplaced.length > 0,
     };
   });
 }

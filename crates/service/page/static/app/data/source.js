@@ -32,6 +32,8 @@ export class Source {
   forgery = null;
   /** Whether it wants a token that it has not been given. */
   isLocked = false;
+  /** Whether any answer has ever come, which shows that the browser took its certificate. */
+  hasAnswered = false;
   #failedAt = -Infinity;
   /** Whether a long answer has come since the last one was found good, and when one was last found bad. */
   #hasSentLong = false;
@@ -47,6 +49,7 @@ export class Source {
     const token = OPEN_TO_ALL.test(path) ? "" : tokenFor(this);
     const headers = token ? { authorization: `Bearer ${token}` } : {};
     const response = await fetch(this.url + path, { headers, signal: AbortSignal.timeout(patienceMs), cache: "no-store" });
+    this.hasAnswered = true;
     if (!OPEN_TO_ALL.test(path)) this.isLocked = response.status === 401;
     if (response.status === 404 || response.status === 410) return null;
     if (!response.ok) throw new Error(response.status === 401 ? "it wants a token" : `it answers ${response.status}`);

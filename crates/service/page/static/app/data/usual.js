@@ -1,5 +1,7 @@
-// What is usual for a time: the median of the same time on three earlier days. It goes by the load for each counted
-// meter, so that meters which are missing, or new, do not pass for a change of load.
+// What is usual for a time: the median of the same time on three earlier days. It goes by the load for each enrolled
+// meter, so that new meters do not pass for a change of load, and meters that fall silent do show: their homes may be dark.
+
+import { isLow } from "./outage.js";
 
 /** Beside a usual load that is lower, or is export, a percentage would mean nothing. */
 const WATTS_PER_METER_MIN = 100;
@@ -16,12 +18,12 @@ export function usualIntervals(timeline, interval) {
   return [1, 2, 3].map((count) => daysBefore(timeline, interval, count * step));
 }
 
-/** In Wh, for the meters that a total has counted. Null if it is refused, or none of the `earlier` ones has a figure. */
+/** In Wh, for the meters that a total has enrolled. Null if none of the `earlier` ones has a figure. */
 export function usualWh(total, earlier) {
-  const means = earlier.filter((it) => (it?.wh ?? null) !== null).map((it) => Number(it.wh) / it.counted);
-  if (total.wh === null || means.length === 0) return null;
+  const means = earlier.filter((it) => (it?.wh ?? null) !== null).map((it) => Number(it.wh) / it.enrolled);
+  if (means.length === 0) return null;
   means.sort((a, b) => a - b);
-  return (total.counted * (means[means.length >> 1] + means[(means.length - 1) >> 1])) / 2;
+  return (total.enrolled * (means[means.length >> 1] + means[(means.length - 1) >> 1])) / 2;
 }
 
 /** A function that gives the usual Wh of a district or an area. In an area, a district with no past is taken to be as usual. */
@@ -35,10 +37,14 @@ export function usualsFrom(publications) {
   };
 }
 
-/** How far a total is from its usual: in `watts`, and as a `share` that can be ranked. That is a true one only if `isShare`. */
+/**
+ * How far a total is from its usual: in `watts`, and as a `share` that can be ranked. That is a true one only if `isShare`.
+ * `lost` are the meters that it lacks, if they are more than go missing on any day. A refused total ranks as no load.
+ */
 export function departure(timeline, total, wh) {
   if (wh === null) return null;
-  const [usual, floor] = [timeline.watts({ wh }), WATTS_PER_METER_MIN * total.counted];
-  const watts = timeline.watts(total) - usual;
-  return { usual, watts, share: watts / Math.max(Math.abs(usual), floor), isShare: usual >= floor };
+  const [usual, floor] = [timeline.watts({ wh }), WATTS_PER_METER_MIN * total.enrolled];
+  const watts = (timeline.watts(total) ?? 0) - usual;
+  const lost = isLow(total) ? total.enrolled - total.counted : 0;
+  return { usual, watts, lost, isRefused: total.wh === null, share: watts / Math.max(Math.abs(usual), floor), isShare: usual >= floor };
 }

@@ -130,7 +130,7 @@ function Locked({ feed }) {
 
 /** A browser does not tell a script that it has refused a certificate, and asks the viewer only about a page that is opened. */
 function Certificates({ feed }) {
-  const silent = feed.members.filter(({ url, status, silence, isLocked }) => url.startsWith("https:") && !status && silence && !isLocked);
+  const silent = feed.members.filter(({ url, silence, hasAnswered }) => url.startsWith("https:") && silence && !hasAnswered);
   const link = ({ url, name }) => html`${" "}<a key=${url} href=${`${url}/healthz`} target="_blank" rel="noreferrer">${name}</a>`;
   return silent.length > feed.committee.faults && html`
     <div class="alarm certificates" role="note">

@@ -8,7 +8,7 @@ import { Change, changeText, shadeOf } from "./usual.js";
 const UNUSUAL_MAX = 6;
 
 export function Area({ timeline, stretch, area, changeOf, select }) {
-  const { district: name, level, wh, counted, enrolled, parts, missing } = area;
+  const { district: name, level, wh, counted, enrolled, parts, missing, unplaced } = area;
   const [change, unusual] = useMemo(() => {
     const changes = parts.map((total) => [total.district, changeOf(total)]).filter(([, change]) => change);
     return [changeOf(area), changes.sort(([, a], [, b]) => Math.abs(b.share) - Math.abs(a.share)).slice(0, UNUSUAL_MAX)];
@@ -25,6 +25,8 @@ export function Area({ timeline, stretch, area, changeOf, select }) {
       <${Figure} watts=${timeline.watts(area)} />
       ${missing.length > 0 &&
       html`<p class="warn">${wh !== null && html`<b>Partial. </b>`}It lacks ${plural(missing.length, "district")}: ${someOf(missing)}.</p>`}
+      ${unplaced.length > 0 &&
+      html`<p class="warn"><b>Partial. </b>The tree of areas lacks ${plural(unplaced.length, "district")}: ${someOf(unplaced)}.</p>`}
       <dl class="facts">
         ${wh !== null && html`<${Fact} name="Sum of signed totals"><data value=${String(wh)}>${count(wh)} Wh</data><//>`}
         <${Fact} name="Coverage">${coverage(area)} <small>${count(counted)} of ${count(enrolled)}</small><//>

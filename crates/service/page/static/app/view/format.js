@@ -73,7 +73,7 @@ export const refusal = (total, terms) => (isSilenced(terms, total) ? "Readings m
 /** A district's or an area's power, or why it has none. */
 export function load(timeline, total, terms) {
   if (total.refusal) return total.level ? "Refused" : refusal(total, terms);
-  return power(timeline.watts(total)) + (total.missing?.length ? ", partial" : "");
+  return power(timeline.watts(total)) + (total.isPartial ? ", partial" : "");
 }
 
 export function explainRefusal(total, { meters_min, coverage_min_percent }) {

@@ -11,7 +11,7 @@ const AREA_MIN_SHARE = 0.15;
 const [LINE, CHARACTER, MARGIN, CAPTION] = [15, 6.3, 8, 54];
 const DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
-const isPartial = (total) => !total.refusal && total.missing?.length > 0;
+const isPartial = (total) => !total.refusal && total.isPartial;
 
 /** The arrow keys `point` at a tile. A click, or Enter, `select`s it. */
 export function Treemap({ timeline, terms, districts, matches, chosen, select, point, measure, changeOf }) {
@@ -78,7 +78,7 @@ export function Treemap({ timeline, terms, districts, matches, chosen, select, p
     <div class="legend">
       <span>Size shows meters enrolled</span>
       ${measure === "load" && html`<span><i class="refused"></i>Refused</span>`}
-      ${measure === "usual" && html`<span><i class="refused"></i>Refused, or no past</span>`}
+      ${measure === "usual" && html`<span><i class="refused"></i>No past</span>`}
       ${districts.some(isPartial) && html`<span><i class="plain partial"></i>Partial</span>`}
       <span>${scale.low}<span class="ramp">${scale.shades.map((shade) => html`<i class=${shade}></i>`)}</span>${scale.high}</span>
     </div>

@@ -4,16 +4,17 @@ import { html, useMemo } from "../../vendor/preact.js";
 import { departure, usualIntervals, usualWh, usualsFrom } from "../data/usual.js";
 import { Fact } from "./controls.js";
 import { useFetch, useHistory } from "./fetching.js";
-import { power } from "./format.js";
+import { plural, power } from "./format.js";
 
 const STEPS = [[-0.4, "out-3"], [-0.2, "out-2"], [-0.075, "out-1"], [0.075, "plain"], [0.2, "in-3"], [0.4, "in-5"], [Infinity, "in-7"]];
 export const SHADES = STEPS.map(([, shade]) => shade);
 
 export const shadeOf = (change) => (change ? STEPS.find(([limit]) => change.share < limit)[1] : "refused");
 
-export function changeText({ watts, share, isShare }) {
+export function changeText({ watts, share, isShare, lost, isRefused }) {
+  if (isRefused) return "No total";
   const size = isShare ? `${Math.round(100 * Math.abs(share))}%` : power(Math.abs(watts));
-  return (size.startsWith("0") ? "" : watts < 0 ? "−" : "+") + size;
+  return (size.startsWith("0") ? "" : watts < 0 ? "−" : "+") + size + (lost ? `, ${plural(lost, "meter")} missing` : "");
 }
 
 /** Every district's departure. That takes three whole intervals, so they are fetched only if `isWanted`. */
