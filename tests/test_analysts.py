@@ -12,7 +12,7 @@ import pandas as pd
 import pytest
 import requests
 from conftest import GRIDSUM, PAST_GAP
-from gridsum import Client, Unavailable, UnknownDistrict, meter_id, meter_number
+from gridsum import Areas, Client, Unavailable, UnknownDistrict, meter_id, meter_number
 from python.support import Network, vector
 
 TZ = "Europe/Amsterdam"
@@ -80,13 +80,13 @@ def test_no_margin_is_stated_unless_the_reader_knows_that_no_meter_is_industrial
 
 def test_an_area_is_the_sum_of_its_districts_and_is_refused_with_any_of_them(past, tmp_path):
     file, span = tmp_path / "areas.csv", (f"--from={day(-19)}", f"--to={day(-5)}", f"--tz={TZ}")
-    file.write_text(f"district,area\n{DARK},North\n{WELL},North\n")
+    file.write_text(f"district,area\n{DARK},North\n{WELL},North\n{SMALL},Other\nDistrict 004,Other\n")
     for per in (None, "day"):
         parts = everywhere(past, per, day(-19), day(-5), [DARK, WELL]).groupby("start_utc").net_wh.sum(min_count=2)
         printed = run(past, "--csv", "--areas", file, *span, *([f"--per={per}"] if per else [])).stdout
         area = pd.read_csv(io.StringIO(printed), dtype={"net_wh": "Int64"})
-        assert set(area.district) == {"North"} and parts.isna().any()
-        assert area.net_wh.equals(parts.reset_index(drop=True))
+        assert set(area.district) == {"North", "Other"} and parts.isna().any()
+        assert area[area.district == "North"].net_wh.reset_index(drop=True).equals(parts.reset_index(drop=True))
     dark = everywhere(past, None, day(-19), day(-5), [DARK])
     said = run(past, "--areas", file, "--interval", str(dark[dark.net_wh.isna()].interval.iloc[0])).stdout
     assert f"{DARK} is refused, with " in said and WELL not in said
@@ -129,8 +129,31 @@ def test_a_tree_of_areas_gives_the_same_partial_sums_in_the_command_and_in_pytho
     assert table[table.district == "=F1"].partial_wh.isna().all()
     assert (f"lack some of {SMALL}" if per else f"PARTIAL: {SMALL} is refused") in run(past, *options).stdout
 
-    file.write_text(f"district,area\n{WELL},North\n")
-    assert read(areas=file, **span).missing.isna().all()
+    assert table[table.district == "South"].missing.isna().all()
+
+
+@pytest.mark.parametrize("per", [None, "day"])
+def test_no_area_is_whole_beside_a_district_that_the_tree_lacks(past, tmp_path, per):
+    file, span = tmp_path / "areas.csv", {"start": day(-7), "end": day(-5), "tz": TZ}
+    file.write_text(f"district,area\n{SMALL},North\n{DARK},North\n{WELL},South\n")
+    client = Client(past.file)
+    table = client.energy(areas=file, per=per, **span) if per else client.totals(areas=file, **span)
+    options = f"--from={day(-7)}", f"--to={day(-5)}", f"--tz={TZ}", "--areas", file, *([f"--per={per}"] if per else [])
+    printed = pd.read_csv(io.StringIO(run(past, "--csv", *options).stdout), dtype=str)
+    pd.testing.assert_frame_equal(table, printed[table.columns].astype(table.dtypes), check_exact=True)
+    south = table[table.district == "South"]
+    assert table.net_wh.isna().all() and south.partial_wh.notna().all() and set(south.missing) == {"District 004"}
+    assert ("lack some of District 004" if per else "District 004 is in no area") in run(past, *options).stdout
+
+
+def test_each_interval_of_a_range_is_judged_by_its_own_districts(past, tmp_path):
+    """District 004 became District 005 in the second interval, and the tree has only the new name."""
+    file = tmp_path / "areas.csv"
+    file.write_text(f"district,area\n{SMALL},North\n{DARK},North\n{WELL},South\nDistrict 005,South\n")
+    districts = Client(past.file).totals(scope="districts", last=2)
+    districts.loc[7, "district"] = "District 005"
+    south = Areas(file).totals(districts).query("district == 'South'")
+    assert south.net_wh.isna().tolist() == [True, False] and south.missing.iloc[0] == "District 004"
 
 
 @pytest.mark.parametrize(

@@ -26,6 +26,7 @@ STALE, GOOD, PARTIAL, REFUSED = 0, 1, 3, 4
 # It would end a label, add a level to a topic, match other topics, and be a formula.
 ODD = '=a/b+#"\\'
 AREAS = f'district,substation,region\nDistrict 001,Small,All\nDistrict 003,"{ODD.replace(chr(34), 2 * chr(34))}",All\n'
+AREAS += "District 002,,Rest\nDistrict 004,,Rest\n"
 
 
 def until(probe):
@@ -211,8 +212,8 @@ def test_prometheus_has_each_figure_under_its_own_name_and_answers_the_dashboard
     now = {"time": time.time() - 2}
     totals = signed(past, int(ask("gridsum_feed_interval", **now)[None]))
     loads = {name or "all": wh * 4 / 1000 for name, wh in totals.items() if wh is not None}
-    assert ask("gridsum_load_kilowatts", **now) == loads | {ODD: loads["District 003"]}
-    assert ask("gridsum_partial_load_kilowatts", **now) == {"All": loads["District 003"]}
+    assert ask('gridsum_load_kilowatts{name!="Rest"}', **now) == loads | {ODD: loads["District 003"]}
+    assert ask('gridsum_partial_load_kilowatts{name!="Rest"}', **now) == {"All": loads["District 003"]}
     assert ask("gridsum_load_quality", **now).items() >= {"All": PARTIAL, "Small": REFUSED, ODD: GOOD}.items()
     for panel in json.loads((ROOT / "deploy/grafana/load.json").read_text())["panels"]:
         for query in (target["expr"] for target in panel["targets"]):
@@ -220,6 +221,13 @@ def test_prometheus_has_each_figure_under_its_own_name_and_answers_the_dashboard
             query = query.replace("$level", level).replace("$name", name).replace("$parent", ".*")
             days = 7 if "offset 1w" in query else "offset 1d" in query
             assert ask(query, time=now["time"] + days * 86400), query
+
+
+def test_an_area_is_partial_beside_a_district_that_is_in_none(room, past):
+    (room.folder / "areas.csv").write_text("district,area\nDistrict 001,A\nDistrict 002,A\nDistrict 003,B\n")
+    room.feed(past, "--json", "--areas=areas.csv")
+    area = next(it for it in json.loads(until(lambda: room.lines("feed"))[0])["figures"] if it["name"] == "B")
+    assert (area["quality"], area["missing_districts"], area["missing"]) == ("partial", 1, ["District 004"])
 
 
 def test_late_totals_are_flagged_in_every_output_and_never_pass_for_fresh_or_zero(room, ticking):
@@ -326,7 +334,7 @@ def test_a_broker_is_reached_by_tls_and_what_it_refuses_is_not_taken_as_delivere
 
 def test_modbus_addresses_never_change_and_nothing_can_be_written(room, past):
     before, after = room.points(past), room.points(past, "--areas=areas.csv")
-    assert before.items() < after.items() and len(set(after.values())) == len(after) == 8
+    assert before.items() < after.items() and len(set(after.values())) == len(after) == 9
     room.feed(past, "--modbus=127.0.0.1:0", "--points=points.csv")
     master = room.master()
     until(room.is_ready)
@@ -335,7 +343,7 @@ def test_modbus_addresses_never_change_and_nothing_can_be_written(room, past):
     assert len(master.read_holding_registers(3, count=61).registers) == 61
     refused = [
         master.write_register(0, 1),
-        master.read_input_registers(60, count=5),
+        master.read_input_registers(68, count=5),
         master.read_input_registers(65535, count=1),
         master.read_input_registers(0, count=1, device_id=9),
     ]

@@ -16,6 +16,8 @@ from .errors import UnknownDistrict
 from .periods import Per, add_up
 
 _LEVELS = ("region", "area", "substation", "feeder")
+# Each area would name the same districts that are in none, so it names only so many.
+_UNPLACED_NAMED_MAX = 20
 
 _Area = tuple[str, str]
 """A level and a name."""
@@ -53,18 +55,28 @@ class Areas:
         return self._named(table, refused, "start_utc")
 
     def _sums(self, districts: pd.DataFrame) -> tuple[pd.DataFrame, pd.DataFrame]:
-        """The areas' rows, and a row for each refused district in each of its areas."""
+        """The areas' rows, and a row for each district that one of them lacks.
+
+        A district that is in no area may belong to any, so no area is whole in an interval that has one.
+        """
         names = {name: normalize("NFC", name) for name in districts.district.dropna().unique()}
         if names and (unknown := set(self._members["name"]) - set(names.values())):
             raise UnknownDistrict(min(unknown), names)
-        parts = districts.assign(name=districts.district.map(names).astype(str)).merge(self._members, on="name")
+        named = districts.dropna(subset="district").assign(name=lambda it: it.district.map(names).astype(str))
+        parts = named.merge(self._members, on="name")
+        unplaced = named[~named["name"].isin(self._members["name"]) & (named.enrolled_meters > 0)]
+        unplaced = unplaced.sort_values("district").groupby("interval").head(_UNPLACED_NAMED_MAX)
         groups = parts.assign(summed=parts.counted_meters.where(parts.net_wh.notna(), 0)).groupby(
             ["interval", "start_utc", "end_utc", "number"]
         )
         partial_wh, refusal = groups["net_wh"].sum(min_count=1), groups["refusal"].first()
+        is_short = refusal.index.get_level_values("interval").isin(unplaced.interval)
+        refusal = refusal.mask(refusal.isna() & is_short, "low_coverage")
         figures = pd.DataFrame({"net_wh": partial_wh.where(refusal.isna()), "refusal": refusal})
         sums = figures.join(groups[["counted_meters", "enrolled_meters", "summed"]].sum()).assign(partial_wh=partial_wh)
-        return sums.reset_index().rename(columns={"number": "district"}), parts[parts.net_wh.isna()].copy()
+        sums = sums.reset_index()
+        lacking = [parts[parts.net_wh.isna()], unplaced.merge(sums[["interval", "number"]], on="interval")]
+        return sums.rename(columns={"number": "district"}), pd.concat(lacking, ignore_index=True)
 
     def _named(self, table: pd.DataFrame, refused: pd.DataFrame, time: str) -> pd.DataFrame:
         refused = refused.drop_duplicates([time, "number", "district"]).sort_values("district")

@@ -119,15 +119,14 @@ impl Snapshot {
             let parent = area.parent.as_ref().map(|(_, name)| name);
             let figure = Figure::new(area.level, &area.name, parent, total.as_ref(), schedule.interval_ms);
             // A district that the roster lacks may be a slip in the file, so the sum does not pass for whole.
-            let missing = sum.refused().flat_map(|part| part.district.as_deref()).chain(sum.absent.clone());
-            let missing = Vec::from_iter(missing);
+            let missing = Vec::from_iter(sum.missing().chain(sum.absent.clone()));
             Figure {
                 quality: if missing.is_empty() || figure.kw.is_none() {
                     figure.quality
                 } else {
                     Quality::Partial
                 },
-                missing_districts: missing.len(),
+                missing_districts: sum.refused().count() + sum.unplaced.len() + sum.absent.len(),
                 missing: missing.into_iter().take(MISSING_NAMED_MAX).map(String::from).collect(),
                 ..figure
             }

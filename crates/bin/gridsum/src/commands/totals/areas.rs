@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 pub struct Place<'a> {
     pub level: Level,
     parent: Option<&'a str>,
-    /// The refused districts, with `; ` between them.
+    /// The districts that are refused or in no area, with `; ` between them.
     pub missing: Option<String>,
 }
 
@@ -21,7 +21,7 @@ impl<'a> Place<'a> {
     pub const COLUMNS: [&'static str; 3] = ["level", "parent", "missing"];
 
     pub fn of(sum: &Sum<'a>) -> Self {
-        Self::new(sum.area, sum.refused().flat_map(|part| part.district.clone()).collect())
+        Self::new(sum.area, sum.missing().map(String::from).collect())
     }
 
     fn new(area: &'a Area, missing: BTreeSet<String>) -> Self {
@@ -39,10 +39,10 @@ pub struct Joined<A, B> {
     pub second: B,
 }
 
-/// Which of an area's districts are refused, and why.
+/// Which of an area's districts are refused, and why, and which districts are in no area.
 pub fn refusals(sum: &Sum<'_>) -> String {
     const NAMED_MAX: usize = 3;
-    let mut refused = sum.parts.iter().filter_map(|part| {
+    let refused = sum.parts.iter().filter_map(|part| {
         let Statement { outcome: Outcome::Refused { reason }, counted, enrolled, district, .. } = part else {
             return None;
         };
@@ -51,8 +51,10 @@ pub fn refusals(sum: &Sum<'_>) -> String {
             printable(district.as_deref())
         ))
     });
-    let named = Vec::from_iter(refused.by_ref().take(NAMED_MAX)).join("; ");
-    match refused.count() {
+    let unplaced =
+        sum.unplaced.iter().map(|name| format!("{} is in no area of --areas", printable(Some(name))));
+    let named = Vec::from_iter(refused.chain(unplaced).take(NAMED_MAX)).join("; ");
+    match (sum.refused().count() + sum.unplaced.len()).saturating_sub(NAMED_MAX) {
         0 => named,
         more => format!("{named}; and {more} more, which --csv names"),
     }
@@ -83,7 +85,7 @@ impl<'a> AreaAdder<'a> {
             (add(&mut self.whole, |it| it.whole()), add(&mut self.partial, |it| it.partial()));
         let finished = self.rows(whole, partial);
         for (missing, sum) in self.missing.iter_mut().zip(&sums) {
-            missing.extend(sum.refused().flat_map(|part| part.district.clone()));
+            missing.extend(sum.missing().map(String::from));
         }
         finished
     }
