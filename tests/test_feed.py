@@ -148,7 +148,8 @@ def test_real_nodes_totals_reach_every_output_as_they_were_signed(room, committe
     first, client = signed(committee, 0), Client(committee.file)
     schedule = client.committee.terms.schedule
     small, large = (next(name for name, wh in first.items() if (wh is None) == lacks) for lacks in (True, False))
-    (room.folder / "areas.csv").write_text(f"district,substation\n{small},North\n{large},North\n")
+    rows = (f"{name},{'North' if name in (small, large) else 'South'}\n" for name in first if name)
+    (room.folder / "areas.csv").write_text("district,substation\n" + "".join(rows))
     points = room.points(committee, "--areas=areas.csv")
     room.broker()
     room.subscribe()
@@ -163,7 +164,7 @@ def test_real_nodes_totals_reach_every_output_as_they_were_signed(room, committe
 
     until(lambda: len(room.heard("intervals")) > 1 and len(room.lines("feed")) > 1)
     for whole in (*room.heard("intervals"), *map(json.loads, room.lines("feed"))):
-        system, _, *districts = whole["figures"]
+        system, _, _, *districts = whole["figures"]
         assert {None: system["wh"]} | {it["name"]: it["wh"] for it in districts} == signed(committee, whole["interval"])
     north = next(it for it in room.heard("substation/North") if it["quality"] != "stale")
     assert (north["kw"], north["quality"], north["missing"]) == (kw(north["interval"]), "partial", [small])

@@ -50,7 +50,8 @@ async fn a_history_whose_last_amendment_too_few_serve_is_incomplete() {
 #[tokio::test]
 async fn a_list_of_calendars_that_a_later_one_could_take_back_says_so() {
     let (stand_ins, folder) = (StandIns::new().await, tempfile::tempdir().unwrap());
-    let rehearsal = stand_ins.committee("first", None);
+    let mut rehearsal = stand_ins.committee("first", None);
+    rehearsal.terms.schedule.first_close_ms -= rehearsal.terms.schedule.first_close_ms % 900_000;
     let (committee, file) = (rehearsal.sign().unwrap(), folder.path().join("calendar.toml"));
     let office = Standing::office_line(&OfficeSecret::new(rehearsal.utility.clone()).public());
     let days = "time_zone = 'UTC'\nfirst_day = 2099-01-05\nlast_day = 2099-01-11\nband = [{ name = 'all' }]";
