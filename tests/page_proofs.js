@@ -79,9 +79,9 @@ async (vectors) => {
     ]);
   }
 
-  const dark = { district: "A", counted: 1349, enrolled: 1400, refusal: "disowned" };
+  const dark = { district: "A", counted: 1400, enrolled: 1400, refusal: "disowned" };
   const system = { district: null, counted: 0, enrolled: 1400, refusal: "low_coverage" };
-  refuses({ dark, system }, (t) => demandAllowed(vectors.cover, [t.dark], t.system), [(t) => (t.dark.counted = 1350)]);
+  refuses({ dark, system }, (t) => demandAllowed(vectors.cover, [t.dark], t.system), [(t) => (t.system.refusal = "disowned")]);
 
   const { handover, holds_from } = vectors.amendments;
   refuses(handover, (forged) => committeeChain().extend(forged), [

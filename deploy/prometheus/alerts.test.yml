@@ -216,7 +216,15 @@ tests:
       - {series: 'gridsum_meters_disowned{instance="a"}', values: 49x1600}
       - {series: 'gridsum_districts_exposed{instance="a"}', values: 1x30}
       - {series: 'gridsum_meters_unregistered{instance="a"}', values: 3x30}
+      - {series: 'gridsum_disowning_unconfirmed{instance="a"}', values: 1x30}
     alert_rule_test:
+      - alertname: GridsumMassDisowning
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations:
+              summary: "The register newly disowns over 5% of all meters. Totals wait until you mend it or confirm that."
+              runbook: A mass disowning
       - {alertname: GridsumMetersDisowned, eval_time: 24h}
       - alertname: GridsumMetersDisowned
         eval_time: 26h

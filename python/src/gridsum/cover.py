@@ -13,11 +13,8 @@ from .totals import Row, verify_figures
 _REFUSAL: Final = 2
 _COUNTED: Final = 3
 _ENROLLED: Final = 4
-_NEARLY_WHOLE_PERCENT: Final = 90
-_MASS_PERCENT: Final = 5
-_MASS_METERS: Final = 1000
 
-RULE_VERSION: Final = 2
+RULE_VERSION: Final = 3
 
 
 class Breach(Invalid):
@@ -49,7 +46,6 @@ def verify_alone(terms: Terms, rows: Sequence[Row]) -> None:
 
 def verify_system(terms: Terms, system: Row, districts: Sequence[Row]) -> list[Row]:
     """Returns the districts that the system's total covers. They must have passed `verify_alone`."""
-    _verify_disowned(terms, districts)
     covered = [row for row in districts if row[_REFUSAL] is None]
     refused = (row for row in districts if row[_REFUSAL] not in (None, "disowned"))
     pool = [
@@ -71,18 +67,6 @@ def verify_system(terms: Terms, system: Row, districts: Sequence[Row]) -> list[R
         enrolled=sum([row[_ENROLLED] for row in districts]),
     )
     return covered
-
-
-def _verify_disowned(terms: Terms, districts: Sequence[Row]) -> None:
-    """Districts that are nearly whole cannot be refused, if that would have taken a mass disowning."""
-    barred = [row for row in districts if row[_REFUSAL] == "disowned"]
-    least = 0
-    for district, _, _, counted, enrolled in barred:
-        if 100 * counted >= _NEARLY_WHOLE_PERCENT * enrolled:
-            needed = max(terms.meters_min, -(-terms.coverage_min_percent * enrolled // 100))
-            least += min(counted, max(1, counted - needed + 1))
-            if least > _MASS_METERS and 100 * least > _MASS_PERCENT * sum(row[_ENROLLED] for row in districts):
-                raise Breach(district, "too many districts that are nearly whole are refused for disowned meters")
 
 
 def _wrong_outcome(given: Refusal | None, due: Refusal | None) -> str:

@@ -13,15 +13,9 @@ use core::ops::Add;
 pub const METERS_MIN: u32 = 50;
 /// The coverage that a committee asks for unless it says otherwise, in percent.
 pub const COVERAGE_DEFAULT_PERCENT: u8 = 25;
-/// The version of the rule that readers apply. Version 1 never let a district that is nearly whole be refused as
-/// [`Refusal::Disowned`], so every total that it allowed is still allowed.
-pub const RULE_VERSION: u8 = 2;
-/// In a mass disowning, a district that lists this share of its meters has no discount. So one bad export of a register
-/// that all operators share does not stop every total.
-const NEARLY_WHOLE_PERCENT: u8 = 90;
-/// A mass disowning discounts over this share of the whole roster, and over [`MASS_METERS`].
-const MASS_PERCENT: u8 = 5;
-const MASS_METERS: u64 = 1_000;
+/// The version of the rule that readers apply. Earlier ones allowed fewer refusals as [`Refusal::Disowned`], so every
+/// total that they allowed is still allowed.
+pub const RULE_VERSION: u8 = 3;
 
 /// A committee's two minimums.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,14 +35,10 @@ impl Rule {
 
     /// The same for aggregators, which also know how many of each district's listed meters registers may disown.
     ///
-    /// Those hide nobody, so a set is opened only if it would have cover without them. The exception is a district that
-    /// is nearly whole in a mass disowning, which is likelier to be a register's mistake.
+    /// Those hide nobody, so a set is opened only if it would have cover without them.
     pub fn apply_discounting(self, districts: impl IntoIterator<Item = (Count, u64)>) -> Ruling {
-        let districts = Vec::from_iter(districts);
-        let is_mass = is_mass_disowning(districts.iter().copied());
         let rest = |(count, disowned): (Count, u64)| {
-            let discount = if is_mass && count.is_nearly_whole() { 0 } else { disowned };
-            (count, Count { counted: count.counted.saturating_sub(discount), ..count })
+            (count, Count { counted: count.counted.saturating_sub(disowned), ..count })
         };
         let (counts, rests): (Vec<_>, Vec<_>) = districts.into_iter().map(rest).unzip();
         let fates = self.apply(counts.iter().copied()).fates;
@@ -67,19 +57,9 @@ impl Rule {
     }
 
     /// The same for readers, which see only whether a district is refused as [`Refusal::Disowned`]. Such a one is in no
-    /// set. But those that are nearly whole cannot be refused for that, if it would have taken a mass disowning.
+    /// set.
     pub fn apply_barring(self, districts: impl IntoIterator<Item = (Count, bool)>) -> Ruling {
-        let districts = Vec::from_iter(districts);
-        let least_discount = |&(count, is_barred): &(Count, bool)| match is_barred && count.is_nearly_whole()
-        {
-            true => (count, count.counted.saturating_sub(self.attacker_needs(count.enrolled)).max(1)),
-            false => (count, 0),
-        };
-        let is_mass = is_mass_disowning(districts.iter().map(least_discount));
-        let (districts, barred): (Vec<_>, Vec<_>) = districts
-            .into_iter()
-            .map(|(count, is_barred)| (count, is_barred && !(is_mass && count.is_nearly_whole())))
-            .unzip();
+        let (districts, barred): (Vec<_>, Vec<_>) = districts.into_iter().unzip();
         let may_pool =
             |count: &Count| self.alone(*count).is_err() && count.enrolled > 0 && self.is_covered(*count);
         let pool = districts.iter().zip(&barred).filter(|(count, is_barred)| !**is_barred && may_pool(count));
@@ -135,15 +115,6 @@ impl Rule {
     }
 }
 
-/// Each district comes with how many of its listed meters are disowned. Silent ones do not count, so a utility cannot
-/// make a mass of the meters that it has scrapped.
-fn is_mass_disowning(districts: impl Iterator<Item = (Count, u64)>) -> bool {
-    let all: Count =
-        districts.map(|(count, disowned)| Count { counted: disowned.min(count.counted), ..count }).sum();
-    all.counted > MASS_METERS
-        && 100 * u128::from(all.counted) > u128::from(MASS_PERCENT) * u128::from(all.enrolled)
-}
-
 /// The meters of one district in one interval, or of several districts together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Count {
@@ -157,10 +128,6 @@ impl Count {
     /// The figures if every meter had reported.
     pub fn at_best(self) -> Self {
         Self { counted: self.enrolled, ..self }
-    }
-
-    fn is_nearly_whole(self) -> bool {
-        100 * u128::from(self.counted) >= u128::from(NEARLY_WHOLE_PERCENT) * u128::from(self.enrolled)
     }
 }
 
@@ -265,18 +232,9 @@ mod tests {
     }
 
     #[test]
-    fn only_a_mass_disowning_spares_the_districts_that_are_nearly_whole() {
-        let beside = |other| discounted(&[(89, 100, 89), (90, 100, 90), other]).fates[..2].to_vec();
-        let (barred, spared) = ([Withheld(Disowned); 2], [Withheld(Disowned), Published]);
-        assert_eq!([821, 822].map(|gone| beside((2_000, 2_000, gone))), [barred, spared]);
-        assert_eq!([1_821, 1_822].map(|gone| beside((39_800, 39_800, gone))), [barred, spared]);
-        assert_eq!(beside((0, 2_000, 2_000)), barred, "silent meters make no mass");
-    }
-
-    #[test]
-    fn readers_take_no_refusals_of_whole_districts_that_only_a_mass_disowning_would_explain() {
-        let barred = |counted| RULE.apply_barring([(Count { counted, enrolled: 1_400 }, true)]).fates[0];
-        assert_eq!([1_259, 1_349, 1_350].map(barred), [Withheld(Disowned), Withheld(Disowned), Published]);
+    fn no_number_of_disowned_meters_is_cover() {
+        let fates = discounted(&[(90, 100, 89), (2_000_000, 2_000_000, 1_999_999), (50, 50, 0)]).fates;
+        assert_eq!(fates, [Withheld(Disowned), Withheld(Disowned), Published]);
     }
 
     #[test]

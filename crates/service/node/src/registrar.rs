@@ -4,13 +4,12 @@
 //! Only a lead worker does this. It has a thread of its own, as checking two million rows takes many seconds.
 
 use crate::Config;
-use crate::disowned_file;
+use crate::disowned_file::{self, Disownings};
 use crate::first_roster::FirstRoster;
 use crate::register_source::RegisterSource;
 use crate::runtime::Context;
 use crate::worker::{Applied, Confirmation, MembershipWriter, Worker};
 use bytes::Bytes;
-use gridsum_aggregator::Disowned;
 use gridsum_protocol::amendment::Change;
 use gridsum_protocol::application::Opinion;
 use gridsum_protocol::committee::Committee;
@@ -44,8 +43,7 @@ pub(crate) struct Registrar {
     register: Option<Register>,
     /// The last check of the whole roster: the end of the history and the interval that it was for, and its time.
     checked: Option<((Hash, Option<Interval>), Instant)>,
-    /// The disowned meters that are on disk.
-    disowned: Disowned,
+    disowned: Disownings,
     /// How many amendments were in force at that check, if those that were still to come would leave fewer disowned.
     disowned_until: Option<u64>,
     /// What the last assessment was made from.
@@ -87,7 +85,11 @@ impl Registrar {
     pub fn new(config: &Config, first: &Committee) -> anyhow::Result<Self> {
         let source = RegisterSource::of(config)?;
         Ok(Self {
-            disowned: source.as_ref().map(|_| disowned_file::read(&config.data_dir)).unwrap_or_default(),
+            disowned: source
+                .as_ref()
+                .filter(|_| config.worker == 0)
+                .map(|_| Disownings::open(&config.data_dir))
+                .unwrap_or_default(),
             disowned_until: None,
             source,
             takes_utilitys_word: config.take_utilitys_word,
@@ -108,9 +110,10 @@ impl Registrar {
         self.findings.subscribe()
     }
 
-    /// What the register disowned at the last check, which may have been before a restart.
-    pub fn last_disowned(&self) -> Disowned {
-        self.disowned.clone()
+    /// Tells the worker what the register disowned at the last check, which may have been before a restart.
+    pub fn tell_disowned(&self, writer: &MembershipWriter) {
+        writer.disown(self.disowned.accepted.clone());
+        writer.await_confirmation(self.disowned.unconfirmed.is_some());
     }
 
     /// Runs for as long as the worker lasts. The result is closed if it stops.
@@ -132,6 +135,9 @@ impl Registrar {
             };
             while let Some((slice, applied, history, interval, in_force)) = worker.upgrade().map(look) {
                 if slice == 0 {
+                    if self.disowned.look_for_confirmation() {
+                        self.tell_disowned(&membership_writer);
+                    }
                     self.read_register(interval, applied.is_some() || self.is_check_due(&history, in_force));
                     self.check_roster(&history, interval, in_force, &membership_writer);
                     self.step(applied.as_deref(), &history, interval, &membership_writer);
@@ -184,7 +190,10 @@ impl Registrar {
             head != history.next_place().previous || time.elapsed() >= period
         };
         let has_changed = self.disowned_until.is_some_and(|count| count != in_force);
-        findings.roster_error.is_some() || has_changed || self.checked.is_none_or(is_stale)
+        findings.roster_error.is_some()
+            || self.disowned.unconfirmed.is_some()
+            || has_changed
+            || self.checked.is_none_or(is_stale)
     }
 
     /// Holds the roster that all adopted changes make against a register that has just been read. A node that is
@@ -210,13 +219,11 @@ impl Registrar {
             });
             let disowned = newest.discounts(present.as_ref());
             self.disowned_until = (disowned != newest.discounts(None)).then_some(in_force);
-            writer.disown(disowned.clone());
-            if disowned != self.disowned && disowned_file::write(&self.data_dir, &disowned) {
-                self.disowned = disowned;
-            }
+            self.disowned.take(disowned, last.sizes().values().sum());
             disowned_file::write_list(&self.data_dir, &newest);
             newest
         });
+        self.tell_disowned(writer);
         self.findings.send_modify(|findings| {
             let error = check.as_ref().err().cloned();
             if let Some(error) = error.as_ref().filter(|_| error != findings.roster_error) {

@@ -13,12 +13,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// So many districts are named in a message.
 const NAMED_MAX: usize = 10;
+/// A mass disowning is of over this share of the whole roster, and over this many meters.
+const MASS_PERCENT: u64 = 5;
+const MASS_METERS: u64 = 1_000;
+
+type ByDistrict = BTreeMap<String, BTreeSet<MeterId>>;
 
 /// How the whole roster stands against a register.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RosterCheck {
     /// The meters that it disowns, in each district that has any.
-    by_district: BTreeMap<String, BTreeSet<MeterId>>,
+    by_district: ByDistrict,
     /// Those of them whose device it plans. They give no cover either, but nobody need be told of them.
     planned: BTreeSet<MeterId>,
     /// The districts in which they are over [`UNATTENDED_PERCENT`] of the meters, or over half of what an attacker needs.
@@ -73,7 +78,7 @@ impl RosterCheck {
     /// The meters that are to give no cover in each district: all that this check or `another` has found.
     ///
     /// Districts that are not exposed count too, since a few meters in each of many can fill the pool.
-    pub fn discounts(&self, another: Option<&Self>) -> BTreeMap<String, BTreeSet<MeterId>> {
+    pub fn discounts(&self, another: Option<&Self>) -> ByDistrict {
         let mut discounts = self.by_district.clone();
         for (name, other) in another.into_iter().flat_map(|check| &check.by_district) {
             discounts.entry(name.clone()).or_default().extend(other);
@@ -138,6 +143,15 @@ impl RosterCheck {
         }
         exposed(&counts, sizes, rule).collect()
     }
+}
+
+/// Whether so many meters are newly disowned that a bad export of the register is likelier than a depot. Only a person can
+/// tell the two apart.
+pub fn is_mass_disowning(before: &ByDistrict, now: &ByDistrict, enrolled: u64) -> bool {
+    let new =
+        now.iter().map(|(name, now)| before.get(name).map_or(now.len(), |it| now.difference(it).count()));
+    let new = new.sum::<usize>() as u64;
+    new > MASS_METERS && 100 * new > MASS_PERCENT * enrolled
 }
 
 fn exposed<'a>(disowned: &Sizes<'a>, sizes: &Sizes, rule: Rule) -> impl Iterator<Item = &'a str> {

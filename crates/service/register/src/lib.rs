@@ -25,7 +25,7 @@ pub use allowance::{Allowance, UNATTENDED_PERCENT};
 pub use approval::{Approval, ApprovalFolder};
 pub use assessment::{Assessment, Basis, Case, assess};
 pub use ceiling::Ceiling;
-pub use disowned::RosterCheck;
+pub use disowned::{RosterCheck, is_mass_disowning};
 pub use register::Register;
 pub use review::{Review, WaitingRow};
 pub use row::RowChange;

@@ -106,3 +106,53 @@ fn workers_hear_from_their_leads_which_meters_are_disowned_and_discount_only_tho
     let too_few = statement_after(&it, 21..=89, 3_000);
     assert!(too_few.is_barred(), "{too_few:?}");
 }
+
+/// The registers suddenly disown 1,099 of 1,100 meters, and all of those report. Returns that interval's statement, once the
+/// operators have restarted, and then done this.
+fn after_a_mass_disowning(answer: impl Fn(&Deployment)) -> Statement {
+    let rows = |meters: RangeInclusive<u64>| String::from_iter(meters.map(|it| row(it, "Harbour", it)));
+    let mut it = Deployment::found(&FOUR, rows(1..=1100), "--interval 4s --cutoff 8s --notice 6");
+    let gone = String::from_iter((1..1100).map(|meter| format!("{meter},,,,,removed\n")));
+    it.write("sound.csv", rows(1..=1100));
+    it.write("register.csv", gone + &rows(1100..=1100));
+    FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
+    let start = |it: &mut Deployment| {
+        FOUR.iter().for_each(|&operator| it.start_node((operator, 0)));
+        let waits = |operator| it.path(&format!("op{operator}/data/disowned-meters.unconfirmed")).exists();
+        eventually("the checks", || FOUR.into_iter().all(waits));
+    };
+    start(&mut it);
+    FOUR.iter().for_each(|&operator| it.kill_node((operator, 0)));
+    std::fs::remove_file(it.path("register.csv")).unwrap();
+    start(&mut it);
+
+    let (committee, interval) = (it.committee("epoch0"), it.next_interval() + 2);
+    let reports = reports(&committee, interval, own_keys(1..=1100));
+    std::thread::scope(|scope| {
+        scope.spawn(|| it.deliver(&committee, reports));
+        let overdue = committee.schedule().cutoff(interval) + 3_000;
+        std::thread::sleep(Duration::from_millis(overdue.saturating_sub(now_ms())));
+        assert_eq!(FOUR.map(|operator| metric(&it, operator, "gridsum_disowning_unconfirmed")), [1; 4]);
+        it.run(3, &format!("totals --interval {interval}"));
+        answer(&it);
+    });
+    it.publication(interval).statements.remove(0)
+}
+
+#[test]
+fn totals_wait_in_a_mass_disowning_and_show_no_home_once_the_operators_confirm_it() {
+    let one_home = after_a_mass_disowning(|it| {
+        for operator in FOUR {
+            let file = it.path(&format!("op{operator}/data/disowned-meters"));
+            std::fs::rename(file.with_extension("unconfirmed"), file).unwrap();
+        }
+    });
+    assert!(one_home.is_barred() && one_home.counted == 1100, "{one_home:?}");
+}
+
+#[test]
+fn a_bad_export_that_all_operators_share_costs_no_total_and_no_reading_once_it_is_mended() {
+    let whole =
+        after_a_mass_disowning(|it| std::fs::rename(it.path("sound.csv"), it.path("register.csv")).unwrap());
+    assert_eq!((whole.counted, whole.wh()), (1100, Some((1..=1100).sum())));
+}

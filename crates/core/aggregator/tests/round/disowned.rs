@@ -71,12 +71,12 @@ fn a_district_that_is_taken_away_whole_but_for_one_home_is_in_no_total() {
 }
 
 #[test]
-fn a_stolen_register_that_all_share_stops_no_total_that_is_nearly_whole() {
+fn so_is_one_whose_depot_has_a_thousand_meters_and_nearly_all_of_the_roster() {
     let mut bench = Bench::new(&[1_112]);
-    disown(&mut bench, [1_112; 7]);
+    disown(&mut bench, [1_001; 7]);
     (bench.node(6).round, bench.node(7).round) = (None, None);
-    bench.send_own_numbers(0..1_001);
-    assert_eq!(figures(&bench.finish())[0], (Some((0..1_001).sum()), 1_001));
+    bench.send_own_numbers(0..1_002);
+    assert!(bench.finish().statements[0].is_barred());
 }
 
 #[test]

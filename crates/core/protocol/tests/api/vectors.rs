@@ -327,8 +327,8 @@ fn cover() {
         })
     };
     let cases = cases.map(|it| (it, 0)).into_iter().chain(discounted.map(|it| (it, 49)));
-    // The most that is no mass disowning, and the least that is one.
-    let whole: [(&[(u64, u64)], u64); 2] = [(&[(1349, 1400)], 1000), (&[(1349, 1400)], 1001)];
+    // The most that leave a large district its cover, and one more.
+    let whole: [(&[(u64, u64)], u64); 2] = [(&[(1400, 1400)], 1050), (&[(1400, 1400)], 1051)];
     let cases = Vec::from_iter(cases.chain(whole).map(case));
     let version = gridsum_protocol::cover::RULE_VERSION;
     pin("cover", json!({ "version": version, "meters_min": 50, "coverage_min_percent": 25, "cases": cases }));

@@ -116,6 +116,9 @@ impl Snapshot {
         self.gauge("meters_disowned", help, findings.roster.disowned() as f64);
         let help = "Districts in which the register disowns too many of the meters.";
         self.gauge("districts_exposed", help, findings.roster.exposed.len() as f64);
+        let help =
+            "Whether the register newly disowns a mass of meters, so that rounds wait for the operator.";
+        self.gauge("disowning_unconfirmed", help, membership.awaits_confirmation().into());
         let help = "Enrolled meters that the register lacks, or gives only in part.";
         self.gauge("meters_unregistered", help, findings.roster.unregistered as f64);
         let help =

@@ -83,6 +83,7 @@ pub(super) struct Grounds {
     pub confirmation: Option<Confirmation>,
     /// What its operator's register disowns, by district.
     pub disowned: Arc<Disowned>,
+    pub awaits_confirmation: bool,
 }
 
 /// The address of each worker that this one talks to.
@@ -148,6 +149,11 @@ impl Membership {
     /// The history as this worker knows it.
     pub fn configuration(&self) -> Configuration {
         self.configuration.borrow().clone()
+    }
+
+    /// Whether the register disowns a mass of meters, and the operator has yet to say that it is right.
+    pub(crate) fn awaits_confirmation(&self) -> bool {
+        self.grounds.borrow().awaits_confirmation
     }
 
     /// Which meters the operator's register disowns, in each district.

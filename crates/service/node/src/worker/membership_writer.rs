@@ -56,6 +56,11 @@ impl MembershipWriter {
         self.grounds.send_modify(|grounds| grounds.disowned = Arc::new(disowned));
     }
 
+    /// Says whether a mass disowning waits for the operator. Meanwhile no round opens, and reports wait on disk.
+    pub fn await_confirmation(&self, is_awaited: bool) {
+        self.grounds.send_modify(|grounds| grounds.awaits_confirmation = is_awaited);
+    }
+
     /// Says which application the operator has grounds for. Its lead worker signs for no other rows.
     pub fn confirm(&self, confirmation: Option<Confirmation>) {
         self.grounds.send_modify(|grounds| grounds.confirmation = confirmation);

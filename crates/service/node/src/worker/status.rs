@@ -111,6 +111,9 @@ impl<E: Runtime> Worker<E> {
     /// Fails if any interval that is due a round has none. An operator takes `ready` to mean that the others can count
     /// on this worker.
     pub(super) fn has_its_rounds(&self) -> Result<(), String> {
+        if self.membership.awaits_confirmation() {
+            return Err(crate::disowned_file::UNCONFIRMED.into());
+        }
         let (configuration, withheld) = (self.membership.configuration(), self.withheld.borrow());
         if withheld.settled + 1 < configuration.settled {
             return Err(format!("catching up from interval {}", withheld.settled));

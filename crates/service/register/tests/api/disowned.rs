@@ -178,14 +178,22 @@ fn former_keys_give_no_cover_in_the_district_that_their_meters_have_moved_to() {
     assert_eq!(discounts.get("Harbour"), Some(&(1000..1049).collect()));
 }
 
-/// Pins a limit: journal/bugs/bug-district-taken-away.md.
 #[test]
-fn over_a_twentieth_of_all_meters_in_depots_are_cover_in_a_district_that_is_nearly_whole() {
+fn no_share_of_all_meters_in_depots_is_cover_in_a_district_that_is_nearly_whole() {
     let whole = |meters| Count { counted: meters, enrolled: meters };
     let is_opened = |others| {
         RULE.apply_discounting([(whole(50), 49), (whole(39_950), others)]).fates[0].is_in_system_total()
     };
-    assert_eq!([1_951, 1_952].map(is_opened), [false, true]);
+    assert_eq!([1_951, 1_952, 39_950].map(is_opened), [false; 3]);
+}
+
+#[test]
+fn a_mass_is_over_a_thousand_meters_and_a_twentieth_of_the_roster_that_were_not_disowned_before() {
+    let named = |meters: u64| [("Harbour".to_owned(), (0..meters).collect())].into();
+    let is_mass =
+        |(before, now, enrolled)| gridsum_register::is_mass_disowning(&named(before), &named(now), enrolled);
+    assert_eq!([(0, 1_000, 1_000), (0, 2_000, 40_000), (1, 2_001, 40_000)].map(is_mass), [false; 3]);
+    assert_eq!([(0, 1_001, 1_001), (0, 2_001, 40_000), (9_000, 11_001, 40_000)].map(is_mass), [true; 3]);
 }
 
 #[test]

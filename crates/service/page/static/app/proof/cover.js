@@ -1,17 +1,13 @@
-// Which totals may be published: those that hide each home among enough meters. See docs/wire-format.md, for version 2 of the rule.
+// Which totals may be published: those that hide each home among enough meters. See docs/wire-format.md, for version 3 of the rule.
 
 import { demand } from "./borsh.js";
 
-const NEARLY_WHOLE_PERCENT = 90n;
-const MASS_PERCENT = 5n;
-const MASS_METERS = 1000n;
 const FIGURES = "its counts of meters contradict each other";
 const RULE = "it breaks the rule on how many meters a total must cover";
 
 /** Checks that one interval's totals are published, refused and pooled exactly as the rule says. */
 export function demandAllowed(terms, districts, system) {
   districts.forEach((district) => demandAllowedAlone(terms, district));
-  demand(!needsMassDisowning(terms, districts), RULE);
   const pool = districts.filter((d) => d.refusal !== null && d.refusal !== "disowned" && d.enrolled > 0 && isCovered(terms, d));
   const opened = districts.filter((d) => d.refusal === null).concat(sum(pool, "counted") >= terms.meters_min ? pool : []);
   const reason = sum(districts, "counted") < terms.meters_min ? "too_few_meters" : "low_coverage";
@@ -28,19 +24,6 @@ export function demandAllowedAlone(terms, total) {
   if (total.refusal === "disowned") return;
   demand(total.refusal === (!isEnough ? "too_few_meters" : isCovered(terms, total) ? null : "low_coverage"), RULE);
 }
-
-/** Whether the nearly whole districts that are refused as disowned are so large that the rule would have spared them. */
-function needsMassDisowning(terms, districts) {
-  let least = 0n;
-  for (const district of districts.filter((d) => d.refusal === "disowned" && d.counted > 0)) {
-    const [counted, enrolled] = [BigInt(district.counted), BigInt(district.enrolled)];
-    const needed = larger(BigInt(terms.meters_min), (BigInt(terms.coverage_min_percent) * enrolled + 99n) / 100n);
-    if (100n * counted >= NEARLY_WHOLE_PERCENT * enrolled) least += larger(1n, counted - needed + 1n);
-  }
-  return least > MASS_METERS && 100n * least > MASS_PERCENT * sum(districts, "enrolled");
-}
-
-const larger = (one, other) => (one > other ? one : other);
 
 const isCovered = (terms, { counted, enrolled }) => 100n * BigInt(counted) >= BigInt(terms.coverage_min_percent) * BigInt(enrolled);
 
