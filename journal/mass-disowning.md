@@ -1,22 +1,36 @@
-# Telling a depot from a bad register by its size
+# Telling a depot from a bad register
 
 **Current.**
 
-Meters that registers disown give no cover. But a register that all operators share could then stop every total, so a district that listed 90% was exempt, and [49 meters in a depot could expose a home](bugs/bug-district-taken-away.md).
-That entry argued that no fix was possible, since nodes see the same in both cases. That is true of one district, and not of the roster: the mistake that matters is large, and the attack that is cheap is small.
+Meters that registers disown give no cover. But a register that all operators share could then have every total refused, and a refusal is final. Nodes see the same in both cases.
+
+## The first two rules
+
+At first a district that listed 90% was exempt, and [49 meters in a depot could expose a home](bugs/bug-district-taken-away.md). The second rule went by size: the mistake that matters is large, and the attack that is cheap is small.
 
 | the exemption holds | meters that a utility needs, of two million | a bad export of the whole register |
 |---|--:|---|
-| always | 49 | stops no district that lists 90% |
-| never | no number is enough | stops every total |
-| if the decided counts disown over 5% and over 1,000 | 100,001 that are disowned, of which 49 report | stops no district that lists 90% |
-| **if the discounts add up to that** | 100,001 that are disowned and report | the same |
+| always (version 1) | 49 | stops no district that lists 90% |
+| if the decided counts disown over 5% and over 1,000 | 100,001 that are disowned, of which 49 report | the same |
+| if the discounts add up to that (version 2) | 100,001 that are disowned and report | the same |
+| never | no number is enough | refuses every total, for good |
+| **never, and a mass waits for a person (version 3)** | no number is enough | delays every total |
 
-The last was chosen. Counts include silent meters, so a utility could have reached the mass by never applying to remove what it scraps in a roll-out. Discounts are of listed meters, and are fixed by the same decisions.
+The wrong guess was that 100,001 meters are out of a utility's reach. One that replaces its fleet has that many in its depots.
 
-**The price.** A register that is false by less than the mass can stop whole districts. Of 400 districts of 5,000 that is 26, since each takes 3,751 meters. Of districts with barely 50 meters it can be nearly all.
+## Where to wait
 
-**Readers** refused `disowned` at 90%, and cannot see discounts. They can see the least discount that would explain each such refusal, so version 2 of their rule adds those up, and rejects a sum that is a mass.
-It allows all that version 1 did. So totals carry no number for it, and stored ones verify unchanged. A number in the terms would have left every running committee exposed until its next ceremony, and a new reason for the refusal would have changed four formats and let no reader check more.
+| option | what stopped it |
+|---|---|
+| After the decision, before the shares leave. Each operator then picks the strict or the sparing ruling. | An operator signs one root. If three confirm and four reject, neither root gets five, and the interval is stuck for good. One operator's wrong "reject" gives two liars their third share. |
+| The same, with an exchange of verdicts until five agree | Liars can show five for each side once one person changes their mind. That takes a second agreement. |
+| Before the lead's seal, with a later batch that lowers its counts | It is sound, and receipts would go on. It takes a new kind of batch, a new protocol between peers, and so an upgrade of all nodes at once. Not built. |
+| **Before the round opens** | Receipts wait too. |
 
-Nodes of the two versions would open different sets, so the protocol between peers has a new version.
+The last changes no message. The decision still fixes one set of discounts, so operators who answer differently cannot split a total: the third highest of five sealers' counts stands, as always. Each node goes by its own register alone, so liars cannot make it wait. Reports already wait on disk for a round that cannot open.
+
+**What counts as a mass** is the meters that are new since the last accepted check, so one confirmation lasts. A register that worsens by under 5% at each check never waits, and its meters are simply discounted, which is the safe side. Planned devices count, since otherwise an export that called all meters planned would refuse every total. They can no longer buy cover, as nothing does.
+
+**The confirmation** is the renaming of one file, and no command. It is atomic, it outlasts a restart, and it names exactly the meters that the node found. To delete the file is no answer.
+
+**Readers** no longer bound the refusals. Version 3 allows all that version 2 did, so stored totals verify unchanged. Nodes of the two versions open the same sets unless a mass is declared, so the protocol between peers keeps its version, and the changelog says to upgrade outside a mass disowning.
