@@ -177,3 +177,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 [Each bug has an entry](bugs/README.md): how it showed, its cause, the fix, its test and its cost.
 
 [A trial of the manual](manual-trial.md) records how far a model got with the packages and the manual alone.
+
+## Mending the known bugs
+
+- [lasting-answers](lasting-answers.md): answers that a later command cannot take back.

@@ -5,11 +5,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
 - [added-worker-lacks-tokens](bug-added-worker-lacks-tokens.md): a new worker refuses the gateways' uploads.
 - [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
+- [alarm-covers-stale](bug-alarm-covers-stale.md): another alarm covered the mark of old figures.
 - [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
+- [areas-lack-new-district](bug-areas-lack-new-district.md): an area that lacked a district passed for whole.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
@@ -165,8 +167,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
+- [history-goes-back](bug-history-goes-back.md): a later history showed less than an earlier one.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
+- [hung-request-freezes-bill](bug-hung-request-freezes-bill.md): one unanswered request froze a bill.
 - [idle-restart-shows-load](bug-idle-restart-shows-load.md) (a limit): a restart just after an idle interval shows one bit of the load.
 - [ids-asked-twice](bug-ids-asked-twice.md): a node that was behind asked several peers for the same ids.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
@@ -236,6 +240,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
+- [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
@@ -289,6 +294,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
 - [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.
+- [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
 - [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
@@ -297,6 +303,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [release-cannot-be-packed](bug-release-cannot-be-packed.md): the lab's completions panicked.
 - [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
+- [renamed-district-shortens-area](bug-renamed-district-shortens-area.md): a range across a renaming gave short areas as whole.
 - [renewal-not-retried](bug-renewal-not-retried.md): a renewed certificate that could not be read was not tried again.
 - [repeat-makes-full-office-ready](bug-repeat-makes-full-office-ready.md): a statement that is sent again makes an office on a full disk ready.
 - [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
@@ -443,6 +450,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unusable-key-moves-deadline](bug-unusable-key-moves-deadline.md): forgeries in the name of a meter that has no pads held up every node.
 - [unwitnessed-words](bug-unwitnessed-words.md): a snapshot from within an interval can hide the last acks or votes.
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
+- [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
 - [very-late-calendar-skipped](bug-very-late-calendar-skipped.md): a calendar that came a whole period too late was never stated.
 - [volunteer-inherits-backoff](bug-volunteer-inherits-backoff.md): a liar took 16 s by answering a probe late.
