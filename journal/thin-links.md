@@ -1,6 +1,6 @@
 # Thin links and slow receipts: ask before sending again
 
-**Current.**
+**Current,** but for what a meter does while no note comes, which [a later entry](waiting-meters.md) has.
 
 **Problem.** A meter without a receipt sent its report to the next operator. That cures a dead or lying relay, and worsens a full link or a backlog. So no length of turn was right.
 At 14 s, the one meter in 21 that began with two liars waited 26 s, and a committee that was 25 s behind still got each report three times. Behind 150 kbit/s, 2,000 meters sent ten copies each.

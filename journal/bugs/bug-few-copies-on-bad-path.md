@@ -1,10 +1,10 @@
-# few-copies-on-bad-path: a very lossy path and two dead operators can cost a reading
+# few-copies-on-bad-path: a very lossy path and two dead operators could cost a reading
 
-**A limit.** A relayed meter that is told of a shared link, and hears nobody, sends nine datagrams before the cutoff, so that a committee which is down across it gets ten at most. Some go to the dead, and a bad path can lose the rest. The meter is told `late`. Other meters have no such bound, and lose readings only if about half of their datagrams are lost.
+**Fixed.** A relayed meter that was told of a shared link, and heard nobody, sent nine datagrams before the cutoff, so that a committee which was down across it got ten at most. Some went to the dead, and a bad path could lose the rest. No meter has that bound now. The table's last column is what remains: no number of tries is sure to cross a path that loses half.
 
 **How it showed.** The test of such a path had 200 seeds, and passed by luck. Of 6,000, 7 lost their readings. With the bound 6 do, and without it none.
 
-**What was fixed.** The last resort never repeated a copy, even when the committee had been heard. It now does, on the direct route's timers, except on a thin link. And a meter that hears nobody now uses all nine datagrams.
+**The first fix.** The last resort never repeated a copy, even when the committee had been heard. It now does, on the direct route's timers, except on a thin link. And a meter that heard nobody then used all nine datagrams.
 
 Lost of 50,000 readings, from 200 meters beside two dead operators that are drawn at random, in simulated time:
 
@@ -22,8 +22,8 @@ Lost of 50,000 readings, from 200 meters beside two dead operators that are draw
 | | 25% | 3 | 1 | 202 | 53 | 9 | 36 | 8 |
 | | 50% | 3 | 32 | 2,651 | 1,579 | 109 | 1,135 | 414 |
 
-**Why the rest stays.** A meter cannot tell such a path from an outage. Even nine prompt copies, spread evenly, would lose 10 of those 50,000 at 25%. Only dropping the bound in `Turns::spare_requests` cures that. So the target of ten datagrams and the promise that loss costs only time exclude each other. We first kept the bound for all meters, on an estimate that proved ten times too low. Now it holds only where repeats would crowd out other meters, and the rest send about 25 in an outage, and 30 at most. A meter could choose once earlier intervals have shown it loss, which was not tried.
+**Why the bound went.** A meter cannot tell such a path from an outage. Even nine prompt copies, spread evenly, would lose 10 of those 50,000 at 25%. Only dropping the bound in `Turns::spare_requests` cures that. So the target of ten datagrams and the promise that loss costs only time exclude each other. We first kept the bound for all meters, on an estimate that proved ten times too low. Then we kept it on shared links, lest repeats crowd out other meters. But a report that has reached nobody is a first copy, and it is [those that only wait](../waiting-meters.md) that must give way. So the target is withdrawn, and a meter sends about 25 in an outage, and 30 at most.
 
 **Cost.** Meters that are not told of an overloaded link send up to 60% more envelopes, and lose about as many readings. On such a link with delays of 3 s, 8 were lost in six runs, where 4 had been. A committee that is behind gets no more copies in the benchmark.
 
-**Tests.** `a_meter_that_hears_nobody_on_a_shared_link_sends_all_of_its_nine_requests_before_the_cutoff` pins the limit. The fixes have `a_bad_path_loses_no_reading_once_an_operator_has_been_heard` and `a_bad_path_loses_no_reading`.
+**Tests.** `nor_does_it_if_the_meter_is_told_that_it_shares_its_link` has the bound. The earlier fixes have `a_bad_path_loses_no_reading_once_an_operator_has_been_heard` and `a_bad_path_loses_no_reading`.

@@ -348,6 +348,8 @@ pub enum Response {
     Note(Note),
     /// From a relay or a gateway: the report is saved, if it verifies.
     ShortReceipt(ShortReceipt),
+    /// From a relay whose note is overdue: the peers that hold the report, each by its [`TicketKey::held_tag`].
+    Holders(Note),
 }
 
 impl From<Receipt> for Response {

@@ -8,7 +8,8 @@ use alloc::vec;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
-/// An operator's ack, which only the meter can check: see [`crate::ticket::TicketKey::saved_tag`].
+/// An operator's ack, which only the meter can check: see [`crate::ticket::TicketKey::saved_tag`]. Its word that it merely holds
+/// the report has the same form.
 ///
 /// Six bytes could be guessed in time, so a meter reads only a few notes for each request that it has sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

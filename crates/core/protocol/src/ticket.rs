@@ -150,6 +150,11 @@ impl TicketKey {
         SavedTag(truncate(hash("gridsum/2 saved", &[&self.0, &id.0])))
     }
 
+    /// What shows a meter, through its relay, that its report has reached this operator on time. It promises no ack.
+    pub fn held_tag(&self, id: &ReportId) -> SavedTag {
+        SavedTag(truncate(hash("gridsum/2 held", &[&self.0, &id.0])))
+    }
+
     /// Bits that only the meter and this operator can work out, and that differ for each `purpose` and `input`.
     pub fn derive(&self, purpose: &str, input: &[u8]) -> [u8; 8] {
         truncate(hash(purpose, &[&self.0, input]))

@@ -2,6 +2,7 @@
 //! meter's receipt or note. A set of its members is a `u32` with one bit for each.
 
 use super::cargo::Cargo;
+use super::holders::Holders;
 use super::message::{Forwarded, ForwardedGroup, GroupSignature};
 use super::verdicts::Verdicts;
 use super::{Check, Question, RelayMarks, RelayRequest, follow_up_ms, mask, positions};
@@ -37,6 +38,7 @@ pub(super) struct RelayedGroup<A> {
     firsts: u32,
     pub verdicts: Verdicts,
     notes: Notes,
+    pub holders: Holders,
 }
 
 /// For the members that want a note in place of their receipt.
@@ -74,6 +76,7 @@ impl<A: Copy> RelayedGroup<A> {
             waiting: Group::everyone(signed.count),
             firsts: mask(requests.iter().map(|request| request.kind.is_new)),
             verdicts: Verdicts::default(),
+            holders: Holders::new(threshold, notes.len()),
             notes: Notes { wanted, notes, sent: 0, changed: 0, due_ms: None },
         }
     }
@@ -182,6 +185,15 @@ impl<A: Copy> RelayedGroup<A> {
         }
         self.send_notes(now_ms, responses);
         self.notes.due_ms.is_some()
+    }
+
+    /// Tells the meters whose notes are overdue who holds their reports.
+    pub fn send_holders(&mut self, age_ms: u64, responses: &mut Responses<A>) {
+        for (position, tags) in
+            self.holders.take_due(self.waiting & self.notes.wanted & !self.notes.sent, age_ms)
+        {
+            responses.extend(self.questions[position].respond_for_now(&Response::Holders(tags)));
+        }
     }
 
     /// Tells these members that their signatures are bad. No receipt will come for them.

@@ -13,6 +13,8 @@ use gridsum_protocol::{Hash, Interval, MeterId, ReportId};
 pub const FORWARD_GROUPS_MAX: usize = 64;
 /// The most signatures in one [`RelayMessage::Verdicts`]. Verifying them takes some milliseconds.
 pub const SIGNATURES_MAX: usize = 256;
+/// The most in one [`RelayMessage::Held`].
+pub const HELD_MAX: usize = FORWARD_GROUPS_MAX * gridsum_protocol::answer::GROUP_REPORTS;
 
 /// A message between a relay and the same slice's worker at another operator.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -23,6 +25,19 @@ pub enum RelayMessage {
     Received(u64),
     /// Verdicts on groups that the relay has forwarded.
     Verdicts(Vec<GroupSignature>),
+    /// Which reports of one forward the sender holds, of those whose meters want notes.
+    Held(Vec<Holding>),
+}
+
+/// The sender's word that it has one member's report, which came on time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holding {
+    /// The relay's number for the group.
+    pub serial: u64,
+    /// The member's position in it.
+    pub position: u8,
+    /// See [`gridsum_protocol::ticket::TicketKey::held_tag`].
+    pub tag: SavedTag,
 }
 
 /// Reports of one interval, and questions about them.

@@ -13,6 +13,7 @@ mod cargo;
 mod framer;
 mod gathering;
 mod group;
+mod holders;
 mod marks;
 pub mod message;
 mod question;
@@ -37,7 +38,7 @@ use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::{ShortTicket, ShortTickets};
 use gridsum_protocol::{Hash, Interval, Operator, Slice, UnixMs};
 use group::RelayedGroup;
-use message::{FORWARD_GROUPS_MAX, Forward, GroupSignature};
+use message::{FORWARD_GROUPS_MAX, Forward, GroupSignature, Holding};
 use question::FIRST_FOLLOW_UP;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -206,6 +207,17 @@ impl<A: Copy> Relay<A> {
         }
     }
 
+    /// Takes the word of the worker with this link key that it holds these reports.
+    pub fn take_held(&mut self, from: PublicKey, holdings: &[Holding]) {
+        for holding in holdings {
+            if let Some(group) = self.groups.get_mut(&holding.serial)
+                && let Some(operator) = counterpart(&group.committee, self.slice, from)
+            {
+                group.holders.add(operator, *holding);
+            }
+        }
+    }
+
     /// Takes the answers of its own worker.
     pub fn take_own_answers(&mut self, Answers { signatures, forged }: Answers) {
         for (serial, members) in forged {
@@ -354,6 +366,7 @@ impl<A: Copy> Relay<A> {
             if time_of_day > group.committee.schedule().cutoff(group.signed.interval) {
                 group.drop_reports(age_ms >= STALE_MS);
             }
+            group.send_holders(age_ms, &mut self.responses);
             let is_finished = group.is_finished();
             self.requests -= if is_finished { group.len() } else { 0 };
             !is_finished

@@ -247,6 +247,30 @@ fn a_note_waits_a_little_for_the_last_tags_follows_each_later_one_and_costs_no_c
 }
 
 #[test]
+fn a_meter_whose_note_is_overdue_is_told_once_who_holds_its_report() {
+    let town = Town::new(7);
+    for (wants_note, ackers, told) in [(true, 0, vec![(1_500, 1, 2)]), (true, 7, vec![]), (false, 0, vec![])]
+    {
+        let (relay, mut sent) = (&mut town.relay_with_group(wants_note), Vec::new());
+        for (operator, position) in [(2, 1), (5, 1), (6, 200)] {
+            relay.take_held(
+                town.link_key(operator),
+                &[Holding { serial: 0, position, tag: SavedTag([operator; 6]) }],
+            );
+        }
+        (1..=ackers).for_each(|operator| town.ack(relay, operator, operator, 0b10));
+        for now_ms in [1_000, 1_500, 2_000, 9_000] {
+            for (meter, bytes) in relay.respond(&town, GATHER_MS + now_ms, town.now) {
+                let Response::Holders(tags) = coap::read_response(&bytes).unwrap().1 else { continue };
+                let holders = (1..=7).filter(|&it| tags.tag(Operator(it)) == Some(SavedTag([it; 6])));
+                sent.push((now_ms, meter, holders.count()));
+            }
+        }
+        assert_eq!(sent, told);
+    }
+}
+
+#[test]
 fn a_member_that_is_never_answered_holds_up_its_group_for_half_a_second_at_most() {
     let (mut open, at) = (OpenForwards::default(), |ms| UNIX_EPOCH + Duration::from_millis(ms));
     let framer = Framer::new(Hash::default(), [Group::new(1, &[Hash::default(); 2])].into_iter(), at(0));

@@ -63,6 +63,11 @@ impl SharedLink {
         self.time_ms(ENVELOPE_BYTES)
     }
 
+    /// How long it takes to carry so many bytes for each meter, and a random part of a further copy.
+    pub(super) fn further_copy_ms(self, spent_bytes: u32, jitter_seed: u32) -> u64 {
+        self.time_ms(spent_bytes.saturating_add(jitter(NOTED_READING_BYTES.into(), jitter_seed) as u32))
+    }
+
     /// How many further requests a meter can afford before the cutoff. With none, a second copy could only take the place of
     /// another meter's first.
     pub(super) fn spare_turns(self, schedule: &Schedule) -> u32 {
@@ -73,11 +78,15 @@ impl SharedLink {
     /// The time over which meters spread their second tries, if the first were met with silence so long before the cutoff.
     ///
     /// They may all have sent together, as after an outage. If they have not, their second tries join later meters' first.
-    /// So it is seven tenths of the time for the very first to send, and soon falls to nothing.
+    /// So it is over half of the time for the very first to send, and soon falls to nothing.
     pub(super) fn respread_ms(self, schedule: &Schedule, left_ms: u64) -> u64 {
         let pays = self.is_thin(schedule) && self.time_ms(RESPREAD_READING_BYTES) <= schedule.cutoff_ms;
         let passed_ms = schedule.cutoff_ms.saturating_sub(left_ms);
-        if pays { 4 * (schedule.cutoff_ms / 40 * 7).saturating_sub(passed_ms) } else { 0 }
+        if pays {
+            (4 * (schedule.cutoff_ms / 40 * 7).saturating_sub(passed_ms)).min(left_ms / 16 * 9)
+        } else {
+            0
+        }
     }
 
     /// The time over which they spread each later try: an eighth of the time left for each spare turn that the link lacks.

@@ -152,6 +152,17 @@ impl Timer {
         }
         let wait = u64::from(wait_ms).max(least).clamp(WAIT_MS_MIN, WAIT_MS_MAX);
         self.due = now.saturating_add(wait + jitter(wait / 8, jitter_seed ^ self.counter));
+        if notice != Notice::Pending {
+            self.ask_again_in_time(now, times);
+        }
+    }
+
+    /// Cuts a wait to half of the time that is left to the cutoff, since the server lacks the report, or may lose it.
+    pub fn ask_again_in_time(&mut self, now: UnixMs, times: &ExchangeTimes) {
+        let half_ms = times.cutoff.saturating_sub(now) / 2;
+        if half_ms >= TIMEOUT_MS_MIN {
+            self.due = self.due.min(now + half_ms);
+        }
     }
 }
 

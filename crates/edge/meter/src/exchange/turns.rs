@@ -28,6 +28,10 @@ const WITNESSED_TURN_MS_MIN: u64 = 5_000;
 const LATE_TURN_MS_MAX: u64 = 18_000;
 /// The same once a stall is over. An operator that is busy must get its next turn within that minute too.
 pub(super) const BUSY_TURN_MS_MAX: u64 = 9_000;
+/// How much of a shared link's window meters use for reports that are held, and for those that only liars may be holding. The
+/// rest is for the meters whose relays have failed.
+const HELD_EIGHTHS: u64 = 5;
+const DOUBTFUL_EIGHTHS: u64 = 6;
 /// The time left is shared among at most so many turns that wait for a link's queue.
 const QUEUED_TURNS_MAX: u32 = 6;
 /// The last resort begins between this long and twice this long before the cutoff, unless that is over half of the meter's time.
@@ -74,6 +78,8 @@ impl Turns {
     /// The turn of an operator that is silent, as the last of so many in a row.
     pub fn silent_ms(&self, asked: UnixMs, is_first: bool, silences: u8) -> u64 {
         let timeout_ms = match usize::from(silences).checked_sub(self.threshold.witnesses()) {
+            // Only probes follow, and longer waits would leave them all to the last seconds.
+            Some(_) if self.is_link_thin() && asked <= self.times.cutoff => BACKOFF_MS,
             Some(doublings) => BACKOFF_MS << doublings.min(8),
             None if is_first => FIRST_TIMEOUT_MS,
             None => TIMEOUT_MS + 2 * self.round_trip_ms(asked),
@@ -84,9 +90,13 @@ impl Turns {
             // Some second tries come early, or a shallow queue that has dropped most of a burst would leave the link idle.
             Some(link) if is_first => {
                 spread_ms = link.respread_ms(&self.schedule, left_ms);
-                least_ms = least_ms.saturating_sub(spread_ms / 8);
+                least_ms = least_ms.saturating_sub(spread_ms / 4);
             }
-            Some(link) => spread_ms = link.stretch_ms(&self.schedule, left_ms),
+            Some(link) => {
+                spread_ms = link.stretch_ms(&self.schedule, left_ms);
+                // A meter that has seen a round trip need guess less at the queue.
+                least_ms >>= u8::from(!self.timed.is_empty());
+            }
             None => {}
         }
         timeout_ms.max(least_ms + jitter(spread_ms, self.seed(left_ms)))
@@ -115,24 +125,74 @@ impl Turns {
         (claimed_ms + claimed_ms / 8).max(waited_ms / 2).clamp(WITNESSED_TURN_MS_MIN, WAIT_MS_MAX)
     }
 
-    /// How many requests may follow so many before the cutoff. Silence may be loss, which only repeats cure. But a shared
-    /// link has no room for those, so there a committee that has never been heard gets `n + f` in all.
-    pub fn spare_requests(&self, requests: u8) -> u8 {
-        let most = (self.threshold.size() + self.threshold.faults()) as u8;
-        if self.timed.is_empty() && self.times.link.is_some() {
-            most.saturating_sub(requests)
-        } else {
-            u8::MAX
+    /// The longest turn of the last of so many operators that have been asked. The first `f` may all be faulty, so they share
+    /// half of the meter's time. Only a shared link's turns are ever that long. One that cannot even carry every first
+    /// copy is left to those.
+    pub fn early_ms_max(&self, asked: UnixMs, operators: usize) -> u64 {
+        let ExchangeTimes { began, cutoff, link, .. } = self.times;
+        match self.threshold.faults().checked_sub(operators) {
+            Some(others) if link.is_some_and(|it| it.spare_turns(&self.schedule) > 0) && asked <= cutoff => {
+                let end = (began + self.left_ms(began) / 2).saturating_sub(others as u64 * TURN_MS);
+                end.max(began + FIRST_TIMEOUT_MS + (operators as u64 - 1) * TURN_MS)
+                    .saturating_sub(asked)
+                    .max(HURRY_MS)
+            }
+            _ => u64::MAX,
         }
     }
 
-    /// How many turns the last resort has, if it begins after so many requests.
-    pub fn last_copies(&self, requests: u8) -> u8 {
-        let (witnesses, all) = (self.threshold.witnesses() as u8, self.threshold.size() as u8);
+    pub fn has_heard(&self, operator: Operator) -> bool {
+        self.timed.contains(operator)
+    }
+
+    /// Whether a meter that has put so many bytes on its link may make a request that its reading can do without. The limit
+    /// differs from meter to meter by a copy's length, so that the whole link's load does not go up in steps.
+    #[inline(never)]
+    pub fn has_room_after(&self, spent_bytes: u32, is_doubtful: bool) -> bool {
+        let share_ms =
+            self.schedule.window_ms / 8 * if is_doubtful { DOUBTFUL_EIGHTHS } else { HELD_EIGHTHS };
+        self.times.link.is_none_or(|link| link.further_copy_ms(spent_bytes, self.seed(1)) <= share_ms)
+    }
+
+    /// When the sweep begins for a report that is held from `now` on. The present turn lasts until `due`, and `f + 1` operators
+    /// expect their verdicts by `ready`.
+    ///
+    /// A meter that knows its link keeps within its share of it. Any other leaves the window to first copies.
+    pub fn sweep_start(&self, now: UnixMs, due: UnixMs, ready: UnixMs) -> UnixMs {
+        let ExchangeTimes { cutoff, link, .. } = self.times;
+        let window_end =
+            cutoff.saturating_sub(self.schedule.cutoff_ms.saturating_sub(self.schedule.window_ms));
+        let from = now.max(window_end);
+        let own = if link.is_some() {
+            now
+        } else {
+            from + jitter(self.last_resort.saturating_sub(from), self.seed(2))
+        };
+        own.max(if ready <= cutoff && !self.is_link_thin() { due } else { 0 }).min(self.last_resort)
+    }
+
+    /// The time between the requests of the sweep, of which so many may still follow.
+    pub fn sweep_ms(&self, now: UnixMs, requests: u8) -> u64 {
+        self.last_resort_ms(now, requests).unwrap_or(TURN_MS).min(TURN_MS + self.round_trip_ms(now))
+    }
+
+    /// How many turns the last resort has.
+    pub fn last_copies(&self) -> u8 {
+        let all = self.threshold.size() as u8;
         match self.times.link.filter(|_| self.is_link_thin()) {
-            Some(link) => (link.spare_turns(&self.schedule) as u8 / 2).clamp(1, witnesses),
-            None => self.spare_requests(requests).min(all).max(witnesses),
+            Some(link) => {
+                (link.spare_turns(&self.schedule) as u8 / 2).clamp(1, self.threshold.quorum() as u8)
+            }
+            None => all,
         }
+    }
+
+    /// When a shared link has had time, after the cutoff, to carry so many bytes for each meter, and as many again for an answer
+    /// that is missing. So polls never exceed the link, and leave room for what they draw.
+    pub fn rested(&self, asked: UnixMs, spent_bytes: u32, is_unanswered: bool) -> UnixMs {
+        let Some(link) = self.times.link.filter(|_| asked > self.times.cutoff) else { return 0 };
+        let rest_ms = link.time_ms(spent_bytes << u8::from(is_unanswered));
+        asked.saturating_add(rest_ms - rest_ms / 8 + jitter(rest_ms / 4, self.seed(asked)))
     }
 
     /// The time between the copies of the last resort, of which so many are still to follow.

@@ -1,12 +1,9 @@
 //! Many meters behind one shared link, with a model of the committee, in simulated time.
 
-use crate::servers::{CLOSE, World};
+use crate::round::{Reading, Round};
+use crate::servers::World;
 use gridsum_meter::exchange::{Relayed, SharedLink};
-use gridsum_protocol::answer::{Notice, Verdict};
-use gridsum_protocol::datagram::{HOLD_MS, Request, Response};
-use gridsum_protocol::note::Note;
-use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Operator, OperatorSet, coap, wire};
+use gridsum_protocol::{Operator, wire};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::cmp::Reverse;
@@ -14,11 +11,8 @@ use std::collections::BinaryHeap;
 
 /// IPv4's and UDP's.
 const HEADER_BYTES: u64 = 28;
-const END_MS: u64 = 1_500_000;
-/// How long a relay keeps a request.
-const FOLLOW_UP_MS: u64 = 30_000;
-/// From the cutoff to the list.
-const LISTING_MS: u64 = 2_000;
+/// An operator's link takes a burst of so much of a second's datagrams.
+const CAP_BURST_US: u64 = 50_000;
 
 /// What operators 1 and 2 do.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,7 +29,7 @@ pub enum Fault {
     Recant(u64),
 }
 
-/// Times count from the close.
+/// Times count from the first close.
 #[derive(Clone, Copy, Debug)]
 pub struct Mesh {
     pub meters: u32,
@@ -55,12 +49,26 @@ pub struct Mesh {
     pub forward_ms: u64,
     /// No operator hears anything before this.
     pub outage_ms: u64,
+    /// Between these times nothing is acked, and an operator reaches only those that have the same number in `sides`.
+    pub stall_from_ms: u64,
+    pub stall_ms: u64,
+    pub sides: [usize; 7],
+    /// How many datagrams reach each operator in a second, if that is limited.
+    pub cap: Option<u64>,
+    /// So many of the meters first send between the others and 3 s before the cutoff.
+    pub stragglers: u32,
+    /// Whether operators answer only for themselves once the totals are out, as after a restart.
+    pub is_retired: bool,
+    /// When the run is broken off.
+    pub end_ms: u64,
     pub seed: u64,
 }
 
 #[derive(Debug, Default)]
 pub struct Figures {
+    /// The readings that reached an honest operator in time, and those that reached three.
     pub counted: u32,
+    pub owed: u32,
     pub unanswered: u32,
     pub envelopes: u32,
     pub datagrams: u32,
@@ -70,6 +78,8 @@ pub struct Figures {
     pub first_copy_bytes: u64,
     pub wait_ms_p99: u64,
     pub quiet_ms: u64,
+    /// By the meters' link or by an operator's, for want of room.
+    pub dropped: u32,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -81,16 +91,14 @@ enum Event {
     Response(Vec<u8>),
 }
 
+/// One meter in one interval.
 struct Meter {
     exchange: Relayed,
-    keys: Vec<TicketKey>,
+    reading: Reading,
     began_ms: u64,
     alarm_ms: Option<u64>,
     datagrams: u32,
     has_crossed: bool,
-    /// When its report was first forwarded, and who has had it from the meter.
-    arrived_ms: Option<u64>,
-    reached: OperatorSet,
 }
 
 impl Mesh {
@@ -108,6 +116,13 @@ impl Mesh {
         ack_ms: 400,
         forward_ms: 150,
         outage_ms: 0,
+        stall_from_ms: 0,
+        stall_ms: 0,
+        sides: [0; 7],
+        cap: None,
+        stragglers: 0,
+        is_retired: false,
+        end_ms: 1_500_000,
         seed: 0,
     };
     pub const WIDE: Self = Self { kbit_s: 1_000_000, is_known: false, burst_ms: 30_000, ..Self::COLLECTOR };
@@ -115,18 +130,23 @@ impl Mesh {
     pub const UNKNOWN: Self = Self { meters: 1_000, kbit_s: 150, is_duplex: true, loss: 0.05, ..Self::WIDE };
 
     pub fn run(self, world: &World) -> Figures {
+        self.run_intervals(std::slice::from_ref(world))
+    }
+
+    /// Each world is an interval. A meter's exchanges go on side by side, and know nothing of each other.
+    pub fn run_intervals(self, worlds: &[World]) -> Figures {
         let (mut rng, mut figures, mut waits_ms) =
             (StdRng::seed_from_u64(self.seed), Figures::default(), Vec::new());
-        let mut meters = Vec::from_iter((0..self.meters).map(|_| self.meter(world, &mut rng)));
+        let (zero, cutoff_ms) = (worlds[0].close(), worlds[0].committee.schedule().cutoff_ms);
+        let rounds = Vec::from_iter(worlds.iter().map(|world| Round::new(self, world, zero)));
+        let readings = worlds.iter().flat_map(|world| (0..self.meters).map(move |number| (world, number)));
+        let mut meters =
+            Vec::from_iter(readings.map(|(world, number)| self.meter(world, zero, number, &mut rng)));
         let alarms = meters.iter().enumerate().map(|(index, it)| Reverse((it.began_ms, index, Event::Alarm)));
-        let (mut agenda, mut free_us) = (BinaryHeap::from_iter(alarms), [0; 2]);
-        let cutoff_ms = world.committee.schedule().cutoff_ms;
-        let mut receipts = [Verdict::Saved, Verdict::Late].map(|it| world.answer(it, 4));
-        if let Response::Receipt(late) = &mut receipts[1] {
-            late.placements[0].verdicts.truncate(3);
-        }
-        while let Some(Reverse((now_ms @ ..END_MS, index, event))) = agenda.pop() {
-            let meter = &mut meters[index];
+        let (mut agenda, mut free_us, mut capped_us) = (BinaryHeap::from_iter(alarms), [0; 2], [0; 7]);
+        while let Some(Reverse((now_ms, index, event))) = agenda.pop().filter(|it| it.0.0 < self.end_ms) {
+            let (meter, interval) = (&mut meters[index], index / self.meters as usize);
+            let report = worlds[interval].parcel.report();
             let mut schedule = |at_ms, event| agenda.push(Reverse((at_ms, index, event)));
             let mut carry = |datagram: &[u8], is_down: bool, has_crossed: &mut bool| {
                 let (free_us, bytes) = (
@@ -134,13 +154,13 @@ impl Mesh {
                     HEADER_BYTES + datagram.len() as u64,
                 );
                 if *free_us > (now_ms + self.queue_ms) * 1000 {
+                    figures.dropped += 1;
                     return None;
                 }
                 *free_us = (now_ms * 1000).max(*free_us) + bytes * 8_000 / u64::from(self.kbit_s);
                 figures.quiet_ms = *free_us / 1000;
                 if figures.quiet_ms <= cutoff_ms {
-                    let is_first =
-                        datagram.ends_with(world.parcel.report()) && !std::mem::replace(has_crossed, true);
+                    let is_first = datagram.ends_with(report) && !std::mem::replace(has_crossed, true);
                     figures.bytes += bytes;
                     figures.first_copy_bytes += if is_first { bytes } else { 0 };
                 }
@@ -148,7 +168,14 @@ impl Mesh {
             };
             match event {
                 Event::Request(operator, datagram) => {
-                    for (at_ms, response) in self.serve(world, &receipts, meter, operator, now_ms, &datagram)
+                    let capped_us = &mut capped_us[operator.index()];
+                    if *capped_us > now_ms * 1000 + CAP_BURST_US {
+                        figures.dropped += 1;
+                        continue;
+                    }
+                    *capped_us = (now_ms * 1000).max(*capped_us) + self.cap.map_or(0, |it| 1_000_000 / it);
+                    for (at_ms, response) in
+                        rounds[interval].serve(&mut meter.reading, operator, now_ms, &datagram)
                     {
                         schedule(at_ms, Event::Respond(response));
                     }
@@ -160,17 +187,17 @@ impl Mesh {
                     }
                     continue;
                 }
-                Event::Response(datagram) => _ = meter.exchange.handle(CLOSE + now_ms, &datagram),
+                Event::Response(datagram) => _ = meter.exchange.handle(zero + now_ms, &datagram),
                 Event::Alarm => {}
             }
-            while let Some((operator, datagram)) = meter.exchange.poll_transmit(CLOSE + now_ms) {
+            while let Some((operator, datagram)) = meter.exchange.poll_transmit(zero + now_ms) {
                 meter.datagrams += 1;
-                figures.envelopes += u32::from(datagram.ends_with(world.parcel.report()));
+                figures.envelopes += u32::from(datagram.ends_with(report));
                 if let Some(at_ms) = carry(&datagram, false, &mut meter.has_crossed) {
                     schedule(at_ms, Event::Request(operator, datagram));
                 }
             }
-            let alarm_ms = meter.exchange.poll_timeout().map(|due| due - CLOSE);
+            let alarm_ms = meter.exchange.poll_timeout().map(|due| due - zero);
             match alarm_ms {
                 _ if std::mem::replace(&mut meter.alarm_ms, alarm_ms) == alarm_ms => {}
                 Some(alarm_ms) => schedule(alarm_ms, Event::Alarm),
@@ -182,111 +209,38 @@ impl Mesh {
             );
         }
         waits_ms.sort_unstable();
+        let holders =
+            |(index, it): (usize, &Meter)| rounds[index / self.meters as usize].honest_holders(&it.reading);
         Figures {
-            counted: meters.iter().filter(|it| it.arrived_ms.is_some()).count() as u32,
-            unanswered: self.meters - waits_ms.len() as u32,
+            counted: meters.iter().filter(|it| it.reading.arrived_ms().is_some()).count() as u32,
+            owed: meters.iter().enumerate().map(holders).filter(|&it| it >= 3).count() as u32,
+            unanswered: (meters.len() - waits_ms.len()) as u32,
             datagrams: meters.iter().map(|it| it.datagrams).sum(),
             datagrams_max: meters.iter().map(|it| it.datagrams).max().unwrap(),
-            wait_ms_p99: waits_ms[waits_ms.len() * 99 / 100],
+            wait_ms_p99: waits_ms.get(waits_ms.len() * 99 / 100).copied().unwrap_or(self.end_ms),
             ..figures
         }
     }
 
     /// All have the same report, which saves making thousands. Nothing that a meter does depends on it.
-    fn meter(self, world: &World, rng: &mut StdRng) -> Meter {
+    fn meter(self, world: &World, zero: u64, number: u32, rng: &mut StdRng) -> Meter {
         let keys = Vec::from_iter((0..7).map(|_| wire::decode(&rng.random::<[u8; 16]>()).unwrap()));
-        let began_ms = rng.random_range(0..self.burst_ms);
-        let (link, now) = (SharedLink { kbit_s: self.kbit_s, meters: self.meters }, CLOSE + began_ms);
+        let span_ms = match number < self.stragglers {
+            true => self.burst_ms..world.committee.schedule().cutoff_ms - 3_000,
+            false => 0..self.burst_ms,
+        };
+        let (link, now) = (
+            SharedLink { kbit_s: self.kbit_s, meters: self.meters },
+            world.close() + rng.random_range(span_ms),
+        );
         let exchange = Relayed::new(world.committee.clone(), world.parcel.clone(), &keys, *b"abcd", now, now);
         Meter {
             exchange: exchange.on_link(self.is_known.then_some(link)),
-            keys,
-            began_ms,
-            alarm_ms: Some(began_ms),
+            reading: Reading::new(keys),
+            began_ms: now - zero,
+            alarm_ms: Some(now - zero),
             datagrams: 0,
             has_crossed: false,
-            arrived_ms: None,
-            reached: OperatorSet::default(),
         }
-    }
-
-    /// An operator's responses, each with when it leaves. This fails if they outgrow the request.
-    fn serve(
-        self,
-        world: &World,
-        [saved, late]: &[Response; 2],
-        meter: &mut Meter,
-        operator: Operator,
-        now_ms: u64,
-        datagram: &[u8],
-    ) -> Vec<(u64, Vec<u8>)> {
-        let fault = if operator.0 <= 2 { self.fault } else { Fault::None };
-        if fault == Fault::Dead || now_ms < self.outage_ms {
-            return Vec::new();
-        }
-        let ((mut caller, request), id) = (coap::read_request(datagram).unwrap(), world.parcel.id());
-        let (counter, has_report, wants_note) = match &request {
-            Request::Relay(it) => (it.credential.counter, it.report.is_some(), it.wants_note),
-            Request::Report(it, _) => (it.counter, true, false),
-            Request::Poll(it, _) => (it.counter, false, false),
-            _ => panic!("that is for a gateway"),
-        };
-        if has_report && fault == Fault::Lure {
-            return Vec::new();
-        }
-        let cutoff_ms = world.committee.schedule().cutoff_ms;
-        if has_report && now_ms <= cutoff_ms && fault != Fault::Swallow {
-            meter.arrived_ms.get_or_insert(now_ms);
-            meter.reached.insert(operator);
-        }
-        let notice = |notice, wait_ms: u64| {
-            let wait_ms = wait_ms.try_into().unwrap_or(u16::MAX);
-            let tag = meter.keys[operator.index()].notice_tag(&id, counter, notice, wait_ms);
-            Response::Notice { notice, wait_ms, tag }
-        };
-        let only = |at_ms, response: Response| vec![(at_ms, caller.respond(&response).unwrap())];
-        let is_held = meter.reached.contains(operator)
-            || meter.arrived_ms.is_some_and(|it| it + self.forward_ms <= now_ms);
-        let ready_ms = meter.arrived_ms.map_or(cutoff_ms + LISTING_MS, |it| it + self.ack_ms);
-        let answer = match (fault, request) {
-            (Fault::Withhold | Fault::Lure, _) if !has_report && now_ms <= cutoff_ms => {
-                return only(now_ms, notice(Notice::Missing, 0));
-            }
-            (Fault::Swallow | Fault::Withhold, _) => {
-                return only(now_ms + HOLD_MS, notice(Notice::Pending, u64::MAX));
-            }
-            _ if !is_held && now_ms <= cutoff_ms => {
-                return only(now_ms, notice(Notice::Missing, self.forward_ms));
-            }
-            (_, Request::Poll(..)) => {
-                return only(now_ms, notice(Notice::Pending, ready_ms.saturating_sub(now_ms)));
-            }
-            (_, Request::Report(..)) => {
-                let verdict = if meter.arrived_ms.is_some() { Verdict::Saved } else { Verdict::Late };
-                Response::Verdict(world.verdict(operator, verdict, world.subject()))
-            }
-            _ if meter.arrived_ms.is_none() => late.clone(),
-            (Fault::Recant(at_ms), _) if wants_note => {
-                let mut note = Note::new(world.committee.threshold());
-                (1..=5).map(Operator).for_each(|it| note.set(it, meter.keys[it.index()].saved_tag(&id)));
-                let missing = caller.respond_for_now(&notice(Notice::Missing, 0)).unwrap();
-                let note = caller.respond(&Response::Note(note)).unwrap();
-                return vec![(ready_ms.max(now_ms), note), (at_ms.max(now_ms + HOLD_MS), missing)];
-            }
-            _ if wants_note => {
-                let mut note = Note::new(world.committee.threshold());
-                (3..=7).map(Operator).for_each(|it| note.set(it, meter.keys[it.index()].saved_tag(&id)));
-                Response::Note(note)
-            }
-            _ => saved.clone(),
-        };
-        let (at_ms, mut responses) = (ready_ms.max(now_ms + 300), Vec::new());
-        if at_ms > now_ms + HOLD_MS {
-            let pending = notice(Notice::Pending, 2 * self.ack_ms + 3_000);
-            responses.push((now_ms + HOLD_MS, caller.respond_for_now(&pending).unwrap()));
-        }
-        responses
-            .extend(caller.respond(&answer).filter(|_| at_ms < now_ms + FOLLOW_UP_MS).map(|it| (at_ms, it)));
-        responses
     }
 }

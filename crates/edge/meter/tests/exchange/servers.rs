@@ -53,6 +53,20 @@ impl World {
         Self { committee: Arc::new(world.rehearsal.sign().unwrap()), ..world }
     }
 
+    /// The same for so many intervals of another length, one after another.
+    pub fn in_a_row(count: u64, interval_ms: u64, cutoff_ms: u64, window_ms: u64) -> Vec<Self> {
+        Vec::from_iter((1..=count).map(|interval| {
+            let mut world = Self::on_timetable(cutoff_ms, window_ms);
+            world.rehearsal.terms.schedule.interval_ms = interval_ms;
+            let parcel = world.dealer.parcel(interval, 420).unwrap();
+            Self { committee: Arc::new(world.rehearsal.sign().unwrap()), parcel, ..world }
+        }))
+    }
+
+    pub fn close(&self) -> UnixMs {
+        self.committee.schedule().close(self.parcel.interval())
+    }
+
     pub fn direct(&self, now: UnixMs) -> Direct {
         self.rebooted(now, now)
     }
@@ -85,7 +99,17 @@ impl World {
 
     /// An operator's verdict on a report, in a full group, which makes it as long as it can be.
     pub fn verdict(&self, operator: Operator, verdict: Verdict, subject: Subject) -> GroupVerdict {
-        let leaves = [Group::leaf(subject.meter, &subject.id); GROUP_REPORTS];
+        self.verdict_among(GROUP_REPORTS, operator, verdict, subject)
+    }
+
+    pub fn verdict_among(
+        &self,
+        count: usize,
+        operator: Operator,
+        verdict: Verdict,
+        subject: Subject,
+    ) -> GroupVerdict {
+        let leaves = vec![Group::leaf(subject.meter, &subject.id); count];
         let sign = |digest: &Hash| self.rehearsal.operators[operator.index()].signing.sign(digest);
         GroupVerdict::sign(&self.committee.fingerprint(), subject.interval, verdict, &leaves, sign)
             .next()

@@ -141,12 +141,12 @@ fn on_a_wide_link_two_faulty_relays_cost_the_slowest_meters_under_eight_seconds(
 #[test]
 fn a_committee_that_is_down_gets_few_datagrams_but_all_readings_if_it_is_back_two_seconds_before_the_cutoff()
 {
-    // A meter that knows of no shared link takes the silence for loss: journal/bugs/bug-few-copies-on-bad-path.md.
-    for (is_known, most) in [(true, 10), (false, 30)] {
+    // A meter cannot tell the silence from loss: journal/bugs/bug-few-copies-on-bad-path.md.
+    for is_known in [true, false] {
         let (world, mesh) = (World::new(7), Mesh { meters: 500, is_known, ..Mesh::WIDE });
         assert_all_count(Mesh { outage_ms: 58_000, ..mesh }, &world);
         let it = Mesh { outage_ms: 70_000, ..mesh }.run(&world);
-        assert!(it.counted == 0 && it.unanswered == 0 && it.datagrams_max <= most, "{it:?}");
+        assert!(it.counted == 0 && it.unanswered == 0 && it.datagrams_max <= 30, "{it:?}");
     }
 }
 
@@ -220,5 +220,5 @@ fn a_deep_queue_loses_none_of_two_thousand_that_send_within_eight_seconds_on_any
         Vec::from_iter((0..12).map(|seed| mesh.meters - Mesh { seed, fault, ..mesh }.run(&world).counted))
     });
     assert!(beside_dead == [0; 12] && lost.iter().all(|&it| it < 20), "{beside_dead:?}, {lost:?}");
-    assert!(lost.iter().all(|&it| it == 0), "known issue: deep-queue-after-outage, {lost:?}");
+    assert!(lost.iter().all(|&it| it == 0), "{lost:?}");
 }

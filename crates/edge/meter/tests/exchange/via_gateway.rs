@@ -77,6 +77,21 @@ fn a_gateway_that_restarts_is_sent_the_parcel_again() {
     assert_eq!((verdict(&meter), log.counts()), (Some(Verdict::Saved), (2, 1)));
 }
 
+/// It has lost its link to the operators, and asks for ever longer waits until its restart.
+#[test]
+fn however_long_it_had_said_to_wait() {
+    let world = World::new(7);
+    for (start_s, restart_s) in (0..=30).flat_map(|start_s| [35, 40, 50, 55].map(|it| (start_s, it))) {
+        let (start, mut gateway) = (CLOSE + 1_000 * start_s, Servers::new(&world, 0));
+        let mut meter = world.via_gateway(start);
+        Link::GOOD.run(&mut meter, start..END, |to, now, it| match now < CLOSE + 1_000 * restart_s {
+            true => Some((now, hint(it, Notice::Pending, 30_000))),
+            false => gateway.serve(to, now, it),
+        });
+        assert_eq!(verdict(&meter), Some(Verdict::Saved), "sent at {start_s} s, and lost at {restart_s} s");
+    }
+}
+
 #[test]
 fn no_receipt_is_believed_but_a_whole_one_for_this_very_report() {
     let (world, stranger) = (World::new(7), World::new(10));

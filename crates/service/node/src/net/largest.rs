@@ -11,7 +11,7 @@ use gridsum_aggregator::message::{
     RUN_BYTES_MAX, Status, WANT_IDS_MAX, run,
 };
 use gridsum_aggregator::relay::message::{
-    FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, GroupSignature, SIGNATURES_MAX,
+    FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, GroupSignature, HELD_MAX, SIGNATURES_MAX,
 };
 use gridsum_crypto::Point;
 use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Change, Place, RosterChange, Warrant};
@@ -70,6 +70,7 @@ fn largest_of_relay(kind: RelayMessage) -> Vec<RelayMessage> {
             let signed = GroupSignature { tags, ..wire::take(&mut &[0; 256][..]).unwrap() };
             RelayMessage::Verdicts(vec![signed; SIGNATURES_MAX])
         }
+        RelayMessage::Held(_) => RelayMessage::Held(vec![Default::default(); HELD_MAX]),
         fixed @ RelayMessage::Received(_) => fixed,
     }]
 }

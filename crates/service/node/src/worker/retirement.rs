@@ -24,21 +24,26 @@ pub(super) struct RetirementTimer {
     until_ms: MonotonicMs,
     /// How many questions had come when the last burst was noted.
     questions: u64,
+    /// How long meters that have taken notes may all keep still. They ask nothing from the next close to its cutoff.
+    noted_lull_ms: u64,
 }
 
 impl RetirementTimer {
-    pub fn new(now: MonotonicMs) -> Self {
-        Self { published_ms: now, until_ms: now, questions: 0 }
+    pub fn new(now: MonotonicMs, cutoff_ms: u64) -> Self {
+        // Their pauses between polls grow with the link, as the cutoff does.
+        let noted_lull_ms =
+            cutoff_ms.saturating_mul(2).saturating_add(STAY_AFTER_BURST_MS).min(NOTED_STAY_MS_MAX);
+        Self { published_ms: now, until_ms: now, questions: 0, noted_lull_ms }
     }
 
     /// Whether the round has stayed long enough. `questions` is how many it has had since the cutoff.
     pub fn is_over(&mut self, now: MonotonicMs, questions: u64, has_notes: bool) -> bool {
-        let (burst, least_ms, most_ms) = match has_notes {
-            true => (1, STAY_AFTER_BURST_MS, NOTED_STAY_MS_MAX),
-            false => (BURST_QUESTIONS, STAY_MS_MIN, STAY_MS_MAX),
+        let (burst, lull_ms, least_ms, most_ms) = match has_notes {
+            true => (1, self.noted_lull_ms, self.noted_lull_ms, NOTED_STAY_MS_MAX),
+            false => (BURST_QUESTIONS, STAY_AFTER_BURST_MS, STAY_MS_MIN, STAY_MS_MAX),
         };
         if questions >= self.questions + burst {
-            (self.until_ms, self.questions) = (now + STAY_AFTER_BURST_MS, questions);
+            (self.until_ms, self.questions) = (now + lull_ms, questions);
         }
         now >= self.until_ms.clamp(self.published_ms + least_ms, self.published_ms + most_ms)
     }
@@ -51,7 +56,7 @@ mod tests {
     #[test]
     fn a_round_stays_while_a_crowd_asks_but_not_for_ever() {
         let stays_s = |before: u64, per_s: u64, for_s: u64| {
-            let mut retirement = RetirementTimer::new(0);
+            let mut retirement = RetirementTimer::new(0, 60_000);
             (0..).find(|&second| retirement.is_over(second * 1000, before + per_s * for_s.min(second), false))
         };
         assert_eq!([stays_s(0, 1_000, 999), stays_s(BURST_QUESTIONS, 0, 0)], [Some(10), Some(35)]);
@@ -59,11 +64,18 @@ mod tests {
     }
 
     #[test]
+    fn it_stays_while_meters_on_a_thin_link_leave_the_next_window_to_readings() {
+        let mut retirement = RetirementTimer::new(0, 55_000);
+        let questions = |second: u64| second.min(105) + second.saturating_sub(175);
+        assert_eq!((0..300).find(|&second| retirement.is_over(second * 1000, questions(second), true)), None);
+    }
+
+    #[test]
     fn it_stays_for_a_few_meters_that_have_taken_notes_but_for_ten_minutes_at_most() {
         let stays_s = |for_s: u64| {
-            let mut retirement = RetirementTimer::new(0);
+            let mut retirement = RetirementTimer::new(0, 60_000);
             (0..).find(|&second| retirement.is_over(second * 1000, for_s.min(second) / 20, true))
         };
-        assert_eq!([0, 200, 999].map(stays_s), [35, 235, 600].map(Some));
+        assert_eq!([0, 200, 999].map(stays_s), [155, 355, 600].map(Some));
     }
 }

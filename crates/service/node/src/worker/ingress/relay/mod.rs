@@ -13,7 +13,7 @@ pub(crate) use answerer::Answerer;
 use super::Ingress;
 use crate::Runtime;
 use crate::net::{DropReason, Envelope};
-use gridsum_aggregator::relay::message::{GroupSignature, RelayMessage};
+use gridsum_aggregator::relay::message::{GroupSignature, Holding, RelayMessage};
 use gridsum_aggregator::relay::{self, Answers, Check, Recipient, RelayMarks, RelayRequest};
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
@@ -72,6 +72,7 @@ enum News {
     Forward(PublicKey, u64),
     Received(PublicKey, u64),
     Verdicts(PublicKey, Vec<GroupSignature>),
+    Held(PublicKey, Vec<Holding>),
     OwnAnswers(Answers),
 }
 
@@ -146,6 +147,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
                 self.relay.take_received(peer, number, self.ingress.services.monotonic_ms())
             }
             News::Verdicts(peer, signatures) => self.relay.take_verdicts(peer, &signatures),
+            News::Held(peer, holdings) => self.relay.take_held(peer, &holdings),
             News::OwnAnswers(answers) => self.relay.take_own_answers(answers),
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::worker::ingress::{Incoming, ShownTicket, TicketedArrival};
 use gridsum_aggregator::relay::Asked;
-use gridsum_aggregator::relay::message::{FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup};
+use gridsum_aggregator::relay::message::{FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, Holding};
 use gridsum_protocol::answer::{GROUP_REPORTS, Group};
 use gridsum_protocol::datagram::Subject;
 use gridsum_protocol::report::Report;
@@ -69,15 +69,28 @@ impl<'a> Unpacked<'a> {
         })
     }
 
+    /// This worker's word on each member that waits for a note. `key_if_held` gives the key of one whose report it has.
+    pub fn holdings(&self, key_if_held: impl Fn(usize) -> Option<TicketKey>) -> Vec<Holding> {
+        let (mut holdings, mut first) = (Vec::new(), 0);
+        for group in &self.forward.groups {
+            holdings.extend(noted(group).filter_map(|position| {
+                let (serial, member) = (group.serial?, first + position);
+                let tag = key_if_held(member)?.held_tag(&self.members[member].0.id);
+                Some(Holding { serial, position: position as u8, tag })
+            }));
+            first += group.tickets.len();
+        }
+        holdings
+    }
+
     /// For each group that wants verdicts, what goes back with them and what is to be signed. `key_of` gives the key of a
     /// member's ticket, if that is good.
     pub fn asked(&self, key_of: impl Fn(usize) -> Option<TicketKey>) -> (Vec<Asked>, Vec<Group>) {
         let tag = |member| key_of(member).map(|key| key.saved_tag(&self.members[member].0.id));
         let (mut asked, mut sizes, mut first) = (Vec::new(), Vec::new(), 0);
-        for &ForwardedGroup { serial, notes, ref tickets, .. } in &self.forward.groups {
+        for group @ &ForwardedGroup { serial, notes, ref tickets, .. } in &self.forward.groups {
             if let Some(serial) = serial {
-                let noted = (0..tickets.len()).filter(|position| notes >> position & 1 == 1);
-                let tags = noted.map(|position| tag(first + position).unwrap_or_default()).collect();
+                let tags = noted(group).map(|position| tag(first + position).unwrap_or_default()).collect();
                 asked.push(Asked { serial, notes, tags });
                 sizes.push(tickets.len());
             }
@@ -87,4 +100,9 @@ impl<'a> Unpacked<'a> {
         let leaves = Group::leaves(members.map(|((subject, _), _)| (subject.meter, subject.id)));
         (asked, Group::all(self.forward.interval, leaves, &sizes))
     }
+}
+
+/// The positions of a group's members that want notes.
+fn noted(group: &ForwardedGroup) -> impl Iterator<Item = usize> {
+    (0..group.tickets.len()).filter(|position| group.notes >> position & 1 == 1)
 }

@@ -307,6 +307,28 @@ fn a_tag_leaves_only_with_an_ack_of_a_member_that_wants_a_note() {
 }
 
 #[test]
+fn a_relay_is_told_that_a_report_is_held_only_if_it_has_come_with_a_good_ticket() {
+    play(async |rig| {
+        let [wanted, asked_about, forged, unwanted] =
+            [0, 1, 2, 3].map(|meter| (rig.meters[meter].ticket_keys()[0], rig.report(meter, OPEN)));
+        let members = [
+            (Forwarded::Question(1, asked_about.1.id()), asked_about.0.short_ticket(&asked_about.1.id())),
+            (Forwarded::Report(wanted.1.bytes().clone()), wanted.0.short_ticket(&wanted.1.id())),
+            (Forwarded::Report(forged.1.bytes().clone()), Default::default()),
+            (Forwarded::Report(unwanted.1.bytes().clone()), unwanted.0.short_ticket(&unwanted.1.id())),
+        ];
+        let groups = vec![ForwardedGroup { notes: 0b111, ..ForwardedGroup::new(Some(9), members) }];
+        let peer = rig.admission.seat.committee.worker(PEER, 0).unwrap().link_key;
+        let forward = RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
+        rig.ingress.receive_relayed(peer, forward).await.unwrap();
+        rig.wait(100).await;
+        let [RelayMessage::Held(held), _] = &rig.relay_messages()[..] else { panic!("two messages") };
+        let told = Vec::from_iter(held.iter().map(|it| (it.serial, it.position, it.tag)));
+        assert_eq!(told, [(9, 1, wanted.0.held_tag(&wanted.1.id()))]);
+    });
+}
+
+#[test]
 fn a_probe_is_told_how_far_forwards_lag_and_a_padded_poll_is_not() {
     play(async |mut rig| {
         rig.send(METER, &rig.relay(OPEN, 1), 1);
