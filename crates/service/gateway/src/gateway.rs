@@ -50,7 +50,7 @@ impl Gateway {
             if !self.quotas.lock().take_unvetted() {
                 return self.vet(uploader, parcel, quota_key, then);
             }
-            uploader.make_room().or(Err(Notice::Busy))?;
+            uploader.make_room(parcel.interval()).or(Err(Notice::Busy))?;
             self.forward(&uploader, parcel, Some(quota_key), then);
             Ok(())
         });
@@ -109,14 +109,7 @@ impl Gateway {
         if is_old && !quotas.take_old() {
             return Err(Notice::Busy);
         }
-        Ok((
-            uploader,
-            QuotaKey {
-                meter: parcel.meter(),
-                epoch,
-                is_newest: Some(interval) >= schedule.last_opened(earliest),
-            },
-        ))
+        Ok((uploader, QuotaKey { meter: parcel.meter(), epoch, interval: (!is_old).then_some(interval) }))
     }
 
     fn vet(
@@ -128,7 +121,7 @@ impl Gateway {
     ) -> Result<(), Notice> {
         let (gateway, onward) = (self.clone(), uploader.clone());
         let go_on = move |vetted: Result<Parcel, Notice>| match vetted {
-            Ok(parcel) if gateway.has_place(&onward, quota_key) => {
+            Ok(parcel) if gateway.has_place(&onward, parcel.interval(), quota_key) => {
                 gateway.forward(&onward, parcel, None, then)
             }
             other => then(Err(gateway.turn_away(other.err().unwrap_or(Notice::Busy)))),
@@ -138,8 +131,8 @@ impl Gateway {
 
     /// Takes room in the uploader, and then one forward from the meter's quota. In that order, a parcel for which there
     /// is no room does not use up the quota.
-    fn has_place(&self, uploader: &Uploader, quota_key: QuotaKey) -> bool {
-        uploader.make_room().is_ok() && self.quotas.lock().take_forward(quota_key)
+    fn has_place(&self, uploader: &Uploader, interval: Interval, quota_key: QuotaKey) -> bool {
+        uploader.make_room(interval).is_ok() && self.quotas.lock().take_forward(quota_key)
     }
 
     /// Hands a parcel to the uploader. `trusted` is set if it has not been vetted, and is to be refunded if it is

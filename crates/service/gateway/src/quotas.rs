@@ -30,9 +30,9 @@ pub(crate) struct QuotaKey {
     pub meter: MeterId,
     /// In a stall a meter may deal to two committees.
     pub epoch: u32,
-    /// Whether the parcel is for the newest interval. Older ones are counted apart, so that replays of them cannot use
-    /// up the quota for a meter's new parcel.
-    pub is_newest: bool,
+    /// The parcel's interval, if that is the newest or its cutoff is to come. All older ones are counted together, so that
+    /// replays of them cannot use up the quota for a parcel that is on time.
+    pub interval: Option<Interval>,
 }
 
 pub(crate) struct Quotas {
@@ -110,7 +110,7 @@ mod tests {
         let mut quotas = Quotas::new(Instant::now());
         let mut save = |meter| {
             let is_trusted = quotas.take_unvetted();
-            quotas.refund_unvetted(QuotaKey { meter, epoch: 0, is_newest: true });
+            quotas.refund_unvetted(QuotaKey { meter, epoch: 0, interval: Some(1) });
             is_trusted
         };
         assert!((1..10_000).all(&mut save));
@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn passes_are_renewed_after_a_clock_that_was_a_day_ahead_has_come_back() {
         let (mut quotas, quota_key) =
-            (Quotas::new(Instant::now()), QuotaKey { meter: 1, epoch: 0, is_newest: true });
+            (Quotas::new(Instant::now()), QuotaKey { meter: 1, epoch: 0, interval: Some(1) });
         for newest in [[1, 1], [1, 97], [2, 98], [2, 2], [3, 3], [4, 4]] {
             quotas.renew(Instant::now(), newest);
             assert_eq!(
@@ -134,10 +134,10 @@ mod tests {
     #[test]
     fn a_meter_has_passes_for_each_new_interval_whatever_is_replayed() {
         let (mut quotas, quota_key) =
-            (Quotas::new(Instant::now()), QuotaKey { meter: 1, epoch: 0, is_newest: true });
+            (Quotas::new(Instant::now()), QuotaKey { meter: 1, epoch: 0, interval: Some(1) });
         for interval in [1, 2] {
             quotas.renew(Instant::now(), [interval; 2]);
-            (0..1000).for_each(|_| _ = quotas.take_forward(QuotaKey { is_newest: false, ..quota_key }));
+            (0..1000).for_each(|_| _ = quotas.take_forward(QuotaKey { interval: None, ..quota_key }));
             assert_eq!(
                 (0..1000).filter(|_| quotas.take_forward(quota_key)).count(),
                 usize::from(FORWARDS_MAX)

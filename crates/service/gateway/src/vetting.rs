@@ -67,9 +67,12 @@ impl Vetting {
 
 impl ManifestBatch {
     async fn vet(self, uploader: Uploader, (_, interval, slice): BatchKey) {
-        let results = uploader.vet(interval, slice, &self.parcels).await;
-        for ((parcel, (then, _place)), result) in self.parcels.into_iter().zip(self.waiters).zip(results) {
-            then(result.map(|()| parcel));
-        }
+        let (parcels, mut waiters) = (self.parcels, Vec::from_iter(self.waiters.into_iter().map(Some)));
+        let settle = |at: usize, result: Result<(), Notice>| {
+            if let Some((then, _place)) = waiters[at].take() {
+                then(result.map(|()| parcels[at].clone()));
+            }
+        };
+        uploader.vet(interval, slice, &parcels, settle).await;
     }
 }

@@ -32,7 +32,7 @@ pub use counts::Counts;
 pub use fair::{Caller, Charge, FairPool, Party, Priority, Received, Server};
 pub use precedence::{Enrolment, Precedence};
 pub use problem::Problem;
-pub use quota::{Application, Mark, Marks, Payload, QuotaServer, TokenHolder};
+pub use quota::{Application, Hold, Mark, Marks, Payload, QuotaServer, TokenHolder};
 pub use refusal::Refusal;
 pub use settings::{Access, Client, Limits, Settings, Tls, load, load_worker};
 pub use signal::stop_signal;

@@ -1,7 +1,7 @@
 //! One upload, from its first send until every report in it has finished.
 
 use super::batch::{BatchKey, Completion, UploadBatch};
-use super::{UploaderState, now_ms};
+use super::{UploaderState, earliest_now_ms, now_ms};
 use crate::link::{Link, LinkError, request_cost};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -9,22 +9,26 @@ use gridsum_meter::{Attempt, Backoff, Tracker};
 use gridsum_protocol::answer::GROUP_REPORTS;
 use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::{UPLOAD_S_MAX, Upload};
-use gridsum_protocol::{Operator, OperatorSet, Slice};
+use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
 use parking_lot::Mutex;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::SetOnce;
+use tokio::sync::{SemaphorePermit, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long one request may take. An upload may be slow to arrive, and a node then holds its response open for up to 60
 /// s. Resending in that time would only add to the load. A dead connection is noticed much sooner, by its silence.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(UPLOAD_S_MAX as u64 + 60);
+/// While first copies may come, no more bytes of repeats are on their way to one operator. That is a quarter of the least
+/// share that a node gives a token, and all that a first copy can find ahead of it on the link.
+pub(super) const REPEAT_BYTES_MAX: usize = 2 << 20;
 
 /// Uploads a batch to all its operators at once, and returns when no request is left.
 pub(super) async fn run(shared: Arc<UploaderState>, batch: UploadBatch) {
     let (upload, first_attempts) = ActiveUpload::new(shared, batch);
     let upload = Arc::new(upload);
+    upload.shared.capacity.note_begun(upload.serial, upload.cutoff(), Arc::downgrade(&upload));
     let requests = first_attempts.into_iter().map(|(operator, first)| upload.serve(operator, first));
     // Unlike `join_all`, this frees each request as it ends, and polls only those that were woken.
     let mut requests: FuturesUnordered<_> = requests.collect();
@@ -62,6 +66,7 @@ impl ActiveUpload {
             tickets: shared.committee.threshold().operators().map(tickets).collect(),
             replies,
             takers: OperatorSet::default(),
+            untried: key.targets,
             patient_until: Instant::now() + shared.config.relay_patience,
         };
         let first = |operator| Some((operator, open.request(&key, operator)?));
@@ -80,10 +85,16 @@ impl ActiveUpload {
         let route = &self.shared.routes[operator.index()];
         let mut slice = self.key.slice;
         let mut backoff = Backoff::default();
-        let mut next = Some(first);
+        let (mut next, mut turn) = (Some(first), None);
         while let Some((mut attempt, body)) = next {
-            let result = timeout(ATTEMPT_TIMEOUT, self.ask(operator, slice, &mut attempt, body)).await;
-            *route.trouble.lock() = result.unwrap_or(Err(LinkError::Timeout)).err();
+            let cost = request_cost(&body);
+            let asking = self.ask(operator, slice, &mut attempt, body, turn.take());
+            let trouble = timeout(ATTEMPT_TIMEOUT, asking).await.unwrap_or(Err(LinkError::Timeout)).err();
+            let has_answered = trouble.is_none();
+            *route.trouble.lock() = trouble;
+            if !has_answered {
+                self.note_tried(operator, false);
+            }
             if self.key.once || self.update(|open| open.tracker.attempt(operator)).flatten().is_none() {
                 return;
             }
@@ -91,16 +102,28 @@ impl ActiveUpload {
             if timeout(backoff.next(rand::random()), self.done.wait()).await.is_ok() {
                 return;
             }
+            if has_answered && self.shared.capacity.expects_first_copies(earliest_now_ms()) {
+                turn = tokio::select! {
+                    turn = route.repeat_bytes.acquire_many(cost.min(REPEAT_BYTES_MAX) as u32) => turn.ok(),
+                    _ = self.done.wait() => return,
+                };
+            }
             next = self.update(|open| open.retry(&self.key, operator)).flatten();
         }
     }
 
+    fn cutoff(&self) -> UnixMs {
+        self.shared.committee.schedule().cutoff(self.key.interval)
+    }
+
+    /// A repeat's `turn` lasts until the operator has read it.
     async fn ask(
         self: &Arc<Self>,
         operator: Operator,
         slice: Slice,
         attempt: &mut Attempt,
         body: [Bytes; 2],
+        turn: Option<SemaphorePermit<'_>>,
     ) -> Result<(), LinkError> {
         let route = &self.shared.routes[operator.index()];
         let Some(link) = route.worker(slice) else { return Ok(()) };
@@ -121,8 +144,8 @@ impl ActiveUpload {
                 () = out_of_patience => return Err(LinkError::Timeout),
             }
         };
-        drop(body);
-        self.note_taken(operator);
+        drop((body, turn));
+        self.note_tried(operator, true);
         let mut done = pin!(self.done.wait());
         loop {
             let chunk = tokio::select! {
@@ -141,8 +164,7 @@ impl ActiveUpload {
     /// Marks a request as late or not, as of now. A node that stands still across its cutoff cannot tell when bytes came,
     /// and goes by this. So it is judged by that node's clock, as far as its responses have shown it.
     fn marked(&self, link: &Link, [reports, tickets]: [Bytes; 2]) -> [Bytes; 2] {
-        let cutoff = self.shared.committee.schedule().cutoff(self.key.interval);
-        let own = *gridsum_clock::plausible_ms().start();
+        let (cutoff, own) = (self.cutoff(), earliest_now_ms());
         let is_late = match link.clock.last_given() {
             // It has run since the cutoff, so it needs no mark. Without one, it can use a report that it would have to fetch.
             Some(given) if given > cutoff => self.key.late,
@@ -156,12 +178,18 @@ impl ActiveUpload {
         [Upload::encode_reports(self.key.interval, is_late, each.into_iter()), tickets]
     }
 
-    /// Notes that an operator has received the whole upload. Once a quorum have, it may be evicted: they include `f +
-    /// 1` honest operators, and a report that so many have on time is counted.
-    fn note_taken(self: &Arc<Self>, operator: Operator) {
+    /// Notes that an operator has received the whole upload, or that a request to it has failed. Once a quorum have it,
+    /// it may be evicted: they include `f + 1` honest operators, and a report that so many have on time is counted.
+    fn note_tried(self: &Arc<Self>, operator: Operator, is_taken: bool) {
         self.update(|open| {
             let threshold = self.shared.committee.threshold();
-            open.takers.insert(operator);
+            open.untried.remove(operator);
+            if is_taken {
+                open.takers.insert(operator);
+            }
+            if open.takers.len() >= if open.untried.is_empty() { 1 } else { threshold.witnesses() } {
+                self.shared.capacity.note_spread(self.serial, Arc::downgrade(self));
+            }
             if open.takers.len() == threshold.witnesses() {
                 self.shared.capacity.note_left(self.serial);
             }
@@ -183,7 +211,7 @@ impl ActiveUpload {
             }
         }
         if open.tracker.is_done() {
-            self.shared.capacity.vacate(self.serial, open.replies.len());
+            self.shared.capacity.vacate(self.serial, self.cutoff(), open.replies.len());
             *state = None;
             let _ = self.done.set(());
         }
@@ -200,6 +228,8 @@ struct Unfinished {
     replies: Vec<Option<Completion>>,
     /// The operators that have read the whole upload.
     takers: OperatorSet,
+    /// Those whose first request has neither been read nor failed.
+    untried: OperatorSet,
     /// When to give up on reports that were passed to [`super::Uploader::relay`].
     patient_until: Instant,
 }

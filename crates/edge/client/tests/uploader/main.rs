@@ -3,6 +3,7 @@
 
 mod load;
 mod stage;
+mod stalls;
 
 use futures::future::join_all;
 use gridsum_client::access::Access;
@@ -35,7 +36,9 @@ async fn an_unusable_url_or_token_costs_only_the_way_to_its_operator() {
     let stage = Stage::new([Role::Garbled, ACKS, ACKS, ACKS, ACKS, ACKS, ACKS], 1).await;
     let tokens = [(stage.committee.terms().members[1].key, "two\nlines".to_owned())].into();
     let uploader = stage.uploader(UploaderConfig { tokens, ..UploaderConfig::default() });
-    assert_eq!(uploader.vet(0, 0, &[report(1)]).await, [Ok(())]);
+    let mut results = Vec::new();
+    uploader.vet(0, 0, &[report(1)], |_, result| results.push(result)).await;
+    assert_eq!(results, [Ok(())]);
     assert_eq!(uploader.deliver(report(1), SendOptions::default()).await.outcome, Some(Verdict::Saved));
     uploader.idle().await;
     let troubles = Vec::from_iter(uploader.troubles().iter().map(|(it, why)| format!("{it}: {why}")));

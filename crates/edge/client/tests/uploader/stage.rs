@@ -277,8 +277,12 @@ impl Actor {
 
 /// A report for interval 0 that has the right shape and nothing more.
 pub fn report(meter: MeterId) -> Parcel {
+    report_for(0, meter)
+}
+
+pub fn report_for(interval: gridsum_protocol::Interval, meter: MeterId) -> Parcel {
     let class = Class::Household;
-    let mut bytes = Header { epoch: 0, meter, interval: 0, class }.to_bytes().to_vec();
+    let mut bytes = Header { epoch: 0, meter, interval, class }.to_bytes().to_vec();
     bytes.resize(class.width().report_bytes(2), 0);
     let tickets = (1..=7).map(|operator| ticket(meter, Operator(operator))).collect();
     Parcel::with_tickets(&Report::decode(bytes.into()).unwrap(), tickets)

@@ -251,3 +251,43 @@ fn what_the_kernel_drops_shows_in_the_status_and_the_metrics() {
     let said = site.runtime.block_on(survey).unwrap()[0].to_string();
     assert!(said.contains("overloaded") && said.contains(&format!("dropped {dropped} datagrams")), "{said}");
 }
+
+/// Sends each of these meters' parcels once, no faster than the gateway reads them.
+fn send_once(site: &Site, meters: std::ops::Range<u64>, parcel: impl Fn(u64) -> Parcel) {
+    let mut crowd = Wire::to(site.address);
+    for some in Vec::from_iter(meters).chunks(64) {
+        some.iter().for_each(|meter| crowd.request(Request::parcel(&parcel(*meter))));
+        Wire::to(site.address).ask(poll(site, &report(1 << 40)));
+    }
+}
+
+fn has_reached_the_first_operator(site: &Site, meter: u64) -> bool {
+    site.stage.seen_by(1).iter().any(|upload| upload.meters.contains(&meter))
+}
+
+#[test]
+fn uploads_that_all_reachable_operators_have_give_way_to_new_readings() {
+    for alive in [4, 2] {
+        let roles = std::array::from_fn(|at| if at < alive { ACKS } else { Role::Dead });
+        let site = Site::with(roles, 100, |_| {});
+        for first in (0..400).step_by(20) {
+            until(|| {
+                send_once(&site, first..first + 20, report);
+                (first..first + 20).all(|meter| has_reached_the_first_operator(&site, meter))
+            });
+        }
+        assert!(site.metric("gridsum_gateway_backlog_reports") < 200);
+    }
+}
+
+#[test]
+fn parcels_that_need_vetting_reach_the_only_two_operators_that_run() {
+    let site = Site::new(std::array::from_fn(|at| if at < 2 { ACKS } else { Role::Dead }));
+    let mut sent = 0;
+    while site.events("vetted") < 500 {
+        send_once(&site, sent..sent + 500, report);
+        sent += 500;
+    }
+    until(|| site.events("relayed") + site.events("busy") == sent);
+    assert_eq!(site.events("busy"), 0);
+}

@@ -1,5 +1,6 @@
 //! Who may call, and each one's fixed share.
 
+use super::holds::{Hold, Holds};
 use super::turns::Turns;
 use crate::http2::SLOT_BYTES;
 use crate::request::REQUEST_BYTES;
@@ -37,6 +38,8 @@ pub(super) struct Quota {
     pub refusals: Arc<Semaphore>,
     pub turns: Turns,
     bytes: Arc<Semaphore>,
+    /// They may take half of the bytes.
+    holds: Arc<Holds>,
     /// For what HTTP/2's tables keep until their connections close. It has room for all requests and refusals at once.
     table_bytes: Arc<Semaphore>,
 }
@@ -106,6 +109,7 @@ impl Quota {
         let (semaphore, connections_max) =
             (|permits| Arc::new(Semaphore::new(permits)), bytes / BYTES_PER_CONNECTION);
         let table_bytes = semaphore((bytes / REQUEST_BYTES + REFUSALS_MAX) * SLOT_BYTES);
+        let holds = Holds::new(bytes / 2);
         let (connections, refusals, bytes) =
             (semaphore(connections_max), semaphore(REFUSALS_MAX), semaphore(bytes));
         Arc::new(Self {
@@ -115,6 +119,7 @@ impl Quota {
             refusals,
             turns: Turns::default(),
             bytes,
+            holds,
             table_bytes,
         })
     }
@@ -165,6 +170,11 @@ impl TokenHolder {
     pub fn reserve(&self, bytes: usize) -> Result<(), Refusal> {
         self.charge.lock().merge(self.quota.charge(bytes).map_err(|refusal| self.counts.note(refusal))?);
         Ok(())
+    }
+
+    /// Says that the response is about to wait for something. Call it once the body has been read.
+    pub fn hold(&self) -> Hold {
+        self.quota.holds.begin(self.charge.lock().num_permits())
     }
 
     /// Reads a body of at most `bytes_max`.

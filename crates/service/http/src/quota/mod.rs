@@ -11,12 +11,14 @@ mod address_file;
 mod clients;
 mod connection;
 mod effort;
+mod holds;
 mod marks;
 mod screen;
 mod stream;
 mod turns;
 
 pub use clients::{Payload, TokenHolder};
+pub use holds::Hold;
 pub use marks::{Mark, Marks};
 
 use crate::listener::{DRAIN, Listener, MAINTENANCE_PERIOD, raise_file_limit, subscriber};

@@ -99,6 +99,13 @@ impl AdmissionQueue {
         self.check_given(incoming, None)
     }
 
+    /// The same for a report that has waited. A forward was counted against its peer's tries when it was kept, so
+    /// nothing that the peer has tried since can undo it.
+    pub(super) fn check_kept<'a>(&self, incoming: Incoming<'a>) -> Result<Checked<'a>, Notice> {
+        let slot = incoming.screen(&self.seat)?;
+        Ok(self.checked(incoming, slot, incoming.key(&self.seat, slot)?))
+    }
+
     /// The same for many, each as it is taken from the iterator. Their meters are looked up, and their tickets hashed, side by side.
     pub(super) fn check_all<'a>(
         &self,
@@ -119,8 +126,8 @@ impl AdmissionQueue {
         incoming: Incoming<'a>,
         known: Option<TicketKey>,
     ) -> Result<(Checked<'a>, TicketKey), Notice> {
-        let (Incoming { subject, report, ticketed }, slot) = (incoming, incoming.screen(&self.seat)?);
-        let key = match ticketed.ticket {
+        let slot = incoming.screen(&self.seat)?;
+        let key = match incoming.ticketed.ticket {
             ShownTicket::Forwarded(relay, _) if self.relayed.has_guessed(slot, relay) => {
                 Err(Notice::BadTicket)
             }
@@ -133,8 +140,14 @@ impl AdmissionQueue {
             }
             _ => incoming.key_given(&self.seat, slot, known),
         }?;
+        Ok((self.checked(incoming, slot, key), key))
+    }
+
+    #[inline]
+    fn checked<'a>(&self, incoming: Incoming<'a>, slot: Slot, key: TicketKey) -> Checked<'a> {
+        let Incoming { subject, report, ticketed } = incoming;
         let entry = Entry { slot: self.place(slot, report, key), id: subject.id };
-        Ok((Checked { entry, report, on_time: ticketed.arrived_ms <= self.cutoff }, key))
+        Checked { entry, report, on_time: ticketed.arrived_ms <= self.cutoff }
     }
 
     /// Makes the arrival, which the caller must submit. Its answer goes to `asker`, if there is one.

@@ -3,6 +3,8 @@
 use super::{AnswerReceiver, AnswerSender, Ingress, Signer};
 use crate::Runtime;
 use crate::metrics::Metrics;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse};
 use gridsum_aggregator::relay::{Framer, UnsignedFrame};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::{Frame, Group};
@@ -20,6 +22,7 @@ pub struct Reply<E> {
     metrics: Arc<Metrics>,
     answers: AnswerReceiver,
     framer: Framer,
+    end: Fuse<BoxFuture<'static, ()>>,
 }
 
 impl<E: Runtime> Reply<E> {
@@ -31,7 +34,13 @@ impl<E: Runtime> Reply<E> {
     ) -> (AnswerSender, Self) {
         let (context, metrics) = (ingress.services.context.clone(), ingress.services.outbox.metrics.clone());
         let (signer, (sender, answers)) = (ingress.signer.clone(), mpsc::unbounded_channel());
-        (sender, Self { context, signer, metrics, answers, framer: ingress.framer(interval, groups) })
+        let framer = ingress.framer(interval, groups);
+        (sender, Self { context, signer, metrics, answers, framer, end: Fuse::terminated() })
+    }
+
+    /// Waits for no more answers once `end` has completed.
+    pub fn until(self, end: impl Future<Output = ()> + Send + 'static) -> Self {
+        Self { end: end.boxed().fuse(), ..self }
     }
 
     /// The next frames, or `None` once every report has had one.
@@ -41,6 +50,7 @@ impl<E: Runtime> Reply<E> {
             let answers = tokio::select! {
                 biased;
                 answers = self.answers.recv() => answers,
+                () = &mut self.end => None,
                 () = self.context.sleep_until(self.framer.flush_at().unwrap_or(deadline)) => {
                     // Before the deadline it is only time to flush, with no new answers.
                     (self.context.current() < deadline).then(Vec::new)

@@ -231,6 +231,26 @@ fn a_peer_has_one_wrong_try_at_a_short_ticket_while_there_is_no_round() {
     }
 }
 
+/// The peer's copy has the meter's one place, so the meter's own is not kept.
+#[test]
+fn a_peers_wrong_try_in_the_round_does_not_undo_the_report_that_it_forwarded_before() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        site.wait_until(site.schedule().close(BEYOND)).await;
+        site.forward(0, 0, BEYOND, true).await;
+        site.send(&site.ticketed(0, BEYOND, 1));
+        site.wait_until(site.schedule().cutoff(BEYOND) + 1).await;
+        site.publish(0);
+        while site.worker.rounds.get(BEYOND).is_none() {
+            site.wait(1).await;
+        }
+        let round = site.worker.rounds.get(BEYOND).unwrap();
+        site.forward(0, 0, BEYOND, false).await;
+        assert!(site.worker.services.waiting.has_more_for(BEYOND, &round.admission), "the try came too late");
+        assert_eq!(site.admitted(BEYOND).await, 1);
+    });
+}
+
 #[test]
 fn reports_that_came_on_time_count_though_their_round_opens_after_the_cutoff_and_late_ones_do_not() {
     Runner::default().start(async |context| {

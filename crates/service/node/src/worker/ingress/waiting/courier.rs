@@ -356,5 +356,5 @@ fn arrival(
 ) -> Option<Arrival> {
     let incoming =
         has_pads(&admission.seat, report).then(|| Incoming::report(interval, report, *ticketed))?;
-    admission.admit(admission.check(incoming).ok()?.0, Source::Waiting, None)
+    admission.admit(admission.check_kept(incoming).ok()?, Source::Waiting, None)
 }
