@@ -1,6 +1,6 @@
 # Keeping the roster from one file
 
-**Current.**
+**Current,** but for how long an overlap lasts and when rows are handed in, which have [a later design](lasting-overlaps.md).
 
 ## The problem
 
@@ -65,8 +65,8 @@ Without `--follow` it runs once, and exits with 1 if rows wait. It refuses a fil
 
 In a swap:
 
-The two rows *overlap* for a notice, or until the next change holds: a report under the old one counts unless one under the new one does, and has its receipt only with the totals. So a lone visit may be an hour early or two late, and other rows are held back meanwhile.
-On a day full of swaps, one overlap ends as the next begins, and a visit near that moment has no such slack. Any other line with a time in `from` holds from that time. Once the roster has it, the meter's undated line is ignored.
+The two rows *overlap* for a notice, or under two among other swaps: a report under the old one counts unless one under the new one does, and has its receipt only with the totals. So a lone visit may be an hour early or two late.
+Any other line with a time in `from` holds from that time, or the command names it and fails. From then on, the meter's undated line is ignored.
 
 ### A few rows, or a stolen key
 
@@ -74,6 +74,6 @@ On a day full of swaps, one overlap ends as the next begins, and a visit near th
 
 For an enrolled meter an empty field keeps its value, so `17,Hill` is a move. `gone.csv` lists ids. Stop `gridsum-roster` first, and put the same in its file before you start it again.
 
-- For a stolen key give `--at-once`, which leaves no overlap, and again in each run while that row waits. The key still counts for a notice.
+- For a stolen key give `--at-once`, which leaves that meter no overlap, even if its row is adopted already or has to wait. The key still counts for a notice.
 - Rows that wait are adopted once five operators have approved them all. If they approve only some, or another change comes first, run the command again.
 - Each later change carries them on, up to about 2.7 million. A new row for the same meter replaces one, and `--drop-waiting` gives all up.

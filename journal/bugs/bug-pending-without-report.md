@@ -14,4 +14,10 @@ Now a meter whose relay is a liar probes the others. Three such answers and two 
 
 **Not shown.** We have not shown that this was the cause of those runs, or the only one. Four more large runs of later builds without the fix passed the check, as did the one with it, which had a million meters.
 
-**The same for clients that do not observe.** Their one response, when a worker gave a question up, was always `pending`. It now follows the same rule: `nor_does_a_round_that_never_answers`. We have not seen that test fail without the fix.
+**The same for clients that do not observe.** Their one response, when a worker gave a question up, was always `pending`. It now follows the same rule: `nor_does_a_round_that_never_answers`. An independent test under load found that path, on real nodes.
+
+**And after a round had failed.** The responder, the relay and an upload's reply still said `pending` of what that round had been given, and might not have stored. In an overlap, one device's report also passed for the other's.
+
+**One place now says it.** A notice reaches a meter only as a `Word`, and only `Word::undecided` makes one that says `pending`. It takes a `Custodian`, which looks at the round that is open now, and at the slot of the device that asks.
+Any other way turns `pending` into `busy`. The round's own answer is taken as its look at its table. Frames of uploads are not typed so, since no client stops sending for them.
+The test is `a_report_whose_round_has_failed_is_not_said_to_be_held_by_any_route`.

@@ -1,6 +1,6 @@
 # unmarked-late-upload: a node that stood still counts a late upload that does not say so
 
-**A limit.** If a node is paused or starting across a cutoff, an upload that reaches it after the cutoff and before it runs again is counted, if its gateway lies, sent it just before the cutoff, or has a slow clock and has never heard from that node. The total is still exact, and the meter is told `saved`. Keep gateways' clocks right.
+**Open.** If a node is paused or starting across a cutoff, an upload that reaches it after the cutoff and before it runs again is counted, if its gateway lies, sent it just before the cutoff, or has a slow clock and has never heard from that node. The total is still exact, and the meter is told `saved`. Keep gateways' clocks right.
 
 **How it showed.** It is what is left of [paused-uploads](bug-paused-uploads.md). It needs a stall across the cutoff, and a gateway that does not mark the upload. An honest gateway's resends and slow clock [are mended](bug-honest-gateway-marks-wrongly.md). It lasts only as long as the stall.
 
@@ -17,7 +17,7 @@ A stricter rule on the stamps, with gateways that keep quiet before the cutoff, 
 **Why the fix stays.** The old bug was worse. It needed only the stall, and lost on-time readings for good: 1,322 in one pause of 7 s. This one also needs a gateway that does not mark what is late, and then counts a true, signed reading
 once, with an answer that matches the list. No reading is lost, no total is wrong, and the deadline does not move. One operator with a slow clock can already do the same.
 
-**Test.** `a_late_upload_that_does_not_say_so_is_counted_only_by_a_node_that_stood_still` pins the edge.
+**Test.** `a_late_upload_that_does_not_say_so_is_not_counted_by_a_node_that_stood_still` is expected to fail.
 
 **Cost.** None.
 

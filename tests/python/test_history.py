@@ -80,6 +80,19 @@ def test_a_report_under_former_keys_or_a_former_class_passes_only_in_an_overlap(
     )
 
 
+@pytest.mark.parametrize(
+    ("later", "refused"), [(["other"], []), (["same"], ["meter 2"]), (["other", "other"], ["meter 2", "meter 3"])]
+)
+def test_an_overlap_lasts_its_notice_unless_the_meter_itself_is_named_again(later, refused):
+    interval = Interval(notice_intervals=2)
+    rows = [("Harbour", invented(997 + meter)._replace(meter=meter)) for meter in (2, 3)]
+    interval.amendments.change(enrol=rows, tag=5)
+    for each in later:
+        interval.amendments.change(remove=[999], enrol=rows[:1] if each == "same" else [])
+    interval.roster = roster_of(interval.amendments).digest.hex()
+    assert [finding.split(":")[0] for finding in interval.audit().findings] == refused
+
+
 def test_a_committee_cannot_sign_a_roster_that_suits_it():
     interval = Interval(notice_intervals=1)
     interval.amendments.change(enrol=[("Harbour", invented(100))])

@@ -63,11 +63,11 @@ class _Tally:
 class Auditor:
     """Checks one verified publication, and notes what is wrong rather than stopping at it."""
 
-    def __init__(self, committee: Committee, publication: Publication, former: Roster | None = None) -> None:
-        """In an overlap, a meter's row in the `former` roster counts beside its own."""
-        self._former = {
-            meter: row for each in (former.districts if former else ()) for meter, row in each.meters.items()
-        }
+    def __init__(
+        self, committee: Committee, publication: Publication, former: Mapping[int, Enrolment] | None = None
+    ) -> None:
+        """In an overlap, a meter's row among the `former` ones counts beside its own."""
+        self._former = former or {}
         self._committee = committee
         self._publication = publication
         self._interval = publication.signed.summary.interval

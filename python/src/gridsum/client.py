@@ -238,10 +238,10 @@ class Client:
             interval = loaded[0].interval if loaded else source.latest()
         committee = source.in_charge(interval)
         publication, history = source.publication(interval), source.history(interval)
-        first, formerly = source.first_roster(publication, history), history.holding_formerly(interval)
+        first = source.first_roster(publication, history)
         roster = derive(first, history.holding(interval))
 
-        auditor = Auditor(committee, publication, None if formerly is None else derive(first, formerly))
+        auditor = Auditor(committee, publication, history.former_rows(interval, first))
         if auditor.check_shape(history, roster):
             lists = [source.entries(publication, slice_index) for slice_index in range(committee.slices)]
             stubs: dict[bytes, Stub] = {}

@@ -85,10 +85,8 @@ impl Waiting {
                 "Adopted in interval {interval}. It holds from interval {from}, which starts at {}.",
                 utc(history.committee_chain().trusted().schedule().start(from))
             );
-            if adoption.amendments.iter().any(|it| it.overlap() == Overlap::UntilNextChange) {
-                println!(
-                    "The former keys and classes count too, until the next change holds. That is a notice from now or later."
-                );
+            if adoption.amendments.iter().any(|it| it.overlap() != Overlap::None) {
+                println!("The former keys and classes count too, for a notice from then.");
             }
         }
     }

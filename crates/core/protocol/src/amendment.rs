@@ -23,8 +23,9 @@ pub const AMENDMENT_BYTES_MAX: usize = 3 << 19;
 pub const RUN_AMENDMENTS_MAX: usize = 128;
 /// What the rows of one amendment may take.
 const ROWS_BYTES_MAX: usize = AMENDMENT_BYTES_MAX - 1024;
-/// The tag of rows that overlap. It comes after those of [`Change`].
-const OVERLAPPING_ROWS: u8 = 4;
+/// The tags of rows that overlap. They come after those of [`Change`].
+const ROWS_UNTIL_NEXT_CHANGE: u8 = 4;
+const ROWS_FOR_A_NOTICE: u8 = 5;
 
 /// One signed link of the chain. Its signatures are still to be checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -153,7 +154,10 @@ impl BorshDeserialize for Amendment {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (place, tag) = BorshDeserialize::deserialize_reader(reader)?;
         let (change, overlap) = match tag {
-            OVERLAPPING_ROWS => {
+            ROWS_FOR_A_NOTICE => {
+                (Change::Roster(RosterChange::deserialize_reader(reader)?), Overlap::ForANotice)
+            }
+            ROWS_UNTIL_NEXT_CHANGE => {
                 (Change::Roster(RosterChange::deserialize_reader(reader)?), Overlap::UntilNextChange)
             }
             _ => (borsh::de::EnumExt::deserialize_variant(reader, tag)?, Overlap::None),
@@ -169,8 +173,9 @@ impl BorshSerialize for Tagged<'_> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Self(Change::Roster(rows), Overlap::UntilNextChange) => {
-                (OVERLAPPING_ROWS, rows).serialize(writer)
+                (ROWS_UNTIL_NEXT_CHANGE, rows).serialize(writer)
             }
+            Self(Change::Roster(rows), Overlap::ForANotice) => (ROWS_FOR_A_NOTICE, rows).serialize(writer),
             Self(change, _) => change.serialize(writer),
         }
     }
@@ -179,11 +184,14 @@ impl BorshSerialize for Tagged<'_> {
 /// For how long a meter's former row counts beside one that gives it new keys or another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Overlap {
-    /// Not at all. If a stall hides the change, the meter's readings are lost until someone hears of it.
+    /// Not at all, and an overlap that the meter is in ends. If a stall hides the change, the meter's readings are lost
+    /// until someone hears of it.
     None,
-    /// Until the next change holds. Nobody votes for that without the totals which adopted this one, so whoever must
-    /// switch the meter over has a whole notice, however long a stall has been.
+    /// Until the next change holds, whatever that is. Only stored histories have this.
     UntilNextChange,
+    /// Until a change holds that was adopted once this one held. Nobody votes for that without the totals which adopted
+    /// this one, so whoever must switch the meter over has a whole notice, however long a stall has been.
+    ForANotice,
 }
 
 /// A place in the chain.

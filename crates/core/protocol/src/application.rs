@@ -47,8 +47,18 @@ impl Application {
         pieces: impl IntoIterator<Item = RosterChange>,
         utility: &SigningKey,
     ) -> (Self, Vec<Amendment>) {
+        Self::sign_each(issued_ms, head, pieces.into_iter().map(|piece| (piece, overlap)), utility)
+    }
+
+    /// The same, where each piece has an overlap of its own.
+    pub fn sign_each(
+        issued_ms: UnixMs,
+        head: Place,
+        pieces: impl IntoIterator<Item = (RosterChange, Overlap)>,
+        utility: &SigningKey,
+    ) -> (Self, Vec<Amendment>) {
         let mut run: Vec<Amendment> = Vec::new();
-        for piece in pieces {
+        for (piece, overlap) in pieces {
             let place = run.last().map_or(head, Amendment::next_place);
             run.push(Amendment::sign_rows(place, piece, overlap, utility));
         }

@@ -5,7 +5,7 @@
 //! and a quorum's signatures on one summary prove an adoption with no need to see any other interval.
 
 use crate::Interval;
-use crate::amendment::{Amendment, AmendmentError, Change, Overlap, Place};
+use crate::amendment::{Amendment, AmendmentError, Change, Place};
 use crate::certificate::{Certificate, Motion};
 use crate::committee::Committee;
 use crate::committee_chain::{CommitteeChain, Handover};
@@ -14,6 +14,9 @@ use crate::roster::Roster;
 use crate::totals::SignedSummary;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
+
+/// No rows are signed for while so many adopted changes do not hold yet. In a stall each needs a seat, with every meter's pads.
+pub const COMING_TERMS_MAX: usize = 3;
 
 /// The amendments since the first committee file. There may be later ones still. Clones share them.
 #[derive(Clone, Debug)]
@@ -133,12 +136,6 @@ impl History {
     /// The first interval that has the same committee and roster as this one. It names their term.
     pub fn term_of(&self, interval: Interval) -> Interval {
         self.terms().rfind(|from| *from <= interval).unwrap_or(0)
-    }
-
-    /// The term before an interval's, if the rows that have been replaced since then still count in that interval.
-    pub fn former_term(&self, interval: Interval) -> Option<Interval> {
-        let overlaps = self.amendments_at(interval).next_back()?.overlap() == Overlap::UntilNextChange;
-        overlaps.then(|| self.term_of(self.term_of(interval) - 1))
     }
 
     /// The first interval of each term but the first, in order.

@@ -82,6 +82,8 @@ pub mod manifest;
 pub mod note;
 #[cfg(feature = "std")]
 pub mod outage;
+#[cfg(feature = "std")]
+mod overlap;
 pub mod parcel;
 #[cfg(feature = "std")]
 pub mod period;

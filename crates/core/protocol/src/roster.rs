@@ -143,6 +143,11 @@ pub struct Enrolment {
 }
 
 impl Enrolment {
+    /// Whether a later row has another class or signing key, so that the two can overlap.
+    pub fn is_replaced_by(&self, later: &Self) -> bool {
+        (self.class, self.signing_key) != (later.class, later.signing_key)
+    }
+
     /// The length of its encoding.
     pub const BYTES: usize = 73;
 }

@@ -212,8 +212,11 @@ impl Epochs {
             tracing::warn!(%error, "cannot keep a copy of the slice, so the next start will scan the roster too");
         }
         let scan = |former| self.roster_file.scan(history, former, &committee, slice);
-        let replaced =
-            history.former_term(term).map(scan).transpose()?.map(|former| former.replaced_in(&roster));
+        let replaced = history
+            .former_term(term)
+            .map(scan)
+            .transpose()?
+            .map(|former| history.former_rows(term, &former, &roster));
         let seat = Seat::with_slice(committee, roster, secrets, slice)?;
         let seat = Arc::new(replaced.into_iter().try_fold(seat, Seat::with_former)?);
         // A round verifies thousands of its peers' signatures. The tables for that take 5 MB, and go with the seat.
@@ -223,7 +226,8 @@ impl Epochs {
         let carry_over = || from_seats().unwrap_or(0).max(self.preparer.carry_over(&seat));
         let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over() };
         if let Some(former) = &seat.former {
-            self.seats.values().for_each(|old| _ = pads::carry_over(&old.seat, former));
+            let earlier = self.seats.values().flat_map(|old| old.seat.former.iter().chain([&old.seat]));
+            earlier.for_each(|old| _ = pads::carry_over(old, former));
             if !PadCache::of(former).load(&self.data_dir, former) {
                 self.leaving.push(self.derivers.start(PadCache::of(former), former)?);
             }

@@ -11,14 +11,15 @@ use crate::runtime::Context;
 use crate::worker::{Applied, Confirmation, MembershipWriter, Worker};
 use bytes::Bytes;
 use gridsum_aggregator::Disowned;
-use gridsum_protocol::amendment::Change;
+use gridsum_protocol::amendment::{Amendment, Change, Overlap};
 use gridsum_protocol::application::Opinion;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
-use gridsum_protocol::{Hash, Interval, wire};
+use gridsum_protocol::{Hash, Interval, MeterId, wire};
 use gridsum_register::{
-    ApprovalFolder, Assessment, Basis, Case, Ceiling, Register, Review, RosterCheck, assess,
+    ApprovalFolder, Assessment, Basis, Case, Ceiling, Register, Review, RosterCheck, RowChange, assess,
 };
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -204,11 +205,11 @@ impl Registrar {
             let last = history.registry(&first, u64::MAX);
             let newest = RosterCheck::of(&last, register, rule);
             // A meter whose removal is adopted is still counted until the notice has run out.
-            let present = (in_force < history.amendments().count() as u64).then(|| {
-                let present = history.registry(&first, in_force);
-                RosterCheck::of(&present, register, rule).follow_moves(&present, &last)
-            });
-            let disowned = newest.discounts(present.as_ref());
+            let earlier = Vec::from_iter(earlier_rosters(history, in_force).into_iter().map(|count| {
+                let earlier = history.registry(&first, count);
+                RosterCheck::of(&earlier, register, rule).follow_moves(&earlier, &last)
+            }));
+            let disowned = newest.discounts(&earlier);
             self.disowned_until = (disowned != newest.discounts(None)).then_some(in_force);
             writer.disown(disowned.clone());
             if disowned != self.disowned && disowned_file::write(&self.data_dir, &disowned) {
@@ -296,7 +297,11 @@ impl Registrar {
             Change::Roster(rows) => Ok(rows),
             _ => Err(anyhow::anyhow!("the utility has applied for something other than rows")),
         });
+        let overlapping = history.overlapping_meters();
+        let at_once =
+            applied.run.iter().filter(|it| it.overlap() == Overlap::None).flat_map(|it| meters_of(it));
         let case = Case {
+            ending_overlaps: &at_once.filter(|meter| overlapping.contains(meter)).collect(),
             first: &first,
             adopted: &adopted,
             rule,
@@ -316,4 +321,23 @@ pub(crate) fn in_force(history: &History, settled: Interval, interval: Option<In
     let oldest = interval.unwrap_or(0).saturating_sub(1).min(settled);
     let adoptions = history.in_force(history.former_term(oldest).unwrap_or(oldest));
     adoptions.iter().map(|adoption| adoption.amendments.len() as u64).sum()
+}
+
+/// The rosters before the newest that have rows which may still count, each as a number of amendments: the one in force,
+/// and each later one that has a row which is changed again.
+fn earlier_rosters(history: &History, in_force: u64) -> Vec<u64> {
+    let (mut counts, mut named) = (Vec::new(), HashSet::new());
+    for amendment in history.amendments().rev().take_while(|it| it.place().sequence >= in_force) {
+        if meters_of(amendment).any(|meter| named.contains(&meter)) {
+            counts.push(amendment.next_place().sequence);
+        }
+        named.extend(meters_of(amendment));
+    }
+    counts.extend((in_force < history.next_place().sequence).then_some(in_force));
+    counts
+}
+
+fn meters_of(amendment: &Amendment) -> impl Iterator<Item = MeterId> {
+    let rows = if let Change::Roster(rows) = amendment.change() { Some(rows) } else { None };
+    rows.into_iter().flat_map(RowChange::all_of).map(RowChange::meter)
 }

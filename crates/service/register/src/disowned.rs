@@ -70,12 +70,15 @@ impl RosterCheck {
         self.by_district.values().flatten().copied().filter(|meter| !self.planned.contains(meter))
     }
 
-    /// The meters that are to give no cover in each district: all that this check or `another` has found.
+    /// The meters that are to give no cover in each district: all that this check or the `others` have found.
     ///
     /// Districts that are not exposed count too, since a few meters in each of many can fill the pool.
-    pub fn discounts(&self, another: Option<&Self>) -> BTreeMap<String, BTreeSet<MeterId>> {
+    pub fn discounts<'a>(
+        &self,
+        others: impl IntoIterator<Item = &'a Self>,
+    ) -> BTreeMap<String, BTreeSet<MeterId>> {
         let mut discounts = self.by_district.clone();
-        for (name, other) in another.into_iter().flat_map(|check| &check.by_district) {
+        for (name, other) in others.into_iter().flat_map(|check| &check.by_district) {
             discounts.entry(name.clone()).or_default().extend(other);
         }
         discounts

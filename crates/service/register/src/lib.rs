@@ -19,6 +19,7 @@ mod register;
 mod review;
 pub mod roster_csv;
 mod row;
+mod turns;
 mod wanted;
 
 pub use allowance::{Allowance, UNATTENDED_PERCENT};
@@ -29,4 +30,4 @@ pub use disowned::RosterCheck;
 pub use register::Register;
 pub use review::{Review, WaitingRow};
 pub use row::RowChange;
-pub use wanted::{Plan, Situation, is_swap};
+pub use wanted::{Miss, Plan, Situation, is_swap};

@@ -2,6 +2,7 @@
 
 use gridsum_protocol::MeterId;
 use gridsum_protocol::amendment::RosterChange;
+use gridsum_protocol::registry::Registry;
 use gridsum_protocol::roster::Enrolment;
 
 /// What is to become of one meter.
@@ -31,6 +32,13 @@ impl<'a> RowChange<'a> {
         }
         enrolments.sort_by_key(|(district, row)| (*district, row.meter));
         RosterChange::split(&removals, enrolments)
+    }
+
+    /// Whether the roster is so already.
+    pub fn is_met(self, registry: &Registry) -> bool {
+        let enrolled =
+            registry.find(self.meter()).and_then(|it| Some(RowChange::Enrol(it.district, it.row?)));
+        self == enrolled.unwrap_or(RowChange::Remove(self.meter()))
     }
 
     /// Whose row it is.

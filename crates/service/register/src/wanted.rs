@@ -3,19 +3,20 @@
 //! Nothing is kept between two plans. Each is worked out from the file, the history and the time, so a command that is
 //! killed forgets nothing. Nodes judge its rows like any others.
 //!
-//! A row holds a notice after its adoption, and a swapped meter's former keys count for one notice more, unless another
-//! change comes first. So a swap is handed in for that overlap to lie around its date, and other rows give way to it.
+//! A row holds a notice after its adoption, and a swapped meter's former keys count for one notice more. So a swap is
+//! handed in for that overlap to lie around its date. A line that will not hold as it is written is a [`Miss`].
 
 use crate::RowChange;
 use crate::roster_csv::{WantedLine, WantedRoster};
+use crate::turns::{self, Need};
 use anyhow::bail;
-use gridsum_protocol::amendment::Change;
+use gridsum_protocol::amendment::{Change, RosterChange};
 use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::roster::{District, Roster};
 use gridsum_protocol::{Interval, MeterId};
 use rayon::prelude::*;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 /// All that a plan rests on, beside the file.
 pub struct Situation<'a> {
@@ -23,8 +24,12 @@ pub struct Situation<'a> {
     pub first: &'a Roster,
     /// Every change that has been adopted, in order.
     pub adopted: &'a [&'a Change],
-    /// How many of the last of those were adopted together and overlap, or 0.
-    pub overlapping: usize,
+    /// The intervals that adopted those which do not hold yet, announcements aside.
+    pub adopted_in: &'a [Interval],
+    /// From when the operators adopt the end of the overlaps, if there are any.
+    pub overlaps_end_due: Option<Interval>,
+    /// From when they adopt a handover, if one is announced.
+    pub handover_due: Option<Interval>,
     /// The next interval to close, which adopts what is handed in now.
     pub now: Interval,
     /// How many intervals later that holds.
@@ -40,63 +45,82 @@ pub struct Situation<'a> {
 pub struct Plan<'a> {
     /// The rows to apply for.
     pub due: Vec<RowChange<'a>>,
-    /// Rows that would be due, but would end the overlap of a swap whose date is near.
+    /// Rows that would be due, but would take a turn that dated rows need.
     pub deferred: Vec<RowChange<'a>>,
     /// Rows whose date is to come, soonest first, with that interval.
     pub dated: Vec<(Interval, RowChange<'a>)>,
     /// How many of those are near enough for the operators to see.
     pub foreseen: usize,
-    /// Whether a change that came at any other time than this plan's could cut a swap's overlap short.
-    pub guards_overlap: bool,
+    /// Whether a change that came at any other time than this plan's could keep a row from its date.
+    pub is_timed: bool,
+    /// For each row that has a date: its meter, that date, and the interval that is to adopt it.
+    turns: Vec<(MeterId, Interval, Interval)>,
+    doubts: Vec<(MeterId, Miss)>,
+    now: Interval,
+    notice: u64,
+}
+
+/// How a meter's lines will not hold as they are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Miss {
+    /// The row is dated for the first interval, and can hold only from the second.
+    Late(Interval, Interval),
+    /// The row is dated for this interval, and has been adopted for an earlier one.
+    Early(Interval),
+    /// The first of these lines removes the meter, and the second, which holds, enrols it. Either may be meant.
+    Contradicted(u64, u64),
 }
 
 impl<'a> Plan<'a> {
     /// `registry` is what the situation's changes make of its first roster.
     pub fn new(wanted: &'a WantedRoster, registry: &Registry, at: &Situation) -> anyhow::Result<Self> {
-        let unmet = |lines: &'a [WantedLine]| {
-            // Once the dated line is met, the one before it is history.
-            let first_unmet = lines.iter().rposition(|it| is_met(registry, it.row())).map_or(0, |at| at + 1);
-            Some(&lines[first_unmet..]).filter(|lines| !lines.is_empty())
-        };
+        let by_meter = wanted.lines().par_chunk_by(|a, b| a.meter == b.meter);
         let unmet: Vec<_> =
-            wanted.lines().par_chunk_by(|a, b| a.meter == b.meter).filter_map(unmet).collect();
-        let holds = at.now + at.notice;
-        let lead = (at.notice / 3).max(at.faults + 1).min(at.notice);
-        let reach = (2 * at.notice / 3).max(lead);
-        let swap_date = |line: &WantedLine| line.from.filter(|_| is_swap(registry, line.row()));
-        let is_due = |line: &WantedLine, swap_lead| match swap_date(line) {
-            Some(date) => date <= holds + swap_lead,
-            None => line.from.is_none_or(|date| date <= holds),
+            by_meter.filter(|lines| lines.iter().any(|it| !it.row().is_met(registry))).collect();
+        let (mut plan, past) =
+            (Self { now: at.now, notice: at.notice, ..Self::default() }, Past::of(&unmet, at));
+        let next = |lines: &&'a [WantedLine]| {
+            let next = at.next_line(lines, registry, &past);
+            next.inspect_err(|miss| plan.doubts.push((lines[0].meter, *miss))).ok()?
         };
-        let lines = || unmet.iter().copied().flatten();
+        let lines = Vec::from_iter(unmet.iter().filter_map(next));
+        lines.iter().try_for_each(|line| line.refuse_unread_date(at.now))?;
         let absent = at.ever_enrolled().map(|(meter, _)| meter).filter(|meter| !wanted.names(*meter));
-        let absent = BTreeSet::from_iter(absent.filter(|it| !is_met(registry, RowChange::Remove(*it))));
-        let is_any_due = !absent.is_empty() || lines().any(|line| is_due(line, lead));
+        let absent = BTreeSet::from_iter(absent.filter(|it| !RowChange::Remove(*it).is_met(registry)));
+        let absent = absent.into_iter().map(|meter| (Need::Undated, RowChange::Remove(meter)));
+        let rows = Vec::from_iter(absent.chain(lines.iter().map(|line| (need(line, registry), line.row()))));
 
-        // Swaps that are nearly due go along, so that they need no change of their own to end this one's overlap.
-        let (mut plan, swap_lead) = (Self::default(), if is_any_due { reach } else { lead });
-        plan.due.extend(absent.into_iter().map(RowChange::Remove));
-        for lines in &unmet {
-            match lines.iter().rfind(|line| is_due(line, swap_lead)) {
-                Some(line) => {
-                    plan.guards_overlap |= swap_date(line).is_some();
-                    plan.due.push(line.row());
+        let turns = turns::allot(&rows.iter().map(|(need, _)| *need).collect(), at);
+        for (need, row) in rows {
+            let turn = turns[&need];
+            match need {
+                Need::Undated if turn == at.now => plan.due.push(row),
+                Need::Undated => plan.deferred.push(row),
+                Need::Swap(date) | Need::Addition(date) | Need::Other(date) => {
+                    if turn == at.now {
+                        plan.due.push(row)
+                    } else {
+                        plan.dated.push((date, row))
+                    }
+                    plan.is_timed |= turn == at.now && matches!(need, Need::Swap(_));
+                    plan.turns.push((row.meter(), date, turn));
                 }
-                None => plan.dated.extend(lines.iter().filter_map(|line| Some((line.from?, line.row())))),
             }
         }
+        plan.is_timed |= !plan.deferred.is_empty();
         plan.dated.sort_by_key(|(date, _)| *date);
         plan.foreseen = plan.dated.partition_point(|(date, _)| *date <= at.now.saturating_add(at.foresight));
         plan.refuse_former_keys(registry, at)?;
-
-        if let Some(last) = at.last_swap_date(wanted, registry).filter(|last| holds < last + reach) {
-            plan.guards_overlap = true;
-            // The time after a swap's date is only slack, and is given up for another date.
-            if holds < last || !lines().any(|line| line.from.is_some() && is_due(line, lead)) {
-                plan.deferred = std::mem::take(&mut plan.due);
-            }
-        }
         Ok(plan)
+    }
+
+    /// The lines that will not hold as they are written. `adopted_in` is the interval that has adopted the due rows, if any has.
+    pub fn misses(&self, adopted_in: Option<Interval>) -> Vec<(MeterId, Miss)> {
+        let late = |&(meter, date, turn): &(MeterId, Interval, Interval)| {
+            let holds = adopted_in.filter(|_| turn == self.now).unwrap_or(turn).saturating_add(self.notice);
+            (holds > date).then_some((meter, Miss::Late(date, holds)))
+        };
+        self.doubts.iter().copied().chain(self.turns.iter().filter_map(late)).collect()
     }
 
     /// A file that is older than the roster would bring back a key that may have been replaced for being stolen.
@@ -122,38 +146,95 @@ impl<'a> Plan<'a> {
 }
 
 impl Situation<'_> {
+    /// How many intervals before its date a swap's overlap is to begin.
+    pub(crate) fn swap_lead(&self) -> u64 {
+        (self.notice / 3).max(self.faults + 1).min(self.notice)
+    }
+
     fn ever_enrolled(&self) -> impl Iterator<Item = (MeterId, gridsum_crypto::Point)> {
         let first = self.first.districts().iter().flat_map(District::enrolments);
-        first.chain(enrolments(self.adopted)).map(|(_, row)| (row.meter, row.signing_key))
+        first
+            .chain(pieces(self.adopted).flat_map(RosterChange::enrolments))
+            .map(|(_, row)| (row.meter, row.signing_key))
     }
 
-    /// The latest date among the swaps whose overlap the next change would end.
-    fn last_swap_date(&self, wanted: &WantedRoster, registry: &Registry) -> Option<Interval> {
-        let last = &self.adopted[self.adopted.len().saturating_sub(self.overlapping)..];
-        let meters: HashSet<_> = enrolments(last).map(|(_, row)| row.meter).collect();
-        let dated = wanted.lines().iter().filter(|line| line.from.is_some());
-        dated
-            .filter(|it| meters.contains(&it.meter) && is_met(registry, it.row()))
-            .filter_map(|it| it.from)
-            .max()
+    /// Which of a meter's lines is to be handed in next, if any. Some line is not met.
+    fn next_line<'a>(
+        &self,
+        lines: &'a [WantedLine],
+        registry: &Registry,
+        past: &HashMap<MeterId, Past>,
+    ) -> Result<Option<&'a WantedLine>, Miss> {
+        let [plain, dated @ WantedLine { from: Some(date), .. }] = lines else { return Ok(lines.first()) };
+        let (past, ahead) = (&past[&plain.meter], date.saturating_sub(self.now));
+        if !dated.row().is_met(registry) {
+            let lead = if is_swap(registry, dated.row()) { self.swap_lead() } else { 0 };
+            return Ok(Some(if ahead.saturating_sub(lead) <= self.notice || plain.row().is_met(registry) {
+                dated
+            } else {
+                plain
+            }));
+        }
+        match plain.row() {
+            RowChange::Remove(_) if past.has_come_back => Ok(None),
+            RowChange::Remove(_) => Err(Miss::Contradicted(plain.number, dated.number)),
+            // The dated line's turn has come, so the other is history.
+            _ if ahead <= self.notice => Ok(None),
+            row if is_swap(registry, row) && ahead <= self.notice.saturating_mul(2) => Ok(None),
+            RowChange::Enrol(_, row) if past.former_keys.contains(&row.signing_key) => {
+                Err(Miss::Early(*date))
+            }
+            RowChange::Enrol(..) => Ok(Some(plain)),
+        }
     }
 }
 
-fn enrolments<'a>(
-    changes: &'a [&'a Change],
-) -> impl Iterator<Item = (&'a str, &'a gridsum_protocol::roster::Enrolment)> {
-    let rows = changes.iter().filter_map(|it| if let Change::Roster(rows) = it { Some(rows) } else { None });
-    rows.flat_map(|rows| rows.enrolments())
+/// What has been adopted for one meter.
+#[derive(Default)]
+struct Past {
+    key: Option<gridsum_crypto::Point>,
+    former_keys: Vec<gridsum_crypto::Point>,
+    /// Whether it was last enrolled after a removal.
+    has_come_back: bool,
 }
 
-fn is_met(registry: &Registry, row: RowChange) -> bool {
-    let enrolled = registry.find(row.meter()).and_then(|it| Some(RowChange::Enrol(it.district, it.row?)));
-    row == enrolled.unwrap_or(RowChange::Remove(row.meter()))
+impl Past {
+    /// That of each of these meters that has two lines.
+    fn of(meters: &[&[WantedLine]], at: &Situation) -> HashMap<MeterId, Self> {
+        let twice = meters.iter().filter(|lines| lines.len() == 2);
+        let mut all: HashMap<_, _> = twice.map(|lines| (lines[0].meter, Self::default())).collect();
+        let first = at.first.districts().iter().flat_map(District::enrolments);
+        let first = first.map(|(district, row)| RowChange::Enrol(district, row));
+        for row in first.chain(pieces(at.adopted).flat_map(RowChange::all_of)) {
+            all.entry(row.meter()).and_modify(|past| past.note(row));
+        }
+        all
+    }
+
+    fn note(&mut self, row: RowChange) {
+        let key = if let RowChange::Enrol(_, row) = row { Some(row.signing_key) } else { None };
+        self.has_come_back = self.key.is_none() && !self.former_keys.is_empty();
+        self.former_keys.extend(std::mem::replace(&mut self.key, key));
+        self.former_keys.retain(|former| Some(*former) != key);
+    }
+}
+
+fn need(line: &WantedLine, registry: &Registry) -> Need {
+    match line.from {
+        None => Need::Undated,
+        Some(date) if is_swap(registry, line.row()) => Need::Swap(date),
+        Some(date) if RowChange::Remove(line.meter).is_met(registry) => Need::Addition(date),
+        Some(date) => Need::Other(date),
+    }
+}
+
+fn pieces<'a>(changes: &'a [&'a Change]) -> impl Iterator<Item = &'a RosterChange> {
+    changes.iter().filter_map(|it| if let Change::Roster(rows) = it { Some(rows) } else { None })
 }
 
 /// Whether a row gives an enrolled meter another signing key or class, so that its former row can count beside it.
 pub fn is_swap(registry: &Registry, row: RowChange) -> bool {
     let RowChange::Enrol(_, new) = row else { return false };
     let old = registry.find(new.meter).and_then(|old| old.row);
-    old.is_some_and(|old| (old.class, old.signing_key) != (new.class, new.signing_key))
+    old.is_some_and(|old| old.is_replaced_by(new))
 }

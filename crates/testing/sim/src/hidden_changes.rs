@@ -65,28 +65,28 @@ fn a_stall_of_200_intervals_across_a_newcomers_handover_loses_no_reading() {
 
 #[test]
 fn stalls_of_4_and_48_intervals_across_new_keys_and_classes_lose_no_reading() {
-    assert_eq!(lost(Kind::Rows(Overlap::UntilNextChange, Switch::Replace), 7, 50, 4), []);
-    assert_eq!(lost(Kind::Rows(Overlap::UntilNextChange, Switch::Replace), 4, 4, 48), []);
+    assert_eq!(lost(Kind::Rows(Overlap::ForANotice, Switch::Replace), 7, 50, 4), []);
+    assert_eq!(lost(Kind::Rows(Overlap::ForANotice, Switch::Replace), 4, 4, 48), []);
 }
 
 #[test]
 fn a_stall_of_200_intervals_across_new_keys_and_classes_loses_no_reading() {
-    assert_eq!(lost(Kind::Rows(Overlap::UntilNextChange, Switch::Replace), 4, 4, 200), []);
+    assert_eq!(lost(Kind::Rows(Overlap::ForANotice, Switch::Replace), 4, 4, 200), []);
 }
 
 #[test]
 fn a_device_and_its_replacement_that_both_report_through_a_stall_count_once_and_are_not_accused() {
-    assert_eq!(lost(Kind::Rows(Overlap::UntilNextChange, Switch::RunBoth), 7, 50, 4), []);
+    assert_eq!(lost(Kind::Rows(Overlap::ForANotice, Switch::RunBoth), 7, 50, 4), []);
 }
 
 #[test]
 fn liars_that_pass_a_replaced_devices_reports_early_take_no_place_from_its_replacement() {
-    assert_eq!(lost(Kind::Rows(Overlap::UntilNextChange, Switch::RunBothBesideLiars(7)), 7, 50, 4), []);
+    assert_eq!(lost(Kind::Rows(Overlap::ForANotice, Switch::RunBothBesideLiars(7)), 7, 50, 4), []);
 }
 
 #[test]
 fn a_replacement_that_reaches_three_honest_operators_counts_though_the_others_hear_the_old_device() {
-    let lost = lost(Kind::Rows(Overlap::UntilNextChange, Switch::RunBothBesideLiars(3)), 7, 50, 4);
+    let lost = lost(Kind::Rows(Overlap::ForANotice, Switch::RunBothBesideLiars(3)), 7, 50, 4);
     assert_eq!(lost, []);
 }
 
@@ -529,7 +529,7 @@ impl Run {
         let (history, stalled, archive) =
             (self.history(), self.links.stalled().unwrap(), self.sites[0].0.archive());
         assert_eq!(history.terms().next(), Some(stalled + NOTICE_INTERVALS), "the stall hid no change");
-        if matches!(self.stage.kind, Kind::Rows(Overlap::UntilNextChange, _)) {
+        if matches!(self.stage.kind, Kind::Rows(Overlap::ForANotice, _)) {
             assert_eq!(history.amendments().next_back().map(|it| it.change()), Some(&Change::OverlapEnd));
             assert_eq!(history.former_term(intervals - 1), None, "the former rows still count");
         }

@@ -35,3 +35,60 @@ fn former_keys_and_classes_count_in_exact_totals_that_pass_the_audit_until_the_o
     let refusals = deliveries.iter().map(|it| it.notices.certain_refusal(committee.threshold()));
     assert_eq!(Vec::from_iter(refusals), [Some(Notice::BadTicket), Some(Notice::WrongClass)]);
 }
+
+/// Four nodes that sign for new keys by themselves.
+fn on_the_utilitys_word(schedule: &str) -> Deployment {
+    let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
+    let mut it = Deployment::found(&[1, 2, 3, 4], meters, schedule);
+    for operator in 1..=4 {
+        it.set(operator, "take_utilitys_word = true");
+        it.start_node((operator, 0));
+    }
+    eventually("the nodes", || (1..=4).all(|operator| it.is_ready((operator, 0))));
+    it
+}
+
+#[test]
+fn at_once_ends_the_overlap_of_a_row_that_is_adopted_already_and_no_other_meters() {
+    const CHANGE: &str = "roster change --enrol enrol.csv --utility-key utility.key --wait 180";
+    let it = on_the_utilitys_word("--interval 2s --cutoff 2s --notice 12");
+    it.write("enrol.csv", row(1, "Harbour", 101) + &row(2, "Harbour", 102));
+    it.run(0, CHANGE);
+    it.write("enrol.csv", row(1, "Harbour", 101));
+    it.run(0, &format!("{CHANGE} --at-once"));
+    assert!(!it.run(0, &format!("{CHANGE} --at-once")).contains("Handed in"), "there is nothing left to end");
+    let from = it.history().get(1).expect("nothing has ended the overlap")["holds_from"].as_u64().unwrap();
+
+    let committee = it.committee("epoch0");
+    let deliveries = it.deliver(&committee, reports(&committee, from, own_keys(1..=METERS)));
+    assert_eq!(deliveries[0].notices.certain_refusal(committee.threshold()), Some(Notice::BadTicket));
+    assert!(deliveries[1..].iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
+    assert_eq!(it.publication(from).districts()[0].wh(), Some((2..=METERS as i64).sum()));
+    it.run(0, &format!("export --interval {from} --out overlap.bundle"));
+    it.run(0, "audit --bundle overlap.bundle");
+}
+
+#[test]
+fn a_row_that_waits_keeps_its_own_overlap_or_none_whichever_change_carries_it_on() {
+    let it = Deployment::start();
+    for (meter, option) in [(1, ""), (2, " --at-once"), (3, "")] {
+        it.write("enrol.csv", row(meter, "Harbour", 100 + meter));
+        it.run(1, &format!("roster change --enrol enrol.csv --utility-key utility.key --wait 180{option}"));
+    }
+    it.approve_until_adopted(0);
+    let said = it.run(0, "history");
+    assert!(said.contains("1 meters enrolled, changed or moved, 0 removed\n"), "{said}");
+    assert!(said.contains("2 meters enrolled, changed or moved, 0 removed; former keys"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: waiting-rows-displaced")]
+fn rows_that_wait_past_the_end_of_an_overlap_are_adopted_once_they_are_approved() {
+    let it = on_the_utilitys_word("--interval 1s --cutoff 1s --notice 12");
+    it.write("enrol.csv", row(1, "Harbour", 101) + &row(2, "Hill", 2));
+    it.run(1, "roster change --enrol enrol.csv --utility-key utility.key --wait 180");
+    eventually("the end of the overlap", || it.history().len() == 2);
+    (1..=3).for_each(|operator| eventually("an approval", || it.approve(operator)));
+    it.publication(it.next_interval() + 5);
+    assert!(it.history().len() > 2, "known issue: waiting-rows-displaced");
+}

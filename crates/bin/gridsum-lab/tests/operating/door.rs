@@ -65,6 +65,31 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     });
 }
 
+/// The token has the least share, 8 MiB. Each upload that waits is charged about 90 KB.
+#[test]
+fn uploads_that_wait_in_a_stall_leave_their_token_room_for_new_ones() {
+    let mut site = Site::prepare("http");
+    site.nodes[0].configure("[limits]\nupload_memory_mib = 40\n");
+    site.start_all();
+    site.nodes[2..].iter_mut().for_each(|node| node.kill());
+    // The second interval has opened in the stall, so it cannot have been decided.
+    let (_, (interval, reports)) = (site.reports(), site.reports());
+    let ticketed = reports.iter().map(|it| (&it.report()[..], it.ticket(gridsum_protocol::Operator(1))));
+    let ticketed = Vec::from_iter(ticketed);
+    let access = Access { ca_pem: None, token: Some(gridsum_protocol::rehearsal::LAB_TOKEN.into()) };
+    let client = access.client().unwrap().http2_prior_knowledge().build().unwrap();
+    let url = format!("http://{}/v1/reports", site.nodes[0].upload.address());
+    let send = |number: usize| {
+        let reading = ticketed[number % ticketed.len()];
+        let all = (0..4000).map(|at| if at == 0 { reading } else { (reading.0, Default::default()) });
+        site.runtime.block_on(async {
+            client.post(&url).body(Upload::encode(interval, false, all)).send().await.unwrap()
+        })
+    };
+    let waiting = Vec::from_iter((0..120).map(send));
+    assert_eq!(waiting.iter().filter(|response| response.status() != 200).count(), 0);
+}
+
 #[test]
 fn a_wrong_setting_is_named() {
     let site = Site::prepare("http");

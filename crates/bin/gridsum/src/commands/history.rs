@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let backings = &adoption.certificate.backings;
         for amendment in &adoption.amendments {
             let (sequence, change) = (amendment.place().sequence, amendment.change());
-            let overlaps = amendment.overlap() == Overlap::UntilNextChange;
+            let overlaps = amendment.overlap() != Overlap::None;
             if args.json {
                 let (digest, change) = (amendment.digest(), to_json(change));
                 let signed =
@@ -63,7 +63,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                         "{} meters enrolled, changed or moved, {} removed{}",
                         rows.enrolments().count(),
                         rows.remove.len(),
-                        if overlaps { "; former keys and classes count until the next change" } else { "" }
+                        match amendment.overlap() {
+                            Overlap::None => "",
+                            Overlap::UntilNextChange =>
+                                "; former keys and classes count until the next change",
+                            Overlap::ForANotice => "; former keys and classes count for a notice",
+                        }
                     )
                 }
             };

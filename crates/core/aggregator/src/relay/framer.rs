@@ -96,9 +96,9 @@ impl Framer {
         }
     }
 
-    /// Says `pending` of every report that has no answer.
-    pub fn give_up(&mut self) {
-        self.groups.iter_mut().for_each(|group| group.note(u32::MAX, Answer::Notice(Notice::Pending)));
+    /// Gives this notice to every report that has no answer.
+    pub fn give_up(&mut self, notice: Notice) {
+        self.groups.iter_mut().for_each(|group| group.note(u32::MAX, Answer::Notice(notice)));
     }
 
     /// Takes out the answers that are due: those of complete groups, or all of them once [`Self::flush_at`] has come.

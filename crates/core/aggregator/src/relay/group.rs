@@ -4,7 +4,7 @@
 use super::cargo::Cargo;
 use super::message::{Forwarded, ForwardedGroup, GroupSignature};
 use super::verdicts::Verdicts;
-use super::{Check, Question, RelayMarks, RelayRequest, follow_up_ms, mask, positions};
+use super::{Check, Custodian, Question, RelayMarks, RelayRequest, follow_up_ms, mask, positions};
 use gridsum_crypto::merkle;
 use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
@@ -189,20 +189,26 @@ impl<A: Copy> RelayedGroup<A> {
         responses.extend(self.dismiss(members).filter_map(|it| it.notice(Notice::BadSignature, 0)));
     }
 
-    /// Tells the meters that have heard nothing yet that their reports have come.
-    pub fn send_notices(&mut self, backlog_ms: u64, responses: &mut Responses<A>) {
+    /// Tells the meters that have heard nothing yet whether their reports have come.
+    pub fn send_notices(
+        &mut self,
+        custodian: &impl Custodian,
+        backlog_ms: u64,
+        responses: &mut Responses<A>,
+    ) {
         for position in positions(self.waiting & !self.notes.sent) {
+            let question = &mut self.questions[position];
             responses
-                .extend(self.questions[position].notice_for_now(Notice::Pending, follow_up_ms(backlog_ms)));
+                .extend(question.notice_for_now(question.undecided(custodian), follow_up_ms(backlog_ms)));
         }
     }
 
     /// Forgets the meters that still wait. If it `spares_firsts`, it keeps those whose first reports may be in a backlog, and
     /// which have been told to wait.
-    pub fn give_up(&mut self, spares_firsts: bool, responses: &mut Responses<A>) {
+    pub fn give_up(&mut self, custodian: &impl Custodian, spares_firsts: bool, responses: &mut Responses<A>) {
         let told = mask(self.questions.iter().map(|it| spares_firsts && !it.caller.is_owed_response()));
         let spared = self.firsts & told & !self.notes.sent;
-        responses.extend(self.dismiss(!spared).filter_map(|question| question.give_up(Notice::Pending, 0)));
+        responses.extend(self.dismiss(!spared).filter_map(|it| it.give_up(it.undecided(custodian), 0)));
     }
 
     /// Whether there is nobody left to answer, and nothing to forward.

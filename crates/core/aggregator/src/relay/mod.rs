@@ -10,6 +10,7 @@
 
 mod answering;
 mod cargo;
+mod custody;
 mod framer;
 mod gathering;
 mod group;
@@ -22,6 +23,7 @@ mod verdicts;
 mod window;
 
 pub use answering::{Answers, Asked, DueFrame, ForwardId, OpenForwards};
+pub use custody::{Custodian, Word};
 pub use framer::{Framer, UnsignedFrame};
 pub use gathering::GroupingKey;
 pub use marks::RelayMarks;
@@ -64,6 +66,8 @@ pub trait Host {
     fn committee(&self, interval: Interval) -> Arc<Committee>;
     /// The marks of an interval, if its round is open.
     fn marks(&self, interval: Interval) -> Option<Arc<RelayMarks>>;
+    /// A look at an interval's reports, as they are now.
+    fn custodian(&self, interval: Interval) -> impl Custodian;
     /// About how long that round will take to answer all who wait.
     fn backlog_ms(&self, interval: Interval) -> u64;
 }
@@ -259,7 +263,7 @@ impl<A: Copy> Relay<A> {
         });
         self.send_notices(host, now_ms);
         if std::mem::replace(&mut self.responded_ms, now_ms) / SWEEP_MS != now_ms / SWEEP_MS {
-            self.sweep(now_ms, time_of_day);
+            self.sweep(host, now_ms, time_of_day);
         }
         std::mem::take(&mut self.responses)
     }
@@ -334,7 +338,8 @@ impl<A: Copy> Relay<A> {
         for (serial, group) in
             self.groups.range_mut(self.next_notice..).take_while(|(_, group)| is_due(group))
         {
-            group.send_notices(host.backlog_ms(group.signed.interval), &mut self.responses);
+            let interval = group.signed.interval;
+            group.send_notices(&host.custodian(interval), host.backlog_ms(interval), &mut self.responses);
             self.next_notice = serial + 1;
         }
     }
@@ -343,13 +348,13 @@ impl<A: Copy> Relay<A> {
     ///
     /// It also stops forwarding reports once the cutoff has passed. Peers then fetch all that they lack at full speed,
     /// so they would get each report twice.
-    fn sweep(&mut self, now_ms: u64, time_of_day: UnixMs) {
+    fn sweep(&mut self, host: &impl Host, now_ms: u64, time_of_day: UnixMs) {
         self.groups.retain(|serial, group| {
             let is_in_the_way = self.requests > REQUESTS_MAX && *serial < self.next_notice;
             let age_ms = now_ms.saturating_sub(group.since_ms);
             if is_in_the_way || age_ms >= FOLLOW_UP.as_millis() as u64 {
                 let spares_firsts = !is_in_the_way && age_ms < FIRST_FOLLOW_UP.as_millis() as u64;
-                group.give_up(spares_firsts, &mut self.responses);
+                group.give_up(&host.custodian(group.signed.interval), spares_firsts, &mut self.responses);
             }
             if time_of_day > group.committee.schedule().cutoff(group.signed.interval) {
                 group.drop_reports(age_ms >= STALE_MS);

@@ -1,5 +1,6 @@
 //! A meter's request while it waits for its answer, and what it is told meanwhile.
 
+use super::{Custodian, Word};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::coap::Caller;
 use gridsum_protocol::datagram::Response;
@@ -40,21 +41,26 @@ impl<A: Copy> Question<A> {
         Some((self.from, self.caller.respond(&response)?))
     }
 
+    /// What its meter may be told while there is no verdict.
+    pub fn undecided(&self, custodian: &impl Custodian) -> Word {
+        Word::undecided(custodian, self.meter, self.key)
+    }
+
     /// A notice that ends the exchange, so that the meter must ask again.
-    pub fn notice(&self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
-        self.respond(self.notice_response(notice, wait_ms))
+    pub fn notice(&self, word: impl Into<Word>, wait_ms: u16) -> Option<(A, Vec<u8>)> {
+        self.respond(self.notice_response(word.into(), wait_ms))
     }
 
     /// The same, with the wait that the round's backlog calls for. A probe is also told how far forwards lag, so that its meter
     /// does not send again what is still on its way between operators.
-    pub fn notice_in_backlog(&self, notice: Notice, backlog_ms: u64, lag_ms: u64) -> Option<(A, Vec<u8>)> {
+    pub fn notice_in_backlog(&self, word: Word, backlog_ms: u64, lag_ms: u64) -> Option<(A, Vec<u8>)> {
         let lag_ms = if self.is_probe() { lag_ms.try_into().unwrap_or(u16::MAX) } else { 0 };
-        self.notice(notice, wait_ms(notice, backlog_ms).max(lag_ms))
+        self.notice(word, wait_ms(word.notice(), backlog_ms).max(lag_ms))
     }
 
     /// A notice that leaves the exchange open, so that the verdict can follow unasked.
-    pub fn notice_for_now(&mut self, notice: Notice, wait_ms: u16) -> Option<(A, Vec<u8>)> {
-        self.respond_for_now(&self.notice_response(notice, wait_ms))
+    pub fn notice_for_now(&mut self, word: Word, wait_ms: u16) -> Option<(A, Vec<u8>)> {
+        self.respond_for_now(&self.notice_response(word, wait_ms))
     }
 
     pub(super) fn respond_for_now(&mut self, response: &Response) -> Option<(A, Vec<u8>)> {
@@ -68,14 +74,15 @@ impl<A: Copy> Question<A> {
 
     /// What to send when the question is dropped without an answer: a last notice, if the meter is still owed a
     /// response.
-    pub fn give_up(&self, notice: Notice, backlog_ms: u64) -> Option<(A, Vec<u8>)> {
+    pub fn give_up(&self, word: Word, backlog_ms: u64) -> Option<(A, Vec<u8>)> {
         if !self.caller.is_owed_response() {
             return None;
         }
-        self.notice(notice, wait_ms(notice, backlog_ms))
+        self.notice(word, wait_ms(word.notice(), backlog_ms))
     }
 
-    fn notice_response(&self, notice: Notice, wait_ms: u16) -> Response {
+    fn notice_response(&self, word: Word, wait_ms: u16) -> Response {
+        let notice = word.notice();
         match self.key {
             Some(key) => Response::Notice {
                 notice,

@@ -4,7 +4,7 @@ use super::message::Forwarded;
 use super::*;
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret};
-use gridsum_protocol::answer::{Answer, Group, Notice, Verdict};
+use gridsum_protocol::answer::{Answer, Group, Verdict};
 use gridsum_protocol::datagram::{Request, Response, Subject};
 use gridsum_protocol::note::SavedTag;
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -22,7 +22,19 @@ struct Town {
     now: UnixMs,
 }
 
+struct HoldsAll;
+
+impl super::Custodian for HoldsAll {
+    fn needs_no_copy(&self, _: gridsum_protocol::MeterId, _: Option<TicketKey>) -> bool {
+        true
+    }
+}
+
 impl Host for Town {
+    fn custodian(&self, _: Interval) -> impl super::Custodian {
+        HoldsAll
+    }
+
     fn committee(&self, _: Interval) -> Arc<Committee> {
         self.committee.clone()
     }
@@ -59,7 +71,10 @@ impl Town {
             (caller, Request::Poll(credential, Subject { meter, id, .. })) => {
                 let (key, counter) = (Some(self.keys[me.index()]), credential.counter);
                 let question = Question { from: (), caller, meter, id, key, counter };
-                assert!(self.meter.handle(self.now, &question.notice(Notice::Pending, 0).unwrap().1));
+                assert!(
+                    self.meter
+                        .handle(self.now, &question.notice(question.undecided(&HoldsAll), 0).unwrap().1)
+                );
                 return self.ask_next_relay(verdict);
             }
             _ => panic!("for a relay"),

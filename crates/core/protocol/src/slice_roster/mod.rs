@@ -60,10 +60,7 @@ impl SliceRoster {
     /// Keeps only the meters that a later roster has too, with another signing key or class. In an overlap these rows
     /// still count. The result has a digest of its own, and one district.
     pub fn replaced_in(&self, later: &Self) -> Self {
-        let is_replaced = |row: &&Enrolment| {
-            let now = later.slot(row.meter).map(|slot| later.meter(slot));
-            now.is_some_and(|now| (now.class, now.signing_key) != (row.class, row.signing_key))
-        };
+        let is_replaced = |row: &&Enrolment| later.row(row.meter).is_some_and(|now| row.is_replaced_by(now));
         let meters = Vec::from_iter(self.meters.iter().filter(is_replaced).copied());
         let digest = wire::digest("gridsum/1 replaced rows", &(self.digest, later.digest));
         let extents = vec![("replaced".into(), meters.len() as u64, meters.len() as u32)];

@@ -11,6 +11,7 @@ mod evidence;
 mod history;
 mod labels;
 mod outages;
+mod overlaps;
 mod privacy;
 mod prover_vectors;
 mod receipts;

@@ -20,11 +20,15 @@ pub(super) fn open<R: Read>(csv: R) -> anyhow::Result<(Option<Record>, Peekable<
     Ok((header, records))
 }
 
-/// Every meter's id has a digit.
+/// Every meter's id has a digit. So may a heading, as in `EAN18`, but a line that has a key is no header.
 fn is_header(record: &Record) -> bool {
-    match &record.cells[0] {
-        "" => record.cells.iter().any(|heading| gridsum_sheet::names(heading, "meter")),
-        first => !first.contains(|c: char| c.is_ascii_digit()),
+    let (first, cells) = (&record.cells[0], || record.cells.iter());
+    let names_meter = cells().any(|heading| gridsum_sheet::names(heading, "meter"));
+    let is_key = |cell: &str| cell.len() == 64 && cell.chars().all(|c| c.is_ascii_hexdigit());
+    match first.find(|c: char| c.is_ascii_digit()) {
+        None => !first.is_empty() || names_meter,
+        Some(0) => false,
+        Some(_) => names_meter && !cells().any(is_key),
     }
 }
 
@@ -33,6 +37,8 @@ pub(super) struct Layout {
     pub positions: [Option<usize>; COLUMNS.len()],
     /// How many columns the file has, with those that are not read.
     pub width: usize,
+    /// The headings of those.
+    pub unread_headings: Vec<String>,
 }
 
 impl Layout {
@@ -48,7 +54,7 @@ impl Layout {
     /// Passes over other columns, unless one may be meant for ours: an absent column is no error, so a slip would be unseen.
     fn of(header: Option<&Record>, columns: &[&'static str]) -> Result<Self, SheetError> {
         let positions = std::array::from_fn(|at| (at < columns.len()).then_some(at));
-        let mut layout = Self { positions, width: columns.len() };
+        let mut layout = Self { positions, width: columns.len(), unread_headings: Vec::new() };
         let Some(header) = header else { return Ok(layout) };
         layout.width = header.width();
         for (position, name) in layout.positions.iter_mut().zip(columns) {
@@ -69,7 +75,12 @@ impl Layout {
             };
             return Err(header.error(format!("there is no column {lowered:?}; {advice}")));
         }
+        layout.unread_headings = layout.unread(header).map(str::to_owned).collect();
         Ok(layout)
+    }
+
+    pub fn has(&self, column: &str) -> bool {
+        self.position(column).is_some()
     }
 
     fn position(&self, column: &str) -> Option<usize> {
@@ -105,6 +116,11 @@ impl Line<'_> {
         let text = self.layout.position(column).and_then(|at| self.record.cells.get(at));
         let text = text.filter(|text| !text.is_empty());
         text.map(|text| parse(text).with_context(|| self.place(column))).transpose()
+    }
+
+    /// Each cell that is not read, after its heading.
+    pub fn unread(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.layout.unread_headings.iter().map(String::as_str).zip(self.layout.unread(self.record))
     }
 
     /// Whether it reaches to each of the roster's own columns that the file has.

@@ -159,7 +159,11 @@ impl MeterList {
                 meter.is_none() && later.any(|heading| heading.to_lowercase().contains("meter"));
             ensure!(!is_doubtful, "it is unclear which column holds the meters; name that one `meter`");
             let width = header.as_ref().map_or(usize::MAX, Record::width);
-            let layout = Layout { positions: [meter.or(Some(0)), None, None, None, None, None, None], width };
+            let layout = Layout {
+                positions: [meter.or(Some(0)), None, None, None, None, None, None],
+                width,
+                unread_headings: Vec::new(),
+            };
             let parse = |record: Result<Record, _>| {
                 let record = &record?;
                 record.within(width)?;

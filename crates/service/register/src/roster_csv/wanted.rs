@@ -20,7 +20,12 @@ pub(crate) struct WantedLine {
     pub meter: MeterId,
     /// The interval in which its date lies.
     pub from: Option<Interval>,
-    number: u64,
+    /// Whether that date is before the first interval, as a database's empty date is.
+    is_before_all: bool,
+    pub number: u64,
+    /// If the file has no column `from`, and this line takes a device out: the latest date in the columns that are not
+    /// read, and that column's heading.
+    unread_date: Option<Box<(Interval, String)>>,
     /// Nothing for a meter that is removed.
     place: Option<(Box<str>, Enrolment)>,
     /// A dated line as it is written, until its empty cells are filled from the meter's other line.
@@ -29,10 +34,11 @@ pub(crate) struct WantedLine {
 
 impl WantedRoster {
     /// A cell that is empty, or a column that is absent, keeps what the meter's undated line has, or else the registry.
+    /// `interval_of` gives nothing for a time before the first interval.
     pub fn parse(
         csv: impl Read,
         registry: &Registry,
-        interval_of: impl Fn(Moment) -> Interval + Sync,
+        interval_of: impl Fn(Moment) -> Option<Interval> + Sync,
     ) -> anyhow::Result<Self> {
         let (header, records) = open(csv)?;
         let layout = Layout::dated(header.as_ref())?;
@@ -57,6 +63,17 @@ impl WantedRoster {
                 let (district, new) = row.resolve(Some((district, old)))?;
                 dated.place = Some((district.into(), new));
             }
+            if let [others @ .., dated] = pair
+                && dated.is_before_all
+                && !dated.row().is_met(registry)
+            {
+                ensure!(
+                    others.is_empty() && !crate::is_swap(registry, dated.row()),
+                    "line {}, column `from`: that is before the first interval, so it may stand for an empty date. Give \
+                     the time of the visit, or leave the line out until that is known",
+                    dated.number
+                );
+            }
         }
         Ok(Self(lines))
     }
@@ -76,14 +93,34 @@ impl WantedLine {
         self.place.as_ref().map_or(RowChange::Remove(self.meter), |(name, row)| RowChange::Enrol(name, row))
     }
 
+    /// The date may be meant for this line, which would otherwise take a device out at once.
+    pub fn refuse_unread_date(&self, now: Interval) -> anyhow::Result<()> {
+        if let Some((_, heading)) = self.unread_date.as_deref().filter(|(date, _)| *date > now) {
+            bail!(
+                "line {}: it would hold at once, though the column {heading:?} has a date that is to come. Name that \
+                 column `from` if it dates the lines, and otherwise add an empty column `from`",
+                self.number
+            );
+        }
+        Ok(())
+    }
+
     fn parse(
         line: &Line,
         registry: &Registry,
-        interval_of: impl Fn(Moment) -> Interval,
+        interval_of: impl Fn(Moment) -> Option<Interval>,
     ) -> anyhow::Result<Self> {
         let (mut row, number, status) = (Row::parse(line, false)?, line.record.line, line.status()?);
         row.compose_district(|name| registry.sizes().contains_key(name));
-        let mut wanted = Self { meter: row.meter, from: None, number, place: None, written: None };
+        let mut wanted = Self {
+            meter: row.meter,
+            from: None,
+            is_before_all: false,
+            number,
+            unread_date: None,
+            place: None,
+            written: None,
+        };
         if status != Status::Removed {
             ensure!(line.has_every_cell(), "line {number} ends early, so the file may have been cut short");
             let old = registry.find(row.meter).and_then(|old| Some((old.district, old.row?)));
@@ -94,14 +131,25 @@ impl WantedLine {
             }
             wanted.place = Some((district.into(), new));
         }
-        wanted.from = line.cell("from", |text| {
+        let is_swap = crate::is_swap(registry, wanted.row());
+        let from = line.cell("from", |text| {
             let moment = text.parse().map_err(|_| anyhow!("expected a time like 2027-03-15T10:30"))?;
+            let (interval, (day, time)) = (interval_of(moment), text.split_once(['T', 't', ' ']).unwrap_or((text, "")));
+            // A database gives a day as its midnight, with no zone.
+            let is_a_day = time.chars().all(|it| "0:.,".contains(it));
             ensure!(
-                text.contains(':') || !crate::is_swap(registry, wanted.row()),
-                "a swap needs its time of day, as in {text}T10:30, since both devices count only for hours around it"
+                !(is_swap && is_a_day && interval.is_some()),
+                "a swap needs its time of day, as in {day}T10:30, since both devices count only for hours around it; \
+                 for midnight, write 00:01"
             );
-            Ok(interval_of(moment))
+            Ok(interval)
         })?;
+        (wanted.from, wanted.is_before_all) = (from.map(Option::unwrap_or_default), from == Some(None));
+        if !line.layout.has("from") && (is_swap || status == Status::Removed) {
+            let date =
+                |(heading, text): (&str, &str)| Some((interval_of(as_date(text)?)?, heading.to_owned()));
+            wanted.unread_date = line.unread().filter_map(date).max().map(Box::new);
+        }
         ensure!(
             status != Status::Planned || wanted.from.is_some(),
             "line {number}: a planned meter needs a time in the column `from`"
@@ -109,4 +157,17 @@ impl WantedLine {
         wanted.written = (wanted.from.is_some() && wanted.place.is_some()).then(|| Box::new(row));
         Ok(wanted)
     }
+}
+
+/// What may be a date. If it has its year last, the later of the two ways to read it.
+fn as_date(text: &str) -> Option<Moment> {
+    let day = |year: &str, month: &str, day: &str| format!("{year}-{month:0>2}-{day:0>2}");
+    let mut days = match Vec::from_iter(text.split(['-', '/', '.', ' ', 'T']).take(3))[..] {
+        [a, b, year] if year.len() == 4 => [day(year, a, b), day(year, b, a)],
+        [year, month, last] => [day(year, month, last), text.to_owned()],
+        _ => return None,
+    };
+    days.sort();
+    // The year 9999 stands for no end.
+    days.iter().rev().filter(|it| !it.starts_with("9999")).find_map(|it| it.parse().ok())
 }

@@ -22,6 +22,7 @@ pub struct Operator {
     approvals: Vec<Approval>,
     pub rows_max: Option<u64>,
     pub rule: Rule,
+    pub ending_overlaps: std::collections::HashSet<MeterId>,
 }
 
 impl Operator {
@@ -36,6 +37,7 @@ impl Operator {
             approvals: Vec::new(),
             rows_max: None,
             rule: RULE,
+            ending_overlaps: Default::default(),
         }
     }
 
@@ -44,6 +46,7 @@ impl Operator {
         let case = Case {
             first: &self.first,
             adopted: &adopted,
+            ending_overlaps: &self.ending_overlaps,
             rule: self.rule,
             approvals: &self.approvals,
             basis,

@@ -108,3 +108,15 @@ fn a_register_tells_the_most_districts_apart() {
     let is_home = |at: &usize| register.confirms(RowChange::Enrol(&format!("D{at}"), &row)).is_ok();
     assert_eq!(Vec::from_iter((0..DISTRICTS_MAX).filter(is_home)), [0]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: unlike-status-column")]
+fn a_register_with_its_states_in_other_words_confirms_no_meter_that_is_gone() {
+    let keys = hex::encode([2; 32]);
+    let csv = format!(
+        "meter,district,class,signing_key,exchange_key,Zustand\n500,Harbour,household,{keys},{keys},ausgebaut"
+    );
+    let confirms =
+        |register: Register| register.confirms(RowChange::Enrol("Harbour", &enrolment(500, 2))).is_ok();
+    assert!(!Register::parse(csv.as_bytes()).is_ok_and(confirms), "known issue: unlike-status-column");
+}

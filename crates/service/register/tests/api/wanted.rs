@@ -10,7 +10,7 @@ use gridsum_protocol::registry::Registry;
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::row::utc;
 use gridsum_register::roster_csv::WantedRoster;
-use gridsum_register::{Basis, Ceiling, Plan, Register, RosterCheck, RowChange, Situation, is_swap};
+use gridsum_register::{Basis, Ceiling, Miss, Plan, Register, RosterCheck, RowChange, Situation, is_swap};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
@@ -48,11 +48,15 @@ struct Town {
     operator: Operator,
     /// When each change was adopted, and the meters that overlap in it.
     adoptions: Vec<(Interval, Vec<u64>)>,
+    /// When the handover is adopted, if one is announced.
+    handover_due: Option<Interval>,
+    /// What the last plan said would not hold.
+    misses: Vec<(u64, Miss)>,
 }
 
 impl Town {
     fn new() -> Self {
-        Self { operator: harbour(), adoptions: Vec::new() }
+        Self { operator: harbour(), adoptions: Vec::new(), handover_due: None, misses: Vec::new() }
     }
 
     /// Returns how many rows are due, held back and dated.
@@ -60,14 +64,18 @@ impl Town {
         let (first, adopted) = (&self.operator.first, Vec::from_iter(&self.operator.adopted));
         let mut registry = Registry::new(first);
         adopted.iter().for_each(|change| registry.apply(change));
-        let second = |moment| if let Moment::Exact(time) = moment { time.as_second() as u64 } else { 0 };
+        let zone = utc(0).in_tz("UTC").unwrap().time_zone().clone();
+        let second = |moment: Moment| moment.at(&zone).as_second().try_into().ok();
         let wanted = WantedRoster::parse(file.as_bytes(), &registry, second)?;
-        let overlap = self.adoptions.last().filter(|(_, meters)| !meters.is_empty()).map(|(at, _)| *at);
-        let overlapping = overlap.iter().len();
+        let last = self.adoptions.last().map_or(0, |(at, _)| *at);
+        let overlap = self.adoptions.iter().rfind(|(_, meters)| !meters.is_empty()).map(|(at, _)| *at);
+        let overlap = overlap.filter(|at| at + NOTICE > last);
         let at = Situation {
             first,
             adopted: &adopted,
-            overlapping,
+            adopted_in: &Vec::from_iter(self.adoptions.iter().map(|(at, _)| *at)),
+            overlaps_end_due: overlap.map(|at| at + NOTICE),
+            handover_due: self.handover_due,
             now,
             notice: NOTICE,
             faults: 2,
@@ -81,7 +89,10 @@ impl Town {
             .filter(|_| coming < 3)
             .map(|it| (Change::Roster(it), swaps));
         let end = overlap.filter(|at| at + NOTICE <= now).map(|_| (Change::OverlapEnd, Vec::new()));
-        if let Some((change, swaps)) = rows.or(end).filter(|_| adopts) {
+        self.misses = plan.misses(None);
+        // For the roster, a handover is a change of nothing that goes before all others.
+        let handover = self.handover_due.take_if(|due| *due <= now).map(|_| (Change::OverlapEnd, Vec::new()));
+        if let Some((change, swaps)) = handover.or(rows).or(end).filter(|_| adopts) {
             self.operator.adopted.push(change);
             self.adoptions.push((now, swaps));
         }
@@ -91,7 +102,21 @@ impl Town {
     /// From when a meter's new key counts, and from when its old one does not.
     fn overlap(&self, meter: u64) -> (Interval, Interval) {
         let at = self.adoptions.iter().position(|(_, meters)| meters.contains(&meter)).unwrap();
-        (self.adoptions[at].0 + NOTICE, self.adoptions[at + 1].0 + NOTICE)
+        let from = self.adoptions[at].0 + NOTICE;
+        (from, self.adoptions.iter().find(|(at, _)| *at >= from).unwrap().0 + NOTICE)
+    }
+
+    /// From when each of a meter's rows holds.
+    fn holds_from(&self, meter: u64) -> Vec<Interval> {
+        let names = |change: &Change| matches!(change, Change::Roster(rows) if RowChange::all_of(rows).any(|row| row.meter() == meter));
+        let all = self.operator.adopted.iter().zip(&self.adoptions);
+        all.filter(|(change, _)| names(change)).map(|(_, (at, _))| at + NOTICE).collect()
+    }
+
+    /// Follows a file, and returns the meters of which any plan has said that they miss their dates.
+    fn follow(&mut self, file: &str, intervals: std::ops::Range<Interval>) -> BTreeMap<u64, Miss> {
+        let pass = |now| self.sync(file, now, true).map(|_| self.misses.clone()).unwrap();
+        intervals.flat_map(pass).collect()
     }
 }
 
@@ -102,8 +127,7 @@ fn both_devices_count_from_an_hour_before_a_visit_to_two_hours_after_though_othe
         file += &if now == 86 { line(500, new_keys(), "", None) } else { String::new() };
         let expected = match now {
             ..84 => [0, 0, 1],
-            84 | 96 => [1, 0, 0],
-            86..96 => [0, 1, 0],
+            84 | 86 => [1, 0, 0],
             _ => [0, 0, 0],
         };
         assert_eq!(town.sync(&file, now, true).unwrap(), expected, "in interval {now}");
@@ -162,6 +186,100 @@ fn a_meter_that_the_file_lacks_goes_at_once_and_a_dated_one_comes_or_goes_at_its
 }
 
 #[test]
+fn a_roll_out_with_more_dates_than_nodes_allow_changes_enrols_no_home_late() {
+    let dated = (0..6).map(|it| line(500 + it, new_keys(), "", Some(16 + 2 * it)));
+    let mut town = Town::new();
+    assert_eq!(town.follow(&(installed(0..200) + &String::from_iter(dated)), 0..40), [].into());
+    assert_eq!(Vec::from_iter((500..506).flat_map(|it| town.holds_from(it))), [16, 18, 20, 20, 20, 20]);
+}
+
+#[test]
+fn a_removal_that_gets_no_turn_is_never_early_and_is_named_from_the_first_plan_on() {
+    let file = installed(0..200) + &String::from_iter((0..4).map(|it| line(it, 0, "removed", Some(50 + it))));
+    let mut town = Town::new();
+    assert_eq!(town.follow(&file, 0..1), [(3, Miss::Late(53, 62))].into());
+    town.follow(&file, 1..70);
+    assert_eq!(Vec::from_iter((0..4).flat_map(|it| town.holds_from(it))), [50, 51, 52, 62]);
+}
+
+/// Swaps, new homes, removals and undated rows fall at random in a working day, as does a handover.
+#[test]
+fn no_mix_of_dated_rows_loses_a_reading_and_each_late_one_is_named() {
+    for seed in 0..120 {
+        let (mut town, mut random) = (Town::new(), StdRng::seed_from_u64(seed));
+        town.handover_due = Some(random.random_range(20..70));
+        let [swaps, homes, removals] = [0, 500, 100].map(|first| {
+            let count = random.random_range(0..12);
+            Vec::from_iter((first..first + count).map(|meter| (meter, random.random_range(40..72))))
+        });
+        let (mut file, mut missed) = (installed(0..200), BTreeMap::new());
+        file.extend(swaps.iter().chain(&homes).map(|&(meter, date)| line(meter, new_keys(), "", Some(date))));
+        file.extend(removals.iter().map(|&(meter, date)| line(meter, 0, "removed", Some(date))));
+        for now in 0..110 {
+            file.extend((now < 70 && random.random_bool(0.2)).then(|| line(900 + now, new_keys(), "", None)));
+            missed.extend(town.follow(&file, now..now + 1));
+        }
+        assert_eq!(town.sync(&file, 110, true).unwrap(), [0; 3]);
+        for (meter, visit) in swaps {
+            let (from, until) = town.overlap(meter);
+            assert!(
+                (from..until).contains(&visit) && until < from + 2 * NOTICE,
+                "seed {seed}, meter {meter}"
+            );
+        }
+        for (meter, date) in homes {
+            assert!(town.holds_from(meter)[0] <= date, "seed {seed}, meter {meter}");
+        }
+        for (meter, date) in removals {
+            let from = town.holds_from(meter)[0];
+            assert!(
+                from == date || (from > date && missed.contains_key(&meter)),
+                "seed {seed}, meter {meter}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_line_holds_until_its_meters_dated_one_though_the_roster_is_as_that_says() {
+    let (mut town, away) = (Town::new(), installed([0]).replace("Harbour", "Hill"));
+    let back = line(0, usable_keys().next().unwrap(), "", Some(60));
+    let temporary = line(500, new_keys(), "", None) + &line(500, 0, "removed", Some(50));
+    assert_eq!(town.follow(&(installed(1..200) + &away + &back + &temporary), 0..80), [].into());
+    assert_eq!([500, 0].map(|meter| town.holds_from(meter)), [[NOTICE, 50], [NOTICE, 60]]);
+}
+
+#[test]
+fn a_dated_line_that_was_adopted_hides_no_removal_and_no_new_date() {
+    let (mut town, swap) = (Town::new(), |date| line(0, new_keys(), "planned", Some(date)));
+    assert_eq!(town.follow(&(installed(0..200) + &swap(30)), 0..20), [].into());
+    assert_eq!(town.follow(&(installed(0..200) + &swap(300)), 20..21), [(0, Miss::Early(300))].into());
+    let gone = line(0, 0, "removed", None) + &installed(1..200) + &swap(30);
+    assert_eq!(town.follow(&gone, 40..41), [(0, Miss::Contradicted(1, 201))].into());
+
+    // The same lines are in order where the meter has been removed, and then comes back.
+    let mut town = Town::new();
+    assert_eq!((town.follow(&gone, 0..40), town.holds_from(0)), ([].into(), vec![NOTICE, 30]));
+}
+
+#[test]
+fn a_first_heading_may_have_a_digit_and_other_columns_may_have_dates() {
+    let rows = (0..200).map(|meter| format!("871{meter},{meter},Harbour,2031-01-01\n"));
+    let file = "EAN18,meter,district,inspection\n".to_owned() + &String::from_iter(rows);
+    assert_eq!(Town::new().sync(&file, 0, true).unwrap(), [0; 3]);
+}
+
+#[test]
+fn a_row_that_only_ends_an_overlap_needs_no_grounds_and_takes_nothing_of_the_allowance() {
+    let (mut operator, same) = (harbour(), [(7, Some(("Harbour", usable_keys().next().unwrap())))]);
+    assert_eq!(operator.offer(Basis::UtilitysWord, &same), [Some(NoChange)]);
+    operator.ending_overlaps.insert(7);
+    assert_eq!(operator.offer(Basis::Nothing, &[(7, Some(("Harbour", 2)))]), [Some(NoRegister)]);
+    assert_eq!(operator.offer(Basis::Nothing, &same), [None]);
+    assert_eq!(signed_for(&operator.offer(Basis::UtilitysWord, &crate::operator::removals(10..30))), 10);
+}
+
+#[test]
 fn a_file_of_districts_alone_keeps_classes_and_keys() {
     let rows = (0..200).map(|meter| format!("{meter};{}\r\n", if meter < 3 { "Hill" } else { "Harbour" }));
     let file = "\u{feff}Meter;District\r\n".to_owned() + &String::from_iter(rows);
@@ -182,6 +300,13 @@ fn a_file_that_may_not_mean_what_it_says_is_refused_with_its_line() {
         (all.clone() + &line(7, new_keys(), "planned", None), "needs a time in the column `from`"),
         (all.clone() + &swap.replace('\n', "2027-03-15\n"), "a swap needs its time of day"),
         (all.clone() + &swap.replace('\n', "03/04/2027 10:30\n"), "expected a time like"),
+        (all.clone() + &swap.replace('\n', "2027-03-15 00:00:00.000\n"), "as in 2027-03-15T10:30"),
+        (all.clone() + &swap.replace('\n', "1900-01-01 00:00:00.000\n"), "may stand for an empty date"),
+        (all.clone() + &swap.replace('\n', "0001-01-01T00:00:00\n"), "may stand for an empty date"),
+        (all.clone() + &swap.replace('\n', "1899-12-30 10:30:00\n"), "may stand for an empty date"),
+        (all.clone() + "7,,,,,removed,1900-01-01\n", "line 201, column `from`: that is before"),
+        (format!("{header}effective_date\n7,,,,,removed,2027-03-15\n"), "the column \"effective_date\""),
+        (format!("{header}Datum\n{}", swap.replace('\n', "15.03.2027 10:30\n")), "the column \"Datum\""),
         (format!("{header}valid from\n{all}"), "name it `from`"),
     ] {
         let error = format!("{:#}", town.sync(&file, 0, true).unwrap_err());

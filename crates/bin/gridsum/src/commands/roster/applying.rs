@@ -1,20 +1,19 @@
 //! The utility's side of a change: it applies for every row, asks which a quorum would sign for, and has those adopted.
 
 use super::backlog::Backlog;
+use super::overlaps::Overlaps;
 use crate::amending::{POLL_PAUSE, SPREAD_PATIENCE, Waiting, refused};
 use anyhow::{Context, bail};
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Failure, Reader, Unanswered};
-use gridsum_protocol::amendment::{
-    Amendment, AmendmentError, Change, Overlap, RUN_AMENDMENTS_MAX, RosterChange,
-};
+use gridsum_protocol::amendment::{Amendment, AmendmentError, Change, RUN_AMENDMENTS_MAX, RosterChange};
 use gridsum_protocol::application::{Application, Objection};
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::{MeterId, Operator, OperatorSet};
 use gridsum_register::RowChange;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -42,8 +41,7 @@ pub struct Applicant<'a> {
     pub key: SigningKey,
     pub history: History,
     pub backlog: Backlog,
-    /// The meters whose former keys or class are to count beside the new ones for a while.
-    pub overlapping: HashSet<MeterId>,
+    pub overlaps: Overlaps,
     /// If given, rows that are left are not adopted until they are applied for again, and these are shown beside them.
     pub foreseen: Option<Vec<RosterChange>>,
 }
@@ -83,13 +81,13 @@ impl Applicant<'_> {
         };
         let opinions = opinions.unwrap_or_default();
         let rows_where = |chosen: &[bool], wanted| {
-            RowChange::pack(rows.iter().zip(chosen).filter(|(_, it)| **it == wanted).map(|(row, _)| *row))
+            self.overlaps.pack(rows.iter().zip(chosen).filter(|(_, it)| **it == wanted).map(|(row, _)| *row))
         };
         // A liar may promise its signature and withhold it, so each choice is tried in turn. One is the honest five's.
         for chosen in &choices {
             let is_whole = chosen.iter().all(|chosen| *chosen);
             if !is_whole {
-                self.backlog.note(self.history.next_place(), pieces);
+                self.backlog.note(self.history.next_place(), pieces, &self.overlaps.at_once);
             }
             let applied =
                 if is_whole { Some(whole.clone()) } else { self.apply(rows_where(chosen, true)).await? };
@@ -178,12 +176,13 @@ impl Applicant<'_> {
     }
 
     fn sign(&self, pieces: Vec<RosterChange>) -> (Application, Vec<Amendment>) {
-        let overlaps = pieces
-            .iter()
-            .flat_map(RosterChange::enrolments)
-            .any(|(_, row)| self.overlapping.contains(&row.meter));
-        let overlap = if overlaps { Overlap::UntilNextChange } else { Overlap::None };
-        Application::sign_with(overlap, now_ms(), self.history.next_place(), pieces, &self.key)
+        let overlaps = Vec::from_iter(pieces.iter().map(|piece| self.overlaps.of_piece(piece)));
+        Application::sign_each(
+            now_ms(),
+            self.history.next_place(),
+            pieces.into_iter().zip(overlaps),
+            &self.key,
+        )
     }
 
     /// Returns nothing if the operators have refused it, having said why.

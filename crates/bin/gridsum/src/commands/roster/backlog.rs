@@ -7,17 +7,26 @@ use super::applying::Overtaken;
 use anyhow::Context;
 use gridsum_client::reader::Reader;
 use gridsum_files::Draft;
-use gridsum_protocol::amendment::{Amendment, Change, Place, RosterChange};
+use gridsum_protocol::amendment::{Amendment, Change, Overlap, Place, RosterChange};
+use gridsum_protocol::application::Application;
 use gridsum_protocol::history::History;
 use gridsum_protocol::keys::SigningKey;
-use gridsum_protocol::wire;
+use gridsum_protocol::{MeterId, wire};
 use gridsum_register::RowChange;
 use std::collections::HashSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-/// Rows, and the place in the history for which they were handed in.
-type Handed = (Place, Vec<RosterChange>);
+/// The place in the history for which rows were handed in, the rows, and the meters that were to have no overlap.
+type Handed = (Place, Vec<RosterChange>, Vec<MeterId>);
+
+/// What waits.
+#[derive(Default)]
+pub struct Carried {
+    pub pieces: Vec<RosterChange>,
+    /// The meters whose rows were handed in without an overlap.
+    pub at_once: HashSet<MeterId>,
+}
 
 pub struct Backlog {
     note: PathBuf,
@@ -34,37 +43,50 @@ impl Backlog {
         reader: &Reader,
         key: &SigningKey,
         history: &History,
-    ) -> anyhow::Result<Vec<RosterChange>> {
+    ) -> anyhow::Result<Carried> {
         let held = reader.application(key, history).await.context(
             "cannot learn which rows wait from earlier changes; try again, or give them up with --drop-waiting",
         )?;
-        // Rows after an amendment of none are only shown ahead of their date, and do not wait.
-        let waiting = |run: &[Amendment]| {
-            run.iter().filter_map(rows_of).take_while(|it| **it != RosterChange::default()).cloned().collect()
-        };
-        let held: Option<Handed> = held.map(|(application, run)| (application.head, waiting(&run)));
-        let next = history.next_place();
-        anyhow::ensure!(held.iter().all(|(head, _)| head.sequence <= next.sequence), Overtaken);
-        // The note may be another deployment's, or its rows may have been taken back from another machine.
-        let is_withdrawn = held.iter().any(|(_, pieces)| pieces.is_empty());
-        let is_in_history = |head| head == next || history.amendments().any(|it| it.place() == head);
-        let noted = self.read()?.filter(|(head, _)| !is_withdrawn && is_in_history(*head));
+        self.beside_held(held.as_ref(), history)
+    }
 
-        let (mut rows, mut taken) = (Vec::new(), HashSet::new());
-        for (head, pieces) in held.iter().chain(&noted) {
+    /// The same, given the application that the operators hold.
+    pub fn beside_held(
+        &self,
+        held: Option<&(Application, Vec<Amendment>)>,
+        history: &History,
+    ) -> anyhow::Result<Carried> {
+        let held: Option<Handed> = held.map(|(application, run)| {
+            // Rows after an amendment of none are only shown ahead of their date, and do not wait.
+            let waiting = run.iter().take_while(|it| rows_of(it) != Some(&RosterChange::default()));
+            let plain = waiting.clone().filter(|it| it.overlap() == Overlap::None).filter_map(rows_of);
+            let at_once = plain.flat_map(RosterChange::enrolments).map(|(_, row)| row.meter).collect();
+            (application.head, waiting.filter_map(rows_of).cloned().collect(), at_once)
+        });
+        let next = history.next_place();
+        anyhow::ensure!(held.iter().all(|(head, ..)| head.sequence <= next.sequence), Overtaken);
+        // The note may be another deployment's, or its rows may have been taken back from another machine.
+        let is_withdrawn = held.iter().any(|(_, pieces, _)| pieces.is_empty());
+        let is_in_history = |head| head == next || history.amendments().any(|it| it.place() == head);
+        let noted = self.read()?.filter(|(head, ..)| !is_withdrawn && is_in_history(*head));
+
+        let (mut rows, mut taken, mut at_once) = (Vec::new(), HashSet::new(), HashSet::new());
+        for (head, pieces, plain) in held.iter().chain(&noted) {
             let since = history.amendments().filter(|it| it.place().sequence >= head.sequence);
             let adopted = since.filter_map(|it| rows_of(it)).flat_map(RowChange::all_of);
             let settled: HashSet<_> = adopted.map(RowChange::meter).collect();
             let waits = |row: &RowChange| !settled.contains(&row.meter()) && taken.insert(row.meter());
             rows.extend(pieces.iter().flat_map(RowChange::all_of).filter(waits));
+            at_once.extend(plain.iter().filter(|meter| !settled.contains(meter)));
         }
-        Ok(RowChange::pack(rows))
+        Ok(Carried { pieces: RowChange::pack(rows), at_once })
     }
 
     /// Keeps all the rows, before only some of them are applied for.
-    pub fn note(&self, head: Place, whole: &[RosterChange]) {
+    pub fn note(&self, head: Place, whole: &[RosterChange], at_once: &HashSet<MeterId>) {
         let written =
-            Draft::with(&self.note, 0o600, &wire::encode_versioned(&(head, whole))).and_then(Draft::replace);
+            Draft::with(&self.note, 0o600, &wire::encode_versioned(&(head, whole, Vec::from_iter(at_once))))
+                .and_then(Draft::replace);
         if let Err(error) = written {
             eprintln!(
                 "warning: cannot write {}: {error}. If this stops before it lists the rows that wait, give those again.",
@@ -82,7 +104,12 @@ impl Backlog {
     fn read(&self) -> anyhow::Result<Option<Handed>> {
         let read = || match std::fs::read(&self.note) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            bytes => anyhow::Ok(Some(wire::decode_versioned(&bytes?)?)),
+            bytes => {
+                // A stored note may end before its list of meters.
+                let bytes = bytes?;
+                let shorter = |_| wire::decode_versioned(&bytes).map(|(head, rows)| (head, rows, Vec::new()));
+                anyhow::Ok(Some(wire::decode_versioned(&bytes).or_else(shorter)?))
+            }
         };
         read().with_context(|| {
             format!("cannot use {}; give its rows up with --drop-waiting", self.note.display())
@@ -94,5 +121,23 @@ pub fn rows_of(amendment: &Amendment) -> Option<&RosterChange> {
     match amendment.change() {
         Change::Roster(rows) => Some(rows),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_opens_with_or_without_its_list_of_meters() -> anyhow::Result<()> {
+        let folder = tempfile::tempdir()?;
+        let backlog = Backlog::beside(&folder.path().join("utility.key"));
+        let head = Place { sequence: 3, previous: Default::default() };
+        let rows = vec![RosterChange { remove: vec![7], enrol: Vec::new() }];
+        std::fs::write(&backlog.note, wire::encode_versioned(&(head, &rows)))?;
+        assert_eq!(backlog.read()?, Some((head, rows.clone(), Vec::new())));
+        backlog.note(head, &rows, &[9].into());
+        assert_eq!(backlog.read()?, Some((head, rows, vec![9])));
+        Ok(())
     }
 }

@@ -1,18 +1,20 @@
 //! `gridsum roster change`.
 
 use super::applying::{Applicant, Overtaken, explain};
-use super::backlog::Backlog;
+use super::backlog::{Backlog, Carried};
+use super::overlaps::Overlaps;
 use super::tally::Tally;
 use crate::amending::{Waiting, refused};
 use anyhow::bail;
 use gridsum_ceremony::files::read_secrets;
 use gridsum_client::reader::Reader;
+use gridsum_protocol::MeterId;
 use gridsum_protocol::amendment::{AmendmentError, RosterChange};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::Registry;
+use gridsum_register::RowChange;
 use gridsum_register::roster_csv::{self, MeterList, Row};
-use gridsum_register::{RowChange, is_swap};
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -35,7 +37,7 @@ pub struct Args {
     /// Give up the rows that wait from earlier changes. Otherwise they are kept, but for meters that these files name
     #[arg(long, group = "rows")]
     drop_waiting: bool,
-    /// End the former keys and classes as soon as the rows hold, as for a stolen key. Otherwise both count until the next change does
+    /// End these meters' former keys and classes as soon as the rows hold, as for a stolen key. Otherwise both count for a notice
     #[arg(long)]
     at_once: bool,
     /// Only say what would change
@@ -79,7 +81,8 @@ async fn attempt(
         return refused(&AmendmentError::Unsigned);
     }
     let backlog = Backlog::beside(&args.utility_key);
-    let waiting = if args.drop_waiting { Vec::new() } else { backlog.fetch(&reader, &key, &history).await? };
+    let Carried { pieces: waiting, at_once } =
+        if args.drop_waiting { Carried::default() } else { backlog.fetch(&reader, &key, &history).await? };
     let waiting_rows = waiting.iter().flat_map(RowChange::all_of);
     let awaited: HashSet<_> = waiting_rows.clone().map(RowChange::meter).collect();
     let is_known = |meter| registry.find(meter).is_some() || awaited.contains(&meter);
@@ -87,15 +90,16 @@ async fn attempt(
         return refused(&unknown);
     }
     enrol.iter_mut().for_each(|row| row.compose_district(|name| registry.sizes().contains_key(name)));
-    let pieces = changes(&registry, enrol, remove)?;
+    let to_end = if args.at_once { history.overlapping_meters() } else { HashSet::new() };
+    let pieces = changes(&registry, enrol, remove, &to_end)?;
     let mut tally = Tally::of(&registry, pieces.iter().flat_map(RowChange::all_of));
     let in_files: HashSet<_> = enrol.iter().map(|row| row.meter).chain(remove.meters()).collect();
     let kept = waiting_rows.filter(|row| !in_files.contains(&row.meter()));
     tally.still_waiting = kept.clone().count();
-    let pieces = RowChange::pack(kept.chain(pieces.iter().flat_map(RowChange::all_of)));
-    let swaps =
-        pieces.iter().flat_map(RowChange::all_of).filter(|row| !args.at_once && is_swap(&registry, *row));
-    let overlapping = swaps.map(RowChange::meter).collect();
+    let rows = kept.chain(pieces.iter().flat_map(RowChange::all_of));
+    let is_at_once = |meter: &_| at_once.contains(meter) || (args.at_once && in_files.contains(meter));
+    let overlaps = Overlaps::of(rows.clone(), (&history, &registry), is_at_once);
+    let pieces = overlaps.pack(rows);
     eprintln!("{}", tally.forecast(&registry, &pieces, history.committee_chain().newest().terms().rule())?);
     if (args.dry_run || pieces.is_empty()) && args.waiting.json {
         println!("{}", serde_json::to_string(&tally)?);
@@ -109,7 +113,7 @@ async fn attempt(
         key,
         history,
         backlog,
-        overlapping,
+        overlaps,
         foreseen: None,
     };
     if pieces.is_empty() {
@@ -132,8 +136,13 @@ async fn attempt(
 }
 
 /// What it takes to bring the registry into line with these rows. Rows that it meets already are left out, so
-/// handing in the same files twice does no harm.
-fn changes(registry: &Registry, enrol: &[Row], remove: &MeterList) -> anyhow::Result<Vec<RosterChange>> {
+/// handing in the same files twice does no harm. But such a row ends the overlap of a meter that is in `to_end`.
+fn changes(
+    registry: &Registry,
+    enrol: &[Row],
+    remove: &MeterList,
+    to_end: &HashSet<MeterId>,
+) -> anyhow::Result<Vec<RosterChange>> {
     let mut named = HashSet::new();
     if let Some(meter) =
         enrol.iter().map(|row| row.meter).chain(remove.meters()).find(|it| !named.insert(*it))
@@ -145,7 +154,7 @@ fn changes(registry: &Registry, enrol: &[Row], remove: &MeterList) -> anyhow::Re
     let mut enrolments = Vec::new();
     for row in enrol {
         let (district, new) = row.resolve(enrolled(row.meter))?;
-        if enrolled(row.meter) != Some((district, &new)) {
+        if enrolled(row.meter) != Some((district, &new)) || to_end.contains(&row.meter) {
             enrolments.push((district, new));
         }
     }

@@ -3,6 +3,7 @@
 use super::applying::{Applicant, Left, Outcome, Overtaken, explain};
 use super::backlog::{Backlog, rows_of};
 use super::change::ATTEMPTS;
+use super::overlaps::Overlaps;
 use super::tally::Tally;
 use crate::amending::{POLL_PAUSE, Waiting, refused};
 use anstream::println;
@@ -11,7 +12,7 @@ use gridsum_ceremony::files::read_secrets;
 use gridsum_client::now_ms;
 use gridsum_client::reader::Reader;
 use gridsum_protocol::Interval;
-use gridsum_protocol::amendment::{AmendmentError, Overlap, RosterChange};
+use gridsum_protocol::amendment::{AmendmentError, RosterChange};
 use gridsum_protocol::history::History;
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::label::Label;
@@ -21,7 +22,7 @@ use gridsum_protocol::roster::Roster;
 use gridsum_protocol::row::utc;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_register::roster_csv::WantedRoster;
-use gridsum_register::{Ceiling, Plan, RowChange, Situation, is_swap};
+use gridsum_register::{Ceiling, Miss, Plan, RowChange, Situation};
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 use std::collections::HashSet;
@@ -32,9 +33,13 @@ use std::time::{Duration, SystemTime};
 
 /// A file that lacks more meters than this, and than one in a hundred, may have been cut short.
 const ABSENT_MIN: u64 = 10;
+/// So many of the lines that will not hold as they are written are named.
+const MISSES_SHOWN: usize = 20;
 
 #[derive(clap::Args)]
-#[command(after_help = "Exit code 1 means that some rows wait, or that the operators refused them all.")]
+#[command(
+    after_help = "Exit code 1 means that some rows wait or will not hold from their dates, or that the operators refused them all."
+)]
 pub struct Args {
     /// Every meter, as `gridsum roster show` prints them. A time in a column `from` dates a line ahead
     file: PathBuf,
@@ -148,25 +153,28 @@ impl Sync<'_> {
         };
         let plan = args.plan(wanted, &registry, history, first).with_context(|| args.cannot_use())?;
 
-        let (due, deferred) = (RowChange::pack(plan.due.clone()), RowChange::pack(plan.deferred.clone()));
+        let held = reader.application(key, history).await.context("cannot learn which rows wait")?;
+        let backlog = Backlog::beside(&args.utility_key);
+        let at_once = backlog.beside_held(held.as_ref(), history)?.at_once;
+        let rows = plan.due.iter().chain(&plan.deferred).copied();
+        let overlaps = Overlaps::of(rows, (history, &registry), |meter| at_once.contains(meter));
+        let (due, deferred) = (overlaps.pack(plan.due.clone()), overlaps.pack(plan.deferred.clone()));
         let tally = Tally::of(&registry, plan.due.iter().chain(&plan.deferred).copied());
         let forecast =
             tally.forecast(&registry, &[&due[..], &deferred].concat(), committee.terms().rule())?;
-        let held = reader.application(key, history).await.context("cannot learn which rows wait")?;
         let (head, held) = held.map(|(application, run)| (application.head, run)).unzip();
         let held = Vec::from_iter(held.iter().flatten().filter_map(rows_of).cloned());
         let withdrawn = withdrawn(&held, &plan, head == Some(history.next_place()));
 
         let foreseen = RowChange::pack(plan.dated[..plan.foreseen].iter().map(|(_, row)| *row));
-        let swaps = plan.due.iter().filter(|row| is_swap(&registry, **row));
         let mut applicant = Applicant {
             waiting: &args.waiting,
             reader,
             key: key.clone(),
             history: history.clone(),
-            backlog: Backlog::beside(&args.utility_key),
-            overlapping: swaps.map(|row| row.meter()).collect(),
-            foreseen: (plan.guards_overlap || !foreseen.is_empty()).then_some(foreseen),
+            backlog,
+            overlaps,
+            foreseen: (plan.is_timed || !foreseen.is_empty()).then_some(foreseen),
         };
         let mut outcome = Outcome::default();
         if !args.dry_run && !due.is_empty() {
@@ -195,7 +203,8 @@ impl Sync<'_> {
         };
         Ok(Some(Report {
             text,
-            is_done: args.dry_run || (outcome.left.is_empty() && plan.deferred.is_empty()),
+            is_done: account.misses().is_empty()
+                && (args.dry_run || (outcome.left.is_empty() && plan.deferred.is_empty())),
         }))
     }
 }
@@ -212,7 +221,10 @@ impl Args {
 
     async fn read(&self, registry: &Registry<'_>, schedule: &Schedule) -> anyhow::Result<WantedRoster> {
         let (zone, stamp) = (self.tz.clone().unwrap_or_else(TimeZone::system), self.stamp()?);
-        let interval_of = |time: Moment| under_way(schedule, time.at(&zone).as_millisecond().max(0) as u64);
+        let interval_of = |time: Moment| {
+            let ms = u64::try_from(time.at(&zone).as_millisecond()).ok();
+            ms.filter(|ms| *ms >= schedule.start(0)).map(|ms| under_way(schedule, ms))
+        };
         let read = || WantedRoster::parse(File::open(&self.file)?, registry, interval_of);
         let wanted = read().with_context(|| self.cannot_use())?;
         if self.follow {
@@ -234,13 +246,16 @@ impl Args {
         first: &Roster,
     ) -> anyhow::Result<Plan<'a>> {
         let committee = history.committee_chain().newest();
-        let last = history.adoptions().last().map_or(&[][..], |adoption| &adoption.amendments);
+        let (now, notice) = (under_way(committee.schedule(), now_ms()), committee.terms().notice_intervals);
+        let coming = history.terms().rev().take_while(|from| *from > now);
         let situation = Situation {
             first,
             adopted: &Vec::from_iter(history.amendments().map(|amendment| amendment.change())),
-            overlapping: last.iter().filter(|it| it.overlap() == Overlap::UntilNextChange).count(),
-            now: under_way(committee.schedule(), now_ms()),
-            notice: committee.terms().notice_intervals,
+            adopted_in: &Vec::from_iter(coming.map(|from| from - notice)),
+            overlaps_end_due: history.overlaps_end_due(),
+            handover_due: history.committee_chain().announced().map(|(from, _)| from.saturating_sub(notice)),
+            now,
+            notice,
             faults: committee.threshold().faults() as u64,
             foresight: self.show_ahead.as_millis() as u64 / committee.schedule().interval_ms,
         };
@@ -286,6 +301,29 @@ impl Account<'_> {
         utc(self.history.committee_chain().trusted().schedule().start(interval))
     }
 
+    /// Each meter whose lines will not hold as they are written, and why.
+    fn misses(&self) -> Vec<(Label, String)> {
+        let why = |miss| match miss {
+            Miss::Late(date, holds) => {
+                format!(
+                    "it is dated {}, and holds from {} at the earliest",
+                    self.start(date),
+                    self.start(holds)
+                )
+            }
+            Miss::Early(date) => format!(
+                "it is dated {}, but was adopted for an earlier time; for the old device to count until then, \
+                 enrol it again with `gridsum roster change`",
+                self.start(date)
+            ),
+            Miss::Contradicted(removing, enrolling) => format!(
+                "line {removing} removes it, but line {enrolling} keeps it enrolled; delete the one that is out of date"
+            ),
+        };
+        let misses = self.plan.misses(self.outcome.adoption.as_ref().map(|it| it.interval()));
+        misses.into_iter().map(|(meter, miss)| (Label(meter), why(miss))).collect()
+    }
+
     fn to_text(&self, forecast: String, follows: bool) -> String {
         let Self { history, plan, outcome, withdrawn, ceiling } = self;
         let mut lines = vec![forecast];
@@ -301,13 +339,20 @@ impl Account<'_> {
         }
         if let count @ 1.. = plan.deferred.len() {
             lines.push(format!(
-                "{count} row(s) are held back for up to a notice, since they would cut a swap short."
+                "{count} row(s) are held back for up to a notice, since dated rows need the changes that nodes allow."
             ));
         }
         if let Some((date, row)) = plan.dated.first() {
             let (count, meter, start) = (plan.dated.len(), Label(row.meter()), self.start(*date));
             lines
                 .push(format!("{count} row(s) are dated ahead. The next is of meter {meter}, from {start}."));
+        }
+        let misses = self.misses();
+        if let count @ 1.. = misses.len() {
+            lines.push(format!("{count} row(s) will not hold as the file says:"));
+            lines.extend(
+                misses.iter().take(MISSES_SHOWN).map(|(meter, why)| format!("  meter {meter}: {why}")),
+            );
         }
         if *withdrawn > 0 {
             lines.push(format!("{withdrawn} row(s) that waited are not in the file, and so are given up."));
@@ -333,6 +378,7 @@ impl Account<'_> {
             "waiting": Vec::from_iter(outcome.left.iter().map(left)),
             "held_back": Vec::from_iter(plan.deferred.iter().map(|row| Label(row.meter()).to_string())),
             "dated": Vec::from_iter(plan.dated.iter().map(dated)),
+            "missed": Vec::from_iter(self.misses().iter().map(|(meter, why)| json!({ "meter": meter.to_string(), "why": why }))),
             "given_up": withdrawn,
             "rows_ever_enrolled": ceiling.listed,
             "warnings": Vec::from_iter(warnings.chain(ceiling.warning())),

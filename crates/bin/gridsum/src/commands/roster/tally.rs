@@ -20,18 +20,21 @@ pub struct Tally {
     moved: usize,
     reclassed: usize,
     rekeyed: usize,
+    #[serde(skip_serializing_if = "is_zero")]
+    overlaps_ended: usize,
     /// The rows that are kept from earlier changes.
     #[serde(skip_serializing_if = "is_zero")]
     pub still_waiting: usize,
 }
 
 impl Tally {
-    /// Each row must change something.
+    /// Each row must change something, or end an overlap.
     pub fn of<'a>(registry: &Registry, rows: impl IntoIterator<Item = RowChange<'a>>) -> Self {
         let mut tally = Self::default();
         for row in rows {
             match (row, registry.find(row.meter()).map(|old| (old.district, old.row))) {
                 (RowChange::Remove(_), _) => tally.removed += 1,
+                _ if row.is_met(registry) => tally.overlaps_ended += 1,
                 (RowChange::Enrol(to, _), Some((from, _))) if from != to => tally.moved += 1,
                 (RowChange::Enrol(_, new), Some((_, Some(old)))) => {
                     tally.reclassed += usize::from(old.class != new.class);
@@ -82,9 +85,12 @@ fn is_zero(count: &usize) -> bool {
 
 impl std::fmt::Display for Tally {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { added, removed, moved, reclassed, rekeyed, still_waiting } = self;
+        let Self { added, removed, moved, reclassed, rekeyed, overlaps_ended, still_waiting } = self;
         write!(f, "{added} added, {removed} removed, {moved} moved, ")?;
         write!(f, "{reclassed} in another class, {rekeyed} with new keys")?;
+        if *overlaps_ended > 0 {
+            write!(f, ", {overlaps_ended} whose overlap ends")?;
+        }
         if *still_waiting > 0 {
             write!(f, ", and {still_waiting} row(s) that still wait from earlier changes")?;
         }

@@ -13,7 +13,7 @@ use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::TicketKey;
-use gridsum_protocol::{Interval, MeterId, UnixMs};
+use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -133,10 +133,9 @@ impl AdmissionQueue {
         self.reported[slot as usize].load(Relaxed) == 2
     }
 
-    /// The same, for either of a meter's rows.
-    pub fn has_report_of(&self, meter: MeterId) -> bool {
-        let has_former = |slot| self.seat.former_slot(slot).is_some_and(|former| self.has_report(former));
-        self.seat.find(meter).is_ok_and(|slot| self.has_report(slot) || has_former(slot))
+    /// The same, or whether one is certified, so that `f + 1` honest operators hold it.
+    pub fn knows_report(&self, slot: Slot) -> bool {
+        self.has_report(slot) || self.relayed.is_certified(slot)
     }
 
     /// Brings what is known of these meters into the processor's cache. In a loop this tight, the waits for memory overlap.

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse};
 use gridsum_aggregator::relay::{Framer, UnsignedFrame};
 use gridsum_protocol::Interval;
-use gridsum_protocol::answer::{Frame, Group};
+use gridsum_protocol::answer::{Frame, Group, Notice};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -58,8 +58,9 @@ impl<E: Runtime> Reply<E> {
             };
             match answers {
                 Some(answers) => self.framer.note(answers),
-                // [`HOLD`] is over, or the round has gone.
-                None => self.framer.give_up(),
+                // The round has gone, and may not have stored them.
+                None if self.answers.is_closed() => self.framer.give_up(Notice::Busy),
+                None => self.framer.give_up(Notice::Pending),
             }
             let frames = self.framer.flush(self.context.current());
             if !frames.is_empty() {

@@ -4,7 +4,8 @@
 //! whose verdict is not ready in time is told so, and the verdict follows unasked. It polls only if that is lost:
 //! a poll from every meter would double what comes in, just when the link is fullest.
 
-use super::{AdmissionQueue, AnswerSender, Ingress, Lookup};
+use super::custody::Answered;
+use super::{AdmissionQueue, AnswerSender, Ingress, ListQuestion, Lookup};
 use crate::Runtime;
 use gridsum_aggregator::relay::{FOLLOW_UP, Question, follow_up_ms};
 use gridsum_protocol::Interval;
@@ -109,7 +110,6 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
     fn answer(&mut self, responses: &mut Vec<(A, Vec<u8>)>) {
         let (ingress, now) = (&self.ingress, self.ingress.services.context.current());
         let (mut verdicts, lag_ms) = (BTreeMap::<(Interval, Verdict), Vec<_>>::new(), ingress.relay.lag_ms());
-        let time = ingress.services.now();
         self.held.retain_mut(|Outstanding { questions, admission, since, is_pending }| {
             let (interval, backlog_ms) =
                 (questions.interval, admission.as_ref().map_or(0, |it| it.backlog_ms()));
@@ -120,32 +120,35 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                         verdicts.entry((interval, verdict)).or_default().push(question)
                     }
                     Answer::Notice(notice) => {
-                        responses.extend(question.notice_in_backlog(notice, backlog_ms, lag_ms))
+                        let word = if notice == Notice::Pending {
+                            question.undecided(&Answered)
+                        } else {
+                            notice.into()
+                        };
+                        responses.extend(question.notice_in_backlog(word, backlog_ms, lag_ms))
                     }
                 }
             });
             // A clock that is set back must not keep questions for ever.
             let age = now.duration_since(*since).unwrap_or(FOLLOW_UP);
             let is_due = !may_hear_more || age + 2 * PERIOD >= Duration::from_millis(HOLD_MS);
-            // Until the cutoff, a meter takes `Pending` to mean that this worker holds its report.
-            let notice_for = |meter| match &*admission {
-                Some(it) if time > it.cutoff || it.has_report_of(meter) => Notice::Pending,
-                _ => Notice::Busy,
+            let word_for = |question: &Question<A>| match admission {
+                Some(_) => question.undecided(&ingress.custody(interval)),
+                None => Notice::Busy.into(),
             };
             if is_due && !*is_pending {
                 *is_pending = true;
                 let wait_ms = follow_up_ms(backlog_ms);
                 for question in questions.open.values_mut() {
-                    let notice = notice_for(question.meter);
-                    ingress.services.metrics().note_answers(Answer::Notice(notice), 1);
-                    responses.extend(question.notice_for_now(notice, wait_ms));
+                    let word = word_for(question);
+                    ingress.services.metrics().note_answers(Answer::Notice(word.notice()), 1);
+                    responses.extend(question.notice_for_now(word, wait_ms));
                 }
             }
             let is_kept = may_hear_more && !questions.open.is_empty() && age < FOLLOW_UP;
             if !is_kept {
-                responses.extend(
-                    questions.open.values().filter_map(|it| it.give_up(notice_for(it.meter), backlog_ms)),
-                );
+                responses
+                    .extend(questions.open.values().filter_map(|it| it.give_up(word_for(it), backlog_ms)));
             }
             is_kept
         });
@@ -174,9 +177,10 @@ impl<A> Questions<A> {
         Self { interval, open: (0..).zip(questions).collect(), answers }
     }
 
-    fn subjects(&self) -> impl Iterator<Item = (u16, Subject)> {
+    fn subjects(&self) -> impl Iterator<Item = (u16, ListQuestion)> {
         self.open.iter().map(|(position, it)| {
-            (*position, Subject { interval: self.interval, meter: it.meter, id: it.id })
+            let subject = Subject { interval: self.interval, meter: it.meter, id: it.id };
+            (*position, ListQuestion { subject, is_ticketed: it.key.is_some() })
         })
     }
 

@@ -2,8 +2,8 @@
 //! a notice.
 
 use super::{
-    AdmissionQueue, AnswerSender, Incoming, Ingress, Reply, Route, ShownTicket, Source, Stamp, Submission,
-    TicketedArrival,
+    AdmissionQueue, AnswerSender, Incoming, Ingress, ListQuestion, Reply, Route, ShownTicket, Source, Stamp,
+    Submission, TicketedArrival,
 };
 use crate::Runtime;
 use crate::background::BackgroundWork;
@@ -114,11 +114,18 @@ impl<E: Runtime> Ingress<E> {
 
     /// Reduces an upload to the questions for the list, so that its memory is free while it waits. A report that cannot
     /// be asked about is answered at once.
-    fn questions(&self, upload: Upload, answers: &AnswerSender) -> Vec<(u16, Subject)> {
+    fn questions(&self, upload: Upload, answers: &AnswerSender) -> Vec<(u16, ListQuestion)> {
         let (mut questions, mut at_once) = (Vec::new(), Vec::new());
-        for (position, report) in (0..=u16::MAX).zip(upload.reports) {
+        let seat = self.membership.seat(upload.interval);
+        for ((position, report), ticket) in (0..=u16::MAX).zip(upload.reports).zip(upload.tickets) {
+            let check = |seat: &Seat, it: Subject| {
+                ShownTicket::uploaded(ticket).check(seat, seat.find(it.meter)?, &it.id)
+            };
             match self.past_subject(upload.interval, report) {
-                Ok(subject) => questions.push((position, subject)),
+                Ok(subject) => {
+                    let is_ticketed = seat.as_deref().is_some_and(|seat| check(seat, subject).is_ok());
+                    questions.push((position, ListQuestion { subject, is_ticketed }));
+                }
                 Err(notice) => at_once.push((position, Answer::Notice(notice))),
             }
         }

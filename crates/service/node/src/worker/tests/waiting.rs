@@ -928,6 +928,26 @@ fn reports_that_wait_unchecked_outlast_a_restart() {
     });
 }
 
+/// The worker has missed the change that enrols these meters.
+#[test]
+fn reports_that_the_known_terms_refuse_outlast_a_restart_and_count_under_the_true_ones() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        let whole = site.seat.clone();
+        site.reseat(whole.roster.meters()[4..].iter().copied());
+        site.wait_until(site.schedule().close(BEYOND)).await;
+        site.send_by_each_route(0, BEYOND).await;
+        site.wait_until(site.schedule().cutoff(BEYOND) + 100).await;
+        let site = site.restart().await;
+        site.wait(1_000).await;
+        site.membership_writer.take_seat(0, whole);
+        site.publish(0);
+        site.wait(2_000).await;
+        assert_eq!(site.worker.progress()[&BEYOND].counters.admitted, 4);
+        assert!(site.context.scan("doubtful").await.unwrap_or_default().is_empty());
+    });
+}
+
 /// Operator 2 claims the latest time, by a forgery or by operator 4's word. Operator 3's clock is behind.
 #[test]
 fn a_worker_passes_on_enough_of_its_peers_times_for_a_meter_that_hears_nobody_else() {

@@ -212,6 +212,10 @@ impl<E: Runtime> relay::Host for Ingress<E> {
         self.rounds.get(interval).map(|round| round.admission.relayed.clone())
     }
 
+    fn custodian(&self, interval: Interval) -> impl relay::Custodian {
+        self.custody(interval)
+    }
+
     fn backlog_ms(&self, interval: Interval) -> u64 {
         self.rounds.get(interval).map_or(0, |round| round.admission.backlog_ms()).max(self.relay.lag_ms())
     }

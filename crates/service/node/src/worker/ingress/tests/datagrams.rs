@@ -284,6 +284,20 @@ fn a_past_interval_is_answered_from_its_list_with_and_without_keys() {
 }
 
 #[test]
+fn where_lists_are_private_a_poll_whose_ticket_cannot_be_checked_does_not_show_who_has_reported() {
+    play(async |mut rig| {
+        rig.ingress.set_private_lists(true);
+        rig.membership_writer.leave_seat(0);
+        let reports = [rig.report(0, PAST), rig.meters[0].report(PAST, 2).unwrap(), rig.report(1, PAST)];
+        (0..3).for_each(|from| rig.send(from, &rig.poll(&reports[from], 1), 1));
+        rig.wait(HOLD_MS).await;
+        assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved]);
+        let [listed, unlisted] = [1, 2].map(|from| rig.responses(from));
+        assert_eq!((listed.len(), &listed), (1, &unlisted));
+    });
+}
+
+#[test]
 fn replays_about_a_past_interval_do_not_keep_a_late_meter_from_its_verdict() {
     play(async |mut rig| {
         rig.send(ATTACKER, &rig.poll(&rig.report(0, PAST), 1), 100 * HINTS);

@@ -37,6 +37,7 @@ struct Rig {
     membership_writer: MembershipWriter,
     ingress: Arc<Ingress<Context>>,
     admission: Arc<AdmissionQueue>,
+    open: watch::Sender<std::collections::BTreeMap<Interval, Arc<RoundHandle>>>,
     /// An address is the number that the test gives a datagram.
     intake: DatagramIntake<Context, usize>,
     responses: Arc<Mutex<Vec<Sent>>>,
@@ -87,7 +88,8 @@ impl Rig {
         let (events, engine) = (mpsc::channel(1).0, mpsc::channel(1).0);
         let progress = watch::channel(None).1;
         let round = RoundHandle { seat, events, admission: admission.clone(), engine, progress };
-        let rounds = Rounds(watch::channel([(OPEN, Arc::new(round))].into()).1);
+        let open = watch::Sender::new([(OPEN, Arc::new(round))].into());
+        let rounds = Rounds(open.subscribe());
         let ingress = Arc::new(Ingress::new(worker.services.clone(), worker.membership.clone(), rounds));
 
         let relay = Relay::new(ingress.clone());
@@ -106,6 +108,7 @@ impl Rig {
             membership_writer,
             ingress,
             admission,
+            open,
             intake,
             responses,
             pieces,

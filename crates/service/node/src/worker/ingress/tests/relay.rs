@@ -104,6 +104,25 @@ fn in_a_backlog_a_repeated_request_is_relayed_only_once_its_report_is_certified(
 }
 
 #[test]
+fn a_report_whose_round_has_failed_is_not_said_to_be_held_by_any_route() {
+    play(async |mut rig| {
+        let [_, direct, uploaded] = [0, 1, 2].map(|meter| rig.report(meter, OPEN));
+        rig.send(0, &rig.relay(OPEN, 1), 1);
+        rig.send(1, &rig.copy(&direct, 1), 1);
+        let mut reply = rig.ingress.upload(0, rig.ingress.stamp(), rig.upload(&[uploaded])).await;
+        rig.open.send_modify(|rounds| rounds.clear());
+        drop(rig.submissions());
+        rig.wait(HOLD_MS).await;
+        for meter in [0, 1] {
+            let told = rig.responses(meter);
+            assert!(matches!(told[..], [Response::Notice { notice: Notice::Busy, .. }]), "{told:?}");
+        }
+        let busy = gridsum_protocol::answer::FrameBody::Notice(Notice::Busy);
+        assert_eq!(reply.next().await.unwrap()[0].body, busy);
+    });
+}
+
+#[test]
 fn a_request_that_is_not_relayed_is_still_answered() {
     play(async |mut rig| {
         // The stranger's copies overtake each of the meter's requests.

@@ -1,14 +1,14 @@
 use super::super::admission::REPEATS_QUEUED_MAX;
-use super::{OPEN, Rig, play};
+use super::{OPEN, PAST, Rig, play};
 use crate::worker::Stamp;
-use gridsum_protocol::answer::{FrameBody, Notice};
+use gridsum_protocol::answer::{FrameBody, Notice, Verdict};
 use gridsum_protocol::manifest::{Item, Manifest};
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::{UPLOAD_REPORTS_MAX, Upload};
 
 impl Rig {
-    fn upload(&self, reports: &[Report]) -> Upload {
+    pub(super) fn upload(&self, reports: &[Report]) -> Upload {
         let tickets = reports.iter().map(|report| self.credential(report, 0).ticket).collect();
         Upload { interval: OPEN, late: false, reports: reports.iter().cloned().map(Some).collect(), tickets }
     }
@@ -122,15 +122,28 @@ fn a_gateways_word_that_an_upload_is_late_counts_only_if_the_node_read_it_after_
 }
 
 /// The node stands still from before the cutoff, and the upload is sent a second after it.
-///
-/// Pins a limit: journal/bugs/bug-unmarked-late-upload.md.
 #[test]
-fn a_late_upload_that_does_not_say_so_is_counted_only_by_a_node_that_stood_still() {
+#[should_panic(expected = "known issue: unmarked-late-upload")]
+fn a_late_upload_that_does_not_say_so_is_not_counted_by_a_node_that_stood_still() {
     play(async |rig| {
         let last_look = rig.ingress.stamp();
         rig.wait(rig.admission.cutoff + 1_000 - rig.worker.now()).await;
-        assert!(rig.admits(0, false, &last_look).await);
         assert!(!rig.admits(1, true, &last_look).await, "its gateway has marked it");
         assert!(!rig.admits(2, false, &rig.ingress.stamp()).await, "the node has run since the cutoff");
+        assert!(!rig.admits(0, false, &last_look).await, "known issue: unmarked-late-upload");
+    });
+}
+
+/// A gateway uploads what any stranger sends it, and passes the answers on.
+#[test]
+fn where_lists_are_private_an_upload_with_false_tickets_does_not_show_who_has_reported() {
+    play(async |rig| {
+        rig.ingress.set_private_lists(true);
+        let reports = [0, 1, 2].map(|meter| rig.meters[meter].report(PAST, 2).unwrap());
+        let mut upload = Upload { interval: PAST, ..rig.upload(&reports) };
+        upload.tickets[..2].fill(Ticket::default());
+        let frames = rig.ingress.upload(0, rig.ingress.stamp(), upload).await.next().await.unwrap();
+        assert_eq!((frames[0].members, frames[0].body), (0b11, FrameBody::Notice(Notice::Unknown)));
+        assert!(matches!(frames[1].body, FrameBody::Verdict(Verdict::Late, _)));
     });
 }

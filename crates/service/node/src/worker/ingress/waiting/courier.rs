@@ -10,7 +10,7 @@ use crate::worker::clock::MonotonicMs;
 use crate::worker::ingress::{AdmissionQueue, Incoming, Source, Submission, Watermark};
 use crate::worker::{Membership, Rounds, Services};
 use crate::{Runtime, room};
-use gridsum_aggregator::Arrival;
+use gridsum_aggregator::{Arrival, Seat};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::report::Report;
@@ -44,6 +44,7 @@ pub(in crate::worker) struct Courier<E: Runtime> {
     watermark: Watermark,
     files: IntervalStore<E>,
     spill: Spill<E>,
+    doubtful: Spill<E>,
     next_write_ms: MonotonicMs,
     /// For each interval whose admission waits for unchecked reports, for how many periods it has.
     periods_held: BTreeMap<Interval, usize>,
@@ -57,9 +58,13 @@ impl<E: Runtime> Courier<E> {
         services: Arc<Services<E>>,
         (membership, rounds, watermark): (Membership, Rounds, Watermark),
     ) -> Result<Self, StoreError> {
-        let (spill, spilled) = Spill::open(context.child("unchecked")).await?;
+        let (spill, spilled) = Spill::open(context.child("unchecked"), "unchecked").await?;
         for interval in spilled {
             services.waiting.intervals.lock().entry(interval).or_default().has_spilled = true;
+        }
+        let (doubtful, spilled) = Spill::open(context.child("doubtful"), "doubtful").await?;
+        for interval in spilled {
+            services.waiting.intervals.lock().entry(interval).or_default().has_doubtful = true;
         }
         let files = IntervalStore::open(context, "waiting").await?;
         for name in files.scan().await? {
@@ -74,6 +79,7 @@ impl<E: Runtime> Courier<E> {
             watermark,
             files,
             spill,
+            doubtful,
             next_write_ms,
             periods_held,
             is_failing,
@@ -112,16 +118,23 @@ impl<E: Runtime> Courier<E> {
             let round = self.rounds.get(interval).map(|round| round.admission.clone());
             if !is_wanted(&self.services, &self.membership, interval) {
                 self.services.waiting.with(interval, |it| {
-                    (it.queues, it.meters, it.files, it.has_spilled) = Default::default()
+                    (it.queues, it.meters, it.files, it.has_spilled, it.has_doubtful) = Default::default()
                 });
                 over = over.or(Some(interval));
                 continue;
             }
-            outcome = outcome.and(self.spill(interval).await);
-            // Only one file is held in memory, so one interval's are read at a time.
-            if !is_rereading && self.spill.has(interval) && self.membership.likely_seat(interval).is_some() {
-                is_rereading = true;
-                outcome = outcome.and(self.reread(interval, round.is_some()).await);
+            outcome = outcome.and(self.spill(interval, Queue::Unchecked, &self.spill).await);
+            outcome = outcome.and(self.spill(interval, Queue::Doubtful, &self.doubtful).await);
+            // Only one file of each kind is held in memory, so one interval's are read at a time.
+            let spilled = [
+                (Queue::Unchecked, self.spill.has(interval)),
+                (Queue::Doubtful, self.doubtful.has(interval)),
+            ];
+            for (queue, has_files) in spilled {
+                if !is_rereading && has_files && self.seat_for(queue, interval).is_some() {
+                    is_rereading = true;
+                    outcome = outcome.and(self.reread(interval, queue, round.is_some()).await);
+                }
             }
             self.check(interval, round.is_some());
             if round.is_none() {
@@ -137,29 +150,44 @@ impl<E: Runtime> Courier<E> {
         }
     }
 
-    /// Moves unchecked reports to the disk, for as long as a whole file of them waits in memory. The rest go too once
-    /// their meters cannot send them again, if there is still no seat to check them with.
-    async fn spill(&self, interval: Interval) -> Result<(), StoreError> {
-        let waiting = &self.services.waiting;
-        let is_stranded = self.membership.likely_seat(interval).is_none() && self.is_past_cutoff(interval);
-        let least = if is_stranded { 1 } else { spill::FILE_REPORTS };
-        for _ in 0..QUEUE_MAX[Queue::Unchecked as usize] / spill::FILE_REPORTS {
-            let count = waiting.with(interval, |it| it.queue(Queue::Unchecked).len());
-            if count < least || self.spill.is_full() || !self.has_room_for(interval, true) {
+    /// The seat by which a queue's reports can be sorted, if there is one yet.
+    fn seat_for(&self, queue: Queue, interval: Interval) -> Option<Arc<Seat>> {
+        match queue {
+            Queue::Doubtful => self.membership.seat(interval),
+            _ => self.membership.likely_seat(interval),
+        }
+    }
+
+    /// Moves a queue's reports to the disk once their meters cannot send them again, if there is still no seat to check
+    /// them with. Unchecked ones also go for as long as a whole file of them waits in memory.
+    async fn spill(&self, interval: Interval, queue: Queue, to: &Spill<E>) -> Result<(), StoreError> {
+        let least = match self.seat_for(queue, interval).is_none() && self.is_past_cutoff(interval) {
+            true => 1,
+            false if queue == Queue::Unchecked => spill::FILE_REPORTS,
+            false => return Ok(()),
+        };
+        for _ in 0..QUEUE_MAX[queue as usize] / spill::FILE_REPORTS {
+            let count = self.services.waiting.with(interval, |it| it.queue(queue).len());
+            if count < least || to.is_full() || !self.has_room_for(interval, true) {
                 break;
             }
-            let reports = self.oldest(interval, Queue::Unchecked, spill::FILE_REPORTS);
-            if self.spill.put(interval, &reports).await? {
-                waiting.with(interval, |it| it.has_spilled = true);
-                self.forget(interval, Queue::Unchecked, reports.len());
+            let reports = self.oldest(interval, queue, spill::FILE_REPORTS);
+            if to.put(interval, &reports).await? {
+                self.note_spills(interval);
+                self.forget(interval, queue, reports.len());
             }
         }
         Ok(())
     }
 
+    fn note_spills(&self, interval: Interval) {
+        let spills = (self.spill.has(interval), self.doubtful.has(interval));
+        self.services.waiting.with(interval, |it| (it.has_spilled, it.has_doubtful) = spills);
+    }
+
     /// Checks reports that were spilled, unless those in memory need the time. It stops when it has derived a period's
     /// pads, or found as many good reports as a round is given in a period.
-    async fn reread(&mut self, interval: Interval, has_round: bool) -> Result<(), StoreError> {
+    async fn reread(&mut self, interval: Interval, queue: Queue, has_round: bool) -> Result<(), StoreError> {
         let (services, membership) = (&*self.services, &self.membership);
         if services.waiting.with(interval, |it| it.queue(Queue::Ticketed).len() >= REREAD_AHEAD_MAX) {
             // A round is sure to take them once it has been given its files, so that is no reason to give up.
@@ -178,12 +206,13 @@ impl<E: Runtime> Courier<E> {
             }
             derived < CHECKS && kept < FILE_REPORTS
         };
+        let spill = if queue == Queue::Doubtful { &mut self.doubtful } else { &mut self.spill };
         for _ in 0..REREAD_FILES {
-            if !self.spill.take(interval, &mut check).await? {
+            if !spill.take(interval, &mut check).await? {
                 break;
             }
         }
-        services.waiting.with(interval, |it| it.has_spilled = self.spill.has(interval));
+        self.note_spills(interval);
         // Nothing new comes after the cutoff, so this holds admission up only until the files have been read.
         self.periods_held.clear();
         Ok(())
@@ -193,12 +222,8 @@ impl<E: Runtime> Courier<E> {
     fn check(&mut self, interval: Interval, has_round: bool) {
         let (services, membership) = (&*self.services, &self.membership);
         let is_past_cutoff = self.is_past_cutoff(interval);
-        let seats = [
-            (Queue::Unchecked, membership.likely_seat(interval)),
-            (Queue::Doubtful, membership.seat(interval)),
-        ];
-        for (queue, seat) in seats {
-            let Some(seat) = seat else { continue };
+        for queue in [Queue::Unchecked, Queue::Doubtful] {
+            let Some(seat) = self.seat_for(queue, interval) else { continue };
             let reports = self.oldest(interval, queue, CHECKS);
             let count = reports.len();
             for (report, ticketed) in reports.into_iter().filter_map(WaitingReport::decode) {
@@ -214,12 +239,13 @@ impl<E: Runtime> Courier<E> {
             if is_past_cutoff && unchecked.is_empty() && !waiting.has_spilled {
                 waiting.meters = Default::default();
             }
-            let left = unchecked.len() + doubtful.len() + usize::from(waiting.has_spilled);
+            let left =
+                unchecked.len() + doubtful.len() + usize::from(waiting.has_spilled || waiting.has_doubtful);
             let periods = self.periods_held.entry(interval).or_default();
             *periods = if is_past_cutoff && has_round && left > 0 { *periods + 1 } else { 0 };
             if *periods > CHECKING_PERIODS_MAX {
                 tracing::warn!(interval, left, "giving up on reports whose tickets cannot be checked");
-                (*unchecked, *doubtful, waiting.has_spilled) = Default::default();
+                (*unchecked, *doubtful, waiting.has_spilled, waiting.has_doubtful) = Default::default();
             }
         });
     }
@@ -258,7 +284,15 @@ impl<E: Runtime> Courier<E> {
         let reports = Vec::from_iter(reports.into_iter().filter_map(WaitingReport::decode));
         let arrivals =
             reports.iter().filter_map(|(report, ticketed)| arrival(admission, interval, report, ticketed));
-        admission.submit(Submission::unanswered(arrivals.collect()));
+        let arrivals = Vec::from_iter(arrivals);
+        if let refused @ 1.. = count - arrivals.len() {
+            tracing::info!(
+                interval,
+                refused,
+                "reports that waited do not fit the terms that have come to hold"
+            );
+        }
+        admission.submit(Submission::unanswered(arrivals));
         if let Some(files_given) = files_given {
             files_given.fetch_add(1, Relaxed);
         } else {
@@ -322,6 +356,7 @@ impl<E: Runtime> Courier<E> {
             self.files.remove(*name).await?;
         }
         self.spill.clear(interval).await?;
+        self.doubtful.clear(interval).await?;
         self.services.waiting.intervals.lock().remove(&interval);
         self.periods_held.remove(&interval);
         Ok(())

@@ -76,6 +76,8 @@ struct WaitingInterval {
     files: u16,
     /// Whether unchecked reports wait on the disk.
     has_spilled: bool,
+    /// Whether doubtful ones do.
+    has_doubtful: bool,
     guesses: Guesses,
 }
 
@@ -146,6 +148,7 @@ impl Waiting {
         self.intervals.lock().get(&interval).is_some_and(|waiting| {
             waiting.queues.iter().any(|queue| !queue.is_empty())
                 || waiting.has_spilled
+                || waiting.has_doubtful
                 || admission.files_given.load(Relaxed) < waiting.files
         })
     }

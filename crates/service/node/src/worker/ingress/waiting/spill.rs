@@ -1,4 +1,5 @@
-//! Where unchecked reports go when they come faster than their meters' pads are derived.
+//! Where unchecked reports go when they come faster than their meters' pads are derived, and doubtful ones once their
+//! meters cannot send them again.
 //!
 //! Anyone can send these, so they get only the room that no round needs. They are read back as their pads come, and each
 //! file is removed once it has been checked.
@@ -22,8 +23,8 @@ pub(super) struct Spill<E> {
 
 impl<E: Runtime> Spill<E> {
     /// Finds what an earlier run has left, and returns the intervals that it is for.
-    pub async fn open(context: E) -> Result<(Self, Vec<Interval>), StoreError> {
-        let files = IntervalStore::open(context, "unchecked").await?;
+    pub async fn open(context: E, folder: &'static str) -> Result<(Self, Vec<Interval>), StoreError> {
+        let files = IntervalStore::open(context, folder).await?;
         let names = files.scan().await?;
         for torn in names.iter().filter(|name| !files.has(**name)) {
             files.remove(*torn).await?;
