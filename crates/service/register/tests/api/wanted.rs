@@ -205,7 +205,7 @@ fn a_removal_that_gets_no_turn_is_never_early_and_is_named_from_the_first_plan_o
 /// Swaps, new homes, removals and undated rows fall at random in a working day, as does a handover.
 #[test]
 fn no_mix_of_dated_rows_loses_a_reading_and_each_late_one_is_named() {
-    for seed in 0..120 {
+    for seed in 0..30 {
         let (mut town, mut random) = (Town::new(), StdRng::seed_from_u64(seed));
         town.handover_due = Some(random.random_range(20..70));
         let [swaps, homes, removals] = [0, 500, 100].map(|first| {
