@@ -181,3 +181,5 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 ## Mending the known bugs
 
 - [lasting-answers](lasting-answers.md): answers that a later command cannot take back.
+- [first-copies-first](first-copies-first.md): first copies go before what only waits.
+- [lasting-overlaps](lasting-overlaps.md): overlaps that last, and turns for dated rows.

@@ -7,11 +7,14 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
 - [alarm-covers-stale](bug-alarm-covers-stale.md): another alarm covered the mark of old figures.
 - [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
+- [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
 - [areas-lack-new-district](bug-areas-lack-new-district.md): an area that lacked a district passed for whole.
+- [at-once-ends-no-overlap](bug-at-once-ends-no-overlap.md): `roster change --at-once` did nothing if the row had been adopted already.
+- [at-once-is-forgotten](bug-at-once-is-forgotten.md): a stolen key's row got an overlap when a later change carried it on.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
@@ -68,12 +71,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
 - [database-taken-for-file](bug-database-taken-for-file.md): `--database` took whatever it did not know for a file.
 - [dated-line-undoes-move](bug-dated-line-undoes-move.md): a sync dropped a meter's move beside its dated swap.
+- [dated-removal-hides-enrolment](bug-dated-removal-hides-enrolment.md): `roster sync` never enrolled a new meter that also had a dated removal.
+- [dated-rows-hold-late](bug-dated-rows-hold-late.md): rows with over three dates in a notice held late, and `roster sync` said nothing.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
 - [deep-queue-after-outage](bug-deep-queue-after-outage.md): a full mesh with a deep queue lost readings if all its meters sent at once.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
 - [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md): a forged deferral stops a meter's resends to its gateway.
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
+- [digit-hides-header](bug-digit-hides-header.md): a roster whose first heading had a digit was refused.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
 - [districts-share-numbers](bug-districts-share-numbers.md): a register took two districts for one, if it had over 65,536.
@@ -156,6 +162,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
 - [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
 - [grind](bug-grind.md): one liar took all of a round's thread.
+- [guess-drops-waiting-report](bug-guess-drops-waiting-report.md): a liar's wrong ticket made nodes drop a report that they had kept on time.
 - [hacked-meter-skews-estimates](bug-hacked-meter-skews-estimates.md): one meter moved its neighbours' estimates.
 - [half-promise-fills-mirror](bug-half-promise-fills-mirror.md): half a promise to push held 144 KiB.
 - [handover-leaves-newcomer](bug-handover-leaves-newcomer.md): a handover did not wait for its newcomer.
@@ -202,6 +209,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [liars-pass-hides-lone-report](bug-liars-pass-hides-lone-report.md): one liar could make a slow holder check its lone report last.
 - [liars-slow-catching-up](bug-liars-slow-catching-up.md): two liars made a meter late that had slept through many rotations.
 - [liars-strand-calendar](bug-liars-strand-calendar.md): two liars could strand a calendar.
+- [list-open-by-udp](bug-list-open-by-udp.md): a stranger learnt who had reported, though readers needed tokens.
 - [logs-name-meters](bug-logs-name-meters.md) (a limit): a few errors name single meters.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
 - [long-busy-delays-receipt](bug-long-busy-delays-receipt.md): overloaded nodes keep a direct meter from its receipt for over a minute.
@@ -313,6 +321,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [reset-hides-leap-in-parts](bug-reset-hides-leap-in-parts.md): a leap in parts is billed as exact if the register is reset after its fall.
 - [reset-taken-for-death](bug-reset-taken-for-death.md): a live peer whose connection was cut was not waited for.
 - [reset-taken-for-leap](bug-reset-taken-for-leap.md): a young register that is reset loses the energy before.
+- [restart-drops-doubtful-reports](bug-restart-drops-doubtful-reports.md): a restart in a stall lost the reports of meters whose enrolment the node had missed.
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
 - [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
@@ -334,6 +343,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [rot-deletes-neighbour](bug-rot-deletes-neighbour.md): a flipped bit in one stored statement could delete another meter's.
 - [rot-never-repaired](bug-rot-never-repaired.md): damage in the public folder stayed.
 - [rotation-blames-honest](bug-rotation-blames-honest.md): a liar made a rotation fail, and an honest operator was named.
+- [rotation-cuts-swap-short](bug-rotation-cuts-swap-short.md): a rotation's handover ended a planned swap's overlap.
 - [route-grows-long](bug-route-grows-long.md): an operator that had once been near was never taken to be far.
 - [samples-pace-reports](bug-samples-pace-reports.md): samples that came at each change showed the load in a report's timing.
 - [scattered-depot-meters](bug-scattered-depot-meters.md): a few disowned meters in each of many districts filled the pool.
@@ -392,6 +402,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stale-sockets](bug-stale-sockets.md): a meter with a new address never reported again.
 - [stale-time-shows-load](bug-stale-time-shows-load.md): an old time showed when a reading's last sample came.
 - [stall-after-changes](bug-stall-after-changes.md): an outage in a roll-out multiplied a node's memory.
+- [stall-fills-gateway](bug-stall-fills-gateway.md): while three operators were down, a gateway kept old uploads and turned new readings away.
 - [stalled-lone-holder](bug-stalled-lone-holder.md) (a limit): a reading that only a stalled operator holds is left out.
 - [stalled-sums-fill-mirror](bug-stalled-sums-fill-mirror.md): running sums were charged to nobody.
 - [starved-handover](bug-starved-handover.md): a stranger kept a rotation from every meter.
@@ -434,6 +445,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
 - [unheard-amendment-billed](bug-unheard-amendment-billed.md): an office that could not hear of amendments billed a thief's statement as exact.
 - [unheard-seal](bug-unheard-seal.md): a restored operator acks beyond a seal that only liars heard.
+- [unlike-date-column](bug-unlike-date-column.md): a removal that was dated under another heading than `from` held at once.
+- [unlike-status-column](bug-unlike-status-column.md): a register's column of states is passed over if its heading and its words are unlike ours.
 - [unmarked-late-upload](bug-unmarked-late-upload.md) (a limit): a node that stood still counts a late upload that does not say so.
 - [unmetered-time-exact](bug-unmetered-time-exact.md): a stay that was mostly unmetered was marked exact.
 - [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-district.md) (a limit): silent disowned meters are discounted where workers cannot name them.
@@ -444,6 +457,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unreceipted-statement-forgotten](bug-unreceipted-statement-forgotten.md): a meter forgot statements that had no receipt.
 - [unseen-leap-billed-as-exact](bug-unseen-leap-billed-as-exact.md): a leap at a restart, or just after another, was billed as exact.
 - [unseen-outage](bug-unseen-outage.md) (a limit): a meter that is not told of an outage still signs 0 Wh.
+- [unset-date-swaps-at-once](bug-unset-date-swaps-at-once.md): a database's empty date made `roster sync` swap a meter at once.
 - [untold-pace-shows-load](bug-untold-pace-shows-load.md) (a limit): samples at each change show the load, unless the meter is told of them.
 - [untold-workers-refuse-district](bug-untold-workers-refuse-district.md): with several workers, silent disowned meters could cost a district its total.
 - [unusable-copy-of-keys](bug-unusable-copy-of-keys.md): a worker vouched for keys that it could not use.
@@ -453,11 +467,14 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
 - [very-late-calendar-skipped](bug-very-late-calendar-skipped.md): a calendar that came a whole period too late was never stated.
+- [vetting-waits-past-cutoff](bug-vetting-waits-past-cutoff.md): a gateway held each parcel for 10 s while three operators were silent.
 - [volunteer-inherits-backoff](bug-volunteer-inherits-backoff.md): a liar took 16 s by answering a probe late.
 - [votes-rot](bug-votes-rot.md): damaged votes are cut off in silence.
 - [waiting-reports-dropped](bug-waiting-reports-dropped.md): a node that starts or wakes throws away the reports that wait for it.
 - [waiting-reports-lost-at-restart](bug-waiting-reports-lost-at-restart.md): a node without its roster loses what waits when it restarts.
+- [waiting-rows-displaced](bug-waiting-rows-displaced.md): rows that wait for approval are not adopted once the operators have adopted a change of their own.
 - [waiting-rows-dropped](bug-waiting-rows-dropped.md): the next change drops the rows that wait.
+- [waiting-uploads-fill-share](bug-waiting-uploads-fill-share.md): in a stall, uploads that only waited for answers filled a gateway's share, and nodes refused its new ones.
 - [who-stays](bug-who-stays.md): the utility chose who stayed behind in an approved merger.
 - [wiped-node-waits-for-history](bug-wiped-node-waits-for-history.md): a wiped node was in no round until it had every total.
 - [wiped-records](bug-wiped-records.md): a meter whose records were gone signed twice.
