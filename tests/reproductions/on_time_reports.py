@@ -58,8 +58,10 @@ def lie_in_sockets(case):
     for node in site.nodes.values():
         node.send_signal(signal.SIGCONT)
     total = until("the total is out", lambda: site.total(0), 120)
-    # If the upload is cut, only the datagrams are whole, and they are too few for a total.
-    is_wrong = total[1] != len(ON_TIME[::2]) if case == "cut" else total != (sum(map(wh, ON_TIME)), len(ON_TIME))
+    if case == "cut":
+        assert total[1] in (len(ON_TIME[::2]), len(ON_TIME) - 1), f"{total[1]} count, so the cut has affected others"
+    # The byte that is cut off belongs to one report alone.
+    is_wrong = total[1] != len(ON_TIME) - 1 if case == "cut" else total != (sum(map(wh, ON_TIME)), len(ON_TIME))
     finish(is_wrong, f"the total counts {total[1]} meters, and {len(ON_TIME)} were on time")
 
 

@@ -71,6 +71,9 @@ fn at_once_ends_the_overlap_of_a_row_that_is_adopted_already_and_no_other_meters
 #[test]
 fn a_row_that_waits_keeps_its_own_overlap_or_none_whichever_change_carries_it_on() {
     let it = Deployment::start();
+    // A move has no overlap either, and must not pass that on to the row that replaces it.
+    it.write("enrol.csv", "1,Hill\n".into());
+    it.run(1, "roster change --enrol enrol.csv --utility-key utility.key --wait 180");
     for (meter, option) in [(1, ""), (2, " --at-once"), (3, "")] {
         it.write("enrol.csv", row(meter, "Harbour", 100 + meter));
         it.run(1, &format!("roster change --enrol enrol.csv --utility-key utility.key --wait 180{option}"));

@@ -75,6 +75,23 @@ fn an_added_worker_takes_the_tokens_of_the_first_and_the_check_fails_if_it_would
     assert_eq!(it.publication(interval).districts()[0].counted, METERS);
 }
 
+#[test]
+#[should_panic(expected = "known issue: stale-tokens-lose-a-slice")]
+fn a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens() {
+    let rows = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
+    let mut it =
+        Deployment::found_with_workers(&[1, 2, 3, 4], 2, rows, "--interval 2s --cutoff 2s --notice 6");
+    let places = Vec::from_iter((1..=4).flat_map(|operator| [(operator, 0), (operator, 1)]));
+    for &place in &places {
+        if place == (1, 1) { it.start_node_without_token(place) } else { it.start_node(place) }
+    }
+    eventually("the workers", || places.iter().all(|&place| it.is_ready(place)));
+    it.publication(it.next_interval());
+    let [lead, further] = [0, 1].map(|worker| it.ask((1, worker), "/v1/time", Some(Vec::new())).unwrap().0);
+    assert_eq!(lead, 200);
+    assert_eq!(further, 200, "known issue: stale-tokens-lose-a-slice");
+}
+
 /// Every meter reports in the last interval of one committee and in the first of the next. Returns an old receipt.
 pub fn cross(it: &Deployment, boundary: Interval, committees: [&Arc<Committee>; 2]) -> Receipt {
     let side = |interval, committee: &Arc<Committee>| {

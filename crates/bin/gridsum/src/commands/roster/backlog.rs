@@ -4,6 +4,7 @@
 //! noted beside the utility's key, so that a command which is killed or gives up loses none of the other rows.
 
 use super::applying::Overtaken;
+use super::overlaps::Overlaps;
 use anyhow::Context;
 use gridsum_client::reader::Reader;
 use gridsum_files::Draft;
@@ -11,6 +12,7 @@ use gridsum_protocol::amendment::{Amendment, Change, Overlap, Place, RosterChang
 use gridsum_protocol::application::Application;
 use gridsum_protocol::history::History;
 use gridsum_protocol::keys::SigningKey;
+use gridsum_protocol::registry::Registry;
 use gridsum_protocol::{MeterId, wire};
 use gridsum_register::RowChange;
 use std::collections::HashSet;
@@ -24,7 +26,7 @@ type Handed = (Place, Vec<RosterChange>, Vec<MeterId>);
 #[derive(Default)]
 pub struct Carried {
     pub pieces: Vec<RosterChange>,
-    /// The meters whose rows were handed in without an overlap.
+    /// The meters whose rows could have had an overlap, and were handed in without.
     pub at_once: HashSet<MeterId>,
 }
 
@@ -42,26 +44,27 @@ impl Backlog {
         &self,
         reader: &Reader,
         key: &SigningKey,
-        history: &History,
+        (history, registry): (&History, &Registry<'_>),
     ) -> anyhow::Result<Carried> {
         let held = reader.application(key, history).await.context(
             "cannot learn which rows wait from earlier changes; try again, or give them up with --drop-waiting",
         )?;
-        self.beside_held(held.as_ref(), history)
+        self.beside_held(held.as_ref(), (history, registry))
     }
 
     /// The same, given the application that the operators hold.
     pub fn beside_held(
         &self,
         held: Option<&(Application, Vec<Amendment>)>,
-        history: &History,
+        (history, registry): (&History, &Registry<'_>),
     ) -> anyhow::Result<Carried> {
         let held: Option<Handed> = held.map(|(application, run)| {
             // Rows after an amendment of none are only shown ahead of their date, and do not wait.
             let waiting = run.iter().take_while(|it| rows_of(it) != Some(&RosterChange::default()));
             let plain = waiting.clone().filter(|it| it.overlap() == Overlap::None).filter_map(rows_of);
-            let at_once = plain.flat_map(RosterChange::enrolments).map(|(_, row)| row.meter).collect();
-            (application.head, waiting.filter_map(rows_of).cloned().collect(), at_once)
+            let at_once =
+                Overlaps::of(plain.flat_map(RowChange::all_of), (history, registry), |_| true).at_once;
+            (application.head, waiting.filter_map(rows_of).cloned().collect(), Vec::from_iter(at_once))
         });
         let next = history.next_place();
         anyhow::ensure!(held.iter().all(|(head, ..)| head.sequence <= next.sequence), Overtaken);

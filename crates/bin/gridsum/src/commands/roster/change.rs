@@ -81,8 +81,11 @@ async fn attempt(
         return refused(&AmendmentError::Unsigned);
     }
     let backlog = Backlog::beside(&args.utility_key);
-    let Carried { pieces: waiting, at_once } =
-        if args.drop_waiting { Carried::default() } else { backlog.fetch(&reader, &key, &history).await? };
+    let Carried { pieces: waiting, at_once } = if args.drop_waiting {
+        Carried::default()
+    } else {
+        backlog.fetch(&reader, &key, (&history, &registry)).await?
+    };
     let waiting_rows = waiting.iter().flat_map(RowChange::all_of);
     let awaited: HashSet<_> = waiting_rows.clone().map(RowChange::meter).collect();
     let is_known = |meter| registry.find(meter).is_some() || awaited.contains(&meter);

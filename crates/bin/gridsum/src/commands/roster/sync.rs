@@ -155,7 +155,7 @@ impl Sync<'_> {
 
         let held = reader.application(key, history).await.context("cannot learn which rows wait")?;
         let backlog = Backlog::beside(&args.utility_key);
-        let at_once = backlog.beside_held(held.as_ref(), history)?.at_once;
+        let at_once = backlog.beside_held(held.as_ref(), (history, &registry))?.at_once;
         let rows = plan.due.iter().chain(&plan.deferred).copied();
         let overlaps = Overlaps::of(rows, (history, &registry), |meter| at_once.contains(meter));
         let (due, deferred) = (overlaps.pack(plan.due.clone()), overlaps.pack(plan.deferred.clone()));

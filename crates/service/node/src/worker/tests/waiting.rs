@@ -928,6 +928,36 @@ fn reports_that_wait_unchecked_outlast_a_restart() {
     });
 }
 
+/// Meter 0 is in an overlap, and a change waits that would give it a third device.
+#[test]
+fn a_report_under_a_former_row_keeps_out_none_that_needs_a_change_which_waits() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await;
+        let (first, secret) = (site.seat.clone(), MeterSecret::from_bytes([3; 32]));
+        let seat = |row| {
+            Seat::new(first.committee.clone(), &Roster::new([("A", row)]).unwrap(), first.secrets.clone(), 0)
+        };
+        let (present, coming) =
+            (seat(row(0)).unwrap(), Arc::new(seat(secret.enrolment(0, Class::Household)).unwrap()));
+        let replaced = first.roster.replaced_in(&present.roster);
+        let present = Arc::new(present.with_former(replaced).unwrap());
+        [&present, &coming].into_iter().for_each(|seat| seat.warm(0));
+        site.membership_writer.take_seat(0, present);
+        site.membership_writer.expect_seats(vec![coming.clone()]);
+
+        site.wait_until(site.schedule().close(BEYOND)).await;
+        site.send(&site.ticketed(0, BEYOND, 1));
+        let device =
+            Dealer::new(0, Class::Household, secret, &Recipient::new(first.committee.terms()).unwrap());
+        let report = device.report(BEYOND, 1).unwrap();
+        site.send(&(report.clone(), device.ticket_keys()[0].ticket(&report.id(), 0)));
+        site.wait_until(site.schedule().cutoff(BEYOND) + 1).await;
+        site.membership_writer.take_seat(0, coming);
+        site.publish(0);
+        assert_eq!(site.admitted(BEYOND).await, 1);
+    });
+}
+
 /// The worker has missed the change that enrols these meters.
 #[test]
 fn reports_that_the_known_terms_refuse_outlast_a_restart_and_count_under_the_true_ones() {

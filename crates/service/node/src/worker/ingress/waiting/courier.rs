@@ -118,7 +118,7 @@ impl<E: Runtime> Courier<E> {
             let round = self.rounds.get(interval).map(|round| round.admission.clone());
             if !is_wanted(&self.services, &self.membership, interval) {
                 self.services.waiting.with(interval, |it| {
-                    (it.queues, it.meters, it.files, it.has_spilled, it.has_doubtful) = Default::default()
+                    (it.queues, it.places, it.files, it.has_spilled, it.has_doubtful) = Default::default()
                 });
                 over = over.or(Some(interval));
                 continue;
@@ -237,7 +237,7 @@ impl<E: Runtime> Courier<E> {
             let [_, unchecked, doubtful] = &mut waiting.queues;
             // Doubtful reports may stay for a whole stall, and anyone can send one.
             if is_past_cutoff && unchecked.is_empty() && !waiting.has_spilled {
-                waiting.meters = Default::default();
+                waiting.places = Default::default();
             }
             let left =
                 unchecked.len() + doubtful.len() + usize::from(waiting.has_spilled || waiting.has_doubtful);
@@ -299,7 +299,7 @@ impl<E: Runtime> Courier<E> {
             // If that round fails before it has stored them, these meters may wait again.
             self.services.waiting.with(interval, |waiting| {
                 for (report, _) in &reports {
-                    waiting.meters.iter_mut().for_each(|meters| _ = meters.remove(&report.header().meter));
+                    waiting.places.free_all_of(report.header().meter);
                 }
             });
             self.forget(interval, Queue::Ticketed, count);

@@ -10,6 +10,7 @@
 
 mod courier;
 mod guesses;
+mod places;
 mod spill;
 
 pub(in crate::worker) use courier::Courier;
@@ -21,14 +22,15 @@ use crate::worker::{Membership, Services};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_aggregator::Seat;
+use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::lane::{Scope, Slot};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::{Interval, MeterId};
 use guesses::Guesses;
 use parking_lot::Mutex;
+use places::{Place, Places};
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::sync::Notify;
@@ -65,12 +67,11 @@ enum Queue {
 struct WaitingInterval {
     /// By [`Queue`]. Only the courier removes a report, and only once that is in its next place.
     queues: [VecDeque<WaitingReport>; 3],
-    /// The meters that have a ticketed report here. They are emptied once no more can come. The first set is for the
-    /// newest known terms, and the second for changes that wait and for former rows, so that a device does not take its replacement's place.
-    meters: [BTreeSet<MeterId>; 2],
-    /// The newest known terms when those sets were begun. A report that is good under later ones needs a place too.
+    /// The places that ticketed reports have taken. They are emptied once no more can come.
+    places: Places,
+    /// The newest known terms when the first of those was taken. A report that is good under later ones needs a place too.
     terms: Option<Scope>,
-    /// The most that the first set has held.
+    /// The most meters that have had the place of their present row.
     meters_heard: usize,
     /// How many files the interval has. They are numbered from 0.
     files: u16,
@@ -115,7 +116,7 @@ impl Waiting {
                 return false;
             }
         }
-        let Some((queue, needs_change)) = place else { return false };
+        let Some((queue, place)) = place else { return false };
         let mut intervals = self.intervals.lock();
         if intervals.values().map(|it| it.queue(queue).len()).sum::<usize>() >= QUEUE_MAX[queue as usize] {
             drop(intervals);
@@ -127,10 +128,10 @@ impl Waiting {
         }
         let waiting = intervals.entry(interval).or_default();
         if std::mem::replace(&mut waiting.terms, terms) != terms {
-            waiting.meters = Default::default();
+            waiting.places = Default::default();
         }
-        if queue != Queue::Ticketed || waiting.meters[usize::from(needs_change)].insert(meter) {
-            waiting.meters_heard = waiting.meters_heard.max(waiting.meters[0].len());
+        if queue != Queue::Ticketed || waiting.places.take(meter, place) {
+            waiting.meters_heard = waiting.meters_heard.max(waiting.places.present_rows());
             // The bytes are copied, since a slice of an upload would keep all of it in memory.
             waiting.queues[queue as usize]
                 .push_back(WaitingReport { ticketed, bytes: report.bytes().to_vec() });
@@ -165,7 +166,7 @@ impl Waiting {
 
     #[cfg(test)]
     pub fn meters_in_memory(&self) -> usize {
-        self.intervals.lock().values().flat_map(|waiting| &waiting.meters).map(BTreeSet::len).sum()
+        self.intervals.lock().values().map(|waiting| waiting.places.taken()).sum()
     }
 
     fn with<T: Default>(&self, interval: Interval, change: impl FnOnce(&mut WaitingInterval) -> T) -> T {
@@ -176,9 +177,7 @@ impl Waiting {
 impl WaitingInterval {
     /// Whether all that it has is checked, and in its files.
     fn is_on_disk(&self) -> bool {
-        self.queues.iter().all(VecDeque::is_empty)
-            && self.meters.iter().all(BTreeSet::is_empty)
-            && !self.has_spilled
+        self.queues.iter().all(VecDeque::is_empty) && self.places.taken() == 0 && !self.has_spilled
     }
 
     fn queue(&self, queue: Queue) -> &VecDeque<WaitingReport> {
@@ -222,15 +221,15 @@ fn is_wanted<E: Runtime>(services: &Services<E>, membership: &Membership, interv
         && (membership.current_or_next_committee(interval).is_some() || !membership.knows_approvals())
 }
 
-/// Checks a report by the newest known terms, and says where it waits, and whether its ticket is good under a
-/// former row, or only under a change that may yet be adopted. `None` means that it can never count.
+/// Checks a report by the newest known terms, and says where it waits, and which of its meter's places it takes if its
+/// ticket is good. `None` means that it can never count.
 /// `has_missed` is set if the ticket was held against a key, and failed.
 fn sort(
     membership: &Membership,
     report: &Report,
     ticketed: TicketedArrival,
     has_missed: &Cell<bool>,
-) -> Option<(Queue, bool)> {
+) -> Option<(Queue, Place)> {
     let check = |seat: &Seat| {
         let has_key = seat.find(report.header().meter).is_ok_and(|slot| seat.keyring.get(slot).is_some());
         ticketed.check(seat, report).inspect_err(|_| has_missed.set(has_missed.get() || has_key))
@@ -238,15 +237,23 @@ fn sort(
     let interval = report.header().interval;
     // This is read first, since the terms cannot change once they are certain.
     let is_certain = interval < membership.configuration().horizon();
-    let is_former = |seat: Arc<Seat>| check(&seat).map(|slot| seat.enrolled(slot) != slot);
-    match membership.likely_seat(interval).ok_or(Notice::Busy).and_then(is_former) {
-        Ok(is_former) => Some((Queue::Ticketed, is_former)),
+    let likely_place = |seat: Arc<Seat>| {
+        let slot = check(&seat)?;
+        let former = seat.former_row(seat.enrolled(slot)).filter(|_| seat.enrolled(slot) != slot);
+        Ok(former.map_or(Place::Present, |(former, slot)| Place::other(former, slot)))
+    };
+    let coming_place = Cell::new(Place::Present);
+    let is_coming = |seat: &Seat| {
+        check(seat).map(|slot| coming_place.set(Place::other(seat, seat.enrolled(slot)))).is_ok()
+    };
+    match membership.likely_seat(interval).ok_or(Notice::Busy).and_then(likely_place) {
+        Ok(place) => Some((Queue::Ticketed, place)),
         // A newcomer has no other seat until it knows of the handover.
-        Err(_) if !is_certain && membership.any_coming_seat(|seat| check(seat).is_ok()) => {
-            Some((Queue::Ticketed, true))
+        Err(_) if !is_certain && membership.any_coming_seat(is_coming) => {
+            Some((Queue::Ticketed, coming_place.get()))
         }
-        Err(Notice::Busy) => Some((Queue::Unchecked, false)),
+        Err(Notice::Busy) => Some((Queue::Unchecked, Place::Present)),
         Err(_) if is_certain => None,
-        Err(_) => Some((Queue::Doubtful, false)),
+        Err(_) => Some((Queue::Doubtful, Place::Present)),
     }
 }
