@@ -148,6 +148,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [format-taken-back](bug-format-taken-back.md) (a limit): a replayed time can undo what formatting gave up.
 - [formatted-ahead](bug-formatted-ahead.md): a meter that was formatted under a fast clock was silent until that date.
 - [former-key-buys-tries](bug-former-key-buys-tries.md): a former row's key gave free tries at a short ticket.
+- [former-key-takes-waiting-place](bug-former-key-takes-waiting-place.md): in a stall, a former key's report kept out the report to the announced committee.
 - [former-office-key-stops-bills](bug-former-office-key-stops-bills.md): no calls after a change of the office's key.
 - [former-row-gives-cover](bug-former-row-gives-cover.md): a disowned meter counted as cover under its former row.
 - [former-row-takes-place](bug-former-row-takes-place.md): liars choose the replaced device's reading.
@@ -250,6 +251,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
 - [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
+- [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
 - [office-ready-on-full-disk](bug-office-ready-on-full-disk.md): an office that could store nothing was ready.
@@ -401,6 +403,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stale-key-voids-handover](bug-stale-key-voids-handover.md): one liar voided every ceremony with an old key.
 - [stale-sockets](bug-stale-sockets.md): a meter with a new address never reported again.
 - [stale-time-shows-load](bug-stale-time-shows-load.md): an old time showed when a reading's last sample came.
+- [stale-tokens-lose-a-slice](bug-stale-tokens-lose-a-slice.md): a worker with an old copy of the tokens refuses its slice's uploads.
 - [stall-after-changes](bug-stall-after-changes.md): an outage in a roll-out multiplied a node's memory.
 - [stall-fills-gateway](bug-stall-fills-gateway.md): while three operators were down, a gateway kept old uploads and turned new readings away.
 - [stalled-lone-holder](bug-stalled-lone-holder.md) (a limit): a reading that only a stalled operator holds is left out.
@@ -463,6 +466,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unusable-copy-of-keys](bug-unusable-copy-of-keys.md): a worker vouched for keys that it could not use.
 - [unusable-key-moves-deadline](bug-unusable-key-moves-deadline.md): forgeries in the name of a meter that has no pads held up every node.
 - [unwitnessed-words](bug-unwitnessed-words.md): a snapshot from within an interval can hide the last acks or votes.
+- [upload-cut-short](bug-upload-cut-short.md): an upload that a pause cuts short is late as a whole.
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
