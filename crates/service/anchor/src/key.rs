@@ -3,7 +3,6 @@
 use anyhow::{Context, ensure};
 use gridsum_files::Draft;
 use std::io::{ErrorKind, Read};
-use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use zeroize::Zeroizing;
 
@@ -49,14 +48,13 @@ impl Key {
     /// Reads a key file, which must be closed to other users.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let name = path.display();
-        let file = std::fs::File::open(path).map_err(|error| match error.kind() {
+        let file = gridsum_files::open_secret(path).map_err(|error| match error.kind() {
             ErrorKind::NotFound => anyhow::anyhow!(
                 "there is no {name}. A node and its anchor each need a copy of one key: copy the other's, or make \
                  the first with `gridsum key anchor {name}`"
             ),
-            _ => anyhow::Error::new(error).context(format!("cannot read {name}")),
+            _ => anyhow::anyhow!("cannot read {name}: {error}"),
         })?;
-        let is_private = file.metadata()?.permissions().mode() & 0o007 == 0;
         let mut bytes = Zeroizing::new(Vec::with_capacity(1024));
         file.take(512).read_to_end(&mut bytes).with_context(|| format!("cannot read {name}"))?;
         let text = str::from_utf8(&bytes).unwrap_or_default().trim_start_matches('\u{feff}').trim();
@@ -66,7 +64,6 @@ impl Key {
             hex::decode_to_slice(digits, key.0.as_mut_slice()).is_ok(),
             "{name} is not an anchor's key, which is one line: {PREFIX} and 64 hexadecimal digits"
         );
-        ensure!(is_private, "other users can read or write {name}; run `chmod 600 {name}`");
         Ok(key)
     }
 

@@ -151,8 +151,11 @@ fn a_key_file_may_be_saved_by_any_editor_and_a_wrong_one_is_named() {
 
     std::fs::write(&path, format!("\u{feff} {}\r\n\r\n", text.trim())).unwrap();
     Key::read(&path).unwrap();
-    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o644)).unwrap();
-    assert!(refusal().contains("chmod 600"));
+    for mode in [0o644, 0o640, 0o620] {
+        std::fs::set_permissions(&path, std::fs::Permissions::from_mode(mode)).unwrap();
+        assert!(refusal().contains("chmod 600"));
+    }
+    std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o600)).unwrap();
     std::fs::write(&path, &text[..70]).unwrap();
     assert!(refusal().contains("is not an anchor's key") && !refusal().contains(&text[15..40]));
 }

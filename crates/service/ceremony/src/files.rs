@@ -57,17 +57,12 @@ pub fn write_secrets(path: &Path, secrets: &OperatorSecrets) -> anyhow::Result<(
 pub fn read_secrets(path: &Path) -> anyhow::Result<OperatorSecrets> {
     let read = || {
         setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
-        let mut file = File::open(path)?;
-        let (mode, length) = file.metadata().map(|about| (about.permissions().mode(), about.len()))?;
-        ensure!(
-            mode & 0o077 == 0,
-            "other users can open it (mode {:o}); run `chmod 600` on it",
-            mode & 0o777
-        );
+        let mut file = gridsum_files::open_secret(path)?;
+        let length = file.metadata()?.len();
         // Room for all of it at once, so that growing leaves no copy behind.
         let mut text = Zeroizing::new(String::with_capacity(length.min(1 << 20) as usize + 1));
         file.read_to_string(&mut text)?;
-        Ok(OperatorSecrets::from_toml(&text)?)
+        anyhow::Ok(OperatorSecrets::from_toml(&text)?)
     };
     read().with_context(|| format!("cannot use the key file {}", path.display()))
 }

@@ -3,7 +3,7 @@
 use std::ffi::OsString;
 use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use tempfile::{Builder, NamedTempFile};
 
@@ -79,6 +79,27 @@ impl Write for Draft {
     }
 }
 
+/// The error inside the one that [`open_secret`] gives for a file that others can open. It has the file's mode.
+#[derive(Debug)]
+pub struct Exposed(u32);
+
+impl std::fmt::Display for Exposed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "other users can open it (mode {:o}); run `chmod 600` on it", self.0)
+    }
+}
+
+impl std::error::Error for Exposed {}
+
+/// Opens a file that holds a key, unless anyone but its owner can open it too.
+pub fn open_secret(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    match file.metadata()?.permissions().mode() & 0o777 {
+        mode if mode & 0o077 == 0 => Ok(file),
+        mode => Err(io::Error::other(Exposed(mode))),
+    }
+}
+
 /// Makes a folder and any that lead to it, unless they exist, and syncs its name.
 pub fn create_folder(path: &Path, mode: u32) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(mode).create(path)?;
@@ -103,7 +124,6 @@ fn sync_folder_of(path: &Path) -> io::Result<()> {
 mod tests {
     use super::*;
     use std::fs;
-    use std::os::unix::fs::PermissionsExt;
 
     /// Each file's name and text.
     fn files(folder: impl AsRef<Path>) -> Vec<String> {

@@ -7,7 +7,6 @@ use gridsum_protocol::MeterId;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::{Class, Enrolment};
 use serde::{Deserialize, Serialize};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 pub(super) const KEY_FILE: &str = "key.json";
@@ -48,10 +47,11 @@ impl Identity {
     pub fn load(folder: &Path) -> Result<Self, IdentityError> {
         let path = folder.join(KEY_FILE);
         let identity = store::read(&path)?.ok_or_else(|| IdentityError::Missing(folder.into()))?;
-        if path.metadata().map_err(StoreError::at(&path))?.permissions().mode() & 0o077 != 0 {
-            return Err(IdentityError::Exposed(path));
+        match gridsum_files::open_secret(&path).map_err(std::io::Error::downcast::<gridsum_files::Exposed>) {
+            Ok(_) => Ok(identity),
+            Err(Ok(_)) => Err(IdentityError::Exposed(path)),
+            Err(Err(error)) => Err(StoreError::at(&path)(error).into()),
         }
-        Ok(identity)
     }
 
     /// What the utility puts in the roster.
