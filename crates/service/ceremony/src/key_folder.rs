@@ -27,7 +27,7 @@ const OUTGOING: &str = "outgoing.toml";
 /// - `calendar.toml`, the standing file that the operator has approved;
 /// - `calendars/`, every billing calendar that its node has signed;
 /// - `backup.recipient` and `backed-up`, what backups are sealed to, and which secrets the last one has;
-/// - any of these names followed by `.RANDOM.draft`, after a crash.
+/// - any of these names followed by `.RANDOM.draft`, after a crash, or by `.before-restore`, after a restore.
 #[derive(Clone, Debug)]
 pub struct KeyFolder {
     key_file: PathBuf,
@@ -292,7 +292,8 @@ impl KeyFolder {
     pub fn erase_through(&self, committee: &Committee) -> anyhow::Result<bool> {
         // A folder that cannot be listed must not pass for one with nothing left to erase.
         self.folder().read_dir().with_context(|| format!("cannot read {}", self.folder().display()))?;
-        let secret_files = self.list("key").chain(self.list("draft")).chain(self.list("public"));
+        let secret_files =
+            ["key", "draft", "public", "before-restore"].into_iter().flat_map(|it| self.list(it));
         let over: Vec<_> = secret_files.filter(|(epoch, _)| *epoch <= committee.terms().epoch).collect();
         over.iter().try_for_each(|(_, path)| files::erase(path))?;
         let own = files::read_secrets(&self.key_file)?;
