@@ -169,17 +169,17 @@ fn beside_absent_operators_a_restart_waits_only_if_its_anchor_could_have_vouched
     assert_eq!(broken(5_000, true, Anchors::Kept), Some(Rule::Liveness));
 }
 
-/// A machine that has moved claims its life at once, so no peer tells it of the spare, and only the anchor could.
+/// The first anchor has run on and knows nothing of the spare, and only one honest peer on that side does.
 #[test]
-fn a_second_move_with_the_first_files_is_safe_only_if_the_spare_had_the_same_anchor() {
+fn a_second_move_with_the_first_files_is_safe_whichever_anchor_the_spare_had() {
     (0..4).into_par_iter().for_each(|seed| {
         let plan = |has_own_anchor| Plan::second_move_with_the_first_files(seed, has_own_anchor);
         let broken = [
             broken_rule(plan(false), Anchors::Kept),
             broken_rule(plan(true), Anchors::Declined),
-            broken_rule(plan(true).without_blame_for_returns(), Anchors::Kept),
+            broken_rule(plan(true), Anchors::Kept),
         ];
-        assert_eq!(broken, [None, None, Some(Rule::Agreement)], "seed {seed}");
+        assert_eq!(broken, [None; 3], "seed {seed}");
     });
 }
 

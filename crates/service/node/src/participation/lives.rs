@@ -21,6 +21,13 @@ const NOTED_MAX: usize = 4;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Life(u64);
 
+impl Life {
+    /// The form in which it is claimed at a peer that has known of a strange life. The peer so keeps that fact on disk.
+    pub(crate) fn after_stranger(self) -> Self {
+        Self(!self.0)
+    }
+}
+
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Lives {
     /// The machine on which the record was last opened.
@@ -67,6 +74,10 @@ impl Lives {
     }
 
     pub fn has_had(&self, life: Life) -> bool {
+        self.is_plainly_own(life) || self.own.iter().any(|own| own.after_stranger() == life)
+    }
+
+    fn is_plainly_own(&self, life: Life) -> bool {
         life == Life::default() || self.own.contains(&life)
     }
 }
@@ -84,6 +95,18 @@ impl Participation {
 
     pub(crate) fn has_had(&self, life: Life) -> bool {
         self.lives(|lives| lives.has_had(life))
+    }
+
+    /// Whether a peer that names this life has known of no machine that this record does not.
+    pub(crate) fn is_plainly_own(&self, life: Life) -> bool {
+        self.lives(|lives| lives.is_plainly_own(life))
+    }
+
+    /// Whether this is the life of this boot or of the last one, so that no other can have used another anchor since.
+    pub(crate) fn is_latest(&self, life: Life) -> bool {
+        let known = self.shared.known.lock();
+        let count = if known.assurance.needs_life { 1 } else { 2 };
+        known.record.lives.own.iter().rev().chain([&Life::default()]).take(count).any(|it| *it == life)
     }
 
     /// Whether the worker has come from another machine, and no committee has noted that yet.

@@ -9,6 +9,11 @@
 //!   `2f + 1`. It claims nothing until then, since that would wipe out what they know.
 //! - If `f + 1` name another, it has moved. One that starts late with no record must be noted too.
 //!
+//! The anchor may stand in for the last of the `2f + 1`. But a machine that this record does not know may have had another
+//! anchor, and only one honest peer of the `2f` need have heard of it. So a worker asks each peer before it claims, and
+//! claims [another form](Life::after_stranger) of its life in place of a strange one. Such a note does not count towards the
+//! `2f`, until the anchor's cell has been broken off.
+//!
 //! Two such sets meet only within one committee. So each epoch has its own clearance, and a machine that has ever moved
 //! must be noted again when the members change.
 
@@ -66,9 +71,9 @@ struct Clearances {
     by_epoch: BTreeMap<u32, Clearance>,
     /// What it has in every epoch, because its operator says so or because no machine can have served before.
     least: Clearance,
-    /// The epochs in which `2f` peers have noted its life.
+    /// The epochs in which `2f` peers have noted its life, and had known of no strange one.
     nearly_noted: BTreeSet<u32>,
-    /// Whether `f + 1` peers have named a life that it has not had.
+    /// Whether `f + 1` peers have named a life that it has not had, or fewer have and it costs nothing to believe them.
     has_rival: bool,
 }
 
@@ -144,20 +149,22 @@ impl<E: Runtime> LifeKeeper<E> {
     pub async fn run(mut self, context: E, mut messages: mpsc::Receiver<(PublicKey, LivesMessage)>) {
         let mut tick = Box::pin(context.sleep(Duration::ZERO));
         loop {
-            let (claim, mut asker) = (self.claim(), None);
+            let (claim, mut asker, mut newcomer) = (self.claim(), None, None);
             let is_tick = tokio::select! {
-                biased;
-                () = &mut tick => true,
-                Some((from, said)) = messages.recv() => {
-                    if said.committee != self.membership.first_fingerprint() {
-                        self.services.metrics().note_drop(DropReason::Misdirected);
-                        continue;
-                    }
-                    self.peers.entry(from).or_insert(PeerLives { said, next_note: (0, NOTE_MS.0) }).said = said;
-                    asker = said.asks.then_some(from);
-                    false
-                }
-            };
+                           biased;
+                           () = &mut tick => true,
+                           Some((from, said)) = messages.recv() => {
+                               if said.committee != self.membership.first_fingerprint() {
+                                   self.services.metrics().note_drop(DropReason::Misdirected);
+                                   continue;
+                               }
+                               let is_new = !self.peers.contains_key(&from);
+                               self.peers.entry(from).or_insert(PeerLives { said, next_note: (0, NOTE_MS.0) }).said = said;
+                               asker = said.asks.then_some(from);
+            newcomer = is_new.then_some(from);
+                               false
+                           }
+                       };
             // A write that fails is tried again. Rounds fail on the same disk, and raise the alarm.
             let _ = self.note_claims().await;
             let _ = self.review().await;
@@ -168,8 +175,13 @@ impl<E: Runtime> LifeKeeper<E> {
             if is_tick || self.claim() != claim {
                 let peers = self.membership.peer_keys();
                 self.peers.retain(|peer, _| peers.contains(peer));
-                let lacks = |peer: &PublicKey| self.claim().is_none_or(|life| self.named(peer) != Some(life));
+                let lacks =
+                    |peer: &PublicKey| self.claim_at(peer).is_none_or(|life| self.named(peer) != Some(life));
                 peers.into_iter().filter(lacks).for_each(|peer| self.tell(peer, true));
+            } else if let Some(peer) =
+                newcomer.filter(|it| self.claim_at(it).is_some_and(|life| self.named(it) != Some(life)))
+            {
+                self.tell(peer, true);
             }
         }
     }
@@ -199,10 +211,19 @@ impl<E: Runtime> LifeKeeper<E> {
         self.peers.get(peer).map(|it| it.said.yours)
     }
 
+    /// What a peer is to note.
+    fn claim_at(&self, peer: &PublicKey) -> Option<Life> {
+        let (record, life, named) = (&self.services.participation, self.claim()?, self.named(peer)?);
+        let is_plain = record.is_plainly_own(named) || self.services.anchor.is_broken_off();
+        (record.has_had(named) || self.may_overwrite()).then_some(if is_plain {
+            life
+        } else {
+            life.after_stranger()
+        })
+    }
+
     fn tell(&self, peer: PublicKey, asks: bool) {
-        let yours = self.services.participation.life_of(&peer);
-        let knows_no_other = self.named(&peer).is_some_and(|life| self.services.participation.has_had(life));
-        let claim = self.claim().filter(|_| knows_no_other || self.may_overwrite());
+        let (yours, claim) = (self.services.participation.life_of(&peer), self.claim_at(&peer));
         let committee = self.membership.first_fingerprint();
         let message = ArchiveMessage::Lives(LivesMessage { claim, yours, asks, committee });
         self.services.outbox.send([peer], &Envelope::Archive(message));
@@ -260,11 +281,15 @@ impl<E: Runtime> LifeKeeper<E> {
         }
         let claim = self.claim();
         for (_, committee) in &committees {
-            let notes = self.naming(committee, |life| Some(life) == claim);
-            if notes >= 2 * committee.threshold().faults() {
+            let plain = self.naming(committee, |life| Some(life) == claim);
+            let notes = plain + self.naming(committee, |life| Some(life) == claim.map(Life::after_stranger));
+            if plain >= 2 * committee.threshold().faults() {
                 lives.0.lock().nearly_noted.insert(committee.terms().epoch);
             }
             let is_noted = notes >= committee.threshold().quorum();
+            if is_noted && notes > plain && self.is_past_its_start() {
+                lives.0.lock().has_rival = true;
+            }
             if is_noted || lives.is_waived() {
                 record.end_move(committee).await?;
             }
@@ -319,6 +344,12 @@ impl<E: Runtime> LifeKeeper<E> {
     fn start(&self) -> Option<UnixMs> {
         let running_ms = self.services.monotonic_ms().saturating_sub(self.started_ms);
         self.services.clock.trusted_ms().map(|ms| ms.saturating_sub(running_ms))
+    }
+
+    /// Whether every interval that had opened when this process started is over, so that none needs the anchor's word.
+    fn is_past_its_start(&self) -> bool {
+        self.start()
+            .is_some_and(|start| self.membership.last_opened(start) < Some(self.membership.oldest_live()))
     }
 
     /// Whether this process started before the worker's first interval opened, when no machine can have served.

@@ -19,7 +19,7 @@ use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Interval, UnixMs, wire};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use voucher::Whole;
 
 /// How long after a start the anchor may stand in for a peer. Peers that are there have answered by then, and their word
@@ -36,6 +36,8 @@ pub(super) struct Anchoring {
     started_ms: u64,
     /// Whether this process has drawn the consequences of a permit that an earlier one gave.
     is_reviewed: AtomicBool,
+    /// Whether the cell that the anchor had before peers told of a rival is gone.
+    is_broken_off: AtomicBool,
     lapses: Mutex<BTreeMap<Interval, Lapse>>,
     /// For intervals that are sat out on suspicion, whether the anchor has vouched that the worker said nothing in them.
     silences: Mutex<BTreeMap<Interval, bool>>,
@@ -77,6 +79,10 @@ pub enum Unfollowable {
 impl Anchoring {
     pub fn new(client: Option<Client>, started_ms: u64) -> Self {
         Self { client, started_ms, ..Self::default() }
+    }
+
+    pub fn is_broken_off(&self) -> bool {
+        self.is_broken_off.load(SeqCst)
     }
 
     pub fn lapse(&self, interval: Interval) -> Option<Lapse> {

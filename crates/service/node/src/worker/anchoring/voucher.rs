@@ -14,6 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_anchor::{Client, Start, Topic};
 use gridsum_protocol::{Interval, UnixMs, wire};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use tokio::sync::watch;
 
@@ -73,7 +74,7 @@ impl<E: Runtime> Voucher<E> {
             let (machine, now) = (self.machine(), self.services.monotonic_ms());
             let is_due = last.is_none_or(|(before, at)| before != machine || now >= at + RENEW_MS);
             if is_due && self.services.clock.trusted_ms().is_some() {
-                let is_broken = machine.has_rival && last.is_none_or(|(before, _)| !before.has_rival);
+                let is_broken = machine.has_rival && !self.services.anchor.is_broken_off();
                 // Only a cleared machine begins the cell, and so gives a permit.
                 let is_cleared = machine.is_cleared && client.may_vouch();
                 if is_cleared {
@@ -81,6 +82,7 @@ impl<E: Runtime> Voucher<E> {
                 }
                 let whole = self.renew(&client, Machine { is_cleared, ..machine }, is_broken).await;
                 *self.services.anchor.whole.lock() = whole;
+                self.services.anchor.is_broken_off.fetch_or(is_broken && whole.is_some(), SeqCst);
                 last = Some((machine, now));
                 recovering = self.recover(recovering).await;
             }
@@ -152,6 +154,7 @@ impl<E: Runtime> Voucher<E> {
         let own = wire::decode_versioned::<Acquaintance>(&read.cell.content).ok();
         let own = own.filter(|it| self.services.participation.has_had(it.life));
         let unbroken = own.filter(|it| it.whole.has_answered(read.about.start(now)) && !is_broken);
+        let unbroken = unbroken.filter(|it| self.services.participation.is_latest(it.life));
         permit::review(&self.services, &self.membership, unbroken.is_some()).await.ok()?;
         let (start, clocks) = (read.about.start(asked), [now, read.about.now_ms]);
         let started_by = std::array::from_fn(|at| clocks[at].min(start[at] + START_SLACK_MS));
