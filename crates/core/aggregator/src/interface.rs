@@ -32,6 +32,8 @@ pub enum Event {
     Examine(ProposalDigest),
     /// The engine has finalized a proposal, or has checked a peer's certificate.
     Decided(Decision),
+    /// The interval has these verified totals, and this worker still lacks its list.
+    Published(Arc<Publication>),
     /// A person has commanded this operator to seal without waiting for lanes to settle. It is ignored unless the
     /// round has caught up, has ended its lane and is undecided. [`crate::Progress::is_forced`] says if it was obeyed.
     ForceSeal,

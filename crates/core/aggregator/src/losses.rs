@@ -7,18 +7,43 @@
 use crate::params::LOSS_REVIEW_MS;
 use crate::reports::Key;
 use crate::{Context, Table, Uptime};
+use gridsum_protocol::OperatorSet;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body};
+use std::collections::BTreeMap;
 
 #[derive(Default)]
 pub(crate) struct Losses {
     /// When the present wait began.
     waiting_since: Option<Uptime>,
+    /// When [`Self::further_holders`] looks next, and whom it has named so far.
+    next_search: Uptime,
+    asked: BTreeMap<Key, OperatorSet>,
 }
 
 impl Losses {
     /// Starts the wait again, because another report has just been found to be gone.
     pub fn postpone(&mut self) {
         self.waiting_since = None;
+    }
+
+    /// The peers to ask for a lost report, though their lanes mention only its rival. Each is named once.
+    ///
+    /// Those that have fetched both reports take the meter for settled. This operator can do so only with both too.
+    pub fn further_holders(&mut self, table: &Table, cx: &Context) -> Vec<(Key, OperatorSet)> {
+        if cx.now() < self.next_search {
+            return Vec::new();
+        }
+        self.next_search = cx.now() + LOSS_REVIEW_MS;
+        let is_lost = |&key: &Key| table[key].passes.contains(cx.me) && !table[key].is_stored();
+        let lost = table.meters_with_rivals().filter_map(|slot| table.keys_of(slot).find(is_lost));
+        let holders = |key: Key| {
+            let asked = self.asked.entry(key).or_insert_with(|| table[key].attesters());
+            let attesters = table.of(table.slot(key)).flat_map(|it| it.attesters().iter());
+            let further: OperatorSet = attesters.filter(|peer| !asked.contains(*peer)).collect();
+            further.iter().for_each(|peer| asked.insert(peer));
+            (key, further)
+        };
+        lost.map(holders).collect()
     }
 
     /// The declarations that are due, if any. The caller's lane has ended, and it adds these to it.

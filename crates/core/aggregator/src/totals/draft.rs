@@ -82,6 +82,19 @@ impl Draft {
         Finished { list: Arc::new(List::from_districts(districts)), whole, shifts }
     }
 
+    /// The list that [`Self::finish`] would give. Nothing is recorded.
+    pub fn preview(roster: &SliceRoster, table: &Table, certified: impl Fn(Key) -> bool) -> List {
+        let entry = |slot| {
+            Some(Listed {
+                meter: roster.meter(slot).meter,
+                report: table.id(winner(slot, table, &certified)?),
+            })
+        };
+        let mut list = List::default();
+        roster.districts().iter().for_each(|it| list.push(it.slots.clone().filter_map(entry).collect()));
+        list
+    }
+
     /// Lists one district afresh, and records in the table which of its reports are listed.
     fn draw(&mut self, index: usize, table: &mut Table, certified: impl Fn(&Table, Key) -> bool) {
         let (roster, district) = (&self.roster, &mut self.districts[index]);
@@ -90,14 +103,8 @@ impl Draft {
         district.entries.reserve_exact(slots.len());
         district.shift = 0;
         for slot in slots {
-            // Only a restored operator, or more than `f` faults, can give a meter two. Everyone then picks the same.
-            let winner_in = |slot| {
-                table.keys_of(slot).filter(|&key| certified(table, key)).min_by_key(|&key| table.id(key))
-            };
-            // A former row counts only in place of the present one.
-            let former = table.twin(slot);
-            let winner = winner_in(slot).or_else(|| former.and_then(winner_in));
-            for slot in [slot].into_iter().chain(former) {
+            let winner = winner(slot, table, |key| certified(table, key));
+            for slot in [slot].into_iter().chain(table.twin(slot)) {
                 table.update(slot, |table, key| table.inclusion_mut(OWNER, key).listed = Some(key) == winner);
             }
             if let Some(key) = winner {
@@ -108,4 +115,12 @@ impl Draft {
         district.leaves = page_leaves(&district.entries);
         district.part = Part { count: district.entries.len() as u32, root: merkle::root(&district.leaves) };
     }
+}
+
+/// The report that is listed for the meter with this slot.
+fn winner(slot: Slot, table: &Table, certified: impl Fn(Key) -> bool) -> Option<Key> {
+    // Only a restored operator, or more than `f` faults, can give a meter two. Everyone then picks the same.
+    let winner_in = |slot| table.keys_of(slot).filter(|&key| certified(key)).min_by_key(|&key| table.id(key));
+    // A former row counts only in place of the present one.
+    winner_in(slot).or_else(|| table.twin(slot).and_then(winner_in))
 }

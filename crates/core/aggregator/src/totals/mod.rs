@@ -5,12 +5,16 @@
 
 mod accumulator;
 mod draft;
+mod layout;
 mod opening;
 mod reconciliation;
 mod recount;
+mod salvage;
 
 pub(crate) use accumulator::{Accumulator, Sum};
+pub(crate) use layout::Layout;
 pub(crate) use opening::{Heard, Step, StepOutcome};
+pub(crate) use salvage::Salvage;
 
 use crate::lanes::Lanes;
 use crate::message::{Message, PIECE_DISTRICTS, Status, Tally};
@@ -54,6 +58,10 @@ pub(crate) struct Totals {
     repeats: Option<(Uptime, usize)>,
     /// Only the lead worker has one.
     opening: Option<Opening>,
+    /// See [`Layout`].
+    pub is_from_format_2: bool,
+    /// Whether the list is a [`Salvage`]'s. Its proposal may disown other meters than the decided one, so it gets no tally.
+    pub is_salvaged: bool,
 }
 
 impl Totals {
@@ -68,6 +76,8 @@ impl Totals {
             untallied: None,
             tally: BTreeMap::new(),
             repeats: None,
+            is_from_format_2: false,
+            is_salvaged: false,
             opening: (seat.me.slice == 0).then(|| Opening::new(seat.clone())),
         }
     }
@@ -147,6 +157,9 @@ impl Totals {
         if let Some(opening) = &mut self.opening {
             let disowned = discounts::counts(decided, lanes, self.seat.roster.districts().len(), cx);
             opening.note_decision(disowned, decided.amendment);
+            if self.is_from_format_2 {
+                opening.layout = Layout::after_format_2(&self.seat, decided, lanes);
+            }
         }
         Some(mismatched)
     }
@@ -184,7 +197,8 @@ impl Totals {
         {
             // The list is filed first, so whoever sees the totals can at once fetch it from an operator that opened them.
             cx.act(Action::Counted(Counted { list: reconciled.list(), listed: log.listed(table) }));
-            self.untallied = Some(0..piece_count(self.seat.roster.districts().len()));
+            let pieces = if self.is_salvaged { 0 } else { piece_count(self.seat.roster.districts().len()) };
+            self.untallied = Some(0..pieces);
         }
         // A lone piece has nothing to run beside, so it would only lose time in the queue for a core.
         let is_small = self.seat.roster.districts().len() <= PIECE_DISTRICTS;

@@ -11,12 +11,12 @@ use rand_chacha::ChaCha20Rng;
 use std::ops::Range;
 use std::sync::Arc;
 
-const UP: [u8; 5] = [1, 2, 3, 4, 5];
+pub const UP: [u8; 5] = [1, 2, 3, 4, 5];
 
 /// Five operators with two workers each. Meters are named by their positions among those of the second slice.
-struct Workers {
-    leads: Bench,
-    seconds: Bench,
+pub struct Workers {
+    pub leads: Bench,
+    pub seconds: Bench,
     meters: Vec<u64>,
     /// The operators whose leads' messages do not reach their second workers.
     cut: &'static [u8],
@@ -25,7 +25,7 @@ struct Workers {
 }
 
 impl Workers {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let [mut leads, mut seconds] = [0, 1].map(|slice| Bench::of_slice(&[200], slice, 2));
         for bench in [&mut leads, &mut seconds] {
             (bench.node(6).round, bench.node(7).round) = (None, None);
@@ -60,7 +60,7 @@ impl Workers {
         }
     }
 
-    fn run_until(&mut self, until: u64) {
+    pub fn run_until(&mut self, until: u64) {
         while self.leads.now < until {
             [&mut self.leads, &mut self.seconds].into_iter().for_each(|bench| bench.run_until(bench.now + 1));
             let (down, within): (Vec<_>, Vec<_>) =
@@ -76,7 +76,7 @@ impl Workers {
         }
     }
 
-    fn send(&mut self, meters: Range<usize>) {
+    pub fn send(&mut self, meters: Range<usize>) {
         let report = |&meter: &u64| self.seconds.report(meter as usize, 1);
         let reports = Vec::from_iter(self.meters[meters].iter().map(report));
         self.seconds.send(&reports, &UP);

@@ -75,6 +75,21 @@ fn a_report_that_a_peer_is_slow_to_give_back_is_not_declared_lost() {
     assert_eq!(bench.counters(1).declared_lost, 0);
 }
 
+/// Meter 50 signs two reports. Only operator 1's lane mentions the first, but its peers have fetched it.
+#[test]
+fn a_lost_report_is_fetched_from_the_peers_that_passed_its_rival() {
+    let (mut bench, _) = with_a_sole_copy();
+    let rival = bench.report(50, 2_000);
+    bench.send(std::slice::from_ref(&rival), &[2, 3, 4, 5]);
+    bench.link = |from, _, message| from != 1 || !matches!(message, Message::Fetch { .. });
+    bench.run_until(DECLARED_MS);
+    assert_eq!([1, 2].map(|operator| bench.progress(operator).phase), [Phase::Settling, Phase::Sealed]);
+    wipe(&mut bench, 1);
+    bench.link = |_, _, _| true;
+    bench.run_until(2 * DECLARED_MS);
+    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
+}
+
 /// Operator 1's pass is one of only five, so the reading would not count if declaring the loss withdrew it.
 #[test]
 fn a_pass_still_counts_after_its_report_was_declared_lost() {

@@ -13,7 +13,7 @@ mod tallies;
 
 pub(crate) use steps::{Step, StepOutcome};
 
-use super::piece_count;
+use super::{Layout, piece_count};
 use crate::message::{Message, PIECE_DISTRICTS, Tally};
 use crate::params::SUMS_REMINDER_PIECES;
 use crate::{Action, Context, Handled, Misbehaviour, Peer, Phase, Seat, Uptime, ensure};
@@ -39,6 +39,7 @@ pub(crate) struct Opening {
     amendment: Option<Hash>,
     /// By district, how many meters are disowned, whether listed or not.
     disowned: Vec<u64>,
+    pub layout: Layout,
     /// Made once every tally is in.
     sets: Option<Sets>,
     additions: VecDeque<Step>,
@@ -71,6 +72,7 @@ impl Opening {
             is_tally_overdue: false,
             amendment: None,
             disowned: vec![0; districts],
+            layout: Layout::usual(&seat),
             sets: None,
             additions: VecDeque::new(),
             pieces: std::iter::repeat_with(Piece::default).take(piece_count(districts)).collect(),
@@ -213,7 +215,8 @@ impl Opening {
     /// Works out which sets may be opened, and has this operator's share of each sent to all peers.
     fn begin(&mut self, tallies: Tallies, cx: &Context) {
         assert!(self.sets.is_none(), "an operator releases one set of shares in an interval");
-        let (sets, tallies) = (Sets::new(&self.seat, &tallies, &self.disowned), Arc::new(tallies));
+        let (sets, tallies) =
+            (Sets::new(&self.seat, &tallies, &self.disowned, self.layout), Arc::new(tallies));
         self.pieces.truncate(piece_count(sets.sets.len()));
         let mut chunks = sets.sets.chunks(PIECE_DISTRICTS);
         let add = |piece| Step::Add {

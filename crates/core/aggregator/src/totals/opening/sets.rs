@@ -2,6 +2,7 @@
 
 use super::tallies::Tallies;
 use crate::Seat;
+use crate::totals::Layout;
 use gridsum_crypto::{Share, scalar_to_i64};
 use gridsum_protocol::cover::{Count, Fate};
 use gridsum_protocol::totals::{Outcome, Refusal, Statement};
@@ -33,7 +34,7 @@ pub(super) struct Sets {
 
 impl Sets {
     /// `disowned` has, by district, how many meters are disowned, whether listed or not.
-    pub fn new(seat: &Seat, tallies: &Tallies, disowned: &[u64]) -> Self {
+    pub fn new(seat: &Seat, tallies: &Tallies, disowned: &[u64], layout: Layout) -> Self {
         let districts = seat.roster.districts();
         let count = |index: usize| Count {
             counted: tallies.of(index).map(|slice| u64::from(slice.part.count)).sum(),
@@ -47,10 +48,11 @@ impl Sets {
         let refused =
             |reason: Option<_>| Outcome::Refused { reason: reason.unwrap_or(Refusal::TooFewMeters) };
 
-        let is_one_slice = seat.committee.slices() == 1;
+        let is_by_district = layout == Layout::ByDistrict;
         let (mut statements, mut sets, mut pool) = (Vec::new(), Vec::new(), Vec::new());
         for (index, (district, fate)) in districts.iter().zip(&ruling.fates).enumerate() {
-            let list = if is_one_slice { tallies.of(index).map(|it| it.part).collect() } else { Vec::new() };
+            let list =
+                if is_by_district { tallies.of(index).map(|it| it.part).collect() } else { Vec::new() };
             statements.push(Statement::new(
                 Some(&district.name),
                 refused(fate.refusal()),
@@ -64,7 +66,7 @@ impl Sets {
             }
         }
         sets.extend((!pool.is_empty()).then_some(Set::Pool(pool)));
-        let lists = if is_one_slice { Vec::new() } else { tallies.lists() };
+        let lists = if is_by_district { Vec::new() } else { tallies.lists() };
         statements.push(Statement::new(None, refused(ruling.system.err()), ruling.system_count, lists));
         let shift =
             |set: &Set| set.districts().iter().flat_map(|it| tallies.of(*it)).map(|it| it.shift).sum();
