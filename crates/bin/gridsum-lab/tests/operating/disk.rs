@@ -224,6 +224,39 @@ fn data_from_a_newer_program_is_refused_and_left_alone() {
 }
 
 #[test]
+fn evidence_that_rots_in_the_store_comes_back_from_its_public_copy() {
+    let mut site = Site::running();
+    let (interval, data) = (site.cheat(), site.nodes[0].folder.data());
+    until("the round is retired", || (!data.join(format!("store/ledger-{interval}")).exists()).then_some(()));
+    let url = format!("http://{}/v1/evidence?interval={interval}", site.nodes[0].public.address());
+    let file = data.join(format!("store/evidence/{interval:016x}"));
+    let sound = fs::read(&file).unwrap();
+    for restarts in [true, false] {
+        let mut rotten = sound.clone();
+        rotten[sound.len() - 40] ^= 1;
+        if restarts {
+            site.nodes[0].kill();
+        }
+        fs::write(&file, rotten).unwrap();
+        site.start_all();
+        until("it is mended", || fs::read(&file).ok().filter(|now| now.get(4096..) == sound.get(4096..)));
+        until("it is served", || {
+            site.get(&Default::default(), &url).filter(|(_, body)| body.contains("two_readings"))
+        });
+    }
+}
+
+#[test]
+fn another_workers_folder_of_an_earlier_format_keeps_its_label() {
+    let site = Site::prepare("http");
+    let (data, label) = (site.nodes[0].folder.data(), "gridsum data, format 3\n");
+    fs::write(data.join("FORMAT"), label).unwrap();
+    fs::write(data.join("worker-1-00.owner"), "").unwrap();
+    assert!(refusal(&mut site.nodes[0].command()).contains("another worker"));
+    assert_eq!(fs::read_to_string(data.join("FORMAT")).unwrap(), label);
+}
+
+#[test]
 fn a_second_process_on_one_data_folder_is_refused() {
     let mut site = Site::prepare("http");
     site.nodes[0].start();

@@ -200,6 +200,22 @@ impl Site {
         )
     }
 
+    /// Has meter 1 sign two readings until node 0 has evidence of that on its disk. Returns the interval.
+    pub fn cheat(&mut self) -> Interval {
+        until("there is evidence", || {
+            let (interval, reports) = self.reports();
+            let _rival = self.send(vec![self.dealers[0].parcel(interval, 1_000).unwrap()]);
+            self.outcomes(self.send(reports));
+            std::thread::sleep(Duration::from_secs(2));
+            self.nodes[0]
+                .folder
+                .data()
+                .join(format!("public/evidence/{interval}"))
+                .exists()
+                .then_some(interval)
+        })
+    }
+
     /// Waits for a final answer to each.
     pub fn outcomes(&self, pending: Vec<PendingDelivery>) -> Vec<Delivery> {
         let wait = |pending| self.runtime.block_on(async { tokio::time::timeout(PATIENCE, pending).await });

@@ -21,11 +21,12 @@ pub(super) struct Documents {
 }
 
 impl Documents {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(node: &Node, folder: &Folder) -> io::Result<Self> {
         let mut calendars = node.calendars.changes();
         calendars.mark_changed();
-        let evidence = node.worker.archive().intervals_with_evidence(..).into_iter().collect();
-        Self { calendars, evidence, opinion: None }
+        let mut evidence = folder.numbers(Item::Evidence)?;
+        evidence.extend(node.worker.archive().intervals_with_evidence(..));
+        Ok(Self { calendars, evidence, opinion: None })
     }
 
     /// Writes what has changed, and notes it in the index. What fails is tried again by the next call.
@@ -50,11 +51,20 @@ impl Documents {
         Ok(())
     }
 
+    /// The archive's file and the public one are two copies, each with its checksum, so either mends the other.
     async fn write_evidence(&mut self, node: &Node, folder: &Folder, index: &mut Index) -> io::Result<()> {
         let archive = node.worker.archive();
         self.evidence.append(&mut archive.take_evidence_changes());
         for interval in Vec::from_iter(self.evidence.iter().rev().take(EVIDENCE_PER_PASS).copied()) {
-            let evidence = archive.evidence(interval).await;
+            let public: Vec<_> = match folder.value(Item::Evidence(interval)) {
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
+                    Vec::new()
+                }
+                read => read?,
+            };
+            let stored = archive.evidence(interval).await;
+            let evidence = crate::store::merge_evidence(&stored, &public);
+            evidence.iter().filter(|it| !stored.contains(it)).for_each(|it| archive.add_evidence(it.clone()));
             if !evidence.is_empty() {
                 folder.write_value(Item::Evidence(interval), &evidence)?;
                 index.evidence.insert(interval);

@@ -102,7 +102,7 @@ impl Publisher {
         let membership = &shared.node.worker.membership;
         let index =
             Index { slice: membership.slice(), link_key: membership.link_key().0, ..Index::default() };
-        let documents = Documents::new(&shared.node);
+        let documents = Documents::new(&shared.node, folder)?;
         Ok(Self { shared, index, index_written: None, is_chain_written: false, documents })
     }
 
@@ -126,7 +126,7 @@ impl Publisher {
     async fn pass(&mut self) -> io::Result<()> {
         let shared = self.shared.clone();
         if std::mem::take(&mut shared.written.lock().has_damaged_document) {
-            (self.documents, self.is_chain_written) = (Documents::new(&shared.node), false);
+            (self.documents, self.is_chain_written) = (Documents::new(&shared.node, &shared.folder)?, false);
         }
         // This comes first because it makes room, which the rest may need.
         let pruned = self.remove_old_lists();

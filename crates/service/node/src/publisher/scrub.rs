@@ -86,6 +86,10 @@ impl Scrub {
                 size.is_ok() || !lists.is_saved(interval) || !shared.written.lock().lists.contains(&interval)
             }
             Item::Roster(digest) => !self.needs_roster(shared, digest),
+            Item::Evidence(interval) => {
+                !shared.node.worker.archive().evidence(interval).await.is_empty()
+                    && shared.folder.is_sound(item)?
+            }
             _ => shared.folder.is_sound(item)?,
         };
         if !is_sound {

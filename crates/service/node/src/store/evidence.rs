@@ -40,10 +40,7 @@ impl<E: Runtime> EvidenceStore<E> {
             self.files.put(interval, &draft).await?;
         }
         let old = self.get(interval).await?;
-        let mut all = [&old, fresh].concat();
-        all.sort_by_key(|evidence| (evidence.accused(), evidence.kind()));
-        all.dedup_by_key(|evidence| (evidence.accused(), evidence.kind()));
-        all.truncate(EVIDENCE_PER_INTERVAL_MAX);
+        let all = merge_evidence(&old, fresh);
         if all != old {
             if !old.is_empty() {
                 self.drafts.put(interval, &all).await?;
@@ -52,6 +49,15 @@ impl<E: Runtime> EvidenceStore<E> {
         }
         self.drafts.remove(interval).await
     }
+}
+
+/// One proof of each offence, and the old one where both have it.
+pub(crate) fn merge_evidence(old: &[Evidence], fresh: &[Evidence]) -> Vec<Evidence> {
+    let mut all = [old, fresh].concat();
+    all.sort_by_key(|evidence| (evidence.accused(), evidence.kind()));
+    all.dedup_by_key(|evidence| (evidence.accused(), evidence.kind()));
+    all.truncate(EVIDENCE_PER_INTERVAL_MAX);
+    all
 }
 
 #[cfg(test)]

@@ -23,6 +23,7 @@ mod wal;
 
 pub(crate) use amendments::{AmendmentStore, PendingRecord};
 pub use archive::Archive;
+pub(crate) use evidence::merge_evidence;
 pub use gridsum_public::Held;
 pub(crate) use interval_store::IntervalStore;
 pub(crate) use lists::list_path;
@@ -36,6 +37,9 @@ pub(crate) use wal::{WalEntry, WriteAheadLog};
 use commonware_runtime::Storage;
 use gridsum_protocol::Interval;
 use gridsum_protocol::wire::DecodeError;
+
+/// A folder that has one empty file if the data folder was taken over from format 2.
+pub(crate) const FROM_FORMAT_2: &str = "from-format-2";
 
 /// Why the disk cannot be used.
 #[derive(Debug, thiserror::Error)]

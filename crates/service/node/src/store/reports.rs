@@ -48,6 +48,11 @@ impl<E: Runtime> Reports<E> {
         self.kept.lock().get(&interval).is_some_and(|kept| kept.report_log.is_some())
     }
 
+    /// As [`Self::has`], but also if its report log cannot be opened just now.
+    pub fn is_kept(&self, interval: Interval) -> bool {
+        self.kept.lock().contains_key(&interval)
+    }
+
     pub fn intervals(&self) -> Vec<Interval> {
         self.select(|kept| kept.report_log.is_some())
     }
@@ -95,7 +100,7 @@ impl<E: Runtime> Reports<E> {
         Ok(())
     }
 
-    /// Stops offering an interval's reports, until the next start.
+    /// Stops offering an interval's reports.
     pub fn forget(&self, interval: Interval) {
         let old = self.kept.lock().remove(&interval);
         drop(old);
