@@ -9,10 +9,7 @@
 | Restore a node, and resume its anchor with its memory, after a late answer or with a clock that was ahead. | Two totals. [Fixed](bugs/bug-resumed-anchor-vouches.md). |
 | Resume the anchor between a wiped node's start and its `rejoin`. | A forked lane. Fixed with the above. |
 | `rejoin --accept-risk` for an interval below the anchor's floor. | It succeeded, and changed nothing. [Fixed](bugs/bug-floor-outlasts-rejoin.md). |
-| Serve from a spare with its own anchor, and then move again with the first machine's files and the first anchor. | Two totals, where a node with no anchor sits out. **A limit:** use one anchor, and stop any earlier one. |
-
-The last is wider than the limit as it was first stated, since here five peers had noted the spare. A machine that has moved claims its life at once, so peers overwrite the spare's before they answer.
-A fix would have them keep the life before, in a new format of the record. `a_second_move_with_the_first_files_is_safe_only_if_the_spare_had_the_same_anchor` pins it.
+| Serve from a spare with its own anchor, and then move again with the first machine's files and the first anchor. | Two totals, where a node with no anchor sits out. [Fixed](bugs/bug-second-anchor-gives-two-totals.md). |
 
 ## What was run, and held
 

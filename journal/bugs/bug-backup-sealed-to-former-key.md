@@ -15,6 +15,6 @@ To derive the recipient from a file that exists would also have made the command
 
 **A sibling.** One changed digit in `backup.recipient` also gave backups that nothing opens. It now ends in a checksum. A recipient without one is still read.
 
-**Tests.** `a_new_key_that_was_not_put_in_use_is_never_taken_for_the_present_one` and `no_backup_is_sealed_to_a_damaged_recipient` failed before the fix.
+**Tests.** `a_new_key_that_was_not_put_in_use_is_never_taken_for_the_present_one` and `no_backup_is_sealed_to_a_damaged_recipient` failed before the fix. The first case now passes on a full disk.
 
 **Cost.** None.

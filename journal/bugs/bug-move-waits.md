@@ -1,6 +1,12 @@
-# move-waits: a node on a new machine serves nothing beside two absent operators
+# A late first start serves nothing beside two absent operators
 
-**Fixed.** An anchor that has run without a break stands in for the fifth peer, 5 s after the start. The wait below remains for a first start that is late, and where the anchor has restarted since the old machine last used it.
+**Open.** A node that first starts after its first interval has opened, while two other operators are absent, gives no totals until one of them returns. Start new nodes before their first interval, or run `gridsum rejoin --accept-risk` if you know that no other machine has served.
+
+A move no longer waits: an anchor that has run without a break stands in for the fifth peer, 5 s after the start. The wait also remains where the anchor has restarted since the old machine last used it.
+
+**A cure that was designed, and not built.** The ceremony's own anchor could vouch that the node has never started. But a ceremony makes the anchor's key, so the anchor is not yet running, and can be given no cell.
+Going by the address that the ceremony noted is unsafe as it stands. A blank spare that starts before the first interval, with another anchor, serves with four witnesses and no five notes. The late machine's four peers may then share only the liars with those.
+So early starts must first be tied to that anchor too.
 
 **As it was.** If a node starts on another machine, after a reboot with a new host name, or for the first time after its first interval has opened, while two other operators are absent or silent, no interval gets totals until one of those returns, or until its operator, who is paged, runs `gridsum rejoin` once. One that has ever done so waits likewise if the members change before five of the new ones have heard it. Move or rename a machine only while at most one other operator is away.
 
@@ -19,7 +25,7 @@ The fix stays, since two totals are worse than a wait.
 
 **Fix.** Four notes and [the anchor](../anchor.md) clear a moved machine, one interval at a time, until five peers have noted it. The anchor must name a life that is in the record, so a spare's own anchor, or a copy, clears nobody.
 
-**Test.** `beside_absent_operators_a_reboot_or_a_move_needs_nobody_unless_the_anchor_has_forgotten`. `beside_two_absent_operators_a_late_first_start_waits_even_with_an_anchor` pins the first start.
+**Test.** `beside_absent_operators_a_reboot_or_a_move_needs_nobody_unless_the_anchor_has_forgotten`. `beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals` is expected to fail.
 
 **The fix's own fault.** At first the proof above held again once the anchor forgot. If it lost its disk after it had vouched for a spare, and the first machine's process started again, two liars and a partition got two totals. Waiting had survived that.
 Now that machine knows that it has given [a permit](../anchor.md#the-permit), and its start counts as a boot. `a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_whatever_becomes_of_the_anchor` plays 20 plans.

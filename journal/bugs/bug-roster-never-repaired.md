@@ -6,7 +6,7 @@
 
 **Cause.** [The search for damage](bug-rot-never-repaired.md) left it out.
 
-**Fix.** It is checked against its digest with the other files, and written again from the operator's own. The two may be one file, by a hard link. If the operator's own is damaged too, the node logs an error that says to copy it from another operator.
+**Fix.** It is checked against its digest with the other files, and written again from the operator's own. The two may be one file, by a hard link. If the operator's own is damaged too, [a peer supplies it](bug-rot-is-not-repaired.md).
 
 **Test.** `a_roster_that_rots_or_vanishes_in_the_public_folder_is_written_again_without_a_restart`, which fails without the fix. No test has the error.
 

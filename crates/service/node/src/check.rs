@@ -5,7 +5,7 @@ use crate::epochs::Epochs;
 use crate::first_roster::FirstRoster;
 use crate::reach::{Card, Endpoint, Probe};
 use crate::register_source::RegisterSource;
-use crate::{Config, data_dir, secrets_check};
+use crate::{Config, copied_data, data_dir, secrets_check};
 use anyhow::Context;
 use axum::Router;
 use gridsum_ceremony::KeyFolder;
@@ -34,6 +34,9 @@ pub struct CheckResult {
 pub fn check(config: &Config) -> anyhow::Result<Vec<CheckResult>> {
     let mut findings = CheckResults::default();
     findings.note("the data folder can be used", data_dir::inspect(&config.data_dir));
+    if let copied @ Err(_) = copied_data::check(&config.data_dir) {
+        findings.note("no other worker's data has been copied here", copied);
+    }
     if let Some(tls) = &config.tls
         && let Some(expiry) = findings.note("the certificate and its key can be used", tls.expiry())
     {

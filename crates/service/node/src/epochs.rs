@@ -32,7 +32,7 @@ const KEYS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Epochs {
     keys: KeyFolder,
-    roster_file: FirstRoster,
+    pub roster_file: Arc<FirstRoster>,
     data_dir: PathBuf,
     derivers: PadDerivers,
     preparer: Preparer,
@@ -83,10 +83,14 @@ impl Epochs {
         let keys = KeyFolder::around(&config.key_file);
         let key = keys.check(&first, config.worker)?;
         let outgoing = keys.outgoing()?.map(Arc::new);
-        let roster_file = FirstRoster::new(config, &first);
-        // A worker that has a copy of its slice has checked the whole roster before, and will at the next change.
+        let roster_file = Arc::new(FirstRoster::new(config, &first));
+        // A worker that has a copy of its slice, or has published the roster, has checked it before. Peers mend damage.
         let has_slice = slice_file::list(&config.data_dir).is_ok_and(|copies| !copies.is_empty());
-        if has_slice { roster_file.check_present() } else { roster_file.check() }?;
+        if has_slice || roster_file.was_published() {
+            roster_file.check_present()
+        } else {
+            roster_file.check()
+        }?;
         let derivers = PadDerivers::new(threads, config.data_dir.clone())?;
         let epochs = Self {
             keys,

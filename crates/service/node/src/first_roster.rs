@@ -1,4 +1,5 @@
-//! The operator's file of the first roster, which is the only whole roster on a node's disk.
+//! The operator's file of the first roster, which is the only whole roster on a node's disk. If it is damaged, the
+//! public folder's takes its place, which the publisher fetches from a peer if need be.
 //!
 //! Every later one is derived from it and the history, by the node for its seats and by auditors for themselves. A file
 //! for each would let one changed row cost a whole roster, and deriving one on request would let a stranger keep a core busy.
@@ -11,27 +12,64 @@ use gridsum_protocol::history::History;
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::slice_roster::{self, ScanError, SliceRoster};
 use gridsum_protocol::{Hash, Interval, Slice};
+use gridsum_public::{Folder, Item};
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub(crate) struct FirstRoster {
     path: PathBuf,
+    public: PathBuf,
     digest: Hash,
+    /// Whether neither file could be used.
+    is_lost: AtomicBool,
 }
 
 impl FirstRoster {
     pub fn new(config: &Config, first: &Committee) -> Self {
-        Self { path: config.roster.clone(), digest: first.terms().first_roster }
+        let digest = first.terms().first_roster;
+        let public = Folder::at(config.data_dir.join(gridsum_public::FOLDER_NAME)).path(Item::Roster(digest));
+        Self { path: config.roster.clone(), public, digest, is_lost: AtomicBool::new(false) }
     }
 
-    /// Checks that it is there, and can be opened.
+    /// Checks that the operator's own file is there, and can be opened.
     pub fn check_present(&self) -> anyhow::Result<()> {
-        self.with_file(|_| Ok(()))
+        read_file(&self.path, |_| Ok(()))
     }
 
     /// Checks that it is the one that the committee signed.
     pub fn check(&self) -> anyhow::Result<()> {
-        self.with_file(|file| slice_roster::check_file(file, self.digest))
+        read_file(&self.path, |file| slice_roster::check_file(file, self.digest))
+    }
+
+    /// Whether this worker has published it, so that a wrong file is not the mistake of a first start.
+    pub fn was_published(&self) -> bool {
+        self.public.exists()
+    }
+
+    pub fn is_lost(&self) -> bool {
+        self.is_lost.load(Relaxed)
+    }
+
+    pub fn set_lost(&self, is_lost: bool) {
+        self.is_lost.store(is_lost, Relaxed);
+    }
+
+    /// Replaces the operator's own file with a sound copy, if the public one is a link to it. Any other file may be there by
+    /// a mistake in the settings, and be of value.
+    pub fn mend_own(&self, sound: &Path) {
+        let mend = || {
+            let (own, public) = (self.path.metadata()?, self.public.metadata()?);
+            if (own.dev(), own.ino()) != (public.dev(), public.ino()) {
+                return Ok(());
+            }
+            let mut draft = gridsum_files::Draft::new(&self.path.canonicalize()?, 0o600)?;
+            std::io::copy(&mut File::open(sound)?, &mut draft)?;
+            draft.file().set_permissions(own.permissions())?;
+            draft.replace()
+        };
+        mend().unwrap_or_else(|error| tracing::warn!(%error, "cannot replace {}", self.path.display()));
     }
 
     pub fn count_meters(&self) -> anyhow::Result<u64> {
@@ -46,15 +84,17 @@ impl FirstRoster {
         committee: &Committee,
         slice: Slice,
     ) -> anyhow::Result<SliceRoster> {
-        let changes = history.amendments_at(interval).map(|amendment| amendment.change());
-        self.with_file(|file| slice_roster::scan(file, changes, committee, slice))
+        let changes = || history.amendments_at(interval).map(|amendment| amendment.change());
+        self.with_file(|file| slice_roster::scan(file, changes(), committee, slice))
     }
 
     /// Reads all of it into memory. Only the registrar needs that, to check new rows.
     pub fn read(&self) -> anyhow::Result<Roster> {
-        let (path, roster) = (self.path.display(), files::read_roster(&self.path)?);
-        ensure!(roster.digest() == self.digest, "{path} is not the roster that the committee file names");
-        Ok(roster)
+        self.with_either(|path| {
+            let (roster, path) = (files::read_roster(path)?, path.display());
+            ensure!(roster.digest() == self.digest, "{path} is not the roster that the committee file names");
+            Ok(roster)
+        })
     }
 
     pub fn path(&self) -> &Path {
@@ -65,8 +105,22 @@ impl FirstRoster {
         self.digest
     }
 
-    fn with_file<T>(&self, read: impl FnOnce(File) -> Result<T, ScanError>) -> anyhow::Result<T> {
-        let outcome = File::open(&self.path).map_err(ScanError::Io).and_then(read);
-        outcome.with_context(|| format!("cannot use {}", self.path.display()))
+    fn with_file<T>(&self, read: impl Fn(File) -> Result<T, ScanError>) -> anyhow::Result<T> {
+        self.with_either(|path| read_file(path, &read))
     }
+
+    fn with_either<T>(&self, read: impl Fn(&Path) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let outcome = read(&self.path).or_else(|error| read(&self.public).or(Err(error)));
+        let is_sound =
+            |path: &PathBuf| read_file(path, |file| slice_roster::check_file(file, self.digest)).is_ok();
+        if outcome.is_err() && !self.is_lost() && !is_sound(&self.path) && !is_sound(&self.public) {
+            self.set_lost(true);
+        }
+        outcome
+    }
+}
+
+fn read_file<T>(path: &Path, read: impl Fn(File) -> Result<T, ScanError>) -> anyhow::Result<T> {
+    let outcome = File::open(path).map_err(ScanError::Io).and_then(read);
+    outcome.with_context(|| format!("cannot use {}", path.display()))
 }

@@ -3,6 +3,7 @@
 use crate::Config;
 use crate::anchor::Anchor;
 use crate::calendars::{Anchored, Calendars, Signer};
+use crate::epochs::Epochs;
 use crate::first_roster::FirstRoster;
 use crate::http::Listeners;
 use crate::reach::{Card, Endpoint, Probe};
@@ -28,7 +29,7 @@ pub(crate) struct Node {
     pub name: String,
     pub operator_key: gridsum_protocol::keys::PublicKey,
     pub anchor: Anchor,
-    pub first_roster: FirstRoster,
+    pub first_roster: Arc<FirstRoster>,
     pub calendars: Calendars,
     pub calendar_turn: Arc<tokio::sync::Mutex<()>>,
     pub keys: KeyFolder,
@@ -50,12 +51,11 @@ impl Node {
         worker: Arc<Worker<Context>>,
         config: &Config,
         anchor: Anchor,
-        pads_ready: Arc<AtomicBool>,
+        epochs: &Epochs,
         findings: watch::Receiver<RegistrarStatus>,
         listeners: &Listeners,
     ) -> anyhow::Result<Arc<Self>> {
-        let (first_roster, data_dir) =
-            (FirstRoster::new(config, &worker.membership.committee_at(0)), config.data_dir.clone());
+        let (first_roster, data_dir) = (epochs.roster_file.clone(), config.data_dir.clone());
         let (keys, spot_prices) = (KeyFolder::around(&config.key_file), config.spot_prices.clone());
         let key = keys.identity()?;
         let operator_key = key.public();
@@ -75,7 +75,7 @@ impl Node {
             calendars: anyhow::Context::context(calendars, "cannot read the calendars in data_dir")?,
             calendar_turn: Arc::default(),
             keys,
-            pads_ready,
+            pads_ready: epochs.pads_ready.clone(),
             is_publishing: AtomicBool::new(true),
             findings,
             data_dir,

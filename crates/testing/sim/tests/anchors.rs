@@ -183,13 +183,18 @@ fn a_second_move_with_the_first_files_is_safe_whichever_anchor_the_spare_had() {
     });
 }
 
-/// The anchor has never known this machine, and might be a spare's own.
+/// It waits, since the anchor has never known this machine, and might be a spare's own.
 #[test]
-fn beside_two_absent_operators_a_late_first_start_waits_even_with_an_anchor() {
+#[should_panic(expected = "known issue: move-waits")]
+fn beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals() {
+    let broken = |late, absent, anchors| broken_rule(Plan::late_first_start_beside(late, absent), anchors);
     for anchors in [Anchors::Kept, Anchors::Declined] {
-        let broken = |late, absent| broken_rule(Plan::late_first_start_beside(late, absent), anchors);
-        assert_eq!([broken(0, 2), broken(1, 1), broken(1, 2)], [None, None, Some(Rule::Liveness)]);
+        assert_eq!([broken(0, 2, anchors), broken(1, 1, anchors)], [None; 2]);
     }
+    assert_eq!(broken(1, 2, Anchors::Declined), Some(Rule::Liveness), "it might be a blank spare");
+    let late = broken(1, 2, Anchors::Kept);
+    assert_ne!(late, Some(Rule::Liveness), "known issue: move-waits");
+    assert_eq!(late, None);
 }
 
 #[test]

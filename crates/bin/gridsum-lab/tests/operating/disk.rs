@@ -1,8 +1,10 @@
 //! Files that are torn, rotten or from a newer program, and disks that fill up.
 
-use crate::site::{Burst, Site, refusal, until};
-use crate::support::Guarded;
+use crate::site::{Burst, Node, Site, refusal, until};
+use crate::support::{Guarded, gridsum};
 use gridsum_client::now_ms;
+use gridsum_protocol::stub::decode_run;
+use gridsum_public::{Folder, Item};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, prlimit};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -254,6 +256,56 @@ fn another_workers_folder_of_an_earlier_format_keeps_its_label() {
     fs::write(data.join("worker-1-00.owner"), "").unwrap();
     assert!(refusal(&mut site.nodes[0].command()).contains("another worker"));
     assert_eq!(fs::read_to_string(data.join("FORMAT")).unwrap(), label);
+}
+
+#[test]
+fn the_only_copies_of_the_roster_and_of_stubs_come_back_from_peers() {
+    let mut site = Site::prepare("http");
+    site.nodes.iter().for_each(|node| node.configure("[retention]\nreports = 120"));
+    site.start_all();
+    let (burst, data) = (site.burst(), site.nodes[0].folder.data());
+    let (stubs, public) = (Item::Stubs(burst.interval), Folder::at(data.join("public")));
+    let has_stubs = |node: &Node| Folder::at(node.folder.data().join("public")).path(stubs).exists();
+    until("two peers have the stubs", || {
+        (site.nodes[1..].iter().filter(|it| has_stubs(it)).count() >= 2).then_some(())
+    });
+    site.assert_served(0, &burst);
+    let own = gridsum_node::Config::load(&site.nodes[0].folder.config()).unwrap().roster;
+    let roster = public.path(Item::Roster(site.committee.terms().first_roster));
+    let sound = until("the roster is public", || fs::read(&roster).ok());
+    site.nodes[0].kill();
+
+    let mut rotten = sound.clone();
+    rotten[sound.len() - 40] ^= 1;
+    [&own, &roster].iter().for_each(|file| fs::remove_file(file).unwrap());
+    fs::write(&own, &rotten).unwrap();
+    fs::hard_link(&own, &roster).unwrap();
+    fs::write(public.path(stubs), "rot").unwrap();
+    site.start_all();
+    until("the stubs are mended", || public.is_sound(stubs).unwrap().then_some(()));
+    assert_eq!(decode_run(&public.read(stubs).unwrap()).unwrap().len(), burst.saved.len());
+    assert!(fs::read(&roster).unwrap() == sound);
+    site.nodes[1].kill();
+    let after = site.burst();
+    site.assert_served(0, &after);
+}
+
+#[test]
+fn the_check_fails_beside_a_copy_of_another_data_folder_but_not_beside_the_folder_itself() {
+    let mut site = Site::prepare("http");
+    site.nodes[0].start();
+    until("it is up", || site.admin(0, "/healthz"));
+    site.nodes[0].kill();
+    let (other, beside) = (site.nodes[0].folder.data(), site.nodes[1].folder.data().with_file_name("other"));
+    let complains = || {
+        let said = gridsum("node --check --config").arg(site.nodes[1].folder.config()).output().unwrap();
+        String::from_utf8_lossy(&said.stdout).contains("FAILED  no other worker's data")
+    };
+    assert!(Command::new("cp").arg("-a").args([&other, &beside]).status().unwrap().success());
+    assert!(complains());
+    fs::remove_dir_all(&beside).unwrap();
+    fs::rename(&other, &beside).unwrap();
+    assert!(!complains());
 }
 
 #[test]

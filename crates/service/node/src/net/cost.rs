@@ -18,7 +18,8 @@ impl Envelope {
             Self::Engine(..) => 300,
             Self::Archive(ArchiveMessage::Holdings { .. } | ArchiveMessage::ListPiece { .. }) => 100,
             Self::Archive(ArchiveMessage::WantTotals { .. } | ArchiveMessage::Totals(_)) => 1_000,
-            Self::Archive(ArchiveMessage::WantList { .. }) => 5_000,
+            Self::Archive(ArchiveMessage::WantList { .. } | ArchiveMessage::WantFile(..)) => 5_000,
+            Self::Archive(ArchiveMessage::FilePiece(_)) => 100,
             Self::Archive(ArchiveMessage::Lives(_)) => 300,
             Self::Amendment(AmendmentMessage::Waiting(waiting)) => {
                 let certified = waiting.certificates.iter().map(|certificate| certificate.backings.len());

@@ -158,7 +158,11 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
             let entries = vec![Listed { meter: 0, report: ReportId::default() }; PIECE_ENTRIES];
             ArchiveMessage::ListPiece { interval, after, counts: vec![0; DISTRICTS_MAX], entries }
         }
+        ArchiveMessage::FilePiece(piece) => {
+            ArchiveMessage::FilePiece(FilePiece { bytes: vec![0; FILE_PIECE_BYTES as usize].into(), ..piece })
+        }
         fixed @ (ArchiveMessage::WantTotals { .. }
+        | ArchiveMessage::WantFile(..)
         | ArchiveMessage::WantList { .. }
         | ArchiveMessage::Lives(_)) => fixed,
     }]

@@ -28,10 +28,23 @@ impl Life {
     }
 }
 
+/// Half of a hash.
+type Name = [u8; 16];
+
+fn halves(hash: Hash) -> [Name; 2] {
+    [0, 16].map(|start| std::array::from_fn(|at| hash.0[start + at]))
+}
+
+pub(super) fn anchor_name(address: Option<&str>) -> Name {
+    halves(Hash(blake3::hash(address.unwrap_or_default().as_bytes()).into()))[0]
+}
+
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Lives {
     /// The machine on which the record was last opened.
-    machine: Hash,
+    machine: Name,
+    /// The address of the anchor that it had then. Earlier programs kept the rest of the machine's hash here.
+    anchor: Name,
     pub origin: Origin,
     /// The newest last.
     own: Vec<Life>,
@@ -54,13 +67,26 @@ pub(super) enum Origin {
 impl Lives {
     /// Those of a worker that is known never to have served. Its life is always the same, so it can be begun again.
     pub fn begun_on(machine: Hash) -> Self {
-        Self { machine, own: vec![Life(1)], ..Self::default() }
+        let [machine, anchor] = halves(machine);
+        Self { machine, anchor, own: vec![Life(1)], ..Self::default() }
     }
 
     /// A new record has no machine. If the worker has served before all the same, its peers will name a strange life.
     pub fn note_machine(&mut self, machine: Hash) {
-        let before = std::mem::replace(&mut self.machine, machine);
-        if before != machine && before != Hash::default() {
+        let before = std::mem::replace(&mut self.machine, halves(machine)[0]);
+        if before != self.machine && before != Name::default() {
+            self.note_move();
+        }
+    }
+
+    /// A new record does not say, and nor does an earlier program's.
+    pub fn had_another_anchor(&self, machine: Hash, anchor: Name) -> bool {
+        ![anchor, Name::default(), halves(machine)[1]].contains(&self.anchor)
+    }
+
+    pub fn note_anchor(&mut self, anchor: Name, is_new: bool) {
+        self.anchor = anchor;
+        if is_new {
             self.note_move();
         }
     }

@@ -20,7 +20,7 @@ impl Machine {
 
     /// Starts a process, whose supervisor finds that interval 5 opened before the record was known to be whole.
     fn start(&self) -> Participation {
-        let record = Participation::open(self.record(), Some(&self.memory())).unwrap();
+        let record = Participation::open(self.record(), Some(&self.memory()), None).unwrap();
         record.doubt_through(Some(5));
         record
     }
@@ -33,7 +33,7 @@ impl Machine {
 #[tokio::test]
 async fn the_record_outlives_the_process_and_a_finished_interval_cannot_be_rejoined() {
     let folder = tempfile::tempdir().unwrap();
-    let open = || Participation::open(folder.path().join("record"), None);
+    let open = || Participation::open(folder.path().join("record"), None, None);
     let record = open().unwrap();
     record.note(3, 10, 0).await.unwrap();
     record.note(5, 20, 0).await.unwrap();
@@ -87,7 +87,7 @@ async fn a_record_that_goes_back_or_is_damaged_within_a_boot_is_mended_from_its_
         fs::write(machine.record(), bytes).unwrap();
         assert_eq!(machine.start().entries_needed(5), entries);
         // The next start would need no copy.
-        assert_eq!(Participation::open(machine.record(), None).unwrap().entries_needed(5), entries);
+        assert_eq!(Participation::open(machine.record(), None, None).unwrap().entries_needed(5), entries);
     }
 }
 
@@ -107,7 +107,7 @@ async fn the_notes_of_votes_outlive_the_process_until_the_interval_is_rejoined()
 async fn a_copy_may_be_one_write_behind_and_no_more() {
     let machine = Machine::new();
     machine.start().confirm(5, Standing::Sure).await.unwrap();
-    let without_copy = || Participation::open(machine.record(), None).unwrap();
+    let without_copy = || Participation::open(machine.record(), None, None).unwrap();
     without_copy().note(5, 10, 0).await.unwrap();
     assert_eq!((machine.start().standing(5), machine.start().entries_needed(5)), (Standing::Sure, 10));
     without_copy().note(5, 20, 0).await.unwrap();
@@ -159,7 +159,7 @@ async fn a_copy_that_is_behind_by_a_rejoin_or_a_finished_interval_undoes_neither
     machine.start().note(4, 10, 0).await.unwrap();
     machine.start().note(5, 10, 0).await.unwrap();
     machine.start().confirm(5, Standing::Sure).await.unwrap();
-    let without_copy = || Participation::open(machine.record(), None).unwrap();
+    let without_copy = || Participation::open(machine.record(), None, None).unwrap();
     without_copy().waive(&[5], &[], 0..0).await.unwrap();
     assert_eq!((machine.start().standing(5), machine.start().entries_needed(5)), (Standing::Sure, 0));
     without_copy().note(5, 1, 5).await.unwrap();
@@ -345,4 +345,22 @@ fn a_copy_from_before_there_were_anchors_has_no_permit() {
     let old = (Some(7_u64), standings, ahead, true, false, calendars::Approved::default());
     let assurance: Assurance = wire::decode(&wire::encode(&old)).unwrap();
     assert!(assurance.permit == Permit::default() && assurance.since == Some(7) && assurance.needs_life);
+}
+
+#[tokio::test]
+async fn another_anchor_counts_as_a_move_and_the_earlier_ones_life_is_then_out_of_date() {
+    for other in [Some("second:7600"), None] {
+        let machine = Machine::new();
+        let start = |anchor| Participation::open(machine.record(), Some(&machine.memory()), anchor).unwrap();
+        // It names no anchor, as an earlier program's record does.
+        Participation::begin(&machine.record(), &machine.memory()).unwrap();
+        let first = start(Some("first:7600")).life().unwrap();
+        assert!(start(Some("first:7600")).is_first_machine());
+
+        let record = start(other);
+        assert!(record.is_moving() && record.assured_for_ms(0).is_some());
+        record.begin_life(0).await.unwrap();
+        assert!(record.is_latest(first), "it may be the same anchor at another address");
+        assert!(!start(Some("first:7600")).is_latest(first));
+    }
 }

@@ -8,6 +8,7 @@
 
 mod bulk;
 mod documents;
+mod mender;
 mod scrub;
 mod shelved_stubs;
 mod totals;
@@ -46,6 +47,8 @@ struct Written {
     /// The totals that may not be links to the archive's present files.
     unlinked: BTreeSet<Interval>,
     stubs: BTreeSet<Interval>,
+    /// Those of them that a peer is to supply.
+    damaged_stubs: BTreeSet<Interval>,
     adoptions: u32,
     lists: BTreeSet<Interval>,
     /// The committee chain, the calendars and the evidence, and whether one of them has to be written again.
@@ -66,6 +69,7 @@ struct Publisher {
 /// Starts both tasks. The handle ends only if one of them panics.
 pub(crate) fn start(context: Context, node: Arc<Node>) -> Handle<()> {
     let folder = Folder::at(node.data_dir.join(gridsum_public::FOLDER_NAME));
+    node.worker.files.folder.get_or_init(|| folder.clone());
     let shared = Arc::new(Shared { node, folder, written: Mutex::default(), bulk_done: Notify::new() });
     context.dedicated().spawn(async move |context| {
         let mut alarm = Alarm::default();

@@ -90,6 +90,7 @@ impl Scrub {
                 !shared.node.worker.archive().evidence(interval).await.is_empty()
                     && shared.folder.is_sound(item)?
             }
+            Item::Stubs(interval) if !shared.written.lock().stubs.contains(&interval) => true,
             _ => shared.folder.is_sound(item)?,
         };
         if !is_sound {
@@ -98,6 +99,7 @@ impl Scrub {
             match item {
                 Item::List(interval) => _ = written.lists.remove(&interval),
                 Item::Adoption(number) => written.adoptions = written.adoptions.min(number),
+                Item::Stubs(interval) => _ = written.damaged_stubs.insert(interval),
                 Item::Roster(_) => written.has_roster = false,
                 _ => written.has_damaged_document = true,
             }
@@ -113,7 +115,9 @@ impl Scrub {
         }
         let own_size = shared.node.first_roster.path().metadata().map_or(0, |about| about.len());
         self.next_other += Duration::from_millis(own_size / BYTES_PER_MS);
-        is_own_roster_sound(shared)
+        let has_own = is_own_roster_sound(shared);
+        shared.node.first_roster.set_lost(!has_own);
+        has_own
     }
 }
 
@@ -121,20 +125,23 @@ fn end_of_totals(shared: &Shared) -> Interval {
     shared.written.lock().totals.latest().map_or(0, |latest| latest + 1)
 }
 
-/// Stubs are left out, since they are not a copy of anything.
+/// They are checked from the last. Stubs are kept for the shortest time.
 fn others(shared: &Shared) -> Vec<Item> {
     let written = shared.written.lock();
     let lists = written.lists.iter().copied().map(Item::List);
     let adoptions = (0..written.adoptions).map(Item::Adoption);
     let roster = written.has_roster.then(|| Item::Roster(shared.node.first_roster.digest()));
-    written.documents.iter().copied().chain(roster).chain(adoptions).chain(lists).collect()
+    let stubs = written.stubs.difference(&written.damaged_stubs).copied().map(Item::Stubs);
+    written.documents.iter().copied().chain(roster).chain(adoptions).chain(lists).chain(stubs).collect()
 }
 
 /// Reads all of the operator's own roster, and says what to do if it is damaged.
 pub(super) fn is_own_roster_sound(shared: &Shared) -> bool {
     let own = shared.node.first_roster.check();
     if let Err(error) = &own {
-        tracing::error!("the first roster is damaged; copy it from another operator: {error:#}");
+        tracing::error!(
+            "the first roster is damaged, so the one in public/rosters is used, or a peer's; copy that over it: {error:#}"
+        );
     }
     own.is_ok()
 }

@@ -162,9 +162,11 @@ impl<E: Runtime> CatchUp<E> {
                 };
                 self.heard.send_modify(|heard| drop(heard.insert(from, heartbeat)));
             }
-            // The router serves requests itself, and lives have their own task.
+            // The router serves requests itself, and lives and files have their own tasks.
             ArchiveMessage::WantTotals { .. }
             | ArchiveMessage::WantList { .. }
+            | ArchiveMessage::WantFile(..)
+            | ArchiveMessage::FilePiece(_)
             | ArchiveMessage::Lives(_) => {
                 return Err(DropReason::Misdirected);
             }

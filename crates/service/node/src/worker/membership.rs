@@ -289,7 +289,7 @@ impl Membership {
         self.peers.borrow().contains_key(key)
     }
 
-    pub(super) fn peer_keys(&self) -> Vec<PublicKey> {
+    pub(crate) fn peer_keys(&self) -> Vec<PublicKey> {
         self.peers.borrow().keys().copied().collect()
     }
 

@@ -5,6 +5,7 @@
 //! request in progress. Serving uses none of the tasks that fetch for this worker, so a liar's requests cannot hold up
 //! this worker's own catching up.
 
+use super::file_link::FileLink;
 use super::heartbeats::VersionMismatch;
 use super::reconfiguration::Amendments;
 use super::round::RoundHandle;
@@ -38,6 +39,7 @@ pub struct Router<E: Runtime> {
     pub(super) to_lives: mpsc::Sender<(PublicKey, LivesMessage)>,
     pub(super) to_reconfiguration: mpsc::Sender<(PublicKey, AmendmentMessage)>,
     pub(super) to_calendars: mpsc::Sender<(PublicKey, Bytes)>,
+    pub(super) files: Arc<FileLink>,
     /// The amendments that wait to be adopted.
     pub(super) on_offer: watch::Receiver<Amendments>,
     pub(super) version_mismatches: watch::Sender<BTreeMap<PublicKey, VersionMismatch>>,
@@ -83,6 +85,16 @@ impl<E: Runtime> Router<E> {
             }
             Envelope::Archive(ArchiveMessage::WantList { interval, after }) => {
                 return self.serve_list(from, interval, after).await;
+            }
+            Envelope::Archive(ArchiveMessage::WantFile(file, offset)) => {
+                let files = self.files.clone();
+                let reply = async move {
+                    Some(Envelope::Archive(ArchiveMessage::FilePiece(files.read(file, offset)?)))
+                };
+                return self.serve(from, reply).await.ok_or(DropReason::Unanswerable);
+            }
+            Envelope::Archive(ArchiveMessage::FilePiece(piece)) => {
+                return self.files.receive(from, piece).map(|()| 0);
             }
             Envelope::Amendment(AmendmentMessage::Want(digest)) => {
                 return self.serve_amendment(from, digest).await;

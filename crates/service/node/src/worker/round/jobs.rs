@@ -2,6 +2,7 @@
 
 use super::chunk_cache::ChunkCache;
 use crate::Runtime;
+use crate::cores::Priority;
 use crate::store::{ReportLog, StoreError};
 use crate::worker::Services;
 use futures::FutureExt;
@@ -21,6 +22,7 @@ pub(super) struct Jobs<E: Runtime> {
     cache: ChunkCache,
     /// How many have been started, and not yet taken back.
     out: usize,
+    pub priority: Priority,
     finish: mpsc::Sender<Done>,
     finished: mpsc::Receiver<Done>,
 }
@@ -50,7 +52,16 @@ impl<E: Runtime> Jobs<E> {
         // The channel's capacity is the limit on running jobs. It is a little above the number of cores, so that none
         // idles while the round picks its next job.
         let (finish, finished) = mpsc::channel(services.cores.count() * 3 / 2 + 1);
-        Self { context, services, report_log, cache: ChunkCache::new(meters), out: 0, finish, finished }
+        Self {
+            context,
+            services,
+            report_log,
+            cache: ChunkCache::new(meters),
+            out: 0,
+            priority: Priority::default(),
+            finish,
+            finished,
+        }
     }
 
     /// Lets jobs read a new chunk, before it is written and for a while after.
@@ -74,15 +85,18 @@ impl<E: Runtime> Jobs<E> {
                 (self.services.clone(), self.report_log.clone(), self.finish.clone());
             let (chunks, missing) = self.cache.find(job.chunks());
             let mut work = Box::new(Work { job, chunks, missing, report_log });
+            let priority = self.priority;
             self.context.child("job").spawn(async move |context| {
                 // A read that the system refuses is tried again. If the job ran without that chunk, the round would
                 // treat its reports as lost.
                 let mut was_refused = false;
                 let done = loop {
                     let outcome = match context.root() {
-                        Some(_) => {
-                            services.cores.run(|| work.run().now_or_never()).await.expect("real reads block")
-                        }
+                        Some(_) => services
+                            .cores
+                            .run(priority, || work.run().now_or_never())
+                            .await
+                            .expect("real reads block"),
                         None => work.run().await,
                     };
                     let error;
