@@ -182,3 +182,13 @@ fn no_backup_is_sealed_to_a_damaged_recipient() {
     it.run(0, "backup second", "");
     it.run(0, "restore second --key key --root trial", "");
 }
+
+#[test]
+fn a_restore_that_is_run_again_leaves_no_draft_of_a_folder_or_of_a_key() {
+    let it = Machine::new();
+    it.lose();
+    fs::create_dir(it.path("etc.draft")).unwrap();
+    it.write("lib/keys/operator.key.AbC123.draft", "a whole copy");
+    it.run(0, "restore first --key key", "");
+    assert!(!it.path("etc.draft").exists() && it.read("lib/keys/operator.key.AbC123.draft").is_none());
+}

@@ -3,7 +3,7 @@
 use crate::contents::{Entry, Kind};
 use crate::sealing;
 use anyhow::{Context, ensure};
-use gridsum_files::{Draft, create_folder};
+use gridsum_files::{Draft, create_folder, folder_of};
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
@@ -65,12 +65,18 @@ impl Restored {
         };
         match entry.kind {
             Kind::Folder | Kind::Participation if path.exists() => return Ok(()),
-            Kind::Folder => return create_folder(&path, 0o700).and_then(|()| own(&File::open(&path)?)),
+            Kind::Folder => {
+                // The next run goes by the owner of any folder that it finds.
+                let draft = path.with_added_extension("draft");
+                create_folder(&draft, 0o700).and_then(|()| own(&File::open(&draft)?))?;
+                return fs::rename(draft, &path).and_then(|()| File::open(folder_of(&path))?.sync_all());
+            }
             Kind::Register => path = self.old_register.insert(path.with_added_extension("old")).clone(),
             Kind::Settings => self.settings = path.clone(),
             _ => {}
         }
         self.files.push(path.clone());
+        Draft::remove_abandoned(&path)?;
         if fs::read(&path).is_ok_and(|bytes| bytes == entry.bytes) {
             return Ok(());
         }

@@ -7,6 +7,8 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use tempfile::{Builder, NamedTempFile};
 
+const RANDOM_BYTES: usize = 6;
+
 /// A file that is being written. It takes its name only once it is on disk, and then the name is synced too.
 ///
 /// It has its `mode`, less the umask, from before its first byte.
@@ -20,7 +22,11 @@ impl Draft {
     /// Starts an empty file that is to be `path`. If the draft is dropped, the file is removed. A crash leaves it,
     /// as `PATH.RANDOM.draft`.
     pub fn new(path: &Path, mode: u32) -> io::Result<Self> {
-        Self::start(path, mode, Builder::new().prefix(&stem_of(path)).suffix(".draft"))
+        Self::start(
+            path,
+            mode,
+            Builder::new().prefix(&stem_of(path)).rand_bytes(RANDOM_BYTES).suffix(".draft"),
+        )
     }
 
     /// As [`Self::new`], with these bytes in it.
@@ -38,6 +44,22 @@ impl Draft {
             mode,
             Builder::new().prefix(&stem).rand_bytes(0).suffix("draft").disable_cleanup(true),
         )
+    }
+
+    /// Removes what crashes have left of [`Self::new`] for this path, which must have no other writer now.
+    pub fn remove_abandoned(path: &Path) -> io::Result<()> {
+        let stem = stem_of(path);
+        for entry in folder_of(path).read_dir()? {
+            let name = entry?.file_name();
+            let rest = name.as_encoded_bytes().strip_prefix(stem.as_encoded_bytes());
+            if rest
+                .and_then(|it| it.strip_suffix(b".draft"))
+                .is_some_and(|random| random.len() == RANDOM_BYTES)
+            {
+                std::fs::remove_file(path.with_file_name(name))?;
+            }
+        }
+        Ok(())
     }
 
     /// The file so far.

@@ -1,12 +1,12 @@
 //! How an operator makes its worker take part in the intervals that it sits out.
 //!
 //! The request is an empty file in the data folder, so only whoever owns the node's files can make one. The worker
-//! removes the file once it has obeyed, or has written another that says why it cannot. It ignores requests from before its start, since the disk may have lost more
-//! since they were made.
+//! renames the file once it has obeyed, or removes it and writes another that says why it cannot. It ignores requests from
+//! before its start, since the disk may have lost more since they were made.
 
 use crate::worker::Worker;
 use crate::{Runtime, data_dir};
-use anyhow::{Context as _, bail};
+use anyhow::{Context as _, bail, ensure};
 use gridsum_protocol::Interval;
 use std::convert::Infallible;
 use std::fs;
@@ -30,9 +30,9 @@ pub fn rejoin(data_dir: &Path, interval: Interval) -> anyhow::Result<()> {
 pub fn recover(data_dir: &Path, interval: Interval) -> anyhow::Result<Option<String>> {
     let (request, refusal) = recovery_files(data_dir, interval);
     let _ = fs::remove_file(&refusal);
-    ask(&request, interval, TIMEOUT + RECOVERY)?;
+    let outcome = ask(&request, interval, TIMEOUT + RECOVERY);
     match fs::read_to_string(&refusal) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => outcome.map(|()| None),
         why => Ok(Some(why.with_context(|| format!("cannot read {}", refusal.display()))?)),
     }
 }
@@ -41,8 +41,15 @@ fn recovery_files(data_dir: &Path, interval: Interval) -> (PathBuf, PathBuf) {
     ["recover", "refused"].map(|kind| data_dir.join(FOLDER).join(format!("{interval}.{kind}"))).into()
 }
 
+fn done(request: &Path) -> PathBuf {
+    request.with_added_extension("done")
+}
+
 fn ask(request: &Path, interval: Interval, timeout: Duration) -> anyhow::Result<()> {
     let start = Instant::now();
+    if done(request).exists() {
+        fs::remove_file(done(request)).context("cannot remove an earlier answer")?;
+    }
     fs::create_dir_all(gridsum_files::folder_of(request))
         .and_then(|()| fs::write(request, ""))
         .with_context(|| format!("cannot write {}", request.display()))?;
@@ -52,6 +59,10 @@ fn ask(request: &Path, interval: Interval, timeout: Duration) -> anyhow::Result<
         }
         std::thread::sleep(PERIOD / 5);
     }
+    ensure!(
+        done(request).exists(),
+        "the node has not answered, perhaps since it has just started; run this again"
+    );
     Ok(())
 }
 
@@ -66,17 +77,18 @@ pub(crate) async fn obey<E: Runtime>(data_dir: &Path, worker: &Worker<E>) -> Inf
         tokio::time::sleep(PERIOD).await;
         for interval in worker.sitting_out() {
             let (request, refusal) = recovery_files(data_dir, interval);
-            if request.exists()
-                && try_recovery(worker, interval).await.or_else(|why| fs::write(refusal, why)).is_ok()
-            {
-                let _ = fs::remove_file(request);
+            if request.exists() {
+                let _ = match try_recovery(worker, interval).await {
+                    Ok(()) => fs::rename(&request, done(&request)),
+                    Err(why) => fs::write(refusal, why).and_then(|()| fs::remove_file(request)),
+                };
             }
             let request = data_dir.join(FOLDER).join(interval.to_string());
             if !request.exists() {
                 continue;
             }
             match worker.rejoin(interval).await {
-                Ok(()) => drop(fs::remove_file(request)),
+                Ok(()) => drop(fs::rename(&request, done(&request))),
                 Err(error) => tracing::error!(interval, "{error}"),
             }
         }
@@ -96,4 +108,24 @@ async fn try_recovery<E: Runtime>(worker: &Worker<E>, interval: Interval) -> Res
         tokio::time::sleep(PERIOD).await;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_that_a_starting_node_discards_is_no_success() {
+        for command in [|folder: &Path| rejoin(folder, 3), |folder: &Path| recover(folder, 3).map(drop)] {
+            let folder = tempfile::tempdir().unwrap();
+            std::thread::scope(|scope| {
+                let asking = scope.spawn(|| command(folder.path()));
+                while !asking.is_finished() {
+                    discard_requests(folder.path()).unwrap();
+                    std::thread::sleep(PERIOD / 25);
+                }
+                assert!(asking.join().unwrap().is_err());
+            });
+        }
+    }
 }

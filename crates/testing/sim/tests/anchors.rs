@@ -198,6 +198,16 @@ fn beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals() 
 }
 
 #[test]
+#[should_panic(expected = "known issue: anchor-clock-stalls-reboot")]
+fn beside_absent_operators_a_reboot_needs_nobody_though_the_anchors_clock_has_stepped() {
+    let broken = |ahead_ms| broken_rule(Plan::boot_after_the_anchors_clock_stepped(ahead_ms), Anchors::Kept);
+    assert_eq!(broken(0), None);
+    let stepped = broken(30_000);
+    assert_ne!(stepped, Some(Rule::Liveness), "known issue: anchor-clock-stalls-reboot");
+    assert_eq!(stepped, None);
+}
+
+#[test]
 fn a_lost_log_that_holds_up_later_intervals_is_recovered_if_the_anchor_has_stayed_up() {
     (0..3).into_par_iter().for_each(|seed| {
         let outcome = run(&Plan::wiped_beside_absent(seed, false), false);

@@ -156,6 +156,25 @@ impl Plan {
         draft.plan
     }
 
+    /// `f` operators are gone for good. One more reboots in an open interval, in which its anchor's clock has stepped.
+    pub fn boot_after_the_anchors_clock_stepped(ahead_ms: u64) -> Self {
+        let mut draft = Self::draft(0);
+        (draft.plan.schedule.interval_ms, draft.plan.intervals) = (30_000, 2);
+        (0..2).for_each(|interval| draft.add_every_meter(interval));
+        let gone = draft.cast_all(Role::Unreliable);
+        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (host, opening_ms) = (draft.split_honest(1).0, draft.plan.schedule.opening(1));
+        draft.strike(
+            host,
+            Effect::Anchor(AnchorFault::Ahead { ms: ahead_ms }),
+            Start::At(opening_ms + 100),
+            None,
+        );
+        draft.strike(host, Effect::Kill(Loss::Boot), Start::At(opening_ms + 500), Some(200));
+        draft.plan.owes_receipts = false;
+        draft.plan
+    }
+
     /// A spare that all peers note serves interval 0, with an anchor of its own if so asked. The operator then moves to a
     /// third machine, with the first one's files and its anchor, which has run on.
     pub fn second_move_with_the_first_files(seed: u64, has_own_anchor: bool) -> Self {

@@ -3,7 +3,8 @@
 //! The **trusted time** is the wall clock as it was last believed, carried on by the monotonic clock. A wall clock
 //! that leaves it by more than [`CLOCK_STEP_MS_MAX`] has **jumped**, and is ignored until it comes back or is confirmed:
 //!
-//! - by `f + 1` peers whose trusted time it shows, since one of them is honest; or
+//! - by `f + 1` peers whose trusted time it shows, since one of them is honest;
+//! - by showing a time that this worker left within [`HOLD_MS`] on such peers' word, which may have started during a jump; or
 //! - by holding for [`HOLD_MS`], unless the wall clocks of `f + 1` peers disagree. So a committee whose clocks were
 //!   all wrong can be corrected.
 //!
@@ -67,6 +68,8 @@ pub(super) struct Trust {
     holding: Option<ClockReading>,
     /// The last reading that `f + 1` wall clocks showed, this one among them.
     seconded: Option<ClockReading>,
+    /// The trusted time when peers confirmed the first of the recent jumps.
+    former: Option<ClockReading>,
 }
 
 impl Trust {
@@ -125,7 +128,12 @@ impl Trust {
         let agreeing = 1 + evidence.peers.len() - contradicting;
         self.seconded = (agreeing >= evidence.witnesses).then_some(now).or(self.seconded);
         let is_witnessed = self.trusted.is_none() && evidence.meters_agree && agreeing >= evidence.quorum;
-        if is_confirmed || is_witnessed || has_held || is_corrected {
+        self.former.take_if(|former| now.monotonic_ms.saturating_sub(former.monotonic_ms) > HOLD_MS);
+        let has_returned = self.former.take_if(|former| now.agrees_with(*former)).is_some();
+        if is_confirmed && !has_returned && self.former.is_none() {
+            self.former = self.trusted_ms(now.monotonic_ms).map(|wall_ms| ClockReading { wall_ms, ..now });
+        }
+        if is_confirmed || has_returned || is_witnessed || has_held || is_corrected {
             (self.trusted, self.holding) = (Some(now), Some(now));
         }
     }

@@ -140,3 +140,24 @@ fn after_an_outage_a_quorum_of_clocks_and_the_meters_together_confirm_the_clock_
     let mut running = Worker { peers: vec![(DAY, Some(0)); 6], meters_agree: true, ..Worker::running() };
     assert_eq!(running.run(DAY, 600), Some(0), "a worker that has a trusted time keeps to it");
 }
+
+#[test]
+fn a_jump_that_three_restarted_peers_confirmed_ends_as_soon_as_the_clocks_are_mended() {
+    for (jump_ms, lasts_s, after) in [(-30_000, 4, 0), (30_000, HOLD_S - 2, 0), (30_000, HOLD_S + 2, 30_000)]
+    {
+        let mut worker = Worker::running();
+        worker.peers = [vec![(jump_ms, Some(jump_ms)); 3], vec![(jump_ms, Some(0)); 3]].concat();
+        worker.run(jump_ms, lasts_s);
+        worker.peers = vec![(0, Some(jump_ms)); 6];
+        assert_eq!(worker.run(0, 1), Some(after));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: restarts-confirm-jump")]
+fn a_jump_is_ignored_though_three_peers_have_restarted_during_it() {
+    let mut restarted = Worker { peers: vec![(60_000, Some(0)); 4], ..Worker::default() };
+    let mut worker = Worker::running();
+    worker.peers = [vec![(60_000, restarted.run(60_000, 1)); 3], vec![(60_000, Some(0)); 3]].concat();
+    assert_eq!(worker.run(60_000, 1), Some(0), "known issue: restarts-confirm-jump");
+}

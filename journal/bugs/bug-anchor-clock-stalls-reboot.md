@@ -1,0 +1,12 @@
+# A step of an anchor's clock makes a reboot wait
+
+**Open.** If an anchor's wall clock steps ahead by over 2 s in an interval, and its node reboots in that interval while two operators are absent, totals wait for one of those or for `gridsum rejoin --accept-risk`. Have the anchor's machine slew its clock, and not step it.
+
+**Found by** an independent check of the promises, on real processes. No reading is lost.
+
+**Cause.** A later start by either clock counts as a break, and the anchor's own reckoning is its wall clock less its uptime.
+
+**Why it is not fixed.** The anchor could send the time that it read once at its start. But a step of its clock is also the only sign that it was resumed with its memory, where the node's clock has gone back too.
+That fix would trade a wait for a false word. It needs another sign of a resumption first.
+
+**Test.** `beside_absent_operators_a_reboot_needs_nobody_though_the_anchors_clock_has_stepped` is expected to fail.
