@@ -183,3 +183,6 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [lasting-answers](lasting-answers.md): answers that a later command cannot take back.
 - [first-copies-first](first-copies-first.md): first copies go before what only waits.
 - [lasting-overlaps](lasting-overlaps.md): overlaps that last, and turns for dated rows.
+- [one-root-across-an-upgrade](one-root-across-an-upgrade.md): one root across an upgrade.
+- [salvaging-a-list](salvaging-a-list.md): salvaging a list from the totals.
+- [two-anchors](two-anchors.md): two anchors.
