@@ -104,10 +104,11 @@ class Room:
     def subscribe(self):
         """The broker keeps its session, as for a historian."""
         address = ("-h", "127.0.0.1", "-p", str(self.broker_port))
-        self.start(
+        historian = self.start(
             "heard", "mosquitto_sub", *address, "-t", "gridsum/#", "-F", "%j", "-q", "1", "-c", "-i", "historian"
         )
         self.logged("SUBACK", "broker")
+        return historian
 
     def heard(self, topic):
         messages = map(json.loads, self.lines("heard"))

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// With each new interval, so many of the unpublished ones are asked for again, in turn.
 const RETRIES_MAX: usize = 96;
@@ -38,6 +38,9 @@ struct Saved {
     /// Earlier ones that the operators lacked, or that need an older committee file. After a partition totals may be
     /// published out of order.
     unpublished: VecDeque<Interval>,
+    /// Whether a broker has ever had a subscriber for an interval. Format 1 lacks this.
+    #[serde(default)]
+    was_heard: bool,
 }
 
 impl Backlog {
@@ -49,14 +52,19 @@ impl Backlog {
             let lock = File::create(path.with_extension("lock"))?;
             lock.try_lock().context("another feed uses it; give each its own --state")?;
             let deployment = feed.deployment();
-            let saved = match std::fs::read(&path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => {
-                    Saved { format: FORMAT, deployment, next: first, unpublished: VecDeque::new() }
-                }
+            let mut saved = match std::fs::read(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Saved {
+                    format: FORMAT,
+                    deployment,
+                    next: first,
+                    unpublished: VecDeque::new(),
+                    was_heard: false,
+                },
                 bytes => serde_json::from_slice(&bytes?)
                     .context("it is damaged; remove it, and give --first-interval to go on without a gap")?,
             };
-            ensure!(saved.format == FORMAT, "a later version wrote it; run that version");
+            ensure!(saved.format <= FORMAT, "a later version wrote it; run that version");
+            saved.format = FORMAT;
             ensure!(
                 saved.deployment == deployment,
                 "it is for another committee; give this one its own --state"
@@ -116,6 +124,12 @@ impl Backlog {
                 }
             }
         }
+    }
+
+    /// Whether a message counts as delivered. One that nobody heard does only until somebody has heard one.
+    pub(crate) fn is_delivered(&mut self, is_heard: bool) -> bool {
+        self.saved.was_heard |= is_heard;
+        self.saved.was_heard == is_heard
     }
 
     /// Records that an interval has gone out.

@@ -25,7 +25,7 @@ pub(crate) enum Quality {
     Good = 1,
     /// Under 90% of the meters are in it.
     LowCoverage = 2,
-    /// The area lacks a district.
+    /// The area, or the system, lacks a district.
     Partial = 3,
     /// Too few meters were counted. There is no value.
     Refused = 4,
@@ -75,6 +75,15 @@ impl Figure {
         }
     }
 
+    fn lacking<'a>(self, districts: usize, names: impl IntoIterator<Item = &'a str>) -> Self {
+        Self {
+            quality: if districts == 0 || self.kw.is_none() { self.quality } else { Quality::Partial },
+            missing_districts: districts,
+            missing: names.into_iter().take(MISSING_NAMED_MAX).map(String::from).collect(),
+            ..self
+        }
+    }
+
     /// What is left of it once a later one is overdue.
     pub fn stale(&self) -> Self {
         Self { kw: None, wh: None, quality: Quality::Stale, ..self.clone() }
@@ -112,24 +121,26 @@ impl Snapshot {
             Some(name) => {
                 Figure::new(Level::District, name, tree.parent_of(name), Some(total), schedule.interval_ms)
             }
-            None => Figure::new(Level::System, SYSTEM, None, Some(total), schedule.interval_ms),
+            None => {
+                let (districts, rule) =
+                    (publication.districts(), committee_chain.committee_at(interval).terms().rule());
+                let fates = rule.apply_barring(districts.iter().map(|it| (it.count(), it.is_barred()))).fates;
+                let left_out = districts
+                    .iter()
+                    .zip(fates)
+                    .filter(|(it, fate)| it.enrolled > 0 && !fate.is_in_system_total());
+                let names = Vec::from_iter(left_out.flat_map(|(it, _)| it.district.as_deref()));
+                Figure::new(Level::System, SYSTEM, None, Some(total), schedule.interval_ms)
+                    .lacking(names.len(), names)
+            }
         });
         let areas = tree.sums(publication.districts()).into_iter().map(|sum| {
             let (area, total) = (sum.area, sum.partial());
             let parent = area.parent.as_ref().map(|(_, name)| name);
             let figure = Figure::new(area.level, &area.name, parent, total.as_ref(), schedule.interval_ms);
             // A district that the roster lacks may be a slip in the file, so the sum does not pass for whole.
-            let missing = Vec::from_iter(sum.missing().chain(sum.absent.clone()));
-            Figure {
-                quality: if missing.is_empty() || figure.kw.is_none() {
-                    figure.quality
-                } else {
-                    Quality::Partial
-                },
-                missing_districts: sum.refused().count() + sum.unplaced.len() + sum.absent.len(),
-                missing: missing.into_iter().take(MISSING_NAMED_MAX).map(String::from).collect(),
-                ..figure
-            }
+            let count = sum.refused().count() + sum.unplaced.len() + sum.absent.len();
+            figure.lacking(count, sum.missing().chain(sum.absent.clone()))
         });
         let mut figures = Vec::from_iter(areas.chain(signed));
         figures.sort_by(|one, other| (one.level, &one.name).cmp(&(other.level, &other.name)));

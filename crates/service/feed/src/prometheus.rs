@@ -1,7 +1,7 @@
 //! `/metrics` and `/readyz`.
 //!
 //! A figure that is stale or refused has no series of power, so a graph shows a gap. A partial one has a series of
-//! another name, so no query takes it for the whole area's by mistake.
+//! another name, so no query takes it for the whole area's by mistake. The system's is a signed total, and keeps its series.
 
 use crate::figure::{Figure, Quality};
 use crate::{Feed, Snapshot};
@@ -9,6 +9,7 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use gridsum_areas::Level;
 use gridsum_client::now_ms;
 use std::fmt::{self, Write};
 use tokio::sync::watch;
@@ -47,13 +48,13 @@ const FAMILIES: [(&str, &str, Value, Option<f64>); 4] = [
     (
         "load_kilowatts",
         "Mean net power, negative for export.",
-        |it| it.kw.filter(|_| it.quality != Quality::Partial),
+        |it| it.kw.filter(|_| !is_partial_area(it)),
         None,
     ),
     (
         "partial_load_kilowatts",
         "The same for an area that lacks a district.",
-        |it| it.kw.filter(|_| it.quality == Quality::Partial),
+        |it| it.kw.filter(|_| is_partial_area(it)),
         None,
     ),
     (
@@ -69,6 +70,10 @@ const FAMILIES: [(&str, &str, Value, Option<f64>); 4] = [
         Some(0.0),
     ),
 ];
+
+fn is_partial_area(figure: &Figure) -> bool {
+    figure.quality == Quality::Partial && figure.level != Level::System
+}
 
 fn write(out: &mut String, snapshot: Option<&Snapshot>, is_connected: Option<bool>, now: u64) -> fmt::Result {
     let head = |out: &mut String, name, help| {

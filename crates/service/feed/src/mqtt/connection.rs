@@ -27,13 +27,22 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// No answer to a publisher is longer.
 const ANSWER_BYTES_MAX: u32 = 64 << 10;
 
-pub struct Connection(Framed<Either<TcpStream, TlsStream<TcpStream>>, Codec>);
+pub struct Connection {
+    stream: Framed<Either<TcpStream, TlsStream<TcpStream>>, Codec>,
+    /// The longest packet that the broker takes, if it has said.
+    pub packet_bytes_max: Option<u32>,
+}
+
+/// The broker has refused one message, and keeps the connection.
+#[derive(Debug, thiserror::Error)]
+#[error("it refuses a message: {0:?}")]
+pub struct Refused(PubAckReason);
 
 impl Connection {
     pub async fn open(broker: &Broker, client_id: &str, will: LastWill) -> anyhow::Result<Self> {
         let stream = timeout(PATIENCE, reach(broker)).await.context("it takes no connection")??;
         let codec = Codec { max_incoming_size: Some(ANSWER_BYTES_MAX), max_outgoing_size: None };
-        let mut connection = Self(Framed::new(stream, codec));
+        let mut connection = Self { stream: Framed::new(stream, codec), packet_bytes_max: None };
         let connect = Connect {
             keep_alive: KEEP_ALIVE_S,
             client_id: client_id.into(),
@@ -46,7 +55,11 @@ impl Connection {
             .await
             .context("it does not answer in MQTT 5")?
         {
-            Packet::ConnAck(ack) if ack.code == ConnectReturnCode::Success => Ok(connection),
+            Packet::ConnAck(ack) if ack.code == ConnectReturnCode::Success => {
+                connection.packet_bytes_max = ack.properties.and_then(|it| it.max_packet_size);
+                connection.stream.codec_mut().max_outgoing_size = connection.packet_bytes_max;
+                Ok(connection)
+            }
             Packet::ConnAck(ack) => bail!("it refuses the connection: {:?}", ack.code),
             _ => bail!("it does not acknowledge the connection"),
         }
@@ -54,15 +67,19 @@ impl Connection {
 
     /// The message goes out with its neighbours, and at the latest with the next that is delivered.
     pub async fn queue(&mut self, message: Publish) -> anyhow::Result<()> {
-        Ok(timeout(PATIENCE, self.0.feed(Packet::Publish(message))).await.context("it reads nothing")??)
+        Ok(timeout(PATIENCE, self.stream.feed(Packet::Publish(message)))
+            .await
+            .context("it reads nothing")??)
     }
 
-    /// Returns once the broker has taken the message. Only one is under way, so all have the same id.
-    pub async fn deliver(&mut self, message: Publish) -> anyhow::Result<()> {
+    /// Returns once the broker has taken the message, with whether it may have had a subscriber. Only one is under way, so all
+    /// have the same id.
+    pub async fn deliver(&mut self, message: Publish) -> anyhow::Result<bool> {
         match self.ask(Packet::Publish(Publish { qos: QoS::AtLeastOnce, pkid: 1, ..message })).await? {
             Packet::PubAck(ack) => match ack.reason {
-                PubAckReason::Success | PubAckReason::NoMatchingSubscribers => Ok(()),
-                reason => bail!("it refuses a message: {reason:?}"),
+                PubAckReason::Success => Ok(true),
+                PubAckReason::NoMatchingSubscribers => Ok(false),
+                reason => Err(Refused(reason).into()),
             },
             _ => bail!("it does not acknowledge a message"),
         }
@@ -73,8 +90,12 @@ impl Connection {
     }
 
     async fn ask(&mut self, packet: Packet) -> anyhow::Result<Packet> {
-        timeout(PATIENCE, self.0.send(packet)).await.context("it reads nothing")??;
-        match timeout(PATIENCE, self.0.next()).await.context("it is silent")?.context("it has hung up")?? {
+        timeout(PATIENCE, self.stream.send(packet)).await.context("it reads nothing")??;
+        match timeout(PATIENCE, self.stream.next())
+            .await
+            .context("it is silent")?
+            .context("it has hung up")??
+        {
             Packet::Disconnect(notice) => bail!("it has hung up: {:?}", notice.reason_code),
             answer => Ok(answer),
         }

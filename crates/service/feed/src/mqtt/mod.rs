@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `PREFIX/LEVEL/NAME` | the present figure | retained until the next is overdue |
 //! | `PREFIX/intervals` | every interval's figures, in parts | acknowledged, and resumed after a break |
-//! | `PREFIX/status` | `live`, `stale` or `offline` | retained |
+//! | `PREFIX/status` | `live`, `stale` or `offline` | retained, and repeated; `live` lasts as the figures do |
 //!
 //! It takes MQTT 5. Only with that does the broker drop a retained figure by itself, when the feed has died.
 
@@ -14,7 +14,7 @@ use crate::figure::{Figure, Times};
 use crate::follower::until;
 use crate::{Backlog, Feed, Snapshot};
 use anyhow::{Context, ensure};
-use connection::{Connection, PING_PAUSE};
+use connection::{Connection, PING_PAUSE, Refused};
 use gridsum_client::now_ms;
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{LastWill, Publish, PublishProperties};
@@ -25,8 +25,12 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
-/// About 40 kB, which every broker takes.
+/// The last will of an earlier process, or of a second feed, replaces the status for no longer than this.
+const STATUS_PAUSE: Duration = Duration::from_secs(3);
 const PART_FIGURES: usize = 250;
+const PART_BYTES: usize = 40_000;
+/// What a packet takes beside its topic and its figures, at most.
+const PART_HEAD_BYTES: usize = 250;
 
 /// Where to publish.
 pub struct Broker {
@@ -87,7 +91,7 @@ impl Broker {
         tokio::select! {
             biased;
             ended = session.publish_present(feed.clone(), is_up) => ended,
-            ended = session.publish_intervals(backlog) => ended,
+            ended = session.publish_intervals(feed, backlog) => ended,
             ended = session.keep_alive() => ended,
         }
     }
@@ -119,64 +123,109 @@ impl Session<'_> {
         mut feed: Feed,
         is_up: &watch::Sender<bool>,
     ) -> anyhow::Result<Infallible> {
+        let mut has_complained = false;
         loop {
-            let snapshot =
-                feed.newest.wait_for(Option::is_some).await?.clone().context("there are no figures")?;
-            let (now, fresh) = (now_ms(), &snapshot.fresh);
-            self.publish_figures(&snapshot, now).await?;
-            let status = if snapshot.is_fresh(now) { "live" } else { "stale" };
-            self.deliver("status", true, status.into()).await?;
-            if !is_up.send_replace(true) {
-                tracing::info!("publishing to the broker");
+            let (snapshot, now) = (feed.newest.borrow_and_update().clone(), now_ms());
+            let refusal = match &snapshot {
+                Some(snapshot) => self.publish_figures(snapshot, now).await?,
+                None => None,
+            };
+            if let Some(refusal) = refusal.as_ref().filter(|_| !has_complained) {
+                tracing::warn!(
+                    "some figures do not go out; check the rights of the broker's user: {refusal:#}"
+                );
             }
-            let change = [*fresh.start(), *fresh.end()].into_iter().find(|&moment| moment >= now);
-            tokio::select! {
-                changed = feed.newest.changed() => changed?,
-                () = until(change.unwrap_or(u64::MAX)) => {}
+            has_complained = refusal.is_some();
+            let live = snapshot.as_deref().filter(|it| it.is_fresh(now) && refusal.is_none());
+            let changes = snapshot.as_ref().map_or([u64::MAX; 2], |it| [*it.fresh.start(), *it.fresh.end()]);
+            let change = changes.into_iter().find(|&moment| moment >= now).unwrap_or(u64::MAX);
+            loop {
+                self.publish_status(live.filter(|_| feed.stuck.is_closed())).await?;
+                if !is_up.send_replace(refusal.is_none()) && refusal.is_none() {
+                    tracing::info!("publishing to the broker");
+                }
+                tokio::select! {
+                    changed = feed.newest.changed() => break changed?,
+                    () = until(change) => break,
+                    // After a refusal the figures go again, since rights may have been given.
+                    () = sleep(STATUS_PAUSE) => if refusal.is_some() { break },
+                }
             }
         }
     }
 
-    /// These are not acknowledged, since each new connection sends them all again.
-    async fn publish_figures(&self, snapshot: &Snapshot, now: u64) -> anyhow::Result<()> {
+    /// `live` are the figures, if they are fresh and nothing is held up.
+    async fn publish_status(&self, live: Option<&Snapshot>) -> anyhow::Result<()> {
+        let status = self.retained("status", if live.is_some() { "live" } else { "stale" }.into(), live);
+        self.connection.lock().await.deliver(status).await.map(drop)
+    }
+
+    /// Each new connection sends them all again. So only the first of each level is acknowledged, which shows whether the
+    /// broker refuses that level. Returns such a refusal.
+    async fn publish_figures(&self, snapshot: &Snapshot, now: u64) -> anyhow::Result<Option<anyhow::Error>> {
         let (times, is_fresh) = (&snapshot.times, snapshot.is_fresh(now));
-        let mut connection = self.connection.lock().await;
+        let (mut connection, mut level, mut refusal) = (self.connection.lock().await, None, None);
         for figure in &snapshot.figures {
-            let topic = format!("{}/{}/{}", self.prefix, figure.level, escaped(&figure.name));
+            let topic = format!("{}/{}", figure.level, escaped(&figure.name));
             let stale = (!is_fresh).then(|| figure.stale());
             let payload = serde_json::to_vec(&Timed { times, body: stale.as_ref().unwrap_or(figure) })?;
-            // Some brokers take 0 for no expiry.
-            let left_s =
-                (snapshot.fresh.end().saturating_sub(now_ms()) / 1000).clamp(1, u32::MAX.into()) as u32;
-            let properties = PublishProperties {
-                message_expiry_interval: is_fresh.then_some(left_s),
-                ..Default::default()
-            };
-            let message = Publish::new(topic, QoS::AtMostOnce, payload, Some(properties));
-            connection.queue(Publish { retain: true, ..message }).await?;
+            let message = self.retained(&topic, payload, is_fresh.then_some(snapshot));
+            if level.replace(figure.level) == Some(figure.level) {
+                connection.queue(message).await?;
+            } else if let Err(error) = connection.deliver(message).await {
+                refusal = Some(anyhow::Error::from(error.downcast::<Refused>()?).context(topic));
+            }
         }
-        Ok(())
+        Ok(refusal)
     }
 
-    async fn publish_intervals(&self, backlog: &mut Backlog) -> anyhow::Result<Infallible> {
-        loop {
-            let snapshot = backlog.next().await?;
-            let parts = snapshot.figures.len().div_ceil(PART_FIGURES);
-            for (part, figures) in (1..).zip(snapshot.figures.chunks(PART_FIGURES)) {
-                let payload = serde_json::to_vec(&Timed {
-                    times: &snapshot.times,
-                    body: Part { part, parts, figures },
-                })?;
-                self.deliver("intervals", false, payload).await?;
+    /// A message that the broker keeps: for good, or until these figures are overdue.
+    fn retained(&self, topic: &str, payload: Vec<u8>, lasts_as: Option<&Snapshot>) -> Publish {
+        // Some brokers take 0 for no expiry.
+        let left_s =
+            |it: &Snapshot| (it.fresh.end().saturating_sub(now_ms()) / 1000).clamp(1, u32::MAX.into()) as u32;
+        let properties =
+            PublishProperties { message_expiry_interval: lasts_as.map(left_s), ..Default::default() };
+        let message =
+            Publish::new(format!("{}/{topic}", self.prefix), QoS::AtMostOnce, payload, Some(properties));
+        Publish { retain: true, ..message }
+    }
+
+    async fn publish_intervals(&self, feed: &Feed, backlog: &mut Backlog) -> anyhow::Result<Infallible> {
+        let (topic, mut stuck) = (format!("{}/intervals", self.prefix), None);
+        let limit = self
+            .connection
+            .lock()
+            .await
+            .packet_bytes_max
+            .map_or(PART_BYTES, |it| PART_BYTES.min(it as usize));
+        let mut unheard = None;
+        'owed: loop {
+            let snapshot = match unheard.take() {
+                Some(snapshot) => snapshot,
+                None => backlog.next().await?,
+            };
+            let all = cut_into_parts(&snapshot.figures, limit.saturating_sub(topic.len() + PART_HEAD_BYTES))?;
+            for (part, &figures) in (1..).zip(&all) {
+                let body = Part { part, parts: all.len(), figures };
+                let payload = serde_json::to_vec(&Timed { times: &snapshot.times, body })?;
+                let message = Publish::new(&topic, QoS::AtLeastOnce, payload, None);
+                let is_heard = self.connection.lock().await.deliver(message).await?;
+                if !backlog.is_delivered(is_heard) {
+                    if stuck.replace(feed.stuck.subscribe()).is_none() {
+                        tracing::warn!(
+                            "{topic} has lost its subscriber, so the intervals wait for it; \
+                             if it is gone for good, remove mqtt.json from --state and restart"
+                        );
+                    }
+                    sleep(RECONNECT_PAUSE).await;
+                    unheard = Some(snapshot.clone());
+                    continue 'owed;
+                }
             }
+            stuck = None;
             backlog.strike(snapshot.times.interval);
         }
-    }
-
-    /// Returns once the broker has taken it.
-    async fn deliver(&self, topic: &str, is_retained: bool, payload: Vec<u8>) -> anyhow::Result<()> {
-        let message = Publish::new(format!("{}/{topic}", self.prefix), QoS::AtLeastOnce, payload, None);
-        self.connection.lock().await.deliver(Publish { retain: is_retained, ..message }).await
     }
 
     async fn keep_alive(&self) -> anyhow::Result<Infallible> {
@@ -185,6 +234,21 @@ impl Session<'_> {
             self.connection.lock().await.ping().await?;
         }
     }
+}
+
+/// Runs of figures that take at most so many bytes as JSON, unless one alone takes more.
+fn cut_into_parts(figures: &[Figure], bytes_max: usize) -> serde_json::Result<Vec<&[Figure]>> {
+    let (mut parts, mut first, mut bytes) = (Vec::new(), 0, 0);
+    for (at, figure) in figures.iter().enumerate() {
+        let own = serde_json::to_vec(figure)?.len() + 1;
+        if at > first && (bytes + own > bytes_max || at - first == PART_FIGURES) {
+            parts.push(&figures[first..at]);
+            (first, bytes) = (at, 0);
+        }
+        bytes += own;
+    }
+    parts.push(&figures[first..]);
+    Ok(parts)
 }
 
 /// A name as one level of a topic. What would part levels, match others, or make a broker hang up is percent-encoded.

@@ -1,0 +1,200 @@
+"""The feed and Python's `follow` beside brokers, pipes and networks that fail."""
+
+import json
+import signal
+import subprocess
+import time
+from itertools import islice
+
+import requests
+import test_feed
+from conftest import GRIDSUM, ROOT, run_past
+from gridsum import Client
+from known_issues import demand, known_issue
+from python.support import Network
+from test_feed import assert_no_gap, until
+
+room, ticking = test_feed.room, test_feed.ticking
+FORGETFUL = "allow_anonymous true\npersistence false"
+
+
+def soon(probe):
+    """For what takes a few seconds at most."""
+    deadline = time.monotonic() + 60
+    until(lambda: probe() or time.monotonic() > deadline)
+    assert time.monotonic() <= deadline
+
+
+def state(room, output):
+    return json.loads((room.folder / f"feed-state/{output}.json").read_text())
+
+
+def test_intervals_wait_for_a_historian_that_the_broker_has_forgotten(room, ticking):
+    committee, broker = ticking[0], room.broker(FORGETFUL)
+    historian = room.subscribe()
+    feed = room.feed(committee, room.mqtt)
+    until(lambda: room.heard("intervals") and state(room, "mqtt")["next"] > room.heard("intervals")[0]["interval"])
+    # What the broker has taken and not passed on is its own to lose.
+    feed.kill()
+    feed.wait()
+    until(lambda: room.heard("intervals")[-1]["interval"] >= state(room, "mqtt")["next"] - 1)
+    for process in (broker, historian):
+        process.kill()
+        process.wait()
+    room.feed(committee, room.mqtt)
+    last = int(list(islice(Client(committee.file).follow(scope="system"), 4))[-1].interval[0])
+    room.broker(FORGETFUL)
+    room.logged("gridsum/intervals", "broker")
+    soon(lambda: "cannot catch up" in requests.get(f"{room.url}/readyz", timeout=60).text)
+    room.subscribe()
+    assert_no_gap(lambda: room.heard("intervals"), last)
+    until(room.is_ready)
+
+
+def test_the_state_of_the_first_format_is_taken_up(room, past):
+    with room.feed(past, "--json") as feed:
+        until(lambda: room.lines("feed"))
+        feed.kill()
+    first = {"format": 1, "deployment": state(room, "lines")["deployment"], "next": 10**9, "unpublished": [7]}
+    (room.folder / "feed-state/lines.json").write_text(json.dumps(first))
+    room.feed(past, "--json")
+    soon(lambda: json.loads(room.lines("feed")[-1])["interval"] == 7)
+
+
+def test_parts_keep_to_the_largest_packet_that_the_broker_names(room):
+    with run_past(room.folder, "--districts=400", "--days=1") as (committee, _):
+        room.broker("allow_anonymous true\nmax_packet_size 4096")
+        room.subscribe()
+        room.feed(committee, room.mqtt)
+        soon(lambda: any(it["part"] == it["parts"] for it in room.heard("intervals")))
+        parts = room.heard("intervals")
+        assert sum(len(it["figures"]) for it in parts[: parts[0]["parts"]]) == 401
+
+
+def test_another_feeds_last_will_does_not_outlast_a_live_status(room, past):
+    room.broker()
+    room.subscribe()
+    other = room.feed(past, room.mqtt, "--state=other")
+    until(room.is_ready)
+    (room.folder / "feed.log").unlink()
+    room.feed(past, room.mqtt)
+    until(room.is_ready)
+    other.kill()
+    until(lambda: "offline" in room.heard("status"))
+    soon(lambda: room.heard("status")[-1] == "live")
+
+
+def test_live_ends_with_the_figures_and_a_feed_without_totals_says_stale(room, ticking):
+    committee, server = ticking
+    room.broker()
+    properties = "-V", "5", "-F", "%p %E", "-t", "gridsum/status"
+    room.start("status", "mosquitto_sub", "-h", "127.0.0.1", "-p", str(room.broker_port), *properties)
+    feed = room.feed(committee, room.mqtt)
+    live = until(lambda: [line for line in room.lines("status") if line.startswith("live")])[0]
+    assert live.split()[1:] and int(live.split()[1]) <= 10
+    server.send_signal(signal.SIGSTOP)
+    feed.kill()
+    until(lambda: room.lines("status")[-1].startswith("offline"))
+    room.feed(committee, room.mqtt)
+    soon(lambda: room.lines("status")[-1].startswith("stale"))
+
+
+def test_a_level_that_the_broker_refuses_is_not_live_and_holds_up_no_interval(room, past):
+    rights = "topic read #\n" + "".join(f"topic gridsum/{it}\n" for it in ("status", "intervals", "system/#"))
+    (room.folder / "rights").write_text(rights)
+    broker = room.broker("allow_anonymous true\nacl_file rights")
+    room.subscribe()
+    room.feed(past, room.mqtt)
+    until(lambda: room.heard("intervals") and room.heard("system/all") and room.heard("status"))
+    assert set(room.heard("status")) == {"stale"}
+    room.logged("district/District 001: it refuses a message")
+    soon(lambda: not room.is_ready())
+    (room.folder / "rights").write_text("topic #\n")
+    broker.send_signal(signal.SIGHUP)
+    soon(lambda: room.is_ready() and room.heard("district/District 003"))
+
+
+def test_lines_that_a_pipes_reader_never_took_come_again(room, past):
+    def take(lines):
+        command = [GRIDSUM, "feed", "--committee", past.file, "--listen=127.0.0.1:0", "--json", "--first-interval=0"]
+        with subprocess.Popen(command, cwd=room.folder, stdout=subprocess.PIPE, bufsize=0) as feed:
+            taken = [json.loads(feed.stdout.readline())["interval"] for _ in range(lines)]
+            # The next line has been written, and its reader dies in the middle of it.
+            feed.stdout.read(1)
+            time.sleep(1)
+        return taken
+
+    assert take(3) + take(2) == [0, 1, 2, 3, 4]
+
+
+def test_a_line_that_a_full_disk_has_cut_short_does_not_spoil_its_repeat(room, past):
+    (room.folder / "feed.out").write_text('{"interval":7,"start')
+    room.feed(past, "--json", "--first-interval=7")
+    until(lambda: len(room.lines("feed")) > 1)
+    assert json.loads(room.lines("feed")[1])["interval"] == 7
+
+
+def test_the_system_names_the_district_that_its_total_lacks(room, past):
+    room.feed(past, "--json", "--first-interval=7")
+    system = json.loads(until(lambda: room.lines("feed"))[0])["figures"][0]
+    assert (system["name"], system["quality"], system["missing"]) == ("all", "partial", ["District 001"])
+
+
+def test_python_passes_over_no_interval_for_a_fault_of_the_network(past):
+    outage = []
+
+    def serve(_url, path, request):
+        if path.endswith("/v1/intervals/11") and not outage:
+            outage.append(time.monotonic() + 0.5)
+        if outage and time.monotonic() < outage[0]:
+            raise requests.ConnectionError
+        answer = requests.get(request.url, timeout=60)
+        return answer.content if answer.ok else None
+
+    tables = islice(Client(past.file, session=Network(serve)).follow(after=9), 3)
+    assert [table.interval[0] for table in tables] == [10, 11, 12]
+
+
+@known_issue("bridge-keeps-good-figure")
+def test_a_feed_that_is_stopped_takes_its_figures_back_for_those_who_know_no_expiry(room, past):
+    room.broker()
+    room.subscribe()
+    feed = room.feed(past, room.mqtt)
+    until(lambda: room.heard("district/District 003"))
+    feed.terminate()
+    until(lambda: room.heard("status")[-1:] == ["offline"])
+    demand(room.heard("district/District 003")[-1]["kw"] is None, "the last that a bridge hears is a good figure")
+
+
+@known_issue("dot-splits-topic")
+def test_no_name_puts_a_dot_in_a_topic(room, past):
+    (room.folder / "areas.csv").write_text("district,substation\nDistrict 003,St. Anne\n")
+    room.broker()
+    room.subscribe()
+    room.feed(past, room.mqtt, "--areas=areas.csv")
+    until(lambda: room.heard("district/District 004"))
+    [topic] = {it["topic"] for it in map(json.loads, room.lines("heard")) if "/substation/" in it["topic"]}
+    demand("." not in topic, f"RabbitMQ makes two levels of {topic}")
+
+
+@known_issue("write-points-drops-columns")
+def test_new_points_leave_the_control_rooms_own_columns(room, past):
+    (room.folder / "points.csv").write_text("unit,address,level,name,tag\n1,0,system,all,P_TOTAL\n")
+    assert len(room.points(past)) == 5
+    demand("P_TOTAL" in (room.folder / "points.csv").read_text(), "the column is gone")
+
+
+@known_issue("unknown-point-is-silent")
+def test_a_point_that_names_no_figure_is_logged(room, ticking):
+    (room.folder / "points.csv").write_text("unit,address,level,name\n1,0,district,Nowhere\n")
+    room.feed(ticking[0], "--modbus=127.0.0.1:0", "--points=points.csv")
+    room.logged("(?s)verified.*verified")
+    demand("Nowhere" in (room.folder / "feed.log").read_text(), "nothing says why the point is stale")
+
+
+@known_issue("apostrophe-empties-panel")
+def test_the_dashboard_has_grafana_quote_each_name_for_a_double_quoted_label():
+    panels = json.loads((ROOT / "deploy/grafana/load.json").read_text())["panels"]
+    queries = [target["expr"] for panel in panels for target in panel["targets"] if "name=" in target["expr"]]
+    assert queries
+    demand(not any('"$name"' in it for it in queries), "by default Grafana puts backslashes before an apostrophe")
