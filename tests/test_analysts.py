@@ -175,6 +175,13 @@ def test_the_command_and_python_refuse_the_same_trees(past, tmp_path, rows, comp
         Client(past.file).totals(areas=file)
 
 
+@pytest.mark.parametrize(
+    ("per", "start", "end", "periods"), [("day", "T23:50Z", "T23:55Z", 1), ("hour", "T12:50Z", "T13:10Z", 2)]
+)
+def test_a_range_is_widened_to_whole_periods_even_if_no_interval_starts_in_its_first(past, per, start, end, periods):
+    assert len(everywhere(past, per, day(-9) + start, day(-9) + end, [WELL], tz="UTC")) == periods
+
+
 def test_read_csv_gets_more_than_any_page(past):
     table = from_api(past, "/v1/totals.csv", **{"from": day(-45), "to": day(-5), "tz": "UTC"})
     assert (len(table), table.interval.nunique()) == (40 * 96 * 5, 40 * 96)

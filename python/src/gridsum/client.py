@@ -165,7 +165,7 @@ class Client:
     ) -> Iterator[pd.DataFrame]:
         """A table like that of `totals` for the latest interval, and then for each new one, without end.
 
-        An interval that cannot be had when a later one is out is logged, and comes out of order if it ever can.
+        An interval that is not published when a later one is out is logged, and comes out of order if it ever is.
 
         Args:
             after: begin after this interval, such as the last that you stored before a restart.
@@ -212,6 +212,9 @@ class Client:
             raise ValueError("per must be 'hour', 'day' or 'month'")
         zone, schedule = zone_named(tz), self.committee.terms.schedule
         start_ms, end_ms = _times(start, end, zone)
+        if start_ms is not None:
+            start_ms = around(per, zone, start_ms)[0]
+            end_ms = None if end_ms is None else around(per, zone, end_ms - 1)[1]
         intervals = self._intervals(start_ms, end_ms, None)
         if intervals:
             first_ms, _, _ = around(per, zone, schedule.start_ms(intervals[0]))

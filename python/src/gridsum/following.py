@@ -20,23 +20,39 @@ _RETRIES_MAX = 96
 
 
 def follow(source: Source, read: Callable[[int], T], after: int | None, patience_s: float | None) -> Iterator[T]:
-    """`read` raises `Unavailable` for an interval that cannot be had. That one is passed over until it can."""
+    """`read` raises `Unavailable` for an interval that cannot be had. One that is not there is passed over for now."""
     wanted = None if after is None else after + 1
     passed_over: deque[int] = deque()
     while True:
         latest = _wait_for(source, wanted or 0, patience_s)
         new = range(latest if wanted is None else wanted, latest + 1)
         again = [passed_over.popleft() for _ in range(min(len(passed_over), _RETRIES_MAX))]
-        for interval in (*new, *again):
-            try:
-                totals = read(interval)
-            except Unavailable as error:
-                if interval in new:
-                    log.warning("interval %d is passed over until it can be had: %s", interval, error)
-                passed_over.append(interval)
-            else:
+        for interval in (*again, *new):
+            if (totals := _insist(source, read, interval, patience_s)) is not None:
                 yield totals
+                continue
+            if interval in new:
+                log.warning("interval %d is passed over: it is unpublished, or needs an older committee file", interval)
+            passed_over.append(interval)
         wanted = latest + 1
+
+
+def _insist(source: Source, read: Callable[[int], T], interval: int, patience_s: float | None) -> T | None:
+    """A fault of the network may pass, so only the operators' word makes a gap."""
+    failing_since = None
+    while True:
+        try:
+            return read(interval)
+        except Unavailable as error:
+            if source.lacks(interval):
+                return None
+            if failing_since is None:
+                failing_since = time.monotonic()
+                log.warning("still trying to fetch interval %d: %s", interval, error)
+            if patience_s is not None and time.monotonic() - failing_since >= patience_s:
+                raise Stale(str(error)) from None
+        time.sleep(_POLL_OVERDUE_S)
+        source.follow_epochs()
 
 
 def _wait_for(source: Source, interval: int, patience_s: float | None) -> int:
