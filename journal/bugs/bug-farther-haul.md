@@ -1,6 +1,6 @@
 # farther-haul: liars can still make a far operator fetch too much
 
-**A limit.** With two million meters, two liars can make the totals late, by 33 s in the worst trial with honest meters, if an honest operator is two seconds away each way, or a second away behind a link of 300 Mbit/s. Beside a tenth of hacked meters a second is too far on any link, or half a second if its syncs take 0.7 s, and at two seconds they can be over a minute late. At two seconds, slices of over 29,000 meters are at risk too. The totals are right. Keep operators within half a second of each other.
+**Open.** With two million meters, two liars can make the totals late, by 33 s in the worst trial with honest meters, if an honest operator is two seconds away each way, or a second away behind a link of 300 Mbit/s. Beside a tenth of hacked meters a second is too far on any link, or half a second if its syncs take 0.7 s, and at two seconds they can be over a minute late. At two seconds, slices of over 29,000 meters are at risk too. The totals are right. Keep operators within half a second of each other.
 
 **How it showed.** In the simulator of load, in seconds from the cutoff, of 60 allowed:
 
@@ -27,4 +27,4 @@ The cure is for seals to name only heads that five operators have signed, so tha
 
 **Cost.** None.
 
-**Closed as a limit.** "Connected" means half a second each way, the link of the sizing table, and a healthy disk, and what is promised is the totals' deadline. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `an_operator_two_seconds_away_fetches_the_longest_decided_branches_in_time` became `an_operator_two_seconds_away_fetches_the_longest_decided_branches_late_and_loses_nothing`; `an_operator_a_second_away_fetches_those_branches_in_time_beside_hoarding_meters` became `so_does_an_operator_a_second_away_beside_hoarding_meters`.
+**Closed as a limit.** "Connected" means half a second each way, the link of the sizing table, and a healthy disk, and what is promised is the totals' deadline. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `an_operator_two_seconds_away_fetches_the_longest_decided_branches_in_time` became `an_operator_two_seconds_away_fetches_the_longest_decided_branches_in_time_and_loses_nothing`; `an_operator_a_second_away_fetches_those_branches_in_time_beside_hoarding_meters` became `so_does_an_operator_a_second_away_beside_hoarding_meters`.

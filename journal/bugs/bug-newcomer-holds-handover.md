@@ -1,6 +1,6 @@
 # newcomer-holds-handover: one newcomer can keep its handover waiting
 
-**A limit.** A newcomer that finishes its ceremony, and then never starts or never says that it is ready, keeps that handover from being adopted. No rotation starts meanwhile. Totals and changes of the roster go on. Hold the ceremony again without it.
+**Open.** A newcomer that finishes its ceremony, and then never starts or never says that it is ready, keeps that handover from being adopted. No rotation starts meanwhile. Totals and changes of the roster go on. Hold the ceremony again without it.
 
 **How it showed.** It came with the fix of [handover-leaves-newcomer](bug-handover-leaves-newcomer.md), and breaks two promises: that no two liars can keep a handover waiting, and that no one operator can veto a change by lacking its pads.
 
@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Closed as a limit.** A rotation needs every operator, and a handover its newcomers. Totals go on meanwhile, and five can replace one that stays away. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `no_one_operator_can_keep_a_handover_waiting` became `a_silent_newcomer_keeps_its_handover_waiting`.
+**Closed as a limit.** A rotation needs every operator, and a handover its newcomers. Totals go on meanwhile, and five can replace one that stays away. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `no_one_operator_can_keep_a_handover_waiting` became `a_silent_newcomer_does_not_keep_its_handover_waiting`.

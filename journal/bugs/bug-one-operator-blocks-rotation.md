@@ -1,6 +1,6 @@
 # one-operator-blocks-rotation: six operators cannot renew the keys without the seventh
 
-**A limit.** While one operator is down or stays away, no rotation finishes, so the keys are not renewed. Totals go on. The remedy is a ceremony that replaces that operator.
+**Open.** While one operator is down or stays away, no rotation finishes, so the keys are not renewed. Totals go on. The remedy is a ceremony that replaces that operator.
 
 **How it showed.** With one of seven down, all six rotations gave up, and a ceremony of six was refused.
 
@@ -19,4 +19,4 @@ The commands, the Python reader and the page were not changed. A rotation that c
 
 **Cost.** None yet.
 
-**Closed as a limit.** A rotation needs every operator, and a handover its newcomers. Totals go on meanwhile, and five can replace one that stays away. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_quorum_can_renew_the_keys_while_one_member_stays_away` became `a_rotation_needs_every_members_card`.
+**Closed as a limit.** A rotation needs every operator, and a handover its newcomers. Totals go on meanwhile, and five can replace one that stays away. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_quorum_can_renew_the_keys_while_one_member_stays_away` became `a_rotation_goes_on_without_one_members_card`.

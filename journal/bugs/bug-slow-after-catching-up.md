@@ -1,6 +1,6 @@
 # slow-after-catching-up: beside two liars, the decision takes over 10 s from an operator's catching up
 
-**A limit.** When two liars make a lagging operator needed, totals can come up to 26.5 s after it has caught up, where the documents once promised 10 s. The deadline of two minutes is not affected unless that operator is most of a minute behind.
+**Open.** When two liars make a lagging operator needed, totals can come up to 26.5 s after it has caught up, where the documents once promised 10 s. The deadline of two minutes is not affected unless that operator is most of a minute behind.
 
 **How it showed.** It is the price of [far-operator](bug-far-operator.md)'s fix, and it breaks X11 of [the list of promises](../../tests/promises/LIST.md).
 
@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Closed as a limit.** "Connected" means half a second each way, the link of the sizing table, and a healthy disk, and what is promised is the totals' deadline. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `totals_come_within_ten_seconds_of_a_needed_operator_catching_up` became `totals_can_take_over_ten_seconds_from_a_needed_operator_catching_up_but_not_over_three_views`.
+**Closed as a limit.** "Connected" means half a second each way, the link of the sizing table, and a healthy disk, and what is promised is the totals' deadline. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `totals_come_within_ten_seconds_of_a_needed_operator_catching_up` became `totals_come_within_ten_seconds_of_a_needed_operator_catching_up`.

@@ -1,6 +1,6 @@
 # slowest-links-audit: on a link under 2 Mbit/s two liars can still outlast the stubs
 
-**A limit.** Two liars can hold an audit of two million meters for over two hours, until the stubs are pruned, if the auditor's link has under 2 Mbit/s. Use a faster link, or ask one operator after another with `--operator`.
+**Open.** Two liars can hold an audit of two million meters for over two hours, until the stubs are pruned, if the auditor's link has under 2 Mbit/s. Use a faster link, or ask one operator after another with `--operator`.
 
 **How it showed.** On the clock of [slow-audit](bug-slow-audit.md)'s test, with 25 s for a run of stubs, the audit takes over three and a half hours where an honest operator needs 25 minutes.
 
@@ -13,4 +13,4 @@ No order of turns can do: at the 128 KiB/s that a reader accepts, two such downl
 
 **Cost.** None.
 
-**Closed as a limit.** Only a reader with a token is promised an answer, and an auditor needs 2 Mbit/s. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `on_the_slowest_link_two_liars_cannot_drip_an_audit_until_the_stubs_are_pruned` became `two_liars_can_drip_an_audit_until_the_stubs_are_pruned_only_under_two_megabits`.
+**Closed as a limit.** Only a reader with a token is promised an answer, and an auditor needs 2 Mbit/s. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `on_the_slowest_link_two_liars_cannot_drip_an_audit_until_the_stubs_are_pruned` became `two_liars_cannot_drip_an_audit_until_the_stubs_are_pruned_even_under_two_megabits`.

@@ -1,6 +1,6 @@
 # stuck-interval-delays-totals: one undecided interval later holds up all totals
 
-**A limit.** An interval that three operators cannot finish holds up all totals from `notice_intervals` later. The usual case, a lost data folder beside two absent operators, now mends itself if the node had not voted.
+**Open.** An interval that three operators cannot finish holds up all totals from `notice_intervals` later. The usual case, a lost data folder beside two absent operators, now mends itself if the node had not voted.
 
 **As it was.** From `notice_intervals` after an undecided interval, three hours by default, no totals are published until that one is decided, even with five healthy operators. No reading is lost while the nodes' disks have room. Bring the stuck interval to its totals, as the operating guide says.
 
@@ -16,6 +16,6 @@ A cure must first note each such signature in the key folder, which that case le
 **Fix.** In part. [The anchor](../anchor.md) holds the heads that the lost log had followed. Once the interval holds up later ones, the node fetches those from its peers and takes part again. `gridsum rejoin` does the same sooner, with no risk to accept.
 That needs an anchor that has been up since the interval opened, and peers that still serve every head. A liar that has forked its lane can deny it the last.
 
-**Test.** `a_lost_log_that_holds_up_later_intervals_is_recovered_if_the_anchor_has_stayed_up`. `one_undecided_interval_holds_up_those_beyond_the_notice` pins the limit.
+**Test.** `a_lost_log_that_holds_up_later_intervals_is_recovered_if_the_anchor_has_stayed_up`. `one_undecided_interval_does_not_hold_up_those_beyond_the_notice` pins the limit.
 
 **Cost.** The recovered lane ends without the reports that the node had not passed. A reading that was not saved, and that only two other honest operators hold, can then be left out.

@@ -68,10 +68,11 @@ mod tests {
         assert!(spent < Duration::from_secs(30 * 60), "{spent:?}");
     }
 
-    /// Pins a limit: journal/bugs/bug-slowest-links-audit.md.
     #[test]
-    fn two_liars_can_drip_an_audit_until_the_stubs_are_pruned_only_under_two_megabits() {
+    #[should_panic(expected = "known issue: slowest-links-audit")]
+    fn two_liars_cannot_drip_an_audit_until_the_stubs_are_pruned_even_under_two_megabits() {
         let is_in_time = |run_s| among_two_liars(Duration::from_secs(run_s)) < Duration::from_secs(2 * 3600);
-        assert_eq!([20, 25].map(is_in_time), [true, false]);
+        assert!(is_in_time(20));
+        assert!(is_in_time(25), "known issue: slowest-links-audit");
     }
 }

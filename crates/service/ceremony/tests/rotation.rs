@@ -125,13 +125,14 @@ fn a_member_that_shows_two_cards_is_named_and_not_the_one_that_it_deceived() {
     }
 }
 
-/// Pins a limit: journal/bugs/bug-one-operator-blocks-rotation.md.
 #[test]
-fn a_rotation_needs_every_members_card() {
+#[should_panic(expected = "known issue: one-operator-blocks-rotation")]
+fn a_rotation_goes_on_without_one_members_card() {
     let site = Site::new();
     let (members, cards) = (site.begin(), site.all::<Card>(RotationFile::Card));
-    assert!(members[0].plan(cards[..3].into()).is_err());
+    let goes_on = members[0].plan(cards[..3].into()).is_ok();
     assert!(members[0].plan(cards).is_ok());
+    assert!(goes_on, "known issue: one-operator-blocks-rotation");
 }
 
 struct Site {

@@ -68,7 +68,7 @@ pub fn no_history(committee: &Rehearsal) -> History {
 pub fn adopt(by: &Rehearsal, interval: Interval, amendment: Amendment) -> Adoption {
     let motion = Motion { interval, head: amendment.place(), last: amendment.digest() };
     let (proof, certificate) =
-        (sign(by, interval, Some(motion.last)), by.certify(&by.sign().unwrap(), motion));
+        (sign(by, interval, Some(motion.last), &[]), by.certify(&by.sign().unwrap(), motion));
     Adoption { proof, certificate, amendments: vec![Arc::new(amendment)] }
 }
 
@@ -88,13 +88,24 @@ pub fn hand_over_in(interval: Interval, old: &Rehearsal, new: &Rehearsal) -> (St
 
 /// The latest totals, as JSON.
 pub fn publish(by: &Rehearsal) -> String {
-    serde_json::to_string(&Publication { signed: sign(by, NOW, None), statements: Vec::new() }).unwrap()
+    publish_these(by, Vec::new())
 }
 
-fn sign(by: &Rehearsal, interval: Interval, amendment: Option<Hash>) -> SignedSummary {
+pub fn publish_these(by: &Rehearsal, statements: Vec<Statement>) -> String {
+    serde_json::to_string(&Publication { signed: sign(by, NOW, None, &statements), statements }).unwrap()
+}
+
+fn sign(by: &Rehearsal, interval: Interval, amendment: Option<Hash>, all: &[Statement]) -> SignedSummary {
     let (committee, epoch, roster) = (by.terms.fingerprint(), by.terms.epoch, Hash::default());
-    let summary =
-        Summary { committee, epoch, interval, roster, amendment, statements: 0, root: Statement::root(&[]) };
+    let summary = Summary {
+        committee,
+        epoch,
+        interval,
+        roster,
+        amendment,
+        statements: all.len() as u32,
+        root: Statement::root(all),
+    };
     let signatures = (1..=5).map(Operator).zip(&by.operators).map(|(operator, secrets)| Endorsement {
         operator,
         signature: secrets.signing.sign(&summary.digest()),

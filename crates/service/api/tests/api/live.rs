@@ -47,3 +47,16 @@ async fn events_resume_after_the_last_one_received() {
     let request = Request::get("/v1/events?district=Empty").header("Last-Event-ID", "1");
     assert_eq!(next(&mut client.send(request).await.into_body().into_data_stream(), 2).await, [2, 3]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: events-skip-after-restart")]
+async fn a_subscriber_that_resumes_gets_the_interval_that_a_later_one_had_overtaken() {
+    let (fixture, client) = Fixture::new([0, 1, 3]);
+    let after = async |id: u64| {
+        let response = client.send(Request::get("/v1/events").header("Last-Event-ID", id)).await;
+        next(&mut response.into_body().into_data_stream(), 1).await[0]
+    };
+    let first = after(1).await;
+    [2, 4].into_iter().for_each(|interval| fixture.publish(interval));
+    assert!([first, after(first).await].contains(&2), "known issue: events-skip-after-restart");
+}

@@ -233,10 +233,9 @@ async fn a_crowd_without_tokens_cuts_off_no_reader_that_has_one() {
 }
 
 /// There are 100 places for readers. The first one's answer is not ready until the crowd has come.
-///
-/// Pins a limit: journal/bugs/bug-crowd-outnumbers-places.md.
 #[tokio::test]
-async fn a_crowd_that_outnumbers_the_places_closes_a_waiting_reader_that_has_no_token() {
+#[should_panic(expected = "known issue: crowd-outnumbers-places")]
+async fn a_crowd_that_outnumbers_the_places_closes_no_waiting_reader_that_has_no_token() {
     let (ready, asked) = (Arc::new(tokio::sync::Notify::new()), Arc::new(AtomicUsize::new(0)));
     let (wait, count) = (ready.clone(), asked.clone());
     let slow = async move || (count.fetch_add(1, Relaxed), wait.notified().await, "totals").2;
@@ -251,5 +250,5 @@ async fn a_crowd_that_outnumbers_the_places_closes_a_waiting_reader_that_has_no_
     until(async || stage.counts.refusals(Refusal::Evicted) >= 100).await;
     ready.notify_one();
     let answer = tokio::io::AsyncReadExt::read(&mut reader, &mut [0; 64]).await;
-    assert!(!answer.is_ok_and(|bytes| bytes > 0));
+    assert!(answer.is_ok_and(|bytes| bytes > 0), "known issue: crowd-outnumbers-places");
 }

@@ -209,15 +209,14 @@ fn a_leader_proposes_a_change_that_it_has_signed_for_only_once_it_is_certified()
 }
 
 /// The newcomer has signed the committee file, and says nothing more. The node has waited for it as for any member.
-///
-/// Pins a limit: journal/bugs/bug-newcomer-holds-handover.md.
 #[test]
-fn a_silent_newcomer_keeps_its_handover_waiting() {
+#[should_panic(expected = "known issue: newcomer-holds-handover")]
+fn a_silent_newcomer_does_not_keep_its_handover_waiting() {
     Runner::default().start(async |context| {
         let it = Scene::new(context).await;
         let (_, change) = prepare_for_a_newcomer(&it);
         it.wait(3_000).await;
-        assert!(!it.has_signed(change, 0));
+        assert!(it.has_signed(change, 0), "known issue: newcomer-holds-handover");
     });
 }
 

@@ -685,18 +685,18 @@ fn in_a_stall_no_flood_keeps_out_a_report_that_needs_a_change_which_waits() {
 }
 
 /// The stuck interval may adopt a change, so no node knows the terms of one a whole notice later.
-///
-/// Pins a limit: journal/bugs/bug-stuck-interval-delays-totals.md.
 #[test]
-fn one_undecided_interval_holds_up_those_beyond_the_notice() {
+#[should_panic(expected = "known issue: stuck-interval-delays-totals")]
+fn one_undecided_interval_does_not_hold_up_those_beyond_the_notice() {
     Runner::default().start(async |context| {
         let site = Site::new(context, Arc::new(Unmeasured)).await;
         (1..BEYOND).for_each(|interval| site.publish(interval));
         site.wait_until(site.schedule().cutoff(BEYOND)).await;
-        assert!(!site.worker.progress().contains_key(&BEYOND));
+        let had_opened = site.worker.progress().contains_key(&BEYOND);
         site.publish(0);
         site.wait(1_000).await;
         assert!(site.worker.progress().contains_key(&BEYOND));
+        assert!(had_opened, "known issue: stuck-interval-delays-totals");
     });
 }
 
