@@ -9,10 +9,10 @@ from statistics import median
 
 import pytest
 import test_page_states
-from conftest import GRIDSUM, run_past
+from conftest import GRIDSUM, PAST_GAP, run_past
 from gridsum import Client
 from playwright.sync_api import expect
-from test_page_states import HISTORIES
+from test_page_states import ANY_ORIGIN, HISTORIES
 
 # In UTC, as the made-up days are.
 page = test_page_states.page
@@ -126,3 +126,25 @@ def test_one_of_34000_districts_is_found_and_only_a_few_are_drawn(page, tmp_path
         expect(page.locator(".district data")).to_have_attribute("value", str(totals["District 33987"]))
         expect(cells(page, 1)).to_have_text(["District 33987"])
         expect(page.get_by_role("alert").filter(has_text="Tampering")).to_have_count(0)
+
+
+def test_an_area_without_a_total_keeps_its_card_and_says_why(page, past, tmp_path):
+    file = tmp_path / "areas.csv"
+    file.write_text("district,region\nDistrict 001,Small\n" + "".join(f"District 00{it},Rest\n" for it in "234"))
+    open_hosted(page, past, file, "area=region Small&interval=7")
+    small, said = past.publication(7)["statements"][0], page.locator(".area").inner_text()
+    assert "Too small" in said and f"{small['counted']} of {small['enrolled']}" in said
+    page.evaluate(f"location.hash = 'area=region Rest&interval={PAST_GAP}'")
+    expect(page.locator(".district")).to_contain_text(re.compile("region Rest.*No total was published"))
+    page.evaluate("location.hash = 'area=region Moon'")
+    expect(page.locator(".district")).to_contain_text(re.compile("region Moon.*No area has this name"))
+
+
+def test_the_alarm_of_an_outage_counts_the_meters_that_the_system_leaves_out(page, past):
+    def as_at_noon(route):
+        route.fulfill(json=route.fetch().json() | {"next": NOON + 1, "intervals": []}, headers=ANY_ORIGIN)
+
+    page.route("**/v1/status", as_at_noon)
+    page.goto(past.page)
+    system, alarm = statements(past, NOON)[None], page.get_by_role("alert").filter(has_text="Readings are missing")
+    assert f" {system['enrolled'] - system['counted']:,} meters" in alarm.inner_text()

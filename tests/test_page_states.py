@@ -8,6 +8,7 @@ from datetime import UTC, date, datetime, timedelta
 import pytest
 import requests
 from conftest import GRIDSUM_LAB, PAST_GAP
+from known_issues import demand, known_issue
 from playwright.sync_api import expect
 from python.support import Cabal, vector
 
@@ -338,3 +339,39 @@ def test_no_other_alarm_covers_the_mark_of_stale_totals(page, past):
     page.unroute_all(behavior="ignoreErrors")
     page.context.set_offline(True)
     expect_stale_in_sight(page)
+
+
+def test_a_page_that_could_not_start_tries_again_by_itself(page, past):
+    page.route("**/config.json", lambda route: route.fulfill(status=503), times=1)
+    page.goto(past.page)
+    expect(page.get_by_role("alert")).to_contain_text("No committee to trust")
+    expect(page.locator(".system data")).to_be_visible(timeout=90_000)
+
+
+def test_a_proxys_plain_404_is_a_failed_fetch_and_no_denial(page, past):
+    lost = re.compile(r"/v1/signed-totals|/v1/intervals/500$")
+    page.route(lost, lambda route: route.fulfill(status=404, content_type="text/html", headers=ANY_ORIGIN))
+    page.goto(f"{past.page}/#interval=500")
+    for part in (".system .absence", ".system .caption", ".days"):
+        expect(page.locator(part)).to_contain_text(re.compile("Could not fetch|No total"))
+    assert "No total" not in page.locator("main").inner_text()
+
+
+@known_issue("demo-csv-times")
+def test_the_demos_history_is_saved_with_the_times_of_the_api(page, committee):
+    page.goto(committee.page)
+    expect_days_verified(page)
+    first = saved(page, "Intervals as CSV")[0]
+    query = {"scope": "system", "from": "2020-01-01T00:00:00Z"}
+    rows = requests.get(f"{committee.urls[0]}/v1/totals", query, timeout=60).json()["totals"]
+    demand(any(it["start_utc"] == first["start_utc"] and it["end_utc"] == first["end_utc"] for it in rows), first)
+
+
+@known_issue("small-page-faults")
+def test_a_reload_keeps_the_view_of_the_districts(page, past):
+    page.goto(past.page)
+    page.get_by_role("button", name="Table").click()
+    page.get_by_role("button", name="3 days").click()
+    expect(page).to_have_url(re.compile("span="))
+    page.reload()
+    demand(page.get_by_role("button", name="Table").get_attribute("aria-pressed") == "true", "it shows tiles again")

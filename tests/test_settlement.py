@@ -18,6 +18,7 @@ from zoneinfo import ZoneInfo
 import pytest
 import requests
 from conftest import GRIDSUM, GRIDSUM_LAB, LAN_HOST, PATIENCE_S, ROOT
+from known_issues import demand, known_issue
 from lxml import etree
 from playwright.sync_api import expect
 from test_page_states import expect_stale_in_sight
@@ -290,3 +291,33 @@ def test_all_of_a_period_that_cannot_be_refreshed_is_marked_and_no_other_alarm_c
         expect(page.get_by_role("alert")).to_contain_text("The tariff cannot be used")
         page.route(f"**/{OVERVIEW}", lambda route: route.abort("connectionreset"))
         expect_stale_in_sight(page)
+
+
+def alter(page, path, change):
+    def answer(route):
+        change(body := route.fetch().json())
+        route.fulfill(json=body)
+
+    page.route(f"**/{path}", answer)
+
+
+def test_a_bill_tells_of_a_rejected_display_and_of_energy_from_an_earlier_bill(page, week):
+    alter(page, f"{OVERVIEW}/meters/*", lambda bills: bills[0].update(display="below_statements", carried_intervals=96))
+    page.goto(week.url)
+    said = page.locator(".bill").first.inner_text()
+    assert "the statements come to more" in said and "96 intervals from before these days" in said
+
+
+@known_issue("tiles-claim-too-much")
+def test_a_district_that_is_too_small_to_check_is_not_called_explained(page, week):
+    alter(page, OVERVIEW, lambda it: [balance.update(verdict="too_small") for balance in it["balances"]])
+    page.goto(week.url)
+    expect(tile := page.get_by_label("Districts that close")).to_contain_text("0 of 2")
+    demand("Every gap is explained" not in tile.inner_text(), "no gap was checked")
+
+
+@known_issue("bill-lags-a-move")
+def test_a_bill_says_how_old_it_is(page, week):
+    page.goto(week.url)
+    expect(page.locator(".bill")).to_be_visible()
+    demand("as of" in page.locator(".bills").inner_text(), "it may be a minute old, and does not say so")

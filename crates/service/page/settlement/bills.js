@@ -4,7 +4,7 @@ import { count, plural } from "../static/app/view/format.js";
 import { Icon } from "../static/app/view/icon.js";
 import { html } from "../static/vendor/preact.js";
 import { save, useAnswer } from "./office.js";
-import { ESTIMATES, Standing, Tag, days, money } from "./words.js";
+import { DISPLAYS, ESTIMATES, Standing, Tag, days, money } from "./words.js";
 
 /** It is in the top bar, since the tables between there and the bill have hundreds of stops for the Tab key. */
 export function MeterSearch({ choose }) {
@@ -52,6 +52,9 @@ function Bill({ bill }) {
       ${bill.estimated && html`<p class="caution">${ESTIMATES[bill.basis][1]}</p>`}
       ${bill.unmetered_intervals > 0 &&
       html`<p class="caution">The statement does not cover ${plural(bill.unmetered_intervals, "interval")}.</p>`}
+      ${bill.display && html`<p class="caution">${DISPLAYS[bill.display] ?? `The display was not used: ${bill.display.replaceAll("_", " ")}.`}</p>`}
+      ${bill.carried_intervals > 0 &&
+      html`<p class="caution">Its statement also covers ${plural(bill.carried_intervals, "interval")} from before these days, whose invoices have changed.</p>`}
       ${Number(bill.at_stake) > 0 && html`<p class="caution">${money(bill.at_stake)} ${bill.currency} is at stake.</p>`}
       ${bill.over_class && html`<p class="caution">This meter exceeds its class. Inspect it, or enrol it as industrial.</p>`}
       <table>

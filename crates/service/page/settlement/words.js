@@ -27,6 +27,16 @@ export const ESTIMATES = {
   unknown: ["Unknown", "No statement has come that can be used, there is no earlier one, and under 50 of its class have stated. No energy is billed, so estimate it by hand."],
 };
 
+/** What has become of the display figures that bear on an invoice. */
+export const DISPLAYS = {
+  settled: "The meter's display has settled this invoice.",
+  days_not_billed: "The display was not used: some of its days are on no bill.",
+  cuts_statement: "The display was not used: it begins or ends among a statement's days.",
+  below_statements: "The display was not used: the statements come to more.",
+  above_statements: "The display was not used: the statements come to less, and leave nothing out.",
+  beyond_class: "The display was not used: it is beyond the meter's class.",
+};
+
 /** How an answer from `useAnswer` stands, unless it is fresh. */
 export function Standing({ answer: { value, error }, subject }) {
   if (!error) return !value && html`<p class="empty">Fetching ${subject}…</p>`;

@@ -3,11 +3,13 @@
 import { html, render } from "../vendor/preact.js";
 import { Demo } from "./data/demo.js";
 import { Feed } from "./data/feed.js";
+import { sleep } from "./data/source.js";
 import { establishTrust } from "./data/trust.js";
 import { App, Failure } from "./view/app.js";
 import { Timeline } from "./view/format.js";
 
 const REDRAW_MS = 60;
+const RETRY_MS = 5000;
 
 let room = null;
 let isScheduled = false;
@@ -21,8 +23,21 @@ function changed() {
   }, REDRAW_MS);
 }
 
+/** Nobody may be at the screen to try again. */
+async function awaitTrust() {
+  for (;;) {
+    const trust = await establishTrust().catch(fail);
+    if (trust) return trust;
+    await sleep(RETRY_MS);
+  }
+}
+
+function fail(error) {
+  render(html`<${Failure} reason=${error.message} />`, document.body);
+}
+
 try {
-  const trust = await establishTrust();
+  const trust = await awaitTrust();
   const feed = new Feed(trust, changed);
   const demo = trust.isDemo ? await Demo.join(trust.host, feed) : null;
   const { first_close_ms, interval_ms } = feed.schedule;
@@ -32,5 +47,5 @@ try {
   // Countdowns move even when no node has news.
   setInterval(changed, 500);
 } catch (error) {
-  render(html`<${Failure} reason=${error.message} />`, document.body);
+  fail(error);
 }

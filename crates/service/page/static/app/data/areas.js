@@ -20,7 +20,7 @@ export function addUpAreas(areas, { districts }) {
       district: name,
       wh: published.length ? sum(published, "wh") : null,
       refusal: published.length ? null : "no_district",
-      counted: sum(published, "counted"),
+      counted: sum(published.length ? published : parts, "counted"),
       enrolled: sum(parts, "enrolled"),
       parts,
       missing,

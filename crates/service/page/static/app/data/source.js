@@ -17,6 +17,7 @@ export class Endless extends Forgery {}
 
 /** A node refuses a wrong token even here, and the page would then have no committee for which to ask for another. */
 const OPEN_TO_ALL = /^\/(config|demo|v1\/committee|v1\/epochs)/;
+const MAY_BE_NO_NODE = /^\/(config|demo|v1\/committee)/;
 
 export class Source {
   /** Its last word on itself, or null while it does not answer. */
@@ -51,7 +52,9 @@ export class Source {
     const response = await fetch(this.url + path, { headers, signal: AbortSignal.timeout(patienceMs), cache: "no-store" });
     this.hasAnswered = true;
     if (!OPEN_TO_ALL.test(path)) this.isLocked = response.status === 401;
-    if (response.status === 404 || response.status === 410) return null;
+    // A node denies in JSON. A proxy that has lost its route does not, and knows nothing of what is published.
+    const mayDeny = MAY_BE_NO_NODE.test(path) || response.headers.get("content-type")?.includes("json");
+    if (mayDeny && [404, 410].includes(response.status)) return null;
     if (!response.ok) throw new Error(response.status === 401 ? "it wants a token" : `it answers ${response.status}`);
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     const isBarred = performance.now() - this.#wastedAt < DISFAVOUR_MS;

@@ -6,7 +6,7 @@ import { freshness } from "../data/freshness.js";
 import { outage } from "../data/outage.js";
 import { useAddress } from "./address.js";
 import { Aggregators } from "./aggregators.js";
-import { Area } from "./area.js";
+import { Area, NoArea } from "./area.js";
 import { Days } from "./days.js";
 import { DemoBar } from "./demo.js";
 import { District, Refusals } from "./district.js";
@@ -67,7 +67,7 @@ function Panels(props) {
     ${wanted !== undefined &&
     html`
       <${Districts} ...${view} ...${changes} areas=${areas} area=${area} form=${form} setForm=${setForm} />
-      <div class="side"><${area ? Area : District} ...${view} ...${changes} area=${area} /><${Refusals} ...${view} /></div>
+      <div class="side"><${area ? Area : choices.area ? NoArea : District} ...${view} ...${changes} area=${area} /><${Refusals} ...${view} /></div>
       <${Days} ...${view} />
       <div class="side"><${Liars} ...${view} /></div>
     `}
@@ -100,7 +100,7 @@ function Stale({ label, retired, early, overdueMs, witnesses, needed }) {
   `;
 }
 
-function Outage({ label, counted, enrolled, silenced, thin }) {
+function Outage({ label, counted, enrolled, leftOut, silenced, thin }) {
   const names = (totals) => someOf(totals.map((total) => total.district));
   return html`
     <div class="alarm" role="alert">
@@ -110,7 +110,7 @@ function Outage({ label, counted, enrolled, silenced, thin }) {
         <p>
           ${silenced.length > 0 && `${plural(silenced.length, "district")} refused for want of readings: ${names(silenced)}. `}
           ${thin.length > 0 && `Under half the meters counted in ${names(thin)}. `}
-          Totals leave out the ${plural(enrolled - counted, "meter")} not counted. Check the meters' network, the gateways,
+          The system's total leaves out ${plural(leftOut, "meter")}. Check the meters' network, the gateways,
           and the operators' certificates.
         </p>
       </div>

@@ -2,12 +2,13 @@
 
 import { html, useMemo } from "../../vendor/preact.js";
 import { Fact, Figure } from "./controls.js";
-import { count, coverage, plural, someOf } from "./format.js";
+import { ABSENCES } from "./fetching.js";
+import { count, coverage, plural, refusal, someOf } from "./format.js";
 import { Change, changeText, shadeOf } from "./usual.js";
 
 const UNUSUAL_MAX = 6;
 
-export function Area({ timeline, stretch, area, changeOf, select }) {
+export function Area({ timeline, stretch, publication, area, changeOf, select }) {
   const { district: name, level, wh, counted, enrolled, parts, missing, unplaced } = area;
   const [change, unusual] = useMemo(() => {
     const changes = parts.map((total) => [total.district, changeOf(total)]).filter(([, change]) => change);
@@ -29,6 +30,8 @@ export function Area({ timeline, stretch, area, changeOf, select }) {
       html`<p class="warn"><b>Partial. </b>The tree of areas lacks ${plural(unplaced.length, "district")}: ${someOf(unplaced)}.</p>`}
       <dl class="facts">
         ${wh !== null && html`<${Fact} name="Sum of signed totals"><data value=${String(wh)}>${count(wh)} Wh</data><//>`}
+        ${wh === null && parts.length > 0 &&
+        html`<${Fact} name="Why">${[...new Set(parts.map((total) => refusal(total, publication.committee.terms)))].join(", ")}<//>`}
         <${Fact} name="Coverage">${coverage(area)} <small>${count(counted)} of ${count(enrolled)}</small><//>
         <${Change} change=${change} />
       </dl>
@@ -36,3 +39,10 @@ export function Area({ timeline, stretch, area, changeOf, select }) {
     </section>
   `;
 }
+
+export const NoArea = ({ timeline, stretch, choices, absence }) => html`
+  <section class="card district area" aria-labelledby="district-title">
+    <h2 id="district-title">${choices.area} <span>${timeline.label(stretch.interval)}</span></h2>
+    <p class="empty">${absence ? ABSENCES[absence][1] : "No area has this name."}</p>
+  </section>
+`;
