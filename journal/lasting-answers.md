@@ -28,4 +28,4 @@ Only what the call itself added is waited for. The office and `roster sync` ask 
 | Python | It shows no history. It uses the adoptions that hold in an interval, which are a notice old. |
 | the page | It reads no adoptions, and counts a denial only from a node whose status has reached that interval. |
 
-A node that is cut off goes on denying. That is the bug cut-off-node-denies-totals.
+A node that is cut off goes on denying. That is [a bug of its own](bugs/bug-cut-off-node-denies-totals.md).

@@ -1,0 +1,13 @@
+# The system was `good` without one of its districts
+
+**Fixed.** The feed gave 48,000 Wh as the system's, `good` and with nothing missing, where the saved readings came to 97,000. One district had fallen under 50 meters.
+
+**Found by** an independent test of earlier checks' leads.
+
+**Cause.** Only areas were looked at for missing districts.
+
+**Fix.** The system names each district with meters that its total does not cover, and is then `partial`. It keeps its series in Prometheus, since one district that is always too small would otherwise empty every dashboard.
+
+**Test.** `test_the_system_names_the_district_that_its_total_lacks`, which fails without the fix.
+
+**Cost.** A master that accepts only quality 1 for the system must accept 3 where a district is too small.
