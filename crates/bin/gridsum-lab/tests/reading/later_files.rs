@@ -37,3 +37,10 @@ async fn a_retired_committees_totals_are_neither_believed_nor_called_wrong_whate
     assert!(!errors.is_wrong() && !errors.is_absent(), "{errors}");
     assert!(errors.to_string().contains("before that of the committee file"), "{errors}");
 }
+
+/// All seven serve them. Once five have new authorities or addresses, no older file reaches enough of them.
+#[tokio::test]
+#[should_panic(expected = "known issue: new-authorities-hide-old-totals")]
+async fn the_newest_file_reads_old_totals_that_all_of_its_operators_serve() {
+    assert_eq!(read(3, 3).await, Ok(()), "known issue: new-authorities-hide-old-totals");
+}

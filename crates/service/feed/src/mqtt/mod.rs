@@ -13,7 +13,7 @@ mod connection;
 use crate::figure::{Figure, Times};
 use crate::follower::until;
 use crate::{Backlog, Feed, Snapshot};
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use connection::{Connection, PING_PAUSE, Refused};
 use gridsum_client::now_ms;
 use rumqttc::v5::mqttbytes::QoS;
