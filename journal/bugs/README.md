@@ -2,6 +2,7 @@
 
 One entry for each bug: how it showed, its cause, the fix, its test and its cost. Its first line says whether it is **fixed**, **open** or **a limit**.
 
+- [404-means-unpublished](bug-404-means-unpublished.md): a proxy's 404 meant "not published".
 - [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
 - [added-worker-keeps-old-pads](bug-added-worker-keeps-old-pads.md): a new worker's machine kept the first worker's pads and reports for good.
 - [added-worker-lacks-tokens](bug-added-worker-lacks-tokens.md): a new worker refuses the gateways' uploads.
@@ -12,12 +13,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [anchor-key-open-to-group](bug-anchor-key-open-to-group.md): an anchor's key was accepted although its group could open it.
 - [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
+- [apostrophe-empties-panel](bug-apostrophe-empties-panel.md): an apostrophe empties a panel.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
+- [area-card-turns-into-district](bug-area-card-turns-into-district.md): an area's card turned into a district's.
 - [areas-lack-new-district](bug-areas-lack-new-district.md): an area that lacked a district passed for whole.
 - [at-once-ends-no-overlap](bug-at-once-ends-no-overlap.md): `roster change --at-once` did nothing if the row had been adopted already.
 - [at-once-is-forgotten](bug-at-once-is-forgotten.md): a stolen key's row got an overlap when a later change carried it on.
+- [backlog-goes-to-nobody](bug-backlog-goes-to-nobody.md): the feed sent its backlog to nobody.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
@@ -25,6 +29,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
 - [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.
 - [bench-time-takes-share](bug-bench-time-takes-share.md): days on a test bench take a share of a new meter's first whole period.
+- [bill-lags-a-move](bug-bill-lags-a-move.md): a bill lags a move.
 - [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
 - [blank-last-stay](bug-blank-last-stay.md): a household's last stay is estimated for good if it is blank.
 - [blank-spare](bug-blank-spare.md): a spare with no record passes for a first start.
@@ -33,6 +38,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
 - [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
 - [breaker-in-words](bug-breaker-in-words.md): a breaker that was `OFF` counted as closed.
+- [bridge-keeps-good-figure](bug-bridge-keeps-good-figure.md): a bridged broker keeps a good figure.
 - [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
@@ -60,12 +66,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md) (a limit): five overtaking copies still give two lying relays second turns.
 - [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md): one overtaking copy let two lying relays delay a receipt twice.
 - [copy-without-notes](bug-copy-without-notes.md): a record's copy vouched for notes of votes that were gone.
+- [corrections-not-shown](bug-corrections-not-shown.md): a bill did not show its corrections.
 - [countersigned-slice-lost](bug-countersigned-slice-lost.md): totals were signed whose list nobody could make.
+- [cover-rule-unchecked](bug-cover-rule-unchecked.md): readers in Rust do not check the rule on cover.
 - [crash-loses-late-date](bug-crash-loses-late-date.md): a crash at the end of a stall lost an interval's date.
 - [crowd-cuts-downloads](bug-crowd-cuts-downloads.md): a crowd of new connections cut every download.
 - [crowd-ends-audit](bug-crowd-ends-audit.md): one cut connection at each mirror ended an audit.
 - [crowd-outnumbers-places](bug-crowd-outnumbers-places.md) (a limit): a crowd of thousands closes readers that wait for a mirror.
 - [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
+- [cut-off-node-denies-totals](bug-cut-off-node-denies-totals.md): a node that is cut off denies totals.
 - [cutoff-outlasts-notice](bug-cutoff-outlasts-notice.md): with a cutoff longer than the notice no node is ever ready.
 - [daily-figures-by-clock](bug-daily-figures-by-clock.md): whoever set the clock got a figure for each day.
 - [damaged-key-signs-again](bug-damaged-key-signs-again.md): one flipped bit between two tries gave a meter's signing key away.
@@ -84,12 +93,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
 - [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md): a forged deferral stops a meter's resends to its gateway.
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
+- [demo-csv-times](bug-demo-csv-times.md): the demo's CSV has made-up times.
 - [digit-hides-header](bug-digit-hides-header.md): a roster whose first heading had a digit was refused.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
+- [districts-enrol-removed-meters](bug-districts-enrol-removed-meters.md): a plan of districts counts removed meters.
 - [districts-share-numbers](bug-districts-share-numbers.md): a register took two districts for one, if it had over 65,536.
 - [done-on-a-lost-pass](bug-done-on-a-lost-pass.md): a holder was done thanks to a pass that only it had heard.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
+- [dot-splits-topic](bug-dot-splits-topic.md): a dot splits a topic.
 - [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
@@ -110,12 +122,14 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [estimates-across-restore](bug-estimates-across-restore.md): estimates from before and after a restore show the statement that came between.
 - [estimates-leak](bug-estimates-leak.md): an estimate showed a few neighbours' statements.
 - [estimates-of-two-runs](bug-estimates-of-two-runs.md): two estimates for one period show the statement that came between.
+- [events-skip-after-restart](bug-events-skip-after-restart.md): a subscriber of events loses intervals after a restart.
 - [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
 - [export-stale](bug-export-stale.md): a corrected feed looked no newer.
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
 - [failed-fetch-as-no-totals](bug-failed-fetch-as-no-totals.md): the control room showed wrong figures for what it could not fetch.
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
 - [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
+- [failed-start-waits](bug-failed-start-waits.md): a page that could not start waited for a person.
 - [fall-before-reset-silences](bug-fall-before-reset-silences.md): a fall before a reset costs readings until the old level is reached.
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (a limit): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
@@ -124,6 +138,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
+- [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
 - [fetch-waits-for-disk](bug-fetch-waits-for-disk.md): each round trip for reports waited for the syncs of a slow disk.
 - [few-copies-on-bad-path](bug-few-copies-on-bad-path.md) (a limit): a very lossy path and two dead operators can cost a reading.
 - [few-witnesses-strand-meters](bug-few-witnesses-strand-meters.md): a meter never followed a handover that only one or two operators still served.
@@ -183,6 +198,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [history-goes-back](bug-history-goes-back.md): a later history showed less than an earlier one.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
+- [hung-operator-drains-python](bug-hung-operator-drains-python.md): a hung operator drains Python of files.
 - [hung-request-freezes-bill](bug-hung-request-freezes-bill.md): one unanswered request froze a bill.
 - [idle-restart-shows-load](bug-idle-restart-shows-load.md) (a limit): a restart just after an idle interval shows one bit of the load.
 - [ids-asked-twice](bug-ids-asked-twice.md): a node that was behind asked several peers for the same ids.
@@ -191,6 +207,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.
 - [index-repeats-rows](bug-index-repeats-rows.md): one flipped bit in an index billed a statement twice.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
+- [json-feed-skips](bug-json-feed-skips.md): `feed --json` lost the lines in its pipe.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
 - [keyless-statement-pushed-out](bug-keyless-statement-pushed-out.md): meters were called on while they held the only statement for a key that was left out.
@@ -217,6 +234,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [liars-slow-catching-up](bug-liars-slow-catching-up.md): two liars made a meter late that had slept through many rotations.
 - [liars-strand-calendar](bug-liars-strand-calendar.md): two liars could strand a calendar.
 - [list-open-by-udp](bug-list-open-by-udp.md): a stranger learnt who had reported, though readers needed tokens.
+- [live-outlasts-feed](bug-live-outlasts-feed.md): the status stayed `live` without a feed.
 - [logs-name-meters](bug-logs-name-meters.md) (a limit): a few errors name single meters.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
 - [long-busy-delays-receipt](bug-long-busy-delays-receipt.md): overloaded nodes keep a direct meter from its receipt for over a minute.
@@ -249,16 +267,19 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
 - [move-waits](bug-move-waits.md): a node on a new machine serves nothing beside two absent operators.
 - [moved-former-keys-give-cover](bug-moved-former-keys-give-cover.md): replaced devices hide a home in their new district.
+- [moved-node-holds-calendars](bug-moved-node-holds-calendars.md): a node that has ever moved holds calendars.
 - [names-as-formulas](bug-names-as-formulas.md): a district's name could run as a formula.
 - [names-file-stops-archive](bug-names-file-stops-archive.md): one failed sync kept a node from storing any totals.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
+- [new-authorities-hide-old-totals](bug-new-authorities-hide-old-totals.md): new authorities hide old totals.
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
 - [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
+- [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
 - [office-ready-on-full-disk](bug-office-ready-on-full-disk.md): an office that could store nothing was ready.
@@ -271,11 +292,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [old-key-wedges-node](bug-old-key-wedges-node.md): a copy of rows with the utility's old key wedged a node.
 - [old-office-skips-journal](bug-old-office-skips-journal.md): an office of 1bd5d95f gave receipts after the upgrade.
 - [old-register-on-a-worker](bug-old-register-on-a-worker.md): a further worker's old register undid its lead's discount.
+- [old-will-follows-new-status](bug-old-will-follows-new-status.md): an old last will followed the new status.
 - [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
 - [older-rows-as-last](bug-older-rows-as-last.md): a worker that was behind gave older rows as the last before a time.
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
+- [outage-alarm-miscounts](bug-outage-alarm-miscounts.md): the alarm of an outage miscounted.
 - [outage-audit](bug-outage-audit.md): what a stall held up was pruned as it was published.
 - [outage-clock-wait](bug-outage-clock-wait.md): after an outage, healthy nodes lose an interval while they doubt their clocks.
 - [outage-during-restart](bug-outage-during-restart.md): a power failure that was counted during a restart went unseen.
@@ -290,6 +313,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-frozen-by-long-answers](bug-page-frozen-by-long-answers.md): one liar froze the page at every poll.
 - [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
+- [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
 - [paused-uploads](bug-paused-uploads.md): an upload that lies in its socket at the cutoff is late.
 - [pending-without-report](bug-pending-without-report.md): an overloaded operator told a meter that it held a report that it lacked.
@@ -302,6 +326,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
+- [python-energy-drops-period](bug-python-energy-drops-period.md): Python's `energy` dropped a period.
+- [python-follow-skips](bug-python-follow-skips.md): Python's `follow` skipped its backlog for a blip.
 - [ran-elsewhere](bug-ran-elsewhere.md): a machine does not know that its node has served from another.
 - [ready-too-soon](bug-ready-too-soon.md): a node that had restarted said that it was ready before it could save a reading.
 - [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
@@ -314,6 +340,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
 - [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.
+- [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
 - [refused-folder-is-relabelled](bug-refused-folder-is-relabelled.md): a node relabelled a data folder that it then refused.
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
 - [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
@@ -412,6 +439,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [small-district-fails-job](bug-small-district-fails-job.md): one district that was too small failed every monthly job.
 - [small-falls-push-out-large](bug-small-falls-push-out-large.md): four small falls make a meter forget a large one.
 - [small-jobs-starve-rounds](bug-small-jobs-starve-rounds.md): a stream of small applications could take the cores from the rounds.
+- [small-page-faults](bug-small-page-faults.md): small faults of the pages.
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
 - [spare-hides-calendar](bug-spare-hides-calendar.md): a machine that came back after its spare approved a second calendar.
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
@@ -442,9 +470,11 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
+- [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.
 - [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
 - [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
 - [thin-link-turns](bug-thin-link-turns.md): on a thin link, two faulty relays can cost a meter most of its time.
+- [tiles-claim-too-much](bug-tiles-claim-too-much.md): the settlement view's tiles claim too much.
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
@@ -465,6 +495,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
 - [unheard-amendment-billed](bug-unheard-amendment-billed.md): an office that could not hear of amendments billed a thief's statement as exact.
 - [unheard-seal](bug-unheard-seal.md): a restored operator acks beyond a seal that only liars heard.
+- [unknown-point-is-silent](bug-unknown-point-is-silent.md): an unknown point is silent.
 - [unlike-date-column](bug-unlike-date-column.md): a removal that was dated under another heading than `from` held at once.
 - [unlike-status-column](bug-unlike-status-column.md): a register's column of states is passed over if its heading and its words are unlike ours.
 - [unmarked-late-upload](bug-unmarked-late-upload.md) (a limit): a node that stood still counts a late upload that does not say so.
@@ -505,5 +536,6 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [word-adds-up](bug-word-adds-up.md): keys on the utility's word added up over approvals.
 - [word-moves-house](bug-word-moves-house.md): approved moves gathered keys on the utility's word.
 - [worker-inherits-from-itself](bug-worker-inherits-from-itself.md): a further worker on its own machine would not start.
+- [write-points-drops-columns](bug-write-points-drops-columns.md): `--write-points` drops other columns.
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
 - [wrong-key-told-late](bug-wrong-key-told-late.md): a meter with another signing key was told that it was late.
