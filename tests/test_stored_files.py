@@ -75,7 +75,7 @@ def test_a_node_refuses_a_folder_with_unfinished_reports_and_changes_nothing():
 
 def test_a_meter_shows_its_old_receipt_and_signs_nothing_again():
     def submit(interval):
-        return run(GRIDSUM_METER, "submit", "--dir", "meter2", "--wh", "40", "--interval", str(interval), codes=(0, 1))
+        return run(GRIDSUM_METER, "submit", "--dir", "meter2", "--wh", "40", "--interval", str(interval), codes=(0, 3))
 
     assert "saved" in submit(printed("interval"))
     assert "before it was upgraded" in submit(printed("interval") + 6)

@@ -7,6 +7,7 @@ mod payloads;
 mod run;
 mod statement;
 mod submit;
+mod unanswered;
 
 use gridsum_cli::Sending;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
@@ -64,6 +65,20 @@ struct Folder {
     dir: PathBuf,
 }
 
+#[derive(clap::Args)]
+struct Keeping {
+    /// How long readings and receipts stay in the folder. Whoever gets the folder can read them
+    #[arg(long, value_name = "DAYS", env = "GRIDSUM_KEEP_DAYS", default_value_t = 7)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=366))]
+    keep_days: u16,
+}
+
+impl Keeping {
+    fn keep_ms(&self) -> u64 {
+        u64::from(self.keep_days) * 24 * 3_600_000
+    }
+}
+
 /// The options that `submit` and `run` share.
 #[derive(clap::Args)]
 struct Reporting {
@@ -91,10 +106,8 @@ struct Reporting {
     /// How long to wait for a final answer, beyond the time that a shared link needs. A reading that gets none stays in the outbox
     #[arg(long, value_name = "SECONDS", default_value_t = 180, value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
-    /// How long readings and receipts stay in the folder. Whoever gets the folder can read them
-    #[arg(long, value_name = "DAYS", env = "GRIDSUM_KEEP_DAYS", default_value_t = 7)]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..=366))]
-    keep_days: u16,
+    #[command(flatten)]
+    keeping: Keeping,
     /// Print each outcome as a line of JSON
     #[arg(long)]
     json: bool,
@@ -122,7 +135,7 @@ impl Reporting {
         let uplink =
             Uplink::new(Settings { gateways, direct: !self.no_direct, office, transport, access, patience })?;
         let home = Home::open(&self.folder.dir, committee, |config| {
-            config.keep_ms = u64::from(self.keep_days) * 24 * 3_600_000;
+            config.keep_ms = self.keeping.keep_ms();
             adjust(config);
         })?;
         Ok(MeterDaemon::new(home, uplink.on_link(link))?)

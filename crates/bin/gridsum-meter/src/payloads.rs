@@ -4,14 +4,17 @@ use anyhow::{Context, ensure};
 use gridsum_cli::Trust;
 use gridsum_client::now_ms;
 use gridsum_client::uplink::coap_url;
+use gridsum_meter::Error;
 use gridsum_meter::exchange::counter_at;
-use gridsum_meter::home::Home;
-use gridsum_protocol::answer::Verdict;
+use gridsum_meter::home::{Home, HomeError};
+use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::datagram::{Credential, Request, Response, Subject, poll_digest};
 use gridsum_protocol::label::Label;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Interval, Operator, wire};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -25,14 +28,55 @@ struct Reading {
     /// The interval's number
     #[arg(long, value_name = "K")]
     interval: Interval,
+    /// A file in which a head-end leaves handovers, which are followed first. It need not exist
+    #[arg(long, value_name = "FILE")]
+    handovers: Option<PathBuf>,
+    #[command(flatten)]
+    keeping: crate::Keeping,
 }
 
 impl Reading {
     fn open(&self) -> anyhow::Result<(Arc<Committee>, Home)> {
         let committee = self.trust.committee()?;
-        let home = Home::open(&self.folder.dir, committee.into(), |_| {})?;
+        let home = Home::open(&self.folder.dir, committee.into(), |it| it.keep_ms = self.keeping.keep_ms())?;
+        // The clock may be wrong, so ages go by the intervals alone.
+        home.prune(0)?;
+        if let Some(file) = &self.handovers {
+            follow(&home, file)?;
+        }
         Ok((home.peek(|meter| meter.committee_at(self.interval).clone()), home))
     }
+}
+
+/// Follows the handovers in a file, which has their encodings one after another. Those that the meter has no use for are
+/// passed over, since one file serves a whole fleet, and a bad one must not hold up the reading.
+fn follow(home: &Home, file: &Path) -> anyhow::Result<()> {
+    let bytes = match std::fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        bytes => bytes.with_context(|| format!("cannot read {}", file.display()))?,
+    };
+    let rest = &mut &bytes[..];
+    while !rest.is_empty() {
+        let Ok(handover) = wire::take::<Handover>(rest) else {
+            eprintln!("{} is damaged, or holds something else than handovers", file.display());
+            break;
+        };
+        let epoch = handover.committee.terms.epoch;
+        let is_predecessor = handover.adoption.summary.epoch == epoch;
+        let followed =
+            home.with(|meter| match (is_predecessor, i64::from(epoch) - i64::from(meter.epoch())) {
+                (false, 1) => meter.adopt(handover),
+                (true, -1) if meter.may_be_early() => meter.adopt_predecessor(now_ms(), handover),
+                _ => Ok(()),
+            });
+        match followed {
+            Err(HomeError::Meter(Error::Committee)) => {
+                eprintln!("{}: the proof of epoch {epoch} does not verify", file.display());
+            }
+            followed => followed?,
+        }
+    }
+    Ok(())
 }
 
 #[derive(clap::Args)]
@@ -133,6 +177,12 @@ fn verify(file: &Path, committee: &Committee, subject: Subject) -> anyhow::Resul
         Response::Receipt(receipt) => found.placements = receipt.placements,
         Response::ShortReceipt(short) => found.short = Some(short),
         Response::Billing(_) => anyhow::bail!("it is about billing, and not about a report"),
+        Response::Notice { notice: Notice::WrongEpoch, .. }
+        | Response::Hint { notice: Notice::WrongEpoch, .. } => {
+            anyhow::bail!(
+                "no verdict: the report is for another epoch; give --handovers, and make the request again"
+            )
+        }
         Response::Notice { notice, wait_ms, .. } | Response::Hint { notice, wait_ms } => {
             anyhow::bail!("no verdict: {notice} (wait {wait_ms} ms)")
         }

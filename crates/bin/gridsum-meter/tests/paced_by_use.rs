@@ -3,13 +3,15 @@
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
 use gridsum_client::now_ms;
+use gridsum_meter::home::Home;
+use gridsum_protocol::committee::Committee;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Hash, Threshold};
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 /// Starts a new meter whose first interval, of 4 s, closes 7 s from now. No server answers.
@@ -56,4 +58,41 @@ fn a_source_that_gives_no_sign_of_life_is_refused() {
         let log = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && log.contains("no sign of life"), "{options}: {log}");
     }
+}
+
+/// The home uses 1 Wh in each ms. The program is paused from early in an interval until just after its close.
+#[test]
+fn a_pause_gives_no_reading_from_a_row_that_has_waited() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut run = run(folder.path(), "--csv");
+    let committee = std::fs::read_to_string(folder.path().join("committee.toml")).unwrap();
+    let committee = Arc::new(Committee::from_toml(&committee).unwrap());
+    let (schedule, mut input) = (*committee.schedule(), run.stdin.take().unwrap());
+    writeln!(input, "time,import_wh,export_wh").unwrap();
+    let mut write_until = |end_ms: u64| {
+        while now_ms() < end_ms {
+            input.write_all(format!("{},{},0\n\n", now_ms() / 1000, now_ms()).as_bytes()).unwrap();
+            std::thread::sleep(Duration::from_millis(100 + now_ms() % 7));
+        }
+    };
+    let signal = |name: &str| {
+        assert!(
+            Command::new("sh")
+                .arg("-c")
+                .arg(format!("kill -{name} {}", run.id()))
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    write_until(schedule.close(0) + 500);
+    signal("STOP");
+    write_until(schedule.close(1) + 300);
+    signal("CONT");
+    write_until(schedule.close(2) + 500);
+    run.kill().and_then(|()| run.wait()).unwrap();
+    let home = Home::open(&folder.path().join("meter"), committee, |_| {}).unwrap();
+    let readings = home.peek(|meter| [1, 2].map(|interval| meter.reading(interval)));
+    // Each sample may be up to half an interval late.
+    assert!(readings.iter().flatten().all(|wh| (1900..6100).contains(wh)), "{readings:?}");
 }

@@ -22,6 +22,8 @@ const READER_SLOW_MS: u64 = 60_000;
 pub struct CommitteeChain {
     trusted: Shared<Committee>,
     later: Vec<Epoch>,
+    /// For each of those, what [`Wanted::PREDECESSOR`] asks for, and its encoding.
+    predecessors: Vec<(Shared<Handover>, Bytes)>,
     /// The committee that is to come after the newest, with the earliest interval that it could be in charge of.
     announced: Option<Epoch>,
 }
@@ -46,13 +48,17 @@ impl Epoch {
 impl CommitteeChain {
     /// Starts from a committee of any epoch. Nothing from before that epoch will verify.
     pub fn new(trusted: Shared<Committee>) -> Self {
-        Self { trusted, later: Vec::new(), announced: None }
+        Self { trusted, later: Vec::new(), predecessors: Vec::new(), announced: None }
     }
 
     /// Adds the next epoch.
     pub fn extend(&mut self, handover: Handover) -> Result<(), AmendmentError> {
         let from = handover.verify(self.newest(), self.newest_since())?;
+        let (committee, adoption) = (self.newest().file().clone(), handover.adoption.clone());
+        let predecessor = Handover { place: handover.place, committee, adoption };
         self.later.push(Epoch::new(from, handover)?);
+        let encoded = wire::encode(&predecessor).into();
+        self.predecessors.push((Shared::new(predecessor), encoded));
         self.announced = None;
         Ok(())
     }
@@ -164,9 +170,15 @@ impl CommitteeChain {
         self.later.iter().map(|epoch| &*epoch.handover)
     }
 
-    /// The proof of one epoch.
+    /// The proof of one epoch, or with [`Wanted::PREDECESSOR`] added, of the one before.
     pub fn handover(&self, epoch: u32) -> Option<&Handover> {
-        self.handovers().find(|handover| handover.committee.terms.epoch == epoch)
+        let predecessor = || self.predecessor(epoch).map(|(proof, _)| &**proof);
+        self.handovers().find(|handover| handover.committee.terms.epoch == epoch).or_else(predecessor)
+    }
+
+    fn predecessor(&self, wanted: u32) -> Option<&(Shared<Handover>, Bytes)> {
+        let epoch = wanted.checked_sub(Wanted::PREDECESSOR + 1)?;
+        self.predecessors.iter().find(|(proof, _)| proof.committee.terms.epoch == epoch)
     }
 
     /// The answer to a meter that fetches a handover or an announcement in datagrams.
@@ -179,7 +191,8 @@ impl CommitteeChain {
         if self.announcement(wanted.epoch).is_some() {
             return Response::only_announced();
         }
-        let whole = known.map_or(&[][..], |known| &known.encoded);
+        let predecessor = || self.predecessor(wanted.epoch).map(|(_, encoded)| encoded);
+        let whole = known.map(|known| &known.encoded).or_else(predecessor).map_or(&[][..], |bytes| bytes);
         let rest = whole.get(offset as usize..).unwrap_or_default();
         Response::Piece { total: whole.len() as u32, bytes: rest[..bytes.min(rest.len())].into() }
     }

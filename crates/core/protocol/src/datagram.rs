@@ -245,7 +245,7 @@ pub fn relay_group_reports(threshold: Threshold) -> usize {
 /// A piece of the [`crate::committee_chain::Handover`] to an epoch. Asking for no bytes tells whether there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wanted {
-    /// The epoch, plus [`Self::ANNOUNCEMENT`] if that is what is wanted.
+    /// The epoch, plus [`Self::ANNOUNCEMENT`] or [`Self::PREDECESSOR`] if that is what is wanted.
     pub epoch: u32,
     /// Where the piece starts in the handover's encoding.
     pub offset: u32,
@@ -257,6 +257,9 @@ impl Wanted {
     /// Added to an epoch, it asks for the announcement in place of the handover. A server that knows nothing of
     /// announcements then truly says that it has none.
     pub const ANNOUNCEMENT: u32 = 1 << 31;
+    /// Added to an epoch, it asks for the handover with the file of the committee that handed over, in place of the new
+    /// one's. That is for a meter which was given the new one before it took over.
+    pub const PREDECESSOR: u32 = 1 << 30;
 
     /// The epoch whose announcement is wanted, unless a handover is.
     pub fn announced_epoch(&self) -> Option<u32> {

@@ -1,4 +1,9 @@
-//! Bounds the age of live telegrams.
+//! Keeps input that has waited from being dated by its arrival.
+//!
+//! The rule is the same for every source: *after a hold-up, nothing is dated by its arrival until the input is known to
+//! have caught up.* The program sees its own hold-ups by [the clocks](ClockReading::resumed_ms), and those further up by
+//! the source's pace. A port or a socket catches up by being opened anew, and Home Assistant by being asked anew. A pipe
+//! has caught up when its signs of life come at their old pace again.
 //!
 //! A telegram's arrival says nothing of when it was measured. An attacker who holds up the input could deliver an
 //! interval's second telegram a quarter of an hour late. It would be taken for the interval's end, and the reading
@@ -9,12 +14,25 @@
 //! each can have been measured. When that moment falls too far behind, the input is opened anew, which discards
 //! whatever waits in it.
 
+use crate::clock::ClockReading;
+
+/// A sign of life that is read so soon after a hold-up may have waited through it.
+const SETTLE_MS: u64 = 1000;
+/// Signs that are closer together than this are a backlog's, whatever their usual pace.
+const BURST_GAP_MS: u64 = 50;
+/// A backlog takes no longer to read than it took to form, or than this. Signs that are still quick have a new pace.
+const CATCHING_UP_MS_MIN: u64 = 10_000;
+/// A sign may be late by the interval divided by this number at most, so a reading covers three quarters of it at least.
+const LATE_PARTS: u64 = 8;
+/// It may always be late by this much.
+const LATE_MS_MIN: u64 = 2000;
 /// A telegram up to this old always counts as fresh, even with a tight tolerance, since the slowest meters send one
 /// every 10 s.
 const AGE_MS_MIN: u64 = 15_000;
 
 /// What is known of the telegrams that may be waiting in one open input.
 pub(crate) struct TelegramBacklog {
+    opened_ms: u64,
     /// The uptime before which the next telegram cannot have been measured.
     earliest_ms: u64,
     tolerance_ms: u64,
@@ -34,7 +52,7 @@ pub(crate) enum Age {
 impl TelegramBacklog {
     /// `opened_ms` is an uptime from just before the input was opened.
     pub fn new(opened_ms: u64, tolerance_ms: u64) -> Self {
-        Self { earliest_ms: opened_ms, tolerance_ms: tolerance_ms.max(AGE_MS_MIN) }
+        Self { opened_ms, earliest_ms: opened_ms, tolerance_ms: tolerance_ms.max(AGE_MS_MIN) }
     }
 
     /// Takes the arrival of a telegram, after which its meter stays silent for at least `period_ms`.
@@ -46,6 +64,54 @@ impl TelegramBacklog {
             1 => Age::Ageing,
             _ => Age::Stale,
         }
+    }
+
+    /// Whether the program has been held up since the input was opened.
+    pub fn has_waited(&self, arrival: ClockReading) -> bool {
+        arrival.resumed_ms > self.opened_ms
+    }
+}
+
+/// What is known of the signs of life that may be waiting in a pipe. It goes by the signs alone, since rows follow the load.
+pub(crate) struct SignBacklog {
+    late_ms_max: u64,
+    /// When the last sign was read, and how long after the one before.
+    last: Option<(u64, u64)>,
+    hold_up: Option<HoldUp>,
+}
+
+#[derive(Clone, Copy)]
+struct HoldUp {
+    ended_ms: u64,
+    length_ms: u64,
+    /// The gap between signs before it.
+    pace_ms: u64,
+}
+
+impl SignBacklog {
+    pub fn new(interval_ms: u64, tolerance_ms: u64) -> Self {
+        let late_ms_max = tolerance_ms.min(interval_ms / LATE_PARTS).max(LATE_MS_MIN);
+        Self { late_ms_max, last: None, hold_up: None }
+    }
+
+    /// Takes the arrival of a sign that has no time of its own. Says whether it may be dated by that.
+    pub fn is_fresh(&mut self, ClockReading { uptime_ms: now_ms, resumed_ms, .. }: ClockReading) -> bool {
+        let (last_ms, usual_ms) = self.last.unwrap_or((resumed_ms, now_ms.saturating_sub(resumed_ms)));
+        let gap_ms = now_ms.saturating_sub(last_ms);
+        self.last = Some((now_ms, gap_ms));
+        let has_waited = now_ms.saturating_sub(resumed_ms) < SETTLE_MS;
+        if has_waited || gap_ms.saturating_sub(usual_ms) > self.late_ms_max {
+            let (length_ms, pace_ms) =
+                self.hold_up.map_or((CATCHING_UP_MS_MIN, usual_ms), |it| (it.length_ms, it.pace_ms));
+            self.hold_up = Some(HoldUp { ended_ms: now_ms, length_ms: length_ms.max(gap_ms), pace_ms });
+            return false;
+        }
+        // One long gap may be the hold-up itself, or a writer that had been blocked on the full pipe.
+        self.hold_up.take_if(|HoldUp { ended_ms, length_ms, pace_ms }| {
+            let is_paced = last_ms > *ended_ms && gap_ms.min(usual_ms) >= BURST_GAP_MS.max(*pace_ms / 2);
+            is_paced || now_ms.saturating_sub(*ended_ms) > *length_ms
+        });
+        self.hold_up.is_none()
     }
 }
 
@@ -84,5 +150,32 @@ mod tests {
         assert_eq!(ages(10, [11; 100]), (19, Some(Age::Ageing)));
         // A burst earns no credit for a later delay.
         assert_eq!(ages(10, [0; 100].into_iter().chain([890])), (100, Some(Age::Stale)));
+    }
+
+    /// How many of these signs count, after ten that came every 10 s. The program itself is never held up.
+    fn fresh_signs(gaps_ms: &[u64]) -> usize {
+        let (mut backlog, mut uptime_ms) = (SignBacklog::new(900_000, 30_000), 0);
+        let mut is_fresh = |gap_ms: &&u64| {
+            uptime_ms += **gap_ms;
+            backlog.is_fresh(ClockReading { uptime_ms, ..ClockReading::default() })
+        };
+        assert_eq!([10_000; 10].iter().filter(&mut is_fresh).count(), 10);
+        gaps_ms.iter().filter(is_fresh).count()
+    }
+
+    #[test]
+    fn signs_that_were_held_up_before_the_pipe_count_only_once_they_have_their_pace_again() {
+        for draining_ms in [0, 500, 3000] {
+            let backlog = [&[840_000][..], &[draining_ms; 84]].concat();
+            assert_eq!(fresh_signs(&backlog), 0);
+            assert_eq!(fresh_signs(&[&backlog[..], &[10_000; 5]].concat()), 4);
+        }
+    }
+
+    #[test]
+    fn signs_that_waver_or_change_their_pace_go_on_counting() {
+        assert_eq!(fresh_signs(&[2000, 25_000, 100, 9000].repeat(5)), 20);
+        assert_eq!(fresh_signs(&[60_000; 10]), 8);
+        assert_eq!(fresh_signs(&[&[50_000][..], &[1000; 100]].concat()), 50);
     }
 }

@@ -10,8 +10,37 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// What a container adds to the uptime. Older kernels have no such file, and add nothing.
 const UPTIME_OFFSETS: &str = "/proc/self/timens_offsets";
 const PAUSE_MAX: Duration = Duration::from_millis(10);
+/// The daemon reads the clocks every second. If nobody has for so long, the program was held up.
+const UNREAD_MS_MAX: u64 = 3000;
 
-static CLOCK: LazyLock<Mutex<SteadyClock>> = LazyLock::new(Mutex::default);
+static CLOCK: LazyLock<Mutex<Clock>> = LazyLock::new(Mutex::default);
+
+/// What the readings of the clocks have shown so far.
+#[derive(Default)]
+pub(crate) struct Clock {
+    steady: SteadyClock,
+    last_ms: Option<u64>,
+    resumed_ms: u64,
+}
+
+impl Clock {
+    pub fn read(&mut self, wall_ms: UnixMs, uptime_ms: u64) -> ClockReading {
+        if self
+            .last_ms
+            .replace(uptime_ms)
+            .is_none_or(|last_ms| uptime_ms.saturating_sub(last_ms) > UNREAD_MS_MAX)
+        {
+            self.resumed_ms = uptime_ms;
+        }
+        let (now_ms, steady_ms) = (self.steady.read(wall_ms, uptime_ms), self.steady.steady_ms());
+        ClockReading { now_ms, wall_ms, uptime_ms, steady_ms, resumed_ms: self.resumed_ms }
+    }
+}
+
+/// Notes that the input has not been read for a while, though the clocks were.
+pub(crate) fn note_hold_up() {
+    CLOCK.lock().unwrap_or_else(PoisonError::into_inner).resumed_ms = uptime_ms();
+}
 
 /// The clocks at one moment.
 #[derive(Clone, Copy, Default)]
@@ -23,13 +52,15 @@ pub(crate) struct ClockReading {
     pub uptime_ms: u64,
     /// How long the wall clock has gone without being set, as far as this process has seen.
     pub steady_ms: u64,
+    /// The uptime at which the program started, or last went on after a pause, a suspend or a hung disk. Input may have
+    /// been waiting then: see [`crate::backlog`].
+    pub resumed_ms: u64,
 }
 
 impl ClockReading {
     pub fn now() -> Self {
         let mut clock = CLOCK.lock().unwrap_or_else(PoisonError::into_inner);
-        let (wall_ms, uptime_ms) = (gridsum_client::now_ms(), uptime_ms());
-        Self { now_ms: clock.read(wall_ms, uptime_ms), wall_ms, uptime_ms, steady_ms: clock.steady_ms() }
+        clock.read(gridsum_client::now_ms(), uptime_ms())
     }
 
     /// How much later another time is.

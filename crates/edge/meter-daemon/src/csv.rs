@@ -1,12 +1,14 @@
 //! Samples from CSV: `time,import_wh,export_wh`, and `serial` if meters may be swapped.
 
+use crate::backlog::SignBacklog;
 use crate::clock::ClockReading;
 use crate::error::DaemonError;
-use crate::pace::{Repeater, StampedLines};
+use crate::lines::{Line, Lines};
+use crate::pace::Repeater;
 use crate::sample::SourceEvent;
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
-use gridsum_sheet::{Row, Sheet, SheetError};
+use gridsum_sheet::Row;
 use std::io::Read;
 
 /// A row whose time is this close to the wall clock is taken to have been stamped by it. A script rounds to seconds,
@@ -14,83 +16,104 @@ use std::io::Read;
 const STAMP_AGE_MS_MAX: u64 = 2000;
 
 /// Tells of each row as soon as it is whole. A bad row is skipped, like a bad telegram.
-pub(crate) fn read(
+///
+/// With `signs`, rows come when a register moves. A line that is empty, or holds only a time, is then a sign of life.
+pub(crate) fn read_rows(
     input: impl Read,
-    tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
-) -> Result<(), DaemonError> {
-    read_rows(input, None, tell)
-}
-
-/// The same for rows that come when a register moves. A line that is empty, or holds only a time, is a sign of life.
-pub(crate) fn read_paced_by_use(
-    input: impl Read,
-    tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
-) -> Result<(), DaemonError> {
-    let mut repeater = Repeater::default();
-    read_rows(StampedLines::new(input), Some(&mut repeater), tell)?;
-    repeater.check_signs()
-}
-
-fn read_rows(
-    input: impl Read,
-    mut repeater: Option<&mut Repeater>,
+    signs: Option<SignBacklog>,
+    mut now: impl FnMut() -> ClockReading,
     mut tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
 ) -> Result<(), DaemonError> {
     let unreadable = |error| DaemonError::Input("standard input".into(), error);
-    let mut sheet = Sheet::new(input).map_err(unreadable)?;
-    let (header, [time, import, export]) = sheet.header(["time", "import_wh", "export_wh"])?;
+    let mut lines = Lines::new(input);
+    let (header, [time, import, export]) = lines.header(["time", "import_wh", "export_wh"])?;
     let serial = header.column("serial")?.or(header.column("serial_number")?);
-    let sample = |row: Row| {
+    let sample = |row: Row, arrival: ClockReading, last_ms: UnixMs| {
+        let row = row.under(&header)?;
         let [import_wh, export_wh] =
             [row.number(import)?, row.number(export)?].map(|text| parse_whole(&text));
-        let (line, row) = (row.line, row.cells);
         let parse = || {
-            let at_ms =
-                parse_time(&row[time]).ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?;
-            let arrival = ClockReading::now();
-            let at_ms = correct(at_ms, arrival);
-            let sample = Sample {
+            let at_ms = parse_time(&row.cells[time])
+                .ok_or("time must be like 2027-01-31T12:15:00Z, or Unix seconds")?;
+            let at_ms = correct(whole(at_ms, last_ms).ok_or("time has lost some of its digits")?, arrival);
+            Ok(Sample {
                 at_ms,
                 // A script may be stamping live rows with this machine's clock.
                 uptime_ms: arrival.uptime_at(at_ms),
                 import_wh: import_wh.ok_or("import_wh must be a whole number, in digits alone")?,
                 export_wh: export_wh.ok_or("export_wh must be a whole number, in digits alone")?,
-                device: Sample::device_of(serial.map_or("", |column| &row[column])),
-            };
-            Ok(SourceEvent::Sample(sample, arrival.until(at_ms)))
+                device: Sample::device_of(serial.map_or("", |column| &row.cells[column])),
+            })
         };
-        parse().map_err(|why: &str| SheetError::Row { line, why: why.into() })
+        parse().map_err(|why: &str| row.error(why))
     };
-    let (mut good, mut bad) = (0u64, 0u64);
-    for row in sheet {
-        if let Some((repeater, at_ms)) = repeater.as_mut().zip(row.as_ref().ok().and_then(lone_time)) {
-            let arrival = ClockReading::now();
-            repeater.sample(correct(at_ms, arrival), arrival).into_iter().try_for_each(&mut tell)?;
-            continue;
-        }
-        let (event, count) = match row.and_then(|row| sample(row.under(&header)?)) {
-            Ok(event) => (event, &mut good),
-            Err(SheetError::Io(error)) => return Err(unreadable(error)),
-            Err(why) => (SourceEvent::Skipped(why.to_string()), &mut bad),
+    let mut paced = signs.map(|backlog| (Repeater::default(), backlog));
+    let (mut good, mut bad, mut last_ms) = (0u64, 0u64, 0);
+    while let Some(line) = lines.next().map_err(unreadable)? {
+        let arrival = now();
+        let row = match (line, &mut paced) {
+            (Line::Blank | Line::EmptyCells, None) => continue,
+            (Line::Blank, Some((repeater, backlog))) => {
+                match backlog.is_fresh(arrival) {
+                    true => repeater.sample(arrival.now_ms, arrival).into_iter().try_for_each(&mut tell)?,
+                    false => tell(repeater.skip())?,
+                }
+                continue;
+            }
+            (Line::Row(row), Some((repeater, _))) if let Some(at_ms) = lone_time(&row, last_ms) => {
+                repeater.sample(correct(at_ms, arrival), arrival).into_iter().try_for_each(&mut tell)?;
+                continue;
+            }
+            (Line::EmptyCells, Some(_)) => Err("a row has only empty cells".into()),
+            (Line::Row(row), _) => sample(row, arrival, last_ms).map_err(|why| why.to_string()),
+            (Line::Damaged(why), _) => Err(why.to_string()),
         };
-        *count += 1;
-        match (repeater.as_mut(), event) {
-            (Some(repeater), SourceEvent::Sample(sample, _)) => repeater.hold(sample)?,
-            (repeater, event) => {
-                repeater.into_iter().for_each(|it| it.forget());
-                tell(event)?;
+        match &row {
+            Ok(sample) => (good, last_ms) = (good + 1, sample.at_ms.min(arrival.now_ms)),
+            Err(_) => bad += 1,
+        }
+        match (row, &mut paced) {
+            (Ok(sample), Some((repeater, _))) => repeater.hold(sample)?,
+            (Ok(sample), None) => tell(SourceEvent::Sample(sample, arrival.until(sample.at_ms)))?,
+            (Err(why), paced) => {
+                paced.iter_mut().for_each(|(repeater, _)| repeater.forget());
+                tell(SourceEvent::Skipped(why))?;
             }
         }
     }
     if good + bad == 0 {
         tracing::warn!("the CSV has a header, and no rows");
     }
-    if good == 0 && bad > 0 { Err(DaemonError::NoUsableRow) } else { Ok(()) }
+    if good == 0 && bad > 0 {
+        return Err(DaemonError::NoUsableRow);
+    }
+    paced.map_or(Ok(()), |(repeater, _)| repeater.check_signs())
 }
 
-fn lone_time(row: &Row) -> Option<UnixMs> {
-    let mut cells = row.cells.iter().filter(|cell| !cell.is_empty());
-    cells.next().filter(|_| cells.next().is_none()).and_then(parse_time)
+#[cfg(test)]
+pub(crate) fn read(
+    input: impl Read,
+    tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
+) -> Result<(), DaemonError> {
+    read_rows(input, None, ClockReading::now, tell)
+}
+
+#[cfg(test)]
+pub(crate) fn read_paced_by_use(
+    input: impl Read,
+    tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
+) -> Result<(), DaemonError> {
+    read_rows(input, Some(SignBacklog::new(900_000, 30_000)), ClockReading::now, tell)
+}
+
+/// The time on a line that has no separator. With empty cells beside it, it is the row of a sensor that is away.
+fn lone_time(row: &Row, last_ms: UnixMs) -> Option<UnixMs> {
+    whole(parse_time(row.cells.get(0).filter(|_| row.cells.len() == 1)?)?, last_ms)
+}
+
+/// Refuses Unix seconds that have lost a digit since the last row. They would pass for a clock that was set back.
+fn whole(at_ms: UnixMs, last_ms: UnixMs) -> Option<UnixMs> {
+    (at_ms.checked_ilog10() >= last_ms.checked_ilog10()).then_some(at_ms)
 }
 
 /// Moves a row's time from the wall clock to the steady clock, if it was stamped by this machine. Otherwise it would

@@ -13,6 +13,7 @@ mod daemon;
 mod error;
 mod feed;
 mod home_assistant;
+mod lines;
 #[cfg(test)]
 mod load_tests;
 mod mqtt;

@@ -266,7 +266,7 @@ fn a_source_that_hangs_gives_no_zeros() {
 #[test]
 fn an_unusable_row_is_not_passed_over_for_an_older_value() {
     let mut samples = Vec::new();
-    let text = "time,import_wh,export_wh\n1,5,0\n10\n20,,\n21,x,0\n30\n31,7,0\n40\n";
+    let text = "time,import_wh,export_wh\n1,5,0\n10\n20\n21,x,0\n30\n31,7,0\n40\n";
     let tell = |event| {
         samples.extend(if let SourceEvent::Sample(it, _) = event {
             Some((it.at_ms, it.import_wh))
@@ -277,6 +277,35 @@ fn an_unusable_row_is_not_passed_over_for_an_older_value() {
     };
     csv::read_paced_by_use(text.as_bytes(), tell).unwrap();
     assert_eq!(samples, [(10_000, 5), (20_000, 5), (40_000, 7)]);
+}
+
+/// The import of each sample that these lines give, after a header and a first row.
+fn sampled(lines: &str, is_paced_by_use: bool) -> Vec<u64> {
+    let (text, mut samples) = (format!("time,import_wh,export_wh\n1767225600,5,0\n{lines}"), Vec::new());
+    let tell = |event| {
+        samples.extend(if let SourceEvent::Sample(it, _) = event { Some(it.import_wh) } else { None });
+        Ok(())
+    };
+    match is_paced_by_use {
+        true => csv::read_paced_by_use(text.as_bytes(), tell).unwrap(),
+        false => csv::read(text.as_bytes(), tell).unwrap(),
+    }
+    samples
+}
+
+#[test]
+fn a_row_with_empty_cells_or_a_piece_of_one_is_no_sign_of_life() {
+    for row in ["1767225610,,", "1767225610,", ",1767225610,", ",,", "17672"] {
+        assert_eq!(sampled(&format!("{row}\n1767225620\n1767225621,7,0\n1767225630\n"), true), [7], "{row}");
+    }
+}
+
+#[test]
+fn a_damaged_row_costs_only_itself() {
+    let endless = "9".repeat(2 << 20);
+    for row in ["1767225610,6,\"", "\"1767225610,6,0", "1767225610,6\",\"0", "225610,6,0", &endless] {
+        assert_eq!(sampled(&format!("{row}\n1767225620,7,0\n1767225630,\"8\",0\n"), false), [5, 7, 8]);
+    }
 }
 
 /// Live rows in these seconds, which the meter is told nothing about.

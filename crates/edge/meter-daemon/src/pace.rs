@@ -9,7 +9,6 @@ use crate::error::DaemonError;
 use crate::sample::SourceEvent;
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
-use std::io::{self, BufRead, BufReader, Read};
 
 /// A source whose rows span so long without any sign gives none.
 const FIRST_SIGN_MS_MAX: u64 = 60_000;
@@ -50,40 +49,17 @@ impl Repeater {
         repeat.into_iter().chain([SourceEvent::Sample(sample, arrival.until(at_ms))]).collect()
     }
 
+    /// What a sign leads to that may have waited, so that its time is not known.
+    pub fn skip(&mut self) -> SourceEvent {
+        self.has_had_sign = true;
+        SourceEvent::Skipped(
+            "signs of life may have waited in the pipe, and count again once it has caught up".into(),
+        )
+    }
+
     /// Refuses a source that has given rows, and no sign.
     pub fn check_signs(&self) -> Result<(), DaemonError> {
         if self.has_had_sign || self.first_row_ms.is_none() { Ok(()) } else { Err(DaemonError::NoSignOfLife) }
-    }
-}
-
-/// Writes the wall clock's time into each empty line after the first line of text, as it comes.
-pub(crate) struct StampedLines<R> {
-    input: BufReader<R>,
-    line: io::Cursor<Vec<u8>>,
-    has_begun: bool,
-    is_mid_line: bool,
-}
-
-impl<R: Read> StampedLines<R> {
-    pub fn new(input: R) -> Self {
-        Self { input: BufReader::new(input), line: Default::default(), has_begun: false, is_mid_line: false }
-    }
-}
-
-impl<R: Read> Read for StampedLines<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.line.fill_buf()?.is_empty() {
-            let mut line = Vec::new();
-            self.input.by_ref().take(1024).read_until(b'\n', &mut line)?;
-            let (is_blank, is_ended) = (line.trim_ascii().is_empty(), line.ends_with(b"\n"));
-            if is_blank && is_ended && self.has_begun && !self.is_mid_line {
-                let now = jiff::Timestamp::from_millisecond(ClockReading::now().wall_ms.cast_signed());
-                line = format!("{}\n", now.map_err(io::Error::other)?).into();
-            }
-            (self.has_begun, self.is_mid_line) = (self.has_begun || !is_blank, !is_ended);
-            self.line = io::Cursor::new(line);
-        }
-        self.line.read(buffer)
     }
 }
 

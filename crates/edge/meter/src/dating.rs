@@ -55,6 +55,11 @@ impl<S: Storage> Meter<S> {
         self.dating.was_misdated = recorder.check_clock(word);
     }
 
+    /// The time that the operators' word shows to have come by this uptime, if the meter has had any in this boot.
+    pub fn proven_time(&self, uptime_ms: u64) -> Option<UnixMs> {
+        self.dating.floor.map(|floor| floor.at(uptime_ms))
+    }
+
     /// Whether the reading for an interval may not be signed until more is known of the time.
     pub(crate) fn lacks_time(&self, interval: Interval) -> bool {
         self.outbox.reading(interval).is_some_and(|reading| !self.may_sign(&reading))

@@ -5,17 +5,21 @@ use crate::storage::{Found, RecordStore};
 use crate::{Error, Record, Storage};
 use gridsum_protocol::committee::{Committee, CommitteeFile};
 use gridsum_protocol::committee_chain::Handover;
-use gridsum_protocol::{Hash, Interval, Shared};
+use gridsum_protocol::{Hash, Interval, Shared, UnixMs};
 
 pub(crate) struct Epochs {
     /// The fingerprint of the committee that the meter was told to trust.
     root: Hash,
     /// The newest committee's first interval. A handover is adopted ahead of that.
     pub from: Interval,
-    previous: Shared<Committee>,
+    pub previous: Shared<Committee>,
     pub newest: Shared<Committee>,
     /// The committee that is to follow the newest, and the earliest that its first interval can be.
     pub announced: Option<(Interval, Shared<Committee>)>,
+    /// Whether the trusted committee has given a receipt, and so has taken over. The record then holds just its fingerprint.
+    has_answered: bool,
+    /// Whether the previous committee comes before the trusted one.
+    is_predecessor: bool,
 }
 
 impl Epochs {
@@ -31,13 +35,18 @@ impl Epochs {
             && let (Ok(previous), Ok(newest)) = (Committee::new(previous), Committee::new(newest))
             && [began, previous.fingerprint(), newest.fingerprint()].contains(&root)
         {
-            return Ok(Self::new(root, from, Shared::new(previous), Shared::new(newest)));
+            let is_predecessor = began == newest.fingerprint();
+            return Ok(Self {
+                is_predecessor,
+                ..Self::new(root, from, Shared::new(previous), Shared::new(newest))
+            });
         }
-        Ok(Self::new(root, 0, trusted.clone(), trusted))
+        let has_answered = store.read(Record::Epochs)? == Found::Intact(root);
+        Ok(Self { has_answered, ..Self::new(root, 0, trusted.clone(), trusted) })
     }
 
     fn new(root: Hash, from: Interval, previous: Shared<Committee>, newest: Shared<Committee>) -> Self {
-        Self { root, from, previous, newest, announced: None }
+        Self { root, from, previous, newest, announced: None, has_answered: false, is_predecessor: false }
     }
 
     pub fn verifies(&self, handover: &Handover) -> bool {
@@ -48,13 +57,51 @@ impl Epochs {
         let from = handover.verify(&self.newest, self.from).or(Err(Error::Committee))?;
         let next = Committee::new(handover.committee).or(Err(Error::Committee))?;
         drop(self.announced.take());
+        self.is_predecessor = false;
         // The new committee is used even if the write fails, because readings must not be dealt to the old keys.
         (self.from, self.previous) = (from, core::mem::replace(&mut self.newest, Shared::new(next)));
         Ok(store.write(Record::Epochs, &(self.root, from, self.previous.file(), self.newest.file()))?)
     }
 
     pub fn at(&self, interval: Interval) -> &Shared<Committee> {
-        if interval < self.from { &self.previous } else { &self.newest }
+        // The keys of the trusted committee's predecessor may be retired, so they get no more than one notice.
+        let is_within_notice = self.from.saturating_sub(interval) <= self.newest.terms().notice_intervals;
+        match interval < self.from && (is_within_notice || !self.is_predecessor) {
+            true => &self.previous,
+            false => &self.newest,
+        }
+    }
+}
+
+/// A committee's file does not say when it takes over, and a meter may be given it before then.
+impl Epochs {
+    pub fn may_be_early(&self) -> bool {
+        self.newest.terms().epoch > 0 && self.from == 0 && !self.has_answered && self.announced.is_none()
+    }
+
+    pub fn note_receipt(&mut self, store: &mut RecordStore<impl Storage>) -> Result<(), Error> {
+        if self.may_be_early() {
+            store.write(Record::Epochs, &self.root)?;
+            self.has_answered = true;
+        }
+        Ok(())
+    }
+
+    /// The trusted committee's first interval and its predecessor, if this proves them.
+    pub fn verify_predecessor(&self, now: UnixMs, mut proof: Handover) -> Option<(Interval, Committee)> {
+        let previous =
+            Committee::new(core::mem::replace(&mut proof.committee, self.newest.file().clone())).ok()?;
+        let is_past = self.newest.schedule().opening(proof.adoption.summary.interval) <= now;
+        Some((proof.verify(&previous, 0).ok()?, previous)).filter(|_| is_past && self.may_be_early())
+    }
+
+    pub fn adopt_predecessor(
+        &mut self,
+        store: &mut RecordStore<impl Storage>,
+        (from, previous): (Interval, Committee),
+    ) -> Result<(), Error> {
+        (self.from, self.previous, self.is_predecessor) = (from, Shared::new(previous), true);
+        Ok(store.write(Record::Epochs, &(self.root, from, self.previous.file(), self.newest.file()))?)
     }
 }
 

@@ -166,7 +166,7 @@ impl Uplink {
         let Settings { gateways, office, transport, .. } = &self.settings;
         let gateways = gateways.iter().map(|url| (url, format!("gateway {url}"), *transport));
         let office = office.iter().map(|url| (url, "the office".into(), *transport));
-        let committees = [meter.newest(), meter.committee_at(0)].into_iter().chain(meter.announced());
+        let committees = [meter.newest(), meter.previous()].into_iter().chain(meter.announced());
         let members = committees.flat_map(|it| it.threshold().operators().zip(&it.terms().members));
         let workers = members.flat_map(|(operator, member)| {
             member

@@ -225,3 +225,34 @@ fn the_return_from_a_deeper_dip_does_not_make_up_for_one_that_the_outbox_has_los
     let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
     assert!(is_right_or_marked(&statement, WEEK), "{statement:?}");
 }
+
+#[test]
+fn statements_show_the_office_that_a_fall_was_forgotten_with_all_the_records() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let [sound, kept, lost] = [(0, true), (19_000, false), (19_000, true)].map(|(dip_wh, is_lost)| {
+        let mut home = Home::after(&world, 100, load);
+        home.registers.import_wh -= dip_wh;
+        home.live(FIRST + 101..END + 100, load);
+        let first = first_week(&mut home, &world);
+        if is_lost {
+            home = Home { registers: home.registers, ..Home::unseen(&world, 7) };
+        }
+        home.live(END + 100..END + WEEK, load);
+        let second = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+        (first.falls.now, second.falls.at_last_statement)
+    });
+    assert_eq!([sound, kept, lost], [(false, false), (true, true), (true, false)]);
+}
+
+#[test]
+fn no_point_is_hidden_after_the_page_at_which_the_last_statement_ended_is_lost() {
+    let (world, load) = (World::new(), |_| (1000, 0));
+    let mut home = Home::after(&world, WEEK, load);
+    first_week(&mut home, &world);
+    home.live(END..END + WEEK - 3, load);
+    (0..Record::PAGES).for_each(|page| home.flash.set(Record::Page(page), None));
+    home.meter.answers().unwrap();
+    home.live(END + WEEK - 3..END + WEEK + 1, load);
+    let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    assert!(is_right_or_marked(&statement, WEEK), "{statement:?}");
+}

@@ -215,3 +215,17 @@ fn a_waiting_reading_is_dealt_anew_after_a_handover_which_outlasts_a_reboot() {
     meter.adopt(second).unwrap();
     assert_eq!(world.boot(&flash).epoch(), 2);
 }
+
+#[test]
+fn readings_that_a_wrong_clock_has_dated_remove_no_other() {
+    let (_, mut meter) = World::new().factory();
+    meter.post(close(5), 5, 500).unwrap();
+    for interval in 1000..1003 {
+        meter.post_by_clock(close(interval), 0, interval, 6).unwrap();
+    }
+    // These are the right intervals, by the word of a caller that knows better than the clock.
+    for interval in 6..9 {
+        meter.post(close(1000 + interval), interval, 7).unwrap();
+    }
+    assert_eq!(meter.reading(5), Some(500));
+}

@@ -482,11 +482,10 @@ fn lost_records_mark_a_later_week_only_if_a_register_is_still_too_low() {
     assert!(after_losing_both_records(19_000, 200, 2 * WEEK + 200).1);
 }
 
-/// Pins a limit: journal/bugs/bug-lost-records-forget-dip.md.
 #[test]
-fn the_return_from_a_dip_passes_for_use_if_both_records_were_lost_after_its_week_was_stated() {
+fn the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost_after_its_week_was_stated() {
     let (kwh, is_marked) = after_losing_both_records(19_000, WEEK + 200, 2 * WEEK + 200);
-    assert_eq!((kwh, is_marked), (WEEK + 19, false));
+    assert!(kwh == WEEK || is_marked, "{kwh}");
 }
 
 /// Import is 5 kWh too low for ten intervals, in which the outbox is lost.

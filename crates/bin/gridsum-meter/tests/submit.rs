@@ -1,0 +1,241 @@
+//! `submit`, `request` and `response`, against a gateway that saves every report and whose answers can be lost.
+
+#![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
+
+#[allow(dead_code, reason = "the core's own tests use the rest")]
+#[path = "../../../edge/meter/tests/core/flash.rs"]
+mod flash;
+#[allow(dead_code, reason = "the core's own tests use the rest")]
+#[path = "../../../edge/meter/tests/core/world.rs"]
+mod world;
+
+use gridsum_client::now_ms;
+use gridsum_meter::home::Home;
+use gridsum_protocol::answer::Notice;
+use gridsum_protocol::datagram::{Request, Response, Wanted};
+use gridsum_protocol::{Interval, coap, wire};
+use std::fs;
+use std::net::UdpSocket;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tempfile::TempDir;
+use world::World;
+
+#[derive(Clone, Copy)]
+enum Answers {
+    Receipts,
+    Lost,
+    Hint(Notice),
+}
+
+struct Site {
+    world: Arc<World>,
+    folder: TempDir,
+    gateway: String,
+    answers: Arc<Mutex<Answers>>,
+}
+
+impl Site {
+    fn new(world: World) -> Self {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let site = Self {
+            world: Arc::new(world),
+            folder: tempfile::tempdir().unwrap(),
+            gateway: format!("coap://{}", socket.local_addr().unwrap()),
+            answers: Arc::new(Mutex::new(Answers::Receipts)),
+        };
+        let (world, answers) = (site.world.clone(), site.answers.clone());
+        std::thread::spawn(move || {
+            let mut buffer = [0; 2048];
+            while let Ok((length, from)) = socket.recv_from(&mut buffer) {
+                let (caller, request) = coap::read_request(&buffer[..length]).unwrap();
+                let response = match (&request, *answers.lock().unwrap()) {
+                    (Request::Time { .. }, _) => world.times(11, now_ms()),
+                    (Request::Handover(_), _) | (_, Answers::Receipts) => world.answer(11, &request),
+                    (_, Answers::Hint(notice)) => Response::Hint { notice, wait_ms: 0 },
+                    (_, Answers::Lost) => continue,
+                };
+                world.respond(&caller, &response).map(|bytes| socket.send_to(&bytes, from));
+            }
+        });
+        fs::write(site.path("committee.toml"), site.world.trusted().to_toml()).unwrap();
+        site.run(0, "init --meter 7 --district North");
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    #[track_caller]
+    fn run(&self, code: i32, arguments: &str) -> String {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum-meter"));
+        command
+            .env_clear()
+            .env("GRIDSUM_COMMITTEE", "committee.toml")
+            .env("RUNTIME_DIRECTORY", self.path(""));
+        let output = command.current_dir(&self.folder).args(arguments.split_whitespace()).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(code), "{arguments}: {said}");
+        said
+    }
+
+    #[track_caller]
+    fn submit(&self, answers: Answers, code: i32, options: &str) -> String {
+        *self.answers.lock().unwrap() = answers;
+        let timeout_s = if matches!(answers, Answers::Receipts) { 120 } else { 4 };
+        self.run(
+            code,
+            &format!("submit --gateway {} --no-direct --timeout {timeout_s} {options}", self.gateway),
+        )
+    }
+
+    fn last_closed(&self) -> Interval {
+        self.world.trusted().schedule().last_closed(now_ms()).unwrap()
+    }
+
+    fn await_close(&self) {
+        let last = self.last_closed();
+        while self.last_closed() == last {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    /// The readings of the last thousand intervals.
+    fn readings(&self) -> Vec<i64> {
+        let (home, last) = (self.home(), self.last_closed());
+        home.peek(|meter| (last - 1000..=last).filter_map(|interval| meter.reading(interval)).collect())
+    }
+
+    fn home(&self) -> Home {
+        Home::open(&self.path("meter"), self.world.trusted(), |_| {}).unwrap()
+    }
+
+    /// Does what a head-end and its meter do for one reading.
+    #[track_caller]
+    fn carry(&self, code: i32, interval: Interval) {
+        let options = format!("--interval {interval} --handovers handovers");
+        self.run(0, &format!("request {options} --wh 420 --out request"));
+        let request = Request::decode(&fs::read(self.path("request")).unwrap().into()).unwrap();
+        fs::write(self.path("response"), wire::encode_datagram(&self.world.answer(11, &request))).unwrap();
+        self.run(code, &format!("response {options} response"));
+    }
+
+    fn leave_handovers(&self, epochs: &[u32]) {
+        let encoded =
+            epochs.iter().flat_map(|&it| wire::encode(self.world.committee_chain.handover(it).unwrap()));
+        fs::write(self.path("handovers"), Vec::from_iter(encoded)).unwrap();
+    }
+}
+
+/// Its last interval closed two hours ago, and the next takes decades.
+fn slow_world() -> World {
+    World::with_interval(now_ms() / 2 - 3_600_000)
+}
+
+#[test]
+fn a_retry_after_later_intervals_have_closed_counts_once() {
+    let site = Site::new(World::with_interval(2000));
+    site.submit(Answers::Lost, 3, "--wh 1000");
+    site.submit(Answers::Lost, 3, "--wh 1000");
+    site.submit(Answers::Receipts, 0, "--wh 1000");
+    site.submit(Answers::Receipts, 0, "--wh 30");
+    site.await_close();
+    site.submit(Answers::Receipts, 0, "--wh 30");
+    assert_eq!(site.readings(), [1000, 30, 30]);
+}
+
+#[test]
+fn a_reading_that_is_never_retried_holds_up_only_the_next() {
+    let site = Site::new(World::with_interval(2000));
+    site.submit(Answers::Lost, 3, "--wh 1000");
+    assert!(site.submit(Answers::Receipts, 1, "--wh 30").contains("give --interval"));
+    site.await_close();
+    site.submit(Answers::Receipts, 0, "--wh 40");
+    assert_eq!(site.readings(), [1000, 40]);
+}
+
+#[test]
+fn a_reading_that_can_get_no_answer_holds_up_no_later_one_for_good() {
+    let site = Site::new(World::with_interval(2000));
+    site.submit(Answers::Receipts, 0, "--wh 5");
+    site.await_close();
+    site.submit(Answers::Lost, 3, "--wh 1000");
+    site.submit(Answers::Hint(Notice::Unknown), 2, "--wh 1000");
+    site.await_close();
+    site.submit(Answers::Receipts, 0, "--wh 40");
+    assert_eq!(site.readings(), [5, 1000, 40]);
+}
+
+#[test]
+fn a_counted_reading_is_never_said_not_to_count_whatever_is_damaged() {
+    for (is_book_damaged, is_receipt_damaged, code) in [(true, false, 0), (false, true, 3), (true, true, 3)] {
+        let site = Site::new(slow_world());
+        site.submit(Answers::Receipts, 0, "--wh 100");
+        let receipt = format!("meter/receipts/{}.json", site.last_closed());
+        for name in [is_book_damaged.then_some("meter/book"), is_receipt_damaged.then_some(&receipt)] {
+            name.inspect(|name| fs::write(site.path(name), "").unwrap());
+        }
+        site.submit(Answers::Receipts, code, "--wh 100");
+        site.submit(Answers::Receipts, if is_book_damaged { 3 } else { 1 }, "--wh 101");
+    }
+}
+
+#[test]
+fn a_saved_receipt_outlasts_a_change_of_class_and_any_rejection() {
+    let site = Site::new(World::new());
+    site.submit(Answers::Receipts, 0, "--interval 5 --wh 500");
+    let (saved, key) = (site.home().receipt(5).unwrap().unwrap(), site.path("meter/key.json"));
+    fs::write(&key, fs::read_to_string(&key).unwrap().replace("household", "industrial")).unwrap();
+    site.submit(Answers::Lost, 0, "--interval 5 --wh 500");
+    site.home().keep(now_ms(), &site.world.rejection(&saved)).unwrap();
+    assert_eq!(site.home().receipt(5).unwrap(), Some(saved));
+}
+
+#[test]
+fn a_meter_behind_a_head_end_follows_the_handovers_that_it_is_left() {
+    let mut world = World::new();
+    for interval in [10, 30, 50] {
+        world.hand_over(interval);
+    }
+    let site = Site::new(world);
+    site.carry(0, 20);
+    site.leave_handovers(&[1]);
+    site.carry(0, 21);
+    fs::write(site.path("handovers"), "junk").unwrap();
+    site.carry(0, 22);
+    site.carry(3, 62);
+    site.leave_handovers(&[1, 2, 3]);
+    site.carry(0, 62);
+}
+
+#[test]
+fn so_does_one_whose_committee_has_yet_to_take_over() {
+    let mut world = World::new();
+    world.hand_over(10);
+    let site = Site::new(world);
+    fs::write(site.path("committee.toml"), site.world.committee_chain.newest().to_toml()).unwrap();
+    site.carry(3, 21);
+    site.leave_handovers(&[1 + Wanted::PREDECESSOR]);
+    site.carry(0, 21);
+    site.carry(0, 22);
+}
+
+#[test]
+fn request_and_response_remove_old_receipts_and_readings() {
+    let site = Site::new(World::new());
+    let last = site.last_closed();
+    let (old, recent) = (last - 900, last - 100);
+    for interval in [old, recent] {
+        site.home().with(|meter| meter.post(world::close(interval), interval, 420)).unwrap();
+    }
+    for interval in [old, recent, last - 1, last] {
+        site.carry(0, interval);
+    }
+    let is_kept = |interval| {
+        [site.home().peek(|it| it.reading(interval).is_some()), site.home().receipt_path(interval).exists()]
+    };
+    assert_eq!([old, recent].map(is_kept), [[false; 2], [true; 2]]);
+}
