@@ -7,6 +7,9 @@ use gridsum_protocol::committee::{Committee, CommitteeFile};
 use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::{Hash, Interval, Shared, UnixMs};
 
+/// Whether the meter can find the predecessor of the committee that it trusts.
+pub(crate) const LOOKS_BACK: bool = cfg!(feature = "early-committee");
+
 pub(crate) struct Epochs {
     /// The fingerprint of the committee that the meter was told to trust.
     root: Hash,
@@ -35,13 +38,13 @@ impl Epochs {
             && let (Ok(previous), Ok(newest)) = (Committee::new(previous), Committee::new(newest))
             && [began, previous.fingerprint(), newest.fingerprint()].contains(&root)
         {
-            let is_predecessor = began == newest.fingerprint();
+            let is_predecessor = LOOKS_BACK && began == newest.fingerprint();
             return Ok(Self {
                 is_predecessor,
                 ..Self::new(root, from, Shared::new(previous), Shared::new(newest))
             });
         }
-        let has_answered = store.read(Record::Epochs)? == Found::Intact(root);
+        let has_answered = LOOKS_BACK && store.read(Record::Epochs)? == Found::Intact(root);
         Ok(Self { has_answered, ..Self::new(root, 0, trusted.clone(), trusted) })
     }
 
@@ -66,7 +69,7 @@ impl Epochs {
     pub fn at(&self, interval: Interval) -> &Shared<Committee> {
         // The keys of the trusted committee's predecessor may be retired, so they get no more than one notice.
         let is_within_notice = self.from.saturating_sub(interval) <= self.newest.terms().notice_intervals;
-        match interval < self.from && (is_within_notice || !self.is_predecessor) {
+        match interval < self.from && (is_within_notice || !(LOOKS_BACK && self.is_predecessor)) {
             true => &self.previous,
             false => &self.newest,
         }
@@ -76,7 +79,11 @@ impl Epochs {
 /// A committee's file does not say when it takes over, and a meter may be given it before then.
 impl Epochs {
     pub fn may_be_early(&self) -> bool {
-        self.newest.terms().epoch > 0 && self.from == 0 && !self.has_answered && self.announced.is_none()
+        LOOKS_BACK
+            && self.newest.terms().epoch > 0
+            && self.from == 0
+            && !self.has_answered
+            && self.announced.is_none()
     }
 
     pub fn note_receipt(&mut self, store: &mut RecordStore<impl Storage>) -> Result<(), Error> {
