@@ -25,6 +25,13 @@ impl Sample {
         u64::from_le_bytes(core::array::from_fn(|index| hash[index]))
     }
 
+    /// A number that stays the same, but for the uptime's jitter, when a recording is played again. That of a sample which
+    /// was taken later differs even if nothing was used meanwhile, since whoever sets the clock would learn that.
+    pub(crate) fn tag(&self) -> u64 {
+        let values = gridsum_protocol::wire::digest("gridsum/1 sample", &Self { uptime_ms: 0, ..*self }).0;
+        self.uptime_ms.wrapping_add(u64::from_le_bytes(core::array::from_fn(|index| values[index])))
+    }
+
     /// Whether the same meter could have given this sample after `earlier`.
     pub fn follows(&self, earlier: &Self) -> bool {
         self.device == earlier.device

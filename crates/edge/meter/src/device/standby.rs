@@ -17,14 +17,20 @@ use gridsum_protocol::{Interval, UnixMs};
 const HEAD_START_PARTS: u64 = 3;
 
 /// Each list has at most [`Network::replaced_max`] entries, or one, and the oldest gives way.
-#[derive(Default)]
 pub(super) struct Standby {
     /// The newest readings that have had a first report and no second, each with the time at which that was made.
     first_reports: Vec<(Interval, UnixMs)>,
     pub transmissions: Vec<Transmission>,
-    pub time_poller: TimePoller<true>,
+    pub time_poller: TimePoller,
     /// No report is made before this time, since the storage has just failed.
     storage_retry: UnixMs,
+}
+
+impl Default for Standby {
+    fn default() -> Self {
+        let (first_reports, transmissions) = Default::default();
+        Self { first_reports, transmissions, time_poller: TimePoller::of_successor(), storage_retry: 0 }
+    }
 }
 
 impl Standby {

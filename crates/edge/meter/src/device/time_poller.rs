@@ -23,9 +23,10 @@ const SHORT_ROUNDS: u8 = 2;
 /// On a thin link, a further source is asked once every meter could have had a request and its answer carried.
 const EXCHANGE_BYTES: u32 = 300;
 
-/// It asks the committee that keeps the meter's time, or with `OF_SUCCESSOR` the announced one.
+/// It asks the committee that keeps the meter's time, or with `of_successor` the announced one.
 #[derive(Default)]
-pub(super) struct TimePoller<const OF_SUCCESSOR: bool = false> {
+pub(super) struct TimePoller {
+    of_successor: bool,
     /// It stays until the next search begins, since a late answer is as good.
     token: Option<Token>,
     /// How many rounds of requests this search has had. It is 0 while there is none.
@@ -42,14 +43,18 @@ pub(super) struct TimePoller<const OF_SUCCESSOR: bool = false> {
     heard: (u32, Vec<Option<TimeFloor>>),
 }
 
-impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
+impl TimePoller {
+    pub fn of_successor() -> Self {
+        Self { of_successor: true, ..Self::default() }
+    }
+
     pub fn is_busy(&self) -> bool {
         self.rounds > 0
     }
 
     /// Ends the search, since nothing more is needed.
     pub fn rest(&mut self) {
-        *self = Self { token: self.token, ..Self::default() };
+        *self = Self { of_successor: self.of_successor, token: self.token, ..Self::default() };
     }
 
     /// Whether the first round is over, and has not brought enough. Call it before [`Self::poll_transmit`].
@@ -82,10 +87,11 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
         network: &Network,
         tokens: &mut TokenGenerator,
     ) -> Option<Transmit> {
-        let committee = Self::committee(now, meter);
+        let committee = self.committee(now, meter);
         let (epoch, threshold) = (committee.terms().epoch, committee.threshold());
         if self.rounds == 0 || self.heard.0 != epoch {
             *self = Self {
+                of_successor: self.of_successor,
                 token: Some(tokens.draw()),
                 heard: (epoch, vec![None; threshold.size()]),
                 ..Self::default()
@@ -126,7 +132,7 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
             };
             if let Some(to) = to {
                 // A gateway gives the announced committee's times after the others, if the request has room for both.
-                let is_whole = (OF_SUCCESSOR && count > 1)
+                let is_whole = (self.of_successor && count > 1)
                     || (self.rounds > SHORT_ROUNDS
                         && self.rounds % 2 == 1
                         && (thin_link.is_none() || deadline.is_none()));
@@ -158,14 +164,14 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
         let Some((_, Response::Times(times))) = coap::read_response(datagram) else {
             return Reception::Doubted;
         };
-        let (committee, (epoch, heard)) = (Self::committee(now, meter).clone(), &mut self.heard);
+        let (committee, (epoch, heard)) = (self.committee(now, meter).clone(), &mut self.heard);
         if self.rounds == 0 || *epoch != committee.terms().epoch {
             return Reception::Doubted;
         }
         // Anyone can replay a time. So while a reading waits, no answer shows that the server is there.
         let mut reception = if self.deadline.is_some() { Reception::Doubted } else { Reception::Believed };
         let witnesses = committee.threshold().witnesses();
-        let skipped = if OF_SUCCESSOR { times.len().saturating_sub(witnesses) } else { 0 };
+        let skipped = if self.of_successor { times.len().saturating_sub(witnesses) } else { 0 };
         for signed in times[skipped..].iter().take(witnesses) {
             let Some(known) = signed.verify(&committee).and_then(|it| heard.get_mut(it.index())) else {
                 (reception, self.doubt.0) = (Reception::Doubted, true);
@@ -179,7 +185,7 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
         let is_vouched = |&time_ms: &UnixMs| times().filter(|&other| other >= time_ms).count() >= witnesses;
         if let Some(time_ms) = times().filter(is_vouched).max() {
             let floor = TimeFloor { time_ms, uptime_ms };
-            if OF_SUCCESSOR {
+            if self.of_successor {
                 meter.successor.floor =
                     Some(floor).filter(|it| it.is_above(meter.successor.floor)).or(meter.successor.floor);
                 return reception;
@@ -189,8 +195,8 @@ impl<const OF_SUCCESSOR: bool> TimePoller<OF_SUCCESSOR> {
         reception
     }
 
-    fn committee(now: UnixMs, meter: &Meter<impl Storage>) -> &Shared<Committee> {
-        if let Some(announced) = meter.announced().filter(|_| OF_SUCCESSOR) {
+    fn committee<'a>(&self, now: UnixMs, meter: &'a Meter<impl Storage>) -> &'a Shared<Committee> {
+        if let Some(announced) = meter.announced().filter(|_| self.of_successor) {
             return announced;
         }
         meter.timekeepers(now)
