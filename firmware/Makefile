@@ -15,8 +15,9 @@ LAYOUT = __flash=0 __flash_size=256K __stack=0x20000000+$(STACK_BYTES) \
 CFLAGS = -std=c11 -g -Wall -Wextra -Werror -Isrc -I../crates/edge/meter-c/include -isystem $(LITTLEFS) \
          -DLFS_NO_MALLOC -DLFS_NO_ASSERT -DLFS_NO_DEBUG -DLFS_NO_WARN -DLFS_NO_ERROR -Wno-unused-function \
          -Wno-unused-variable -Wno-unused-parameter -Wno-unused-but-set-variable -Wno-maybe-uninitialized
-# C's own routines for dividing and clearing are shorter than those that come with the library, so they are linked first.
-SMALLER_cortex-m0 = -flto -Wl,-u,__aeabi_uldivmod,-u,__aeabi_uidiv,-u,__aeabi_memclr,-u,__aeabi_memset,-u,memset -lc -lgcc
+# C's own routines for clearing memory are shorter than those that come with the library, so they are linked first.
+# libgcc must not be: with its arithmetic, a report's branches depend on the secrets.
+SMALLER_cortex-m0 = -Wl,-u,__aeabi_memclr,-u,__aeabi_memset,-u,memset -lc
 FILE_SYSTEM = src/storage.c $(LITTLEFS)/lfs.c
 HEADERS = $(wildcard src/*.h) ../crates/edge/meter-c/include/gridsum.h Makefile
 
