@@ -1,6 +1,6 @@
 # lost-records-forget-dip: a meter that has lost both its records bills a dip's return as exact
 
-**A limit.** If a meter loses both `book` and `spent` while a register is too low, and the register jumps back in a later period no faster than the class allows, that invoice holds the jump and is called exact. On Linux that also takes a reboot or the loss of the copy in memory, and a fall that is no longer in the load profile, since its stay has been stated or the profile is lost too. After such a loss, compare the register with the meter's display.
+**Fixed.** If a meter lost both `book` and `spent` while a register was too low, and the register jumped back in a later period, that invoice held the jump and was called exact.
 
 **How it showed.** It is what is left of [lost-outbox-forgets-dip](bug-lost-outbox-forgets-dip.md). On the meter's core, with one sample in each interval, 692 kWh were stated for 672, with no mark.
 
@@ -11,7 +11,7 @@ A Linux meter that has lost its history now also reads the falls from the points
 A further copy in storage was not built. It would be lost with the folder or the flash, and the meter then has the very samples of a new one whose home used that much.
 To mark without a copy would mark sound homes for good, since a return may be of any size and come at any time.
 
-**Test.** `the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost_after_its_week_was_stated` is expected to fail. `a_meter_whose_records_are_wiped_still_watches_for_a_dips_return` and
+**Test.** `the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost_after_its_week_was_stated` fails without the fix below. `a_meter_whose_records_are_wiped_still_watches_for_a_dips_return` and
 `the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost` fail without the parts that are mended. `lost_records_mark_a_later_week_only_if_a_register_is_still_too_low` guards against needless marks.
 
 **Cost.** A start on Linux reads the records twice more, and the copy once more. After a loss it reads the load profile twice more.
@@ -31,4 +31,7 @@ A start that failed [spoilt the copy](bug-failed-start-spoils-copy.md). That is 
 
 Reading the falls from the load profile held in the 120 lives of [a fourth attack](bug-restart-hides-small-leap.md), and its test fails if that is taken out. But [a return still gave a reading](bug-lost-dip-returns-as-reading.md). Keep.
 
-**Closed as a limit.** gridsum reports what the register shows, and marks an invoice only if the meter knows of a sample that contradicts it. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost_after_its_week_was_stated` became `the_return_from_a_dip_passes_for_use_if_both_records_were_lost_after_its_week_was_stated`.
+**Fix.** It stood as a limit for a while, until a review of the known issues counted it as a wrong answer. The two records of statements now hold the falls too, and a history that is older than the last statement takes them over, in firmware as well.
+For a folder that is lost or restored whole, the office is the last copy. A statement has two bits: that a fall is open, and that the meter knows its last statement to have said so. If one has the first and the next lacks the second, the fall was forgotten.
+A bit for "my history is lost" would have been set by every new meter. These two are clear in a sound meter's statements, whose bytes are unchanged. `statements_show_the_office_that_a_fall_was_forgotten_with_all_the_records` fails without them.
+The office learns that a register has fallen, though not when or how far. A fall that comes after the last statement, and is lost with the whole folder, leaves no trace anywhere.

@@ -156,3 +156,28 @@ fn a_live_input_that_holds_no_telegram_is_named_long_before_it_has_filled_a_buff
     run.kill().and_then(|()| run.wait()).unwrap();
     assert!(warning.contains("data comes, but holds no telegram: this is JSON"), "{warning}");
 }
+
+/// While `book` is a folder, it can be neither read nor replaced.
+#[test]
+fn a_write_that_fails_does_not_end_a_live_run() {
+    let meter = Meter::new();
+    let mut run = meter.command("run --csv --timeout 1");
+    let mut run = run.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut input, mut log) =
+        (run.stdin.take().unwrap(), BufReader::new(run.stderr.take().unwrap()).lines());
+    writeln!(input, "time,import_wh,export_wh").unwrap();
+    // A bad row is logged once the row before it has been dealt with.
+    let mut give = |after_s: u64, wh: u64| {
+        writeln!(input, "{},{wh},0\nbad", meter.start_s + after_s).unwrap();
+        assert!(log.any(|line| line.unwrap().contains("the row has 1 values")), "it has ended");
+    };
+    let [book, aside] = ["meter/book", "aside"].map(|name| meter.folder.path().join(name));
+    give(0, 1001);
+    std::fs::rename(&book, &aside).and_then(|()| std::fs::create_dir(&book)).unwrap();
+    give(900, 1420);
+    std::fs::remove_dir(&book).and_then(|()| std::fs::rename(&aside, &book)).unwrap();
+    give(901, 1422);
+    run.kill().and_then(|()| run.wait()).unwrap();
+    let home = Home::open(&meter.folder.path().join("meter"), meter.rehearsal.sign().unwrap().into(), |_| {});
+    assert_eq!(home.unwrap().peek(|it| it.reading(0)), Some(421));
+}

@@ -1,6 +1,7 @@
 //! What one run of the program hands to the next.
 
 use crate::MeterDaemon;
+use crate::clock::ClockReading;
 use gridsum_client::now_ms;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
 use gridsum_meter::MeterSecret;
@@ -16,6 +17,18 @@ use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
 use tokio::net::UdpSocket;
+
+fn uplink(gateway: &str) -> Uplink {
+    let settings = Settings {
+        gateways: vec![format!("coap://{gateway}")],
+        direct: false,
+        office: None,
+        transport: Transport::Udp,
+        access: Default::default(),
+        patience: Duration::from_secs(60),
+    };
+    Uplink::new(settings).unwrap()
+}
 
 /// A meter's folder, and a committee whose interval 1 has just closed.
 struct Site {
@@ -41,16 +54,8 @@ impl Site {
     /// Submits a reading by the clock, and stops the program once a report has reached its gateway.
     async fn submit(&self, interval: Interval, wh: i64, is_told_the_time: bool) -> ReportId {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let settings = Settings {
-            gateways: vec![format!("coap://{}", socket.local_addr().unwrap())],
-            direct: false,
-            office: None,
-            transport: Transport::Udp,
-            access: Default::default(),
-            patience: Duration::from_secs(60),
-        };
         let home = Home::open(self.folder.path(), self.committee.clone(), |_| {}).unwrap();
-        let daemon = MeterDaemon::new(home, Uplink::new(settings).unwrap()).unwrap();
+        let daemon = MeterDaemon::new(home, uplink(&socket.local_addr().unwrap().to_string())).unwrap();
         let report_comes = async {
             let mut buffer = [0; 2048];
             loop {
@@ -88,4 +93,17 @@ async fn an_interval_that_the_clock_shows_again_gets_its_first_report_whatever_i
     let site = Site::new();
     let first = site.submit(1, 251, true).await;
     assert_eq!([site.submit(1, 251, true).await, site.submit(1, 252, true).await], [first; 2]);
+}
+
+#[test]
+fn a_clock_that_is_steadily_ahead_removes_no_reading() {
+    let site = Site::new();
+    let home =
+        Home::open(site.folder.path(), site.committee.clone(), |it| it.keep_ms = 7 * 86_400_000).unwrap();
+    (0..2).for_each(|interval| home.with(|meter| meter.post(now_ms(), interval, 100)).unwrap());
+    let daemon = MeterDaemon::new(home, uplink("127.0.0.1:1")).unwrap();
+    let ahead =
+        ClockReading { now_ms: now_ms() + 8 * 86_400_000, steady_ms: 3_600_000, ..ClockReading::now() };
+    daemon.prune_at(ahead).unwrap();
+    assert_eq!(daemon.reading(0), Some(100));
 }

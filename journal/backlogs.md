@@ -1,0 +1,29 @@
+# Input that has waited
+
+**Current.**
+
+## The problem
+
+A sign of life, or a telegram without a time of its own, is dated by its arrival. If it waited on the way, old registers get a new time, and [a wrong reading is signed](bugs/bug-pause-signs-stale-row.md). Each source had a guard of its own, and the pipe had none.
+
+## The options
+
+| option | what it misses |
+|---|---|
+| Believe a sign only if the reader had to block for it. | A writer that was blocked on the full pipe, or a paused program further up, delivers its backlog to a reader that blocks. |
+| Sample a row that has waited at its own time. | Whether there is a reading would follow the load. |
+| Demand a time on every sign. | It breaks every script that follows the guide. |
+| Count signs, as telegrams are counted. | Their period is not known, they may rightly stop, and a pipe cannot be opened anew. |
+| **Notice hold-ups, and wait until the input has caught up.** | Chosen. |
+
+## Reference
+
+The program is *held up* at its start, when nothing has read its clocks for 3 s, when the queue of samples is full, and when it has slept for a row that is dated ahead. That covers a pause, a suspend and a hung disk.
+
+| source | has caught up |
+|---|---|
+| a port, a socket or a broker | once it is opened anew. Telegrams that carry their own time are used meanwhile. |
+| Home Assistant | at the second poll in a row that is at most 5 s from the last |
+| a pipe | once two gaps in a row between signs are half their old length at least, or after as long as the hold-up lasted, and 10 s at least |
+
+A pipe is also held up by a sign that is later than its pace by the tolerance, or by an eighth of the interval if that is less, and by 2 s in any case. A shorter hold-up goes unnoticed, and moves a sample by no more than its length. So does a writer that lets old signs through at a steady pace: the meter's host is trusted.
