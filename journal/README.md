@@ -186,3 +186,6 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [one-root-across-an-upgrade](one-root-across-an-upgrade.md): one root across an upgrade.
 - [salvaging-a-list](salvaging-a-list.md): salvaging a list from the totals.
 - [two-anchors](two-anchors.md): two anchors.
+- [backlogs](backlogs.md): input that has waited.
+- [early-committee-file](early-committee-file.md): a meter whose committee has yet to take over.
+- [retries-of-submit](retries-of-submit.md): telling a retry from the next reading.

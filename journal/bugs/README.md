@@ -39,6 +39,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
 - [breaker-in-words](bug-breaker-in-words.md): a breaker that was `OFF` counted as closed.
 - [bridge-keeps-good-figure](bug-bridge-keeps-good-figure.md): a bridged broker keeps a good figure.
+- [brief-full-disk-ends-run](bug-brief-full-disk-ends-run.md): a disk that was full for a moment ended run.
 - [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
@@ -61,6 +62,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [coarse-registers](bug-coarse-registers.md): among meters that show whole kWh, a total ended in one home's reading.
 - [common-token-to-former-url](bug-common-token-to-former-url.md): the common token still goes to a URL that its operator has given up.
 - [compose-restart-strands-mirror](bug-compose-restart-strands-mirror.md): under Compose, a restart of the node cut off its mirror and its alerts.
+- [conflict-overwrites-receipt](bug-conflict-overwrites-receipt.md): a rejection replaced the receipt of a saved reading.
 - [copied-key-names-nobody](bug-copied-key-names-nobody.md): one liar stopped a ceremony by copying a key.
 - [copied-note-says-wait](bug-copied-note-says-wait.md): a copy of a note passed for an honest operator's word.
 - [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md) (a limit): five overtaking copies still give two lying relays second turns.
@@ -73,6 +75,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [crowd-cuts-downloads](bug-crowd-cuts-downloads.md): a crowd of new connections cut every download.
 - [crowd-ends-audit](bug-crowd-ends-audit.md): one cut connection at each mirror ended an audit.
 - [crowd-outnumbers-places](bug-crowd-outnumbers-places.md) (a limit): a crowd of thousands closes readers that wait for a mirror.
+- [csv-quote-silences-meter](bug-csv-quote-silences-meter.md): one quotation mark in a CSV silenced a meter for days.
 - [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
 - [cut-off-node-denies-totals](bug-cut-off-node-denies-totals.md): a node that is cut off denies totals.
 - [cutoff-outlasts-notice](bug-cutoff-outlasts-notice.md): with a cutoff longer than the notice no node is ever ready.
@@ -104,10 +107,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [dot-splits-topic](bug-dot-splits-topic.md): a dot splits a topic.
 - [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
+- [dropout-makes-reading-late](bug-dropout-makes-reading-late.md): a source that dropped out at a close made its reading late.
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
 - [early-reports-wait-longest](bug-early-reports-wait-longest.md): in a backlog, a report whose checker was its relay, or was absent, went to the back.
 - [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
+- [empty-cells-pass-for-life](bug-empty-cells-pass-for-life.md): a row with empty registers passed for a sign of life.
 - [empty-database-passes-for-new](bug-empty-database-passes-for-new.md) (a limit): a database that names no journal cannot miss one.
 - [empty-home-never-counted](bug-empty-home-never-counted.md): a home that used nothing was never counted.
 - [empty-slice-stops-audit](bug-empty-slice-stops-audit.md): one slice's empty list kept an interval from being audited.
@@ -124,6 +129,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [estimates-of-two-runs](bug-estimates-of-two-runs.md): two estimates for one period show the statement that came between.
 - [events-skip-after-restart](bug-events-skip-after-restart.md): a subscriber of events loses intervals after a restart.
 - [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
+- [exit-1-for-a-counted-reading](bug-exit-1-for-a-counted-reading.md): submit said that a counted reading would never count.
 - [export-stale](bug-export-stale.md): a corrected feed looked no newer.
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
 - [failed-fetch-as-no-totals](bug-failed-fetch-as-no-totals.md): the control room showed wrong figures for what it could not fetch.
@@ -192,6 +198,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [handover-signatures-uncounted](bug-handover-signatures-uncounted.md): a handover could be longer than the ceremony had reckoned.
 - [handshake-flood](bug-handshake-flood.md): a flood kept gateways from a node that had just restarted.
 - [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
+- [head-end-misses-handover](bug-head-end-misses-handover.md): meters behind a head-end were never counted after a rotation.
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
@@ -315,6 +322,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
 - [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
+- [pause-signs-stale-row](bug-pause-signs-stale-row.md): after a pause, a meter signed a reading from a row that had waited in the pipe.
 - [paused-uploads](bug-paused-uploads.md): an upload that lies in its socket at the cutoff is late.
 - [pending-without-report](bug-pending-without-report.md): an overloaded operator told a meter that it held a report that it lacked.
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
@@ -356,6 +364,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [replaced-report-not-repeated](bug-replaced-report-not-repeated.md): where the cutoff is longer than an interval, a lost datagram could cost a reading.
 - [reports-dropped-at-start](bug-reports-dropped-at-start.md): a node that restarted with a wrong clock gave up an interval's reports.
 - [reports-outlive-totals](bug-reports-outlive-totals.md): a node that missed a close kept its whole reports for two hours.
+- [request-keeps-readings](bug-request-keeps-readings.md): a meter behind a head-end kept its readings for a year.
 - [reread-reports-dropped](bug-reread-reports-dropped.md): good reports were read back from the disk into a full queue.
 - [reset-hides-leap-in-parts](bug-reset-hides-leap-in-parts.md): a leap in parts is billed as exact if the register is reset after its fall.
 - [reset-taken-for-death](bug-reset-taken-for-death.md): a live peer whose connection was cut was not waited for.
@@ -458,6 +467,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [starved-uploads](bug-starved-uploads.md): an upload that was still unread 3 s after the cutoff was late.
 - [steady-load-passes-for-pulses](bug-steady-load-passes-for-pulses.md): a sound meter under a perfectly steady load is taken for a coarse one.
 - [steady-tens-pass-for-pulses](bug-steady-tens-pass-for-pulses.md): a sound register that counts in tens was taken for a coarse one.
+- [steady-wrong-clock-prunes](bug-steady-wrong-clock-prunes.md): a clock that stayed a week ahead removed every receipt.
+- [step-back-drops-energy](bug-step-back-drops-energy.md): a clock that was put back left energy between two saved readings.
 - [step-before-answer-hurries-rival](bug-step-before-answer-hurries-rival.md): a step of the clock just before an answer went unnoticed.
 - [steps-found-late](bug-steps-found-late.md) (a limit): a coarse register with an odd offset is found out only as its load changes.
 - [steps-once-fine](bug-steps-once-fine.md): one fine movement passed a coarse register for good.
@@ -468,6 +479,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
 - [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.
@@ -538,4 +550,5 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [worker-inherits-from-itself](bug-worker-inherits-from-itself.md): a further worker on its own machine would not start.
 - [write-points-drops-columns](bug-write-points-drops-columns.md): `--write-points` drops other columns.
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
+- [wrong-clock-empties-outbox](bug-wrong-clock-empties-outbox.md): two readings under a wrong clock removed all true ones.
 - [wrong-key-told-late](bug-wrong-key-told-late.md): a meter with another signing key was told that it was late.
