@@ -184,7 +184,8 @@ say "The operators, the office, a gateway and the meters start"
 for i in {1..7}; do start_anchor "$i" && start_node "$i" && start_mirror "$i"; done
 gridsum certificate --host 127.0.0.1 --out "$PWD/gateway/tls" >gateway/gateway.toml 2>/dev/null
 gridsum key office utility/office.key >utility/weeks.toml
-start office gridsum office run --listen "127.0.0.1:${PORTS[26]}" --office-key utility/office.key --call-after 1
+start office gridsum office run --listen "127.0.0.1:${PORTS[26]}" --office-key utility/office.key --call-after 1 \
+    --accept-one-disk # A real office has its --journal on other storage.
 start gateway gridsum gateway --listen "127.0.0.1:${PORTS[0]}" --config gateway/gateway.toml --tokens gateway/tokens.toml \
     --office "http://127.0.0.1:${PORTS[26]}"
 for i in {1..7}; do eventually is_ready "$i"; done

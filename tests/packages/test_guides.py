@@ -95,7 +95,9 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
     # Each service's section installs the committee file anew, so let the one before finish reading it.
     utility.run(start_gateway + READY.replace("7390/readyz", "7300/healthz"))
     start_office, office_status = commands("docs/start.md", "Start the office")
-    utility.run(start_office + READY.replace("7390", "7590"))
+    # The machine has no second disk to mount.
+    one_disk = "echo GRIDSUM_ACCEPT_ONE_DISK=true >> /etc/gridsum/office.env\nsystemctl"
+    utility.run(start_office.replace("systemctl", one_disk) + READY.replace("7390", "7590"))
     utility.run(start_meter)
 
     interval = int(time.time() - first_close) // 2 + 2

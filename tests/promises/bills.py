@@ -43,7 +43,7 @@ def bill_a_week(deployment):
         deployment.gridsum("calendar", "propose", "standing.toml", *options)
     command = [stage.gridsum, "office", "run", "--committee", deployment.committee, "--database", database]
     command += ["--office-key", folder / "office.key", "--call-after", 0, "--listen", f"0.0.0.0:{PORT}"]
-    command += ["--journal", journal]
+    command += ["--journal", journal, "--accept-one-disk", "--begin-journal"]
     office = stage.gateways[OFFICE] = Program(stage, OFFICE, "office", command)
     office.start()
 

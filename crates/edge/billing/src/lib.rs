@@ -37,6 +37,7 @@
 pub mod carried;
 pub mod civil;
 pub mod file;
+pub mod hole;
 pub mod invoice;
 mod spot;
 pub mod unbelieved;

@@ -1,7 +1,7 @@
 //! Bands of similar price, from a CSV of spot prices.
 
 use crate::file::FileError;
-use gridsum_sheet::{Sheet, SheetError};
+use gridsum_sheet::{DecimalMarks, Sheet, SheetError};
 use jiff::{SignedDuration, Timestamp, ZonedDateTime};
 use rust_decimal::Decimal;
 use std::fs::File;
@@ -32,11 +32,12 @@ impl Prices {
         };
         let mut sheet = File::open(path).and_then(Sheet::new).map_err(SheetError::Io).map_err(broken)?;
         let (header, [start, price]) = sheet.header(["start", "price"]).map_err(broken)?;
+        let all = sheet.map(|row| row?.under(&header)).collect::<Result<Vec<_>, _>>().map_err(broken)?;
+        let marks = DecimalMarks::from_iter(all.iter().map(|row| &row.cells[price]));
         let mut rows = Vec::<Row>::new();
-        for row in sheet {
-            let row = row.and_then(|row| row.under(&header)).map_err(broken)?;
+        for row in all {
             let (start, price, line) =
-                (&row.cells[start], row.number(price).map_err(broken)?, Some(row.line));
+                (&row.cells[start], row.number_among(price, marks).map_err(broken)?, Some(row.line));
             let wrong = |what| FileError::new(path, line, what);
             let start = start.parse().map_err(|_| {
                 wrong(format!("{start:?} is not a time with an offset, like 2027-03-01T00:00+01:00"))

@@ -32,6 +32,11 @@ async fn check_ready(intake: &Intake) -> anyhow::Result<()> {
         intake.store.adoptions().await.map_err(|error| error.context("cannot read the database"))?;
     ensure!(adoptions.is_some(), "it has not yet fetched the roster from the committee");
     intake.store.check_journal().await?;
+    let periods = intake.store.periods().await?;
+    // A new key's first calendar is published before the office has that key.
+    for (period, advice) in intake.store.keyless(&periods, &intake.keys).await? {
+        ensure!(now_ms() < intake.schedule.start(intake.call_interval(period)), advice);
+    }
     intake.store.check_writes()
 }
 

@@ -5,7 +5,7 @@
 
 use crate::Intake;
 use crate::moves::Moves;
-use crate::store::{Period, Stated, lacking_key};
+use crate::store::{Period, Stated};
 use gridsum_protocol::billing::{Call, Enquiry, Refusal, Response};
 use gridsum_protocol::{Interval, UnixMs};
 use rayon::prelude::*;
@@ -32,8 +32,7 @@ impl Intake {
             return Ok(Vec::new());
         }
         // No statement can be opened for a calendar that names another key. Meters wait until that is found or given up.
-        let keys = Vec::from_iter(self.secrets.iter().map(|it| it.public()));
-        let keyless = Vec::from_iter(lacking_key(periods, &keys, &self.lost_keys));
+        let keyless = self.store.keyless(periods, &self.keys).await?;
         if let Some((_, advice)) = keyless.first() {
             static WARNING: Once = Once::new();
             WARNING.call_once(|| tracing::error!("{advice}"));
@@ -71,7 +70,7 @@ impl Intake {
             let can_state = |period: &&Period| rows.to_call(period).is_some();
             let pending = called.iter().copied().filter(|period| period.calendar.period().end > enquiry.from);
             // A meter never goes back, so it is not called past days whose calendar may still come.
-            let next_hole = holes.iter().find(|hole| enquiry.from < hole.intervals.end);
+            let next_hole = holes.iter().find(|hole| hole.has_room() && enquiry.from < hole.intervals.end);
             let is_before_hole =
                 |it: &&Period| next_hole.is_none_or(|hole| it.calendar.first < hole.intervals.start);
             let due = { pending }.find(can_state).filter(is_before_hole);

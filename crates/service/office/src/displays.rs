@@ -61,7 +61,7 @@ pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::
                 continue;
             }
         };
-        bad.push(BadRow { path: path.into(), line, why });
+        bad.push(BadRow::new(path, line, why));
     }
     bad.sort_by_key(|row| row.line);
     let (count, displays) = (good.len(), writer.change_displays(undo, good).await?);

@@ -7,14 +7,15 @@ use futures::stream::FuturesUnordered;
 use gridsum_client::reader::{Reader, Which, WorkerSource};
 use gridsum_protocol::evidence::Culprit;
 use gridsum_protocol::history::History;
+use gridsum_protocol::schedule::intervals_in;
 use gridsum_protocol::{Interval, MeterId};
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::sync::watch;
 
-/// Nodes keep so many lists by default. Older ones are not asked for.
-const LISTS_KEPT: u64 = 192;
+/// Nodes keep lists for so long by default. Older ones are not asked for.
+const LISTS_KEPT_QUARTER_HOURS: u8 = 192;
 /// A list that operators still lack after so many more intervals will not come.
 const ABSENCE_INTERVALS: u64 = 8;
 /// Every worker is asked for evidence, and one that hangs must not hold up the rest.
@@ -51,7 +52,8 @@ impl Lists {
             // While another office is ahead, this one's history does not say which meters an interval has.
             let end = if store.adoptions().await? == Some(history.adoptions().len()) { end } else { 0 };
             let next = store.newest_list().await?.map_or(0, |(newest, _)| newest + 1);
-            Ok(next.max(end.saturating_sub(LISTS_KEPT))..end)
+            let kept = intervals_in(LISTS_KEPT_QUARTER_HOURS, reader.committee().schedule().interval_ms);
+            Ok(next.max(end.saturating_sub(kept))..end)
         };
         let range = store.within(READ_TIME_MAX, range).await?;
         for interval in range.clone() {

@@ -26,11 +26,7 @@ pub async fn record_moves(store: &Store, path: &Path, undo: bool) -> anyhow::Res
     })?;
     let known = store.enrolments(&Vec::from_iter(moves.iter().map(|(_, meter, _)| *meter))).await?;
     for (line, meter, _) in moves.extract_if(.., |(_, meter, _)| !known.contains_key(meter)) {
-        bad.push(BadRow {
-            path: path.into(),
-            line,
-            why: format!("meter {} was never enrolled", Label(meter)),
-        });
+        bad.push(BadRow::new(path, line, format!("meter {} was never enrolled", Label(meter))));
     }
     bad.sort_by_key(|row| row.line);
 

@@ -1,7 +1,7 @@
 //! Reading a CSV file in which a bad row costs nothing but itself.
 
 use anyhow::{Context, anyhow};
-use gridsum_sheet::{Row, Sheet, SheetError};
+use gridsum_sheet::{DecimalMarks, Row, Sheet, SheetError, is_no_value};
 use std::fmt;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,14 @@ pub struct BadRow {
     pub line: u64,
     /// What is wrong with it.
     pub why: String,
+    /// Its cells, if it was refused while it was read, and has any.
+    pub(crate) cells: Vec<String>,
+}
+
+impl BadRow {
+    pub(crate) fn new(path: &Path, line: u64, why: String) -> Self {
+        Self { path: path.into(), line, why, cells: Vec::new() }
+    }
 }
 
 impl fmt::Display for BadRow {
@@ -25,7 +33,7 @@ impl fmt::Display for BadRow {
 
 /// Gives `take` each row's line and its values in these columns, and returns the rows that it, or the syntax, refused.
 ///
-/// A column whose name ends in `wh` holds numbers, which are given with a decimal point.
+/// A column whose name ends in `wh` holds numbers, which are given with a decimal point. Each other one needs a value.
 pub(crate) fn read<const N: usize>(
     path: &Path,
     columns: [&str; N],
@@ -35,19 +43,31 @@ pub(crate) fn read<const N: usize>(
     let mut sheet = File::open(path).and_then(Sheet::new).with_context(unreadable)?;
     let (header, positions) =
         sheet.header(columns).map_err(|error| anyhow!("{}, {error}", path.display()))?;
-    let mut bad = Vec::new();
+    let mut all = Vec::new();
+    for row in sheet {
+        match row {
+            Err(SheetError::Io(error)) => return Err(error).with_context(unreadable),
+            row => all.push(row),
+        }
+    }
+    let columns = || columns.into_iter().zip(positions);
+    let numbers = columns().filter(|(name, _)| name.ends_with("wh"));
+    let cells = |(_, at)| all.iter().flatten().filter_map(move |row| row.cells.get(at));
+    let marks = DecimalMarks::from_iter(numbers.flat_map(cells));
     let mut take = |row: Row| {
-        let value = |(name, at): (&str, usize)| {
-            if name.ends_with("wh") { row.number(at) } else { Ok(row.cells[at].into()) }
+        let value = |(name, at): (&str, usize)| match &row.cells[at] {
+            _ if name.ends_with("wh") => row.number_among(at, marks),
+            cell if is_no_value(cell) => Err(row.error(format!("column `{name}` needs a value, and has {cell:?}"))),
+            cell => Ok(cell.into()),
         };
-        let values: Vec<_> = columns.into_iter().zip(positions).map(value).collect::<Result<_, _>>()?;
+        let values: Vec<_> = columns().map(value).collect::<Result<_, _>>()?;
         take(row.line, std::array::from_fn(|at| &*values[at])).map_err(|why| row.error(why))
     };
-    for row in sheet {
-        match row.and_then(|row| take(row.under(&header)?)) {
-            Ok(()) => {}
-            Err(SheetError::Row { line, why }) => bad.push(BadRow { path: path.into(), line, why }),
-            Err(SheetError::Io(error)) => return Err(error).with_context(unreadable),
+    let mut bad = Vec::new();
+    for row in all {
+        let cells = row.iter().flat_map(|row| &row.cells).map(Into::into).collect();
+        if let Err(SheetError::Row { line, why }) = row.and_then(|row| take(row.under(&header)?)) {
+            bad.push(BadRow { cells, ..BadRow::new(path, line, why) });
         }
     }
     Ok(bad)

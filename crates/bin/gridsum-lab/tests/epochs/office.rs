@@ -9,7 +9,7 @@ use gridsum_protocol::roster::Class;
 fn an_office_that_slept_through_a_handover_catches_up_and_a_new_one_reads_all_from_the_start() {
     let mut it = Deployment::start();
     gridsum_ceremony::files::establish_key(&it.path("office.key"), &mut rand::rng()).unwrap();
-    let run = "office run --office-key office.key";
+    let run = "office run --accept-one-disk --office-key office.key";
     let (old, early) = (it.committee("epoch0"), it.next_interval() + 1);
     let await_totals = |it: &Deployment, database: &str, interval| {
         let store = it.runtime.block_on(Store::open(it.path(database).to_str().unwrap())).unwrap();

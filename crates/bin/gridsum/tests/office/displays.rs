@@ -139,7 +139,8 @@ fn figures_that_cannot_be_right_settle_nothing_and_say_why() {
     for (row, why) in [
         ("6,2025-11-03,0,0,2025-11-08,9,0", "6 days or more"),
         ("6,2025-11-03,0,0,2025-11-09,9.5,0", "a whole number of kWh"),
-        ("6,2025-11-03,,0,2025-11-09,9,0", "a whole number of kWh"),
+        ("6,2025-11-03,,0,2025-11-09,9,0", "`opening_import` needs a value"),
+("NULL,2025-11-03,0,0,2025-11-09,9,0", "`meter` needs a value"),
         ("6,2025-11-03,99990,0,2025-11-09,9,0", "cannot go from 99990 to 9"),
         ("5,2025-11-09,0,0,2025-11-17,9,0", "has other figures"),
         ("7,2025-11-03,0,0,2025-11-09,9,0", "never enrolled"),

@@ -15,11 +15,15 @@ on_both!(
     a_replay_that_lacks_a_calendar_holds_up_invoices_until_it_has_it,
     a_statement_that_was_set_aside_stays_there_in_a_new_journal,
     an_office_of_schema_5_stores_no_statement_once_its_database_is_upgraded,
-    a_journal_that_was_begun_by_mistake_is_joined_to_the_real_one
+    a_journal_that_was_begun_by_mistake_is_joined_to_the_real_one,
+    an_empty_database_without_its_journal_does_not_pass_for_a_new_office,
+    an_office_whose_journal_may_share_the_databases_disk_does_not_start,
+    a_key_that_was_given_up_stays_so_after_any_restore
 );
 
 const TARIFF: &str = "currency = 'EUR'\nimport = { night = 0.1, day = 0.3 }\nexport = { '*' = 0 }";
 const HEAD_BYTES: usize = 256;
+const RUN: &str = "run --office-key office.key --listen 127.0.0.1:0";
 const JOURNAL: &str = "office.journal";
 
 fn week(town: &Town, number: i32) -> Calendar {
@@ -401,13 +405,14 @@ fn an_office_of_schema_5_stores_no_statement_once_its_database_is_upgraded(datab
     });
 }
 
-/// An empty database is started while the journal is away. Pins a limit: journal/bugs/bug-empty-database-passes-for-new.md.
+/// An empty database is started while the journal is away, and is told to begin one.
 fn a_journal_that_was_begun_by_mistake_is_joined_to_the_real_one(database: Option<String>) {
     let town = town(database, &[("Harbour", 1..3)]);
     let week = week(&town, 0);
     town.send(&town.open_office(), [honest(&week, 1)]);
     std::fs::rename(town.path(JOURNAL), town.path("real.journal")).unwrap();
     town.restore(None);
+    drop(town.start_office("--begin-journal"));
     town.send(&town.open_office(), [honest(&week, 2)]);
     assert_eq!(stored(&town).len(), 1);
     assert!(town.run(3, "export --journal real.journal").1.contains("another's"));
@@ -419,4 +424,68 @@ fn a_journal_that_was_begun_by_mistake_is_joined_to_the_real_one(database: Optio
         assert_eq!(stored(&town).len(), 2);
         town.restore(None);
     }
+}
+
+fn an_empty_database_without_its_journal_does_not_pass_for_a_new_office(database: Option<String>) {
+    let town = town(database, &[("Harbour", 1..3)]);
+    assert_eq!(Town::refusal(&mut town.command(RUN)), None, "before any calendar, it is a first start");
+    let week = week(&town, 0);
+    town.send(&town.open_office(), [honest(&week, 1)]);
+    std::fs::rename(town.path(JOURNAL), town.path("real.journal")).unwrap();
+    town.restore(None);
+    for _ in 0..2 {
+        let said = Town::refusal(&mut town.command(RUN));
+        assert!(said.is_some_and(|it| it.contains("If this is a restore")) && !town.path(JOURNAL).exists());
+    }
+    let office = town.start_office("--journal real.journal");
+    town.await_office();
+    assert_eq!(stored(&town).len(), 1);
+
+    drop(office);
+    town.restore(None);
+    assert!(Town::refusal(&mut town.command(RUN)).is_some());
+    town.run(0, &format!("new-journal {JOURNAL}"));
+    town.send(&town.open_office(), [honest(&week, 2)]);
+}
+
+fn an_office_whose_journal_may_share_the_databases_disk_does_not_start(database: Option<String>) {
+    let (is_sqlite, town) = (database.is_none(), town(database, &[("Harbour", 1..3)]));
+    let refusal = |more: &str| Town::refusal(town.command(&format!("{RUN} {more}")).env_remove("GRIDSUM_ACCEPT_ONE_DISK"));
+    let is_refused = |more: &str| refusal(more).is_some_and(|it| it.contains("other storage with --journal"));
+    assert!(is_refused("") && !town.path(JOURNAL).exists());
+    drop(town.open_office());
+    assert!(is_refused(""));
+
+    let volume = tempfile::tempdir_in("/dev/shm").unwrap();
+    let [link, moved] = ["link", JOURNAL].map(|name| volume.path().join(name));
+    std::os::unix::fs::symlink(town.path(JOURNAL), &link).unwrap();
+    assert!(!is_sqlite || is_refused(&format!("--journal {}", link.display())));
+    std::fs::copy(town.path(JOURNAL), &moved).unwrap();
+    assert_eq!(refusal(&format!("--journal {}", moved.display())), None);
+}
+
+/// The first week names a key that is lost, and the meter still holds its statement.
+fn a_key_that_was_given_up_stays_so_after_any_restore(database: Option<String>) {
+    let mut town = town(database, &[("Harbour", 1..3)]);
+    let new = std::mem::replace(&mut town.office, gridsum_protocol::billing::OfficeSecret::from_seed(&[8; 32]));
+    let lost = format!("--lost-key {}", gridsum_protocol::Hash(town.office.public().signing.0));
+    week(&town, 0);
+    town.office = new;
+    let second = week(&town, 1);
+    let start = |arguments: &str| {
+        town.write("office.log", "");
+        let office = town.start_office(&format!("--admin-listen 127.0.0.1:0 {arguments}"));
+        town.await_office();
+        (town.called_for(&office, 1, second.first, 3).is_some(), crate::operating::get(&town, "/readyz"))
+    };
+    let unaware = start("--begin-journal");
+    town.back_up("backup");
+    assert!(matches!(start(&lost), (true, (200, _))));
+    for backup in [Some("backup"), None, None] {
+        town.restore(backup);
+        assert!(matches!(start(""), (true, (200, _))), "{backup:?}");
+        std::fs::remove_file(town.path(JOURNAL)).unwrap();
+        town.run(0, &format!("new-journal {JOURNAL}"));
+    }
+    assert!(matches!(unaware, (false, (503, why)) if why.contains(&lost)));
 }

@@ -238,8 +238,9 @@ impl Town {
     }
 
     pub fn start_office(&self, arguments: &str) -> Office {
+        let begin = if self.path("office.log").exists() { "" } else { "--begin-journal" };
         let mut command =
-            self.command(&format!("run --office-key office.key --listen 127.0.0.1:0 {arguments}"));
+            self.command(&format!("run --office-key office.key --listen 127.0.0.1:0 {begin} {arguments}"));
         let log = std::fs::File::options().create(true).append(true).open(self.path("office.log")).unwrap();
         let mut child = command.stdout(Stdio::piped()).stderr(log).spawn().unwrap();
         let line = BufReader::new(child.stdout.as_mut().unwrap()).lines().next();
@@ -312,7 +313,17 @@ impl Town {
         let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
         command.arg("office").args(arguments.split_whitespace()).current_dir(self.folder.path());
         command.env("GRIDSUM_COMMITTEE", "committee.toml").env("GRIDSUM_DATABASE", &self.database);
+        command.env("GRIDSUM_ACCEPT_ONE_DISK", "true");
         command
+    }
+
+    /// Why this office does not start, if it does not. Otherwise it is stopped again.
+    pub fn refusal(command: &mut Command) -> Option<String> {
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(child.stdout.as_mut().unwrap()).lines().next();
+        drop(child.kill());
+        let said = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+        line.is_none().then_some(said)
     }
 
     #[track_caller]

@@ -79,3 +79,14 @@ fn a_forged_total_is_never_stored(database: Option<String>) {
     town.await_office();
     assert_eq!(stored(), ["10 5000"]);
 }
+
+/// On 28 March 2026, Nuuk's clocks go from 23:00 to midnight.
+#[test]
+fn a_day_keeps_its_length_before_one_whose_last_hour_is_skipped() {
+    let town = crate::town::Town::with_interval(3_600_000, &std::env::temp_dir(), None, &[("Harbour", 1)]);
+    town.publish(162 * 24, |_, _| None);
+    let _office = town.start_office("--time-zone America/Nuuk");
+    town.await_office();
+    let days = "totals_by_day WHERE district IS NULL AND local_day BETWEEN '2026-03-27' AND '2026-03-29' ORDER BY local_day";
+    assert_eq!(select(&town, &["intervals"], days), ["24", "23", "24"]);
+}

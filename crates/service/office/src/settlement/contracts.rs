@@ -78,9 +78,6 @@ fn read_contracts(path: &Path, days: &Days) -> anyhow::Result<BTreeMap<(MeterId,
     let mut contracts = BTreeMap::new();
     let bad = rows::read(path, ["meter", "day", "tariff"], |_, [meter, day, tariff]| {
         let (meter, day) = (rows::parse::<Label>(meter, "a meter's id")?, days.parse(day)?);
-        if tariff.is_empty() {
-            return Err("it names no tariff file".into());
-        }
         match contracts.insert((meter.0, day), tariff.to_owned()) {
             Some(_) => Err(format!("meter {meter} has another row for {day}")),
             None => Ok(()),

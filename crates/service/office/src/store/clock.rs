@@ -9,6 +9,8 @@ use jiff::ZonedDateTime;
 use std::ops::Range;
 
 const HOUR_MS: u64 = 3_600_000;
+/// Raise it when labels are reckoned otherwise, so that the stored ones are made afresh.
+const RULE: u8 = 2;
 
 /// When each interval starts, and in which time zone it is shown.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +34,9 @@ impl Clock {
 
     fn label(&self, interval: Interval) -> Result<Label, jiff::Error> {
         let start = utc(self.start_ms + interval * self.interval_ms).in_tz(&self.zone)?;
-        let day_ms = start.start_of_day()?.duration_until(&start.tomorrow()?.start_of_day()?).as_millis();
+        // This time of day may not exist tomorrow.
+        let tomorrow = start.date().tomorrow()?.to_zoned_datetime(start.time_zone().clone())?;
+        let day_ms = start.start_of_day()?.duration_until(&tomorrow).as_millis();
         let count = |ms: u64| (ms / self.interval_ms).max(1) as i64;
         Ok(Label { interval, start, hour_intervals: count(HOUR_MS), day_intervals: count(day_ms as u64) })
     }
@@ -48,7 +52,7 @@ struct Label {
 impl Writer {
     /// Gives new intervals their local times. If the clock is not the last one used, all earlier ones get theirs afresh.
     pub(super) async fn label(&mut self, mut new: Range<Interval>, clock: &Clock) -> anyhow::Result<()> {
-        let name = format!("{} from {} by {}", clock.zone, clock.start_ms, clock.interval_ms);
+        let name = format!("{} from {} by {}, rule {RULE}", clock.zone, clock.start_ms, clock.interval_ms);
         if self.get("clock").await?.as_ref() != Some(&name) {
             sqlx::query("DELETE FROM intervals").execute(self.sql()).await?;
             self.set("clock", &name).await?;

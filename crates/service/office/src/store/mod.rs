@@ -24,9 +24,8 @@ mod writer;
 
 pub use clock::Clock;
 pub(crate) use enrolments::{Assessment, Enrolments, overlap};
-pub use holes::Hole;
 pub(crate) use journal::Entry;
-pub(crate) use keys::lacking_key;
+pub use keys::Keys;
 pub use location::Location;
 pub use periods::{Period, Progress};
 pub use silences::Silent;

@@ -79,8 +79,9 @@ impl Utility {
     }
 
     pub fn start(&mut self) -> Result<()> {
+        // The calendar may be published before the office first starts.
         let arguments = format!(
-            "office run --committee committee.toml --office-key office.key --listen {}",
+            "office run --accept-one-disk --begin-journal --committee committee.toml --office-key office.key --listen {}",
             self.port.address()
         );
         self.office = Some(Process::start(&self.program, &self.folder, "office", &arguments)?);

@@ -10,7 +10,7 @@ mod view;
 
 use anstream::println;
 use gridsum_office::settlement::ALLOWANCE_DEFAULT;
-use gridsum_office::{BadRow, Days, Location, Settlement};
+use gridsum_office::{BadRow, Days, Location, Settlement, Store};
 use jiff::civil::Date;
 use std::io::{self, BufWriter};
 use std::path::PathBuf;
@@ -26,7 +26,7 @@ pub struct Args {
     #[arg(long, global = true, value_name = "FILE|URL")]
     #[arg(env = "GRIDSUM_DATABASE", hide_env_values = true)]
     database: Option<String>,
-    /// The journal, from which a restored database catches up. Keep it on other storage than the database
+    /// The journal, from which a restored database catches up. It must be on other storage than the database, and `run` needs it on PostgreSQL
     /// [default: the one that the office last ran with, or at first office.journal beside its SQLite file or its key]
     #[arg(long, global = true, value_name = "FILE", env = "GRIDSUM_JOURNAL")]
     journal: Option<PathBuf>,
@@ -111,7 +111,10 @@ struct Which {
 
 impl Which {
     async fn open(&self, database: &Location) -> anyhow::Result<Settlement> {
-        Settlement::open(&database.open().await?, self.period).await
+        let store = database.open().await?;
+        let settlement = Settlement::open(&store, self.period).await?;
+        name_holes(&store).await?;
+        Ok(settlement)
     }
 }
 
@@ -141,13 +144,7 @@ pub fn run(Args { command, database, journal }: Args) -> anyhow::Result<ExitCode
                 if let Err(why) = store.check_journal().await {
                     eprintln!("This may not be all: {why:#}.");
                 }
-                for hole in store.holes(&store.periods().await?).await? {
-                    eprintln!(
-                        "Meters wait for a calendar of {hole}, and state no later period. \
-                         Publish one, or if none is to come, run `gridsum office give-up {}`.",
-                        hole.days.start()
-                    );
-                }
+                name_holes(&store).await?;
                 Ok(ExitCode::SUCCESS)
             }
             Command::GiveUp { day } => {
@@ -185,6 +182,17 @@ pub fn run(Args { command, database, journal }: Args) -> anyhow::Result<ExitCode
             }
         }
     })
+}
+
+async fn name_holes(store: &Store) -> anyhow::Result<()> {
+    for hole in store.holes(&store.periods().await?).await? {
+        let what = match hole.has_room() {
+            true => format!("Meters wait for a calendar of {hole}, and state no later period. Publish one, or if none is to come,"),
+            false => format!("No invoice has the energy of {hole}, which is too short for a calendar. Bill it by hand, and"),
+        };
+        eprintln!("{what} run `gridsum office give-up {}`.", hole.days.start());
+    }
+    Ok(())
 }
 
 fn report(bad: &[BadRow]) -> ExitCode {

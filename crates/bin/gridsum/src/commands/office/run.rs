@@ -1,7 +1,7 @@
 //! `gridsum office run`.
 
 use crate::remote::Connection;
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use gridsum_ceremony::files::read_secrets;
 use gridsum_cli::Log;
 use gridsum_client::reader::Reader;
@@ -9,11 +9,16 @@ use gridsum_client::uplink::TimeRelay;
 use gridsum_http::Settings;
 use gridsum_office::{Intake, Listener, Location};
 use gridsum_protocol::Hash;
-use gridsum_protocol::billing::{OfficeKeys, OfficeSecret};
+use gridsum_protocol::billing::{Calendar, OfficeKeys, OfficeSecret};
+use gridsum_protocol::schedule::Schedule;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
+
+const DAY_MS: u64 = 86_400_000;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,9 +39,15 @@ pub struct Args {
     /// Where /metrics and /readyz are served, without TLS or tokens [default: 127.0.0.1:7590, or else a free port]
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ADMIN_LISTEN")]
     admin_listen: Option<SocketAddr>,
-    /// Call for statements so many intervals after their period. Record its moves by then
-    #[arg(long, value_name = "INTERVALS", env = "GRIDSUM_CALL_AFTER", default_value_t = 96)]
-    call_after: u32,
+    /// Call for statements so many intervals after their period. Record its moves by then [default: a day's, or 96 in a rehearsal]
+    #[arg(long, value_name = "INTERVALS", env = "GRIDSUM_CALL_AFTER")]
+    call_after: Option<u32>,
+    /// Begin a journal though calendars are published. Give it once, if this office has never had one, or it is lost for good
+    #[arg(long)]
+    begin_journal: bool,
+    /// Run with the journal on the database's disk, as for a trial. Statements that have receipts are lost with that disk
+    #[arg(long, env = "GRIDSUM_ACCEPT_ONE_DISK", value_parser = clap::builder::BoolishValueParser::new())]
+    accept_one_disk: bool,
     /// The IANA time zone of the views' hours and days [default: the first calendar's, or else UTC]
     #[arg(long, value_name = "NAME", env = "GRIDSUM_TIME_ZONE")]
     time_zone: Option<String>,
@@ -65,20 +76,31 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     tokio::spawn(check_key(reader.clone(), secrets[0].public(), args.office_key.clone()));
     let store = database.create().await?;
     store.claim(reader.committee().terms().first_roster).await?;
-    let lost_keys =
+    let keys =
         store.claim_keys(&Vec::from_iter(secrets.iter().map(|it| it.public())), &args.lost_key).await?;
-    let store = store.with_journal(gridsum_files::folder_of(&args.office_key)).await?;
+    let journal = store.place_journal(gridsum_files::folder_of(&args.office_key), args.accept_one_disk).await?;
+    if !args.begin_journal && store.would_begin(&journal).await? {
+        ensure!(
+            !has_calendars(&reader).await,
+            "there is no journal {0}, though calendars are published. If this is a restore, mount the journal's volume, \
+             or name it with --journal. If this office has never had one, or it is lost for good, run \
+             `gridsum office new-journal {0}`, or start once with --begin-journal",
+            journal.display()
+        );
+    }
+    let (store, schedule) = (store.with_journal(journal).await?, *reader.committee().schedule());
     let intake = Intake {
         store: store.clone(),
         secrets,
-        lost_keys,
-        schedule: *reader.committee().schedule(),
-        call_after_intervals: args.call_after.into(),
+        keys,
+        schedule,
+        call_after_intervals: args.call_after.map_or(intervals_of_a_day(&schedule), Into::into),
     };
     let (listener, stop) =
         (Listener::bind(args.listen, args.admin_listen, &settings)?, gridsum_http::stop_signal()?);
     println!("listening on {}", listener.url()?);
     tracing::info!(admin = listener.admin_url()?, "serving metrics");
+    tokio::spawn(intake.clone().keep_keys());
     let serving =
         tokio::spawn(gridsum_office::serve(listener, intake, TimeRelay::start(reader.clone()), stop));
     tokio::spawn(store.clone().watch_journal());
@@ -88,6 +110,28 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
         never = gridsum_office::follow(store, reader, args.time_zone) => match never {},
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn intervals_of_a_day(schedule: &Schedule) -> u64 {
+    DAY_MS.div_ceil(match Calendar::is_time_lapse(schedule) {
+        true => Calendar::TIME_LAPSE_INTERVAL_MS,
+        false => schedule.interval_ms,
+    })
+}
+
+/// Whether billing has begun, which only the operators can tell an office with no journal. It waits for a quorum.
+async fn has_calendars(reader: &Reader) -> bool {
+    let mut has_warned = false;
+    loop {
+        match reader.follow().await.calendars(0).await {
+            Ok(published) => return !published.is_empty(),
+            Err(why) if !std::mem::replace(&mut has_warned, true) => {
+                tracing::warn!("there is no journal, so the office waits until the operators say whether billing has begun: {why}");
+            }
+            Err(_) => {}
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
 }
 
 /// Only logs, since the calendar for a new key may be still to come.

@@ -81,17 +81,42 @@ impl Standing {
 }
 
 impl Store {
-    /// Readies the journal of an office that starts: the one that is named, or else the database's, or else one beside
-    /// the SQLite file or in `folder`. It is made only if the database has never had one.
-    pub async fn with_journal(mut self, folder: &Path) -> anyhow::Result<Self> {
-        let (deployment, mut writer) = (self.deployment().await?.parse()?, self.writer().await?);
-        let mark = Mark::decode(writer.get(MARK).await?)?;
+    /// The journal of an office that starts: the one that is named, or else the database's, or else one beside the
+    /// SQLite file or in `folder`. It fails if that may be on the database's disk, unless the risk is accepted.
+    pub async fn place_journal(&self, folder: &Path, accepts_one_disk: bool) -> anyhow::Result<PathBuf> {
+        let mark = Mark::decode(self.setting(MARK).await?)?;
         let default = self.folder.as_deref().unwrap_or(folder).join(DEFAULT_NAME);
         let path = resolved(&self.journal_path(mark.as_ref()).unwrap_or(default))?;
-        if mark.is_none() && !path.exists() {
+        let device = |path: &Path| path.metadata().map(|it| it.dev());
+        let (is_apart, why) = match &self.folder {
+            Some(folder) => (
+                device(folder)? != device(&path).or_else(|_| device(gridsum_files::folder_of(&path)))?,
+                "is on the database's disk",
+            ),
+            None => (self.journal.is_some(), "may be on PostgreSQL's disk"),
+        };
+        ensure!(
+            is_apart || accepts_one_disk,
+            "the journal {} {why}, and statements that have receipts would be lost with that. Name a file on other \
+             storage with --journal, and move the journal there if it exists. For a trial, give --accept-one-disk",
+            path.display()
+        );
+        Ok(path)
+    }
+
+    /// Whether there is no such journal, and the database has never had one. So it is at a first start, and in a
+    /// restore that lacks its journal.
+    pub async fn would_begin(&self, journal: &Path) -> anyhow::Result<bool> {
+        Ok(self.writer().await?.get(MARK).await?.is_none() && !journal.exists())
+    }
+
+    /// Readies the journal that [`Self::place_journal`] gave, and makes it if it [would begin](Self::would_begin).
+    pub async fn with_journal(mut self, path: PathBuf) -> anyhow::Result<Self> {
+        let (deployment, mut writer) = (self.deployment().await?.parse()?, self.writer().await?);
+        if writer.get(MARK).await?.is_none() && !path.exists() {
             let made = JournalFile::create(&path, deployment, FIRST_GENERATION);
             made.with_context(|| format!("cannot create the journal {}; check --journal", path.display()))?;
-            tracing::warn!(journal = %path.display(), "began a journal; if this office had one, stop it now, and give that as --journal");
+            tracing::info!(journal = %path.display(), "began a journal");
         }
         (self.journal, writer.store.journal) = (Some(path.clone()), Some(path.clone()));
         match writer.standing().await? {
