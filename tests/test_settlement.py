@@ -37,7 +37,7 @@ class Week:
         return re.search(rf"^(\d+),\w+,{event},", (self.folder / "homes.csv").read_text(), re.M)[1]
 
     def invoices(self, meter):
-        printed = self.gridsum(f"office invoices --tariff tariff.toml --json --meter {meter}").stdout
+        printed = self.gridsum(f"office invoices --tariff tariff.toml --json --meter {meter} --every-household").stdout
         return [json.loads(line) for line in printed.splitlines()]
 
     @contextmanager

@@ -2,9 +2,9 @@
 //! those are, so its check can neither pass nor fail an invoice that is right but for that.
 
 use crate::carried::{own_part, place};
-use crate::invoice::Invoice;
+use crate::invoice::{Discrepancy, Invoice};
 use gridsum_protocol::billing::{Calendar, Statement};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// What the office's invoice says of how it used the statement. Nothing proves it.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -12,6 +12,17 @@ use serde::Deserialize;
 pub struct Grounds {
     basis: String,
     unmetered_intervals: u16,
+    shared_by: Option<SharedBy>,
+}
+
+/// What has decided an invoice's part of a statement, and is not known to the meter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SharedBy {
+    /// The intervals in which the key was enrolled.
+    Enrolment,
+    /// Figures that were read from the display.
+    Display,
 }
 
 /// Why an invoice that differs from its statement may be right all the same.
@@ -22,6 +33,12 @@ pub enum Doubt {
         "it leaves out {0} of the statement's intervals, which is right only if this meter's key was not enrolled for them"
     )]
     CutDown(u16),
+    /// It is a part of the statement that does not follow from its days.
+    #[error(
+        "it bills no more than the statement, but a part that depends on when this meter's key was enrolled, \
+         or on what was read from the display"
+    )]
+    Shared,
     /// It is an estimate in the statement's place.
     #[error(
         "it is an estimate that makes no use of the statement, which is right only if the utility did not have that, \
@@ -49,6 +66,21 @@ impl Grounds {
         }
         if matches!(&*self.basis, "display" | "history" | "peers" | "unknown") {
             return adds_up(invoice).then_some(Doubt::Unused);
+        }
+        if self.shared_by.is_some() {
+            let unmetered = statement.unmetered.max(self.unmetered_intervals);
+            let is_smaller = |it: &Discrepancy| match it {
+                Discrepancy::Energy { billed, stated, .. } => billed < stated,
+                other => matches!(other, Discrepancy::NoLine { .. }),
+            };
+            // A household that had the key for the whole statement owes all of it.
+            let is_part = invoice.stay != statement.stay || unmetered > statement.unmetered;
+            let found = invoice.check_with(
+                &Statement { unmetered, ..own_part(statement, calendar) },
+                calendar,
+                |it| it.kwh,
+            );
+            return (is_part && found.iter().all(is_smaller)).then_some(Doubt::Shared);
         }
         let own = place(statement, calendar);
         let metered = own.end - own.start;

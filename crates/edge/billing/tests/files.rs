@@ -268,3 +268,22 @@ fn a_band_of_short_intervals_needs_whole_quarter_hours_and_fifty_of_them() {
     assert!(peak(5, "17:05-21:00").contains("line 7: meters bill by the quarter hour"));
     assert_eq!([peak(1, "17:00-19:00"), peak(10, "17:00-18:50"), peak(15, "17:05-21:00")], [""; 3]);
 }
+
+#[test]
+fn a_price_that_may_be_in_thousands_or_is_no_value_is_refused_with_its_line() {
+    let compile = |separator: &str, mark: &str, price: &str| {
+        let mut rows =
+            Vec::from_iter(prices().iter().map(|it| it.replace(',', separator).replace('.', mark)));
+        rows[19] = format!("{}{separator}{price}", rows[19].split_once(separator).unwrap().0);
+        compiled(900_000, &format!("{WEEK}{SPOT}"), &rows.join("\n"))
+    };
+    for (separator, mark, price) in
+        [("\t", ",", "1.234"), (";", ".", "1,234"), (";", ",", "1.234"), (";", ",", "NaN")]
+    {
+        assert!(
+            compile(separator, mark, price).is_err_and(|why| why.starts_with("prices.csv, line 20:")),
+            "{price}"
+        );
+    }
+    assert!(compile("\t", ".", "1.234").is_ok() && compile(";", ",", "1,234").is_ok());
+}

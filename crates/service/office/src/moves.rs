@@ -120,6 +120,11 @@ impl Moves {
         self.damaged.contains(&meter)
     }
 
+    /// Every day on which a new household came.
+    pub fn days(&self, meter: MeterId) -> Vec<Date> {
+        self.days.get(&meter).cloned().unwrap_or_default()
+    }
+
     /// The days of a period on which a new household follows another, in order.
     pub fn within(&self, meter: MeterId, period: &Period) -> impl Iterator<Item = u8> {
         self.days

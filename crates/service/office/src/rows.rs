@@ -57,7 +57,9 @@ pub(crate) fn read<const N: usize>(
     let mut take = |row: Row| {
         let value = |(name, at): (&str, usize)| match &row.cells[at] {
             _ if name.ends_with("wh") => row.number_among(at, marks),
-            cell if is_no_value(cell) => Err(row.error(format!("column `{name}` needs a value, and has {cell:?}"))),
+            cell if is_no_value(cell) => {
+                Err(row.error(format!("column `{name}` needs a value, and has {cell:?}")))
+            }
             cell => Ok(cell.into()),
         };
         let values: Vec<_> = columns().map(value).collect::<Result<_, _>>()?;

@@ -33,7 +33,13 @@ fn stated(calendar: &Calendar, meter: MeterId, wh: i64, carried: u32) -> Stateme
 /// A meter's invoice for a week, with its basis and its import.
 fn billed(town: &Town, meter: MeterId, week: usize) -> (Invoice, String, u64) {
     let bill = town
-        .json(0, &format!("invoices --tariff tariff.toml --meter {meter} --period {}", DAYS[week].0))
+        .json(
+            0,
+            &format!(
+                "invoices --tariff tariff.toml --meter {meter} --every-household --period {}",
+                DAYS[week].0
+            ),
+        )
         .remove(0);
     let (basis, invoice) =
         (bill["basis"].as_str().unwrap().into(), serde_json::from_value::<Invoice>(bill).unwrap());

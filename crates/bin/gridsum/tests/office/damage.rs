@@ -99,7 +99,7 @@ fn a_damaged_enrolment_changes_no_invoice(database: Option<String>) {
     let [_, week] = weeks(&town);
     town.enrol(1024, "Farm", &[4]);
     town.send(&town.open_office(), [honest(&week, 4)]);
-    let invoice = format!("{INVOICES} --meter 4");
+    let invoice = format!("{INVOICES} --meter 4 --every-household");
     let sound = town.run(0, &invoice).0;
     assert!(sound.contains("false,statement,charge,standing,,,7"), "{sound}");
     for (column, row, before, after) in [
@@ -196,7 +196,7 @@ fn a_damaged_move_bills_no_household_for_another(database: Option<String>) {
     let [_, week] = weeks(&town);
     town.send(&town.open_office(), [honest(&week, 4)]);
     town.write("moves.csv", "meter,day\n4,2025-10-30\n");
-    let invoice = format!("{INVOICES} --meter 4");
+    let invoice = format!("{INVOICES} --meter 4 --every-household");
     for damage in ["day = '2024-10-30'", "meter = 5", "meter = 68"] {
         town.run(0, "moves moves.csv");
         assert!(!town.run(0, &invoice).0.contains("false"));
@@ -212,7 +212,7 @@ fn a_damaged_index_hides_no_move(database: Option<String>) {
     town.send(&town.open_office(), [honest(&week, 4)]);
     town.write("moves.csv", "meter,day\n4,2025-10-30\n");
     town.run(0, "moves moves.csv");
-    let invoice = format!("{INVOICES} --meter 4");
+    let invoice = format!("{INVOICES} --meter 4 --every-household");
     let sound = town.run(0, &invoice).0;
     assert!(sound.contains("2025-10-30"), "{sound}");
     hide_last_row(&town, "moves", 4);
@@ -234,7 +234,7 @@ fn a_lost_row_hides_no_move(database: Option<String>) {
     let town = town(database, &[("Harbour", 4..6)]);
     let [_, week] = weeks(&town);
     town.send(&town.open_office(), [honest(&week, 4)]);
-    let invoice = format!("{INVOICES} --meter 4");
+    let invoice = format!("{INVOICES} --meter 4 --every-household");
     let unmoved = town.run(0, &invoice).0;
     town.write("moves.csv", "meter,day\n4,2025-10-30\n");
     town.run(0, "moves moves.csv");
@@ -263,7 +263,7 @@ fn a_lost_row_hides_no_means(database: Option<String>) {
     let town = town(database, &[("Harbour", 0..52)]);
     let ([_, week], office) = (weeks(&town), town.open_office());
     town.send(&office, (1..51).map(|meter| statement(&week, meter, WEEK, |_| 100)));
-    let invoice = format!("{INVOICES} --meter 0");
+    let invoice = format!("{INVOICES} --meter 0 --every-household");
     let first = town.run(0, &invoice).0;
     town.send(&office, [statement(&week, 51, WEEK, |_| 0)]);
     // Each run puts back the row that was lost before it.
@@ -363,7 +363,7 @@ fn a_damaged_index_hides_no_means() {
     let town = town(None, &[("Harbour", 0..52)]);
     let ([_, week], office) = (weeks(&town), town.open_office());
     town.send(&office, (1..51).map(|meter| statement(&week, meter, WEEK, |_| 100)));
-    let invoice = format!("{INVOICES} --meter 0");
+    let invoice = format!("{INVOICES} --meter 0 --every-household");
     let first = town.run(0, &invoice).0;
     town.send(&office, [statement(&week, 51, WEEK, |_| 0)]);
     drop(office);
@@ -407,7 +407,7 @@ fn damaged_means_show_no_neighbour(database: Option<String>) {
     let town = town(database, &[("Harbour", 0..52)]);
     let ([_, week], office) = (weeks(&town), town.open_office());
     town.send(&office, (1..51).map(|meter| statement(&week, meter, WEEK, |_| 100)));
-    let invoice = format!("{INVOICES} --meter 0");
+    let invoice = format!("{INVOICES} --meter 0 --every-household");
     let first = town.run(0, &invoice).0;
     town.send(&office, [statement(&week, 51, WEEK, |_| 0)]);
     assert_eq!(town.run(0, &invoice).0, first);

@@ -4,12 +4,13 @@ use crate::homes::{WEEK, statement};
 use crate::town;
 use crate::town::{NIGHT_AND_DAY, Town};
 use gridsum_billing::invoice::Invoice;
+use gridsum_billing::unbelieved::{Doubt, Grounds};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::billing::{Calendar, Statement};
 
 on_both!(the_energy_of_a_households_last_stay_is_billed_though_little_of_it_was_timed);
 
-const HEADER: &str = "meter,opened,opening_import,opening_export,closed,closing_import,closing_export";
+pub const HEADER: &str = "meter,opened,opening_import,opening_export,closed,closing_import,closing_export";
 const DAYS: [(&str, &str); 3] =
     [("2025-10-27", "2025-11-02"), ("2025-11-03", "2025-11-09"), ("2025-11-10", "2025-11-16")];
 
@@ -41,8 +42,10 @@ fn billed(town: &Town, meter: MeterId, week: usize) -> String {
         let [basis, display] = ["basis", "display"].map(|name| bill[name].as_str().unwrap_or_default());
         format!("{basis} {import} {export} {display}").trim_end().to_owned()
     };
-    let bills =
-        town.json(0, &format!("invoices --tariff tariff.toml --meter {meter} --period {}", DAYS[week].0));
+    let bills = town.json(
+        0,
+        &format!("invoices --tariff tariff.toml --meter {meter} --every-household --period {}", DAYS[week].0),
+    );
     Vec::from_iter(bills.iter().map(describe)).join(", ")
 }
 
@@ -103,7 +106,7 @@ fn a_swap_is_settled_by_the_old_display_alone() {
 
     record(&town, 0, "", "1,2025-10-27,0,0,2025-11-06,2672,0\n2,2025-10-27,0,0,2025-11-06,2672,0");
     assert_eq!(billed(&town, 1, 1), "partial 2336 0 settled");
-    assert_eq!(billed(&town, 2, 1), "display 2000 0 settled, history 384 0");
+    assert_eq!(billed(&town, 2, 1), "display 2000 0 settled, history 336 0");
     let bill =
         town.json(0, &format!("invoices --tariff tariff.toml --meter 1 --period {}", DAYS[1].0)).remove(0);
     assert_eq!(serde_json::from_value::<Invoice>(bill).unwrap().check(&new, &b), []);
@@ -140,7 +143,7 @@ fn figures_that_cannot_be_right_settle_nothing_and_say_why() {
         ("6,2025-11-03,0,0,2025-11-08,9,0", "6 days or more"),
         ("6,2025-11-03,0,0,2025-11-09,9.5,0", "a whole number of kWh"),
         ("6,2025-11-03,,0,2025-11-09,9,0", "`opening_import` needs a value"),
-("NULL,2025-11-03,0,0,2025-11-09,9,0", "`meter` needs a value"),
+        ("NULL,2025-11-03,0,0,2025-11-09,9,0", "`meter` needs a value"),
         ("6,2025-11-03,99990,0,2025-11-09,9,0", "cannot go from 99990 to 9"),
         ("5,2025-11-09,0,0,2025-11-17,9,0", "has other figures"),
         ("7,2025-11-03,0,0,2025-11-09,9,0", "never enrolled"),
@@ -150,4 +153,148 @@ fn figures_that_cannot_be_right_settle_nothing_and_say_why() {
     }
     town.execute("UPDATE displays SET import_kwh = 6710 WHERE meter = 5");
     assert!(town.run(3, "export").1.contains("display figures of meter 5 are damaged"));
+}
+
+fn send_as(town: &Town, office: &crate::town::Office, keys: MeterId, statement: Statement) {
+    let request = [town.seal_as(keys, statement)];
+    assert!(town.is_receipt(&request[0], &town.post(office, &request)[0]));
+}
+
+/// What a home's check makes of the invoice of the household of a day, once `change` has been at it.
+fn doubt(town: &Town, day: &str, of: (&Statement, &Calendar), change: fn(&mut Invoice)) -> Option<Doubt> {
+    let bill = town
+        .json(0, &format!("invoices --tariff tariff.toml --meter {} --period {day}", of.0.meter))
+        .remove(0);
+    let mut invoice = serde_json::from_value(bill.clone()).unwrap();
+    change(&mut invoice);
+    serde_json::from_value::<Grounds>(bill).unwrap().doubt(&invoice, of.0, of.1)
+}
+
+/// On the second Friday, a household that takes 12 kWh a day makes way for one that takes 96.
+#[test]
+fn a_display_decides_each_households_part_of_a_statement_that_covers_a_move() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, b, _] = weeks(&town);
+    let of = |week: &Calendar| statement(week, 1, WEEK, |at| if at < b.midnight(4) { 125 } else { 1000 });
+    town.send(&town.open_office(), [of(&a), of(&b), stated(&a, 2), stated(&b, 2)]);
+    town.write("moves.csv", "meter,day\n1,2025-11-07\n");
+    town.run(0, "moves moves.csv");
+    assert_eq!(billed(&town, 1, 1), "apportioned 192 0, apportioned 144 0");
+    record(
+        &town,
+        0,
+        "",
+        "1,2025-10-27,0,0,2025-11-07,133,0\n2,2025-10-27,0,0,2025-11-03,900,0\n2,2025-11-03,0,0,2025-11-10,10,0",
+    );
+    assert_eq!(
+        [0, 1].map(|week| billed(&town, 1, week)),
+        ["statement 85 0", "apportioned 48 0 settled, apportioned 288 0"]
+    );
+    assert_eq!(
+        [0, 1].map(|week| billed(&town, 2, week)),
+        ["above", "below"].map(|it| format!("statement 672 0 {it}_statements"))
+    );
+
+    for day in ["2025-11-06", "2025-11-07"] {
+        assert_eq!(doubt(&town, day, (&of(&b), &b), |_| ()), Some(Doubt::Shared));
+        let beyond_the_statement = |it: &mut Invoice| {
+            (it.lines[0].kwh, it.lines[0].amount) = (1000, 300.into());
+            it.total = Invoice::sum(&it.lines, &[], 2).unwrap();
+        };
+        assert_eq!(doubt(&town, day, (&of(&b), &b), beyond_the_statement), None);
+    }
+}
+
+/// Each is replaced at noon: meter 1 on the second week's last day, and the others on the third's first. By then only
+/// meter 3's old device has stated the second week.
+#[test]
+fn a_swap_on_a_periods_last_or_first_day_bills_each_hour_once() {
+    let town = town(None, &[("Harbour", 1..4)]);
+    let [a, b, c] = weeks(&town);
+    town.amend(c.first - 48, &[], &[(1, 101)]);
+    town.amend(c.first + 48, &[], &[(2, 102), (3, 103)]);
+    let office = town.open_office();
+    town.send(&office, [stated(&a, 1), stated(&a, 2), stated(&a, 3), stated(&b, 3)]);
+    send_as(&town, &office, 101, Statement { unmetered: 624, ..blank(&b, 1) });
+    let with_carried = |at| if at < c.first + 48 { 2000 } else { 1000 };
+    send_as(&town, &office, 101, Statement { carried: 48, ..statement(&c, 1, WEEK, with_carried) });
+    for meter in [2, 3] {
+        let since_noon = statement(&c, meter, WEEK, |at| if at < c.first + 48 { 0 } else { 1000 });
+        send_as(&town, &office, 100 + meter, Statement { unmetered: 48, ..since_noon });
+    }
+    record(
+        &town,
+        0,
+        "",
+        "1,2025-10-27,0,0,2025-11-09,1296,0\n2,2025-10-27,0,0,2025-11-10,1392,0\n3,2025-10-27,0,0,2025-11-10,1392,0",
+    );
+    assert_eq!(
+        [1, 2, 3].map(|meter| [1, 2].map(|week| billed(&town, meter, week))),
+        [
+            ["partial 672 0 settled", "apportioned 672 0"],
+            ["display 672 0 settled", "partial 672 0 settled"],
+            ["statement 672 0", "partial 672 0 settled"]
+        ]
+    );
+}
+
+/// A household that takes 12 kWh a day leaves after the second Monday. The next gets a new device at 06:00.
+#[test]
+fn a_household_has_no_part_in_the_statement_of_a_device_that_came_after_it() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, b, _] = weeks(&town);
+    let swap = b.midnight(1) + 24;
+    town.amend(swap, &[], &[(1, 101), (2, 102)]);
+    let office = town.open_office();
+    town.send(&office, [statement(&a, 1, WEEK, |_| 125)]);
+    let new = |meter| Statement {
+        unmetered: 120,
+        ..statement(&b, meter, WEEK, |at| if at < swap { 0 } else { 1000 })
+    };
+    [1, 2].into_iter().for_each(|meter| send_as(&town, &office, 100 + meter, new(meter)));
+    town.write("moves.csv", "meter,day\n1,2025-11-04\n2,2025-11-04\n");
+    town.run(0, "moves moves.csv");
+    assert_eq!(
+        [1, 2].map(|meter| billed(&town, meter, 1)),
+        ["history 13 0, apportioned 576 0", "unknown 0 0, apportioned 576 0"]
+    );
+    record(&town, 0, "", "1,2025-10-27,0,0,2025-11-04,97,0");
+    assert_eq!(billed(&town, 1, 1), "display 12 0 settled, apportioned 552 0");
+    assert_eq!(doubt(&town, "2025-11-04", (&new(1), &b), |_| ()), Some(Doubt::Shared));
+}
+
+/// Both homes take nothing, and are out of the roster, from Wednesday to Friday. Only the first is switched off.
+#[test]
+fn a_vacancy_takes_no_share_of_a_statement_if_the_home_was_off_or_the_display_says_so() {
+    let town = town(None, &[("Harbour", 1..4)]);
+    let [a, ..] = weeks(&town);
+    let vacancy = a.midnight(2)..a.midnight(5);
+    town.amend(vacancy.start, &[1, 2], &[]);
+    town.amend(vacancy.end, &[], &[(1, 1), (2, 2)]);
+    let of = |meter| statement(&a, meter, WEEK, |at| if vacancy.contains(&at) { 0 } else { 1000 });
+    let off = Statement { spread: vec![108, 180], ..of(1) };
+    town.send(&town.open_office(), [off.clone(), of(2)]);
+    assert_eq!([1, 2].map(|meter| billed(&town, meter, 0)), ["apportioned 384 0", "apportioned 219 0"]);
+    assert_eq!(doubt(&town, DAYS[0].0, (&off, &a), |_| ()), Some(Doubt::Shared));
+    record(&town, 0, "", "1,2025-10-27,0,0,2025-11-03,384,0\n2,2025-10-27,0,0,2025-11-03,384,0");
+    assert_eq!(
+        [1, 2].map(|meter| billed(&town, meter, 0)),
+        ["apportioned 384 0", "apportioned 384 0 settled"]
+    );
+}
+
+#[test]
+fn a_homes_invoice_has_nothing_of_the_household_before_or_after() {
+    let town = town(None, &[("Harbour", 1..2)]);
+    let [a, ..] = weeks(&town);
+    town.send(&town.open_office(), [stated(&a, 1)]);
+    town.write("moves.csv", "meter,day\n1,2025-10-30\n");
+    town.run(0, "moves moves.csv");
+    let command = "invoices --tariff tariff.toml --meter 1";
+    for (day, first_day) in [("2025-10-29", "2025-10-27"), ("2025-11-02", "2025-10-30")] {
+        let bills = town.json(0, &format!("{command} --period {day}"));
+        assert_eq!(Vec::from_iter(bills.iter().map(|it| &it["first_day"])), [first_day]);
+    }
+    let (out, said) = town.run(3, command);
+    assert!(out.is_empty() && said.contains("several households"), "{said}");
 }

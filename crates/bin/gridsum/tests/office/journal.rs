@@ -182,6 +182,8 @@ fn a_database_that_never_had_a_journal_is_copied_into_one(database: Option<Strin
     downgrade(&town);
     std::fs::remove_file(town.path(JOURNAL)).unwrap();
     assert_eq!(invoices(&town, "2025-10-20"), before);
+    assert!(Town::refusal(&mut town.command(RUN)).is_some(), "it may be a backup from before the journal");
+    drop(town.start_office("--begin-journal"));
     drop(town.open_office());
     town.restore(None);
     drop(town.open_office());
@@ -450,7 +452,9 @@ fn an_empty_database_without_its_journal_does_not_pass_for_a_new_office(database
 
 fn an_office_whose_journal_may_share_the_databases_disk_does_not_start(database: Option<String>) {
     let (is_sqlite, town) = (database.is_none(), town(database, &[("Harbour", 1..3)]));
-    let refusal = |more: &str| Town::refusal(town.command(&format!("{RUN} {more}")).env_remove("GRIDSUM_ACCEPT_ONE_DISK"));
+    let refusal = |more: &str| {
+        Town::refusal(town.command(&format!("{RUN} {more}")).env_remove("GRIDSUM_ACCEPT_ONE_DISK"))
+    };
     let is_refused = |more: &str| refusal(more).is_some_and(|it| it.contains("other storage with --journal"));
     assert!(is_refused("") && !town.path(JOURNAL).exists());
     drop(town.open_office());
@@ -467,7 +471,8 @@ fn an_office_whose_journal_may_share_the_databases_disk_does_not_start(database:
 /// The first week names a key that is lost, and the meter still holds its statement.
 fn a_key_that_was_given_up_stays_so_after_any_restore(database: Option<String>) {
     let mut town = town(database, &[("Harbour", 1..3)]);
-    let new = std::mem::replace(&mut town.office, gridsum_protocol::billing::OfficeSecret::from_seed(&[8; 32]));
+    let new =
+        std::mem::replace(&mut town.office, gridsum_protocol::billing::OfficeSecret::from_seed(&[8; 32]));
     let lost = format!("--lost-key {}", gridsum_protocol::Hash(town.office.public().signing.0));
     week(&town, 0);
     town.office = new;

@@ -89,3 +89,19 @@ fn figures_of_under_twelve_and_a_half_hours_are_not_believed() {
     town.send(&town.open_office(), [149, 150].map(of_few_intervals));
     assert_eq!(crate::select(&town, &["believed_intervals"], "statements ORDER BY meter"), ["0", "150"]);
 }
+
+#[test]
+fn statements_are_called_for_a_day_after_the_period_at_any_length_of_interval() {
+    for minutes in [1, 5, 15, 60] {
+        let town = Town::with_interval(minutes * 60_000, &std::env::temp_dir(), None, &[("Harbour", 1)]);
+        town.calendar("2025-10-20", "2025-10-26", "band = [{ name = 'flat' }]");
+        let _office = town.start_office("--admin-listen 127.0.0.1:0");
+        town.await_office();
+        let metrics = crate::operating::get(&town, "/metrics").1;
+        let [since_end, since_call] = ["without_calendar", "called"].map(|name| {
+            let start = format!("gridsum_office_{name}_seconds ");
+            metrics.lines().find_map(|line| line.strip_prefix(&start)?.parse::<i64>().ok()).unwrap()
+        });
+        assert_eq!(since_end - since_call, 86_400, "{minutes} minutes");
+    }
+}

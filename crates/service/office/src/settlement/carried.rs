@@ -28,7 +28,7 @@ impl Settlement {
             .map(|it| (it.meter, (it.clone(), place(&it, calendar).end)))
             .collect();
         let mut end = calendar.period().end;
-        for period in self.later.iter() {
+        for period in self.periods.iter().filter(|it| it.key() > self.period.key()) {
             if open.is_empty()
                 || std::mem::replace(&mut end, period.calendar.period().end) != period.calendar.first
             {

@@ -102,7 +102,8 @@ impl Estimator {
         let own = account
             .statements
             .iter()
-            .find(|it| (it.stay.from_day..it.stay.until_day).contains(&stay.from_day));
+            .find(|it| (it.stay.from_day..it.stay.until_day).contains(&stay.from_day))
+            .filter(|_| account.keyed_in(&settlement.period.calendar.intervals(stay)) > 0);
         let (basis, rates) = match (last, peers[IMPORT].and_then(Ratios::mean), own) {
             (Some((age, rates)), ..) => (
                 Basis::History,

@@ -4,6 +4,7 @@
 //! Meters are read a page at a time, so memory grows only with the number of recent moves.
 
 mod accounts;
+mod apportion;
 mod carried;
 mod contracts;
 mod displayed;
@@ -11,6 +12,7 @@ mod estimate;
 mod export;
 mod invoices;
 mod losses;
+mod parts;
 mod peers;
 mod reconciliation;
 mod series;
@@ -46,8 +48,8 @@ pub struct Settlement {
     period: Arc<Period>,
     /// The periods that estimates look back on, the latest first.
     earlier: Arc<[Period]>,
-    /// The periods that follow, in order. Their statements may carry this one's energy.
-    later: Arc<[Period]>,
+    /// All periods, in order.
+    periods: Arc<[Period]>,
     /// The moves in this period and the earlier ones, as the table has them.
     moves: Arc<Moves>,
     estimator: Arc<OnceCell<estimate::Estimator>>,
@@ -65,7 +67,7 @@ impl Settlement {
                 "no statement has come yet; meters that bill send them a while (--call-after) after a period",
             )?,
         };
-        let mut periods = store.periods().await?;
+        let periods = store.periods().await?;
         let position = periods.iter().position(|period| period.day(day).is_some());
         let position = position.with_context(|| {
             format!("no calendar includes {day}; `gridsum office status` lists the periods")
@@ -76,13 +78,12 @@ impl Settlement {
         store.adoptions().await?;
         let first_day = earlier.last().unwrap_or(&periods[position]).first_day;
         let moves = Moves::scan(store, first_day, periods[position].last_day).await?.into();
-        let later = periods.split_off(position + 1).into();
-        let period = periods.swap_remove(position).into();
+        let period = periods[position].clone().into();
         Ok(Self {
             store: store.clone(),
             period,
             earlier,
-            later,
+            periods: periods.into(),
             moves,
             estimator: Arc::default(),
             others: Arc::default(),

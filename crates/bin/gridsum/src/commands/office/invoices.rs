@@ -1,7 +1,7 @@
 //! `gridsum office invoices`.
 
 use super::Which;
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use gridsum_office::Location;
 use gridsum_office::settlement::{Bill, Summary, Tariffs};
@@ -21,9 +21,12 @@ pub struct Args {
     tariff: PathBuf,
     #[command(flatten)]
     period: Which,
-    /// Only this meter's
+    /// Only those of the household that had this meter on the day that --period names
     #[arg(long, value_name = "ID")]
     meter: Option<Label>,
+    /// Those of every household that had the meter. Give that to none of them
+    #[arg(long, requires = "meter")]
+    every_household: bool,
     /// Print one line of JSON for each invoice, which its home can check
     #[arg(long)]
     json: bool,
@@ -49,12 +52,35 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     };
     match args.meter {
         Some(meter) => {
-            let bills = settlement.invoices_of(meter.0, &tariff).await?;
+            let mut bills = settlement.invoices_of(meter.0, &tariff).await?;
             ensure!(!bills.is_empty(), "meter {meter} was not enrolled during this period");
+            if !args.every_household {
+                keep_one_household(&mut bills, args.period.period.and_then(|date| period.day(date)))?;
+            }
             print(bills)?;
         }
         None => settlement.invoices(&tariff).try_for_each(|bills| std::future::ready(print(bills))).await?,
     }
     eprintln!("{} to {}: {summary}", period.first_day, period.last_day);
     Ok(ExitCode::SUCCESS)
+}
+
+/// Keeps those of one meter's invoices that are for the household of this day.
+fn keep_one_household(bills: &mut Vec<Bill>, day: Option<u8>) -> anyhow::Result<()> {
+    let days =
+        |own: &[Bill]| format!("{} to {}", own[0].invoice.first_day, own[own.len() - 1].invoice.last_day);
+    let stays = Vec::from_iter(bills.chunk_by(|one, next| one.household == next.household).map(days));
+    if stays.len() > 1 {
+        let stays = stays.join(", ");
+        let day = day.with_context(|| {
+            format!(
+                "several households had this meter: {stays}. Give a day of the one that is meant as --period"
+            )
+        })?;
+        bills.retain(|it| (it.household.from_day..it.household.until_day).contains(&day));
+        eprintln!(
+            "Several households had this meter: {stays}. This is only for that of the day in --period."
+        );
+    }
+    Ok(())
 }

@@ -187,8 +187,12 @@ pub fn run(Args { command, database, journal }: Args) -> anyhow::Result<ExitCode
 async fn name_holes(store: &Store) -> anyhow::Result<()> {
     for hole in store.holes(&store.periods().await?).await? {
         let what = match hole.has_room() {
-            true => format!("Meters wait for a calendar of {hole}, and state no later period. Publish one, or if none is to come,"),
-            false => format!("No invoice has the energy of {hole}, which is too short for a calendar. Bill it by hand, and"),
+            true => format!(
+                "Meters wait for a calendar of {hole}, and state no later period. Publish one, or if none is to come,"
+            ),
+            false => format!(
+                "No invoice has the energy of {hole}, which is too short for a calendar. Bill it by hand, and"
+            ),
         };
         eprintln!("{what} run `gridsum office give-up {}`.", hole.days.start());
     }

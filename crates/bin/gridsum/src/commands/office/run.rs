@@ -78,7 +78,8 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     store.claim(reader.committee().terms().first_roster).await?;
     let keys =
         store.claim_keys(&Vec::from_iter(secrets.iter().map(|it| it.public())), &args.lost_key).await?;
-    let journal = store.place_journal(gridsum_files::folder_of(&args.office_key), args.accept_one_disk).await?;
+    let journal =
+        store.place_journal(gridsum_files::folder_of(&args.office_key), args.accept_one_disk).await?;
     if !args.begin_journal && store.would_begin(&journal).await? {
         ensure!(
             !has_calendars(&reader).await,
@@ -126,7 +127,9 @@ async fn has_calendars(reader: &Reader) -> bool {
         match reader.follow().await.calendars(0).await {
             Ok(published) => return !published.is_empty(),
             Err(why) if !std::mem::replace(&mut has_warned, true) => {
-                tracing::warn!("there is no journal, so the office waits until the operators say whether billing has begun: {why}");
+                tracing::warn!(
+                    "there is no journal, so the office waits until the operators say whether billing has begun: {why}"
+                );
             }
             Err(_) => {}
         }

@@ -128,10 +128,6 @@ impl Store {
             Standing::NoJournal => {}
         }
         writer.commit().await?;
-        let device = |path: &Path| path.metadata().ok().map(|it| it.dev());
-        if self.folder.as_deref().and_then(device) == device(&path) {
-            tracing::warn!(journal = %path.display(), "the journal is on the database's disk, and would be lost with it; move it, and give --journal");
-        }
         Ok(self)
     }
 

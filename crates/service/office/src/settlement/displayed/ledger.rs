@@ -1,0 +1,197 @@
+//! All that is billed between two readings of a display.
+
+use super::{Displayed, Row, Unstated};
+use crate::displays::Display;
+use crate::settlement::Settlement;
+use crate::settlement::accounts::Account;
+use crate::settlement::parts::{figures, total};
+use crate::store::Period;
+use gridsum_protocol::Interval;
+use gridsum_protocol::billing::{Statement, Stay};
+use jiff::civil::Date;
+use std::ops::Range;
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    pub stated: Vec<Stated>,
+    pub unstated: Vec<Unstated>,
+}
+
+/// A statement, some of whose parts lie between the readings. Pairs are of import and export.
+pub(super) struct Stated {
+    /// The period's key.
+    pub period: i64,
+    /// Before it was cut down.
+    pub kwh: [u64; 2],
+    /// By how many intervals it was.
+    pub cut: u64,
+    /// Each was rounded by up to half a kWh.
+    pub figures: u64,
+    /// The first day of each of those parts, and its intervals.
+    pub inside: Vec<(u8, u64)>,
+    /// What they are billed without a display.
+    pub billed: [u64; 2],
+    /// The first days of its other parts.
+    pub outside: Vec<u8>,
+}
+
+/// The time between the readings.
+struct Reach {
+    days: Range<Date>,
+    /// The intervals that are billed the display's energy.
+    billed: Range<Interval>,
+    /// Those, and the hours between a move and a swap on its day, which need no estimate.
+    covered: Range<Interval>,
+}
+
+impl Ledger {
+    /// Whether another row may have a part of one of its statements.
+    pub fn shares(&self) -> bool {
+        self.stated.iter().any(|it| !it.outside.is_empty())
+    }
+}
+
+/// Whether a row for these days may bear on a period.
+pub(super) fn reaches(days: &Range<Date>, period: &Period) -> bool {
+    period.first_day <= days.end && days.start.yesterday().unwrap_or(Date::MIN) <= period.last_day
+}
+
+impl Reach {
+    /// `None` if some of the days are not billed.
+    fn of(days: Range<Date>, account: &Account, periods: &[Period]) -> Option<Self> {
+        let intervals = |date: Date| {
+            let (period, day) = periods.iter().find_map(|it| Some((it, it.day(date)?)))?;
+            Some(period.calendar.intervals(Stay { from_day: day, until_day: day + 1 }))
+        };
+        let (first, last) = (intervals(days.start)?, intervals(days.end.yesterday().ok()?)?);
+        let has_hole = (periods.iter().filter_map(|it| it.last_day.tomorrow().ok()))
+            .any(|day| days.contains(&day) && intervals(day).is_none());
+        let changes = &account.key_changes;
+        if has_hole || first.end <= *changes.first()? || *changes.last()? <= last.start {
+            return None;
+        }
+        // A display is read when its device comes or goes, and the key may have changed on the evening before.
+        let changes_on = |date| {
+            let today = intervals(date).unwrap_or_default();
+            changes.iter().copied().filter(move |it| today.contains(it))
+        };
+        let is_move = |date| account.move_days.contains(&date);
+        let on_eve = |date: Date| {
+            let eve = date.yesterday().ok().filter(|_| !is_move(date))?;
+            changes_on(eve).next_back().filter(|&it| Some(it) != intervals(eve).map(|it| it.start))
+        };
+        let start = changes_on(days.start).next_back().or(on_eve(days.start)).unwrap_or(first.start);
+        let end = changes_on(days.end).next().or(on_eve(days.end)).unwrap_or(last.end);
+        // At a move, the hours before a swap are the new household's, but their energy is on the old one's display.
+        // Only one row covers them.
+        let is_followed = account.displays.iter().any(|it| it.days().is_ok_and(|it| it.start == days.end));
+        let billed = start..if is_move(days.end) { last.end } else { end };
+        let from = if is_move(days.start) { first.start } else { start };
+        Some(Self { covered: from..if is_followed { billed.end } else { end }, billed, days })
+    }
+}
+
+impl Settlement {
+    pub(super) async fn ledgers<'a>(
+        &self,
+        account: &Account,
+        displays: Vec<&'a Display>,
+    ) -> anyhow::Result<Vec<Row<'a>>> {
+        let mut rows = Vec::new();
+        for display in displays {
+            let ledger = match Reach::of(display.days()?, account, &self.periods) {
+                Some(reach) => self.ledger(account, &reach).await?.ok_or(Displayed::CutsStatement),
+                None => Err(Displayed::DaysNotBilled),
+            };
+            rows.push((display, ledger));
+        }
+        Ok(rows)
+    }
+
+    /// `None` if the readings cut through one household's part of a statement.
+    async fn ledger(&self, account: &Account, reach: &Reach) -> anyhow::Result<Option<Ledger>> {
+        let mut ledger = Ledger::default();
+        for period in self.periods.iter().filter(|it| reaches(&reach.days, it)) {
+            let fits = if period.key() == self.period.key() {
+                self.enter_period(&mut ledger, account, reach)
+            } else {
+                let other = self.other(period).await?;
+                other
+                    .account(account.meter)
+                    .await?
+                    .is_none_or(|it| other.enter_period(&mut ledger, &it, reach))
+            };
+            if !fits {
+                return Ok(None);
+            }
+        }
+        Ok(Some(ledger))
+    }
+
+    fn enter_period(&self, ledger: &mut Ledger, account: &Account, reach: &Reach) -> bool {
+        let fits = account.statements.iter().all(|it| self.enter_parts(ledger, account, it, reach));
+        for stay in self.silences(account).into_iter().flat_map(|silence| account.households(silence)) {
+            // The hours beside the row's days are billed with those days, if the stay has any.
+            let own = self
+                .clip(&reach.days)
+                .map(|it| it.from_day.max(stay.from_day)..it.until_day.min(stay.until_day));
+            let own = own.filter(|it| !it.is_empty()).unwrap_or(stay.from_day..stay.until_day);
+            for day in stay.from_day..stay.until_day {
+                let today = self.period.calendar.intervals(Stay { from_day: day, until_day: day + 1 });
+                let [intervals, weight] =
+                    [&reach.covered, &reach.billed].map(|it| account.enrolled_in(&common(it, &today)));
+                let billed_on = day.clamp(own.start, own.end - 1);
+                ledger.unstated.push(Unstated {
+                    period: self.period.key(),
+                    day,
+                    billed_on,
+                    intervals,
+                    weight,
+                    kwh: [0; 2],
+                });
+            }
+        }
+        ledger.unstated.retain(|it| it.intervals > 0);
+        fits
+    }
+
+    fn enter_parts(
+        &self,
+        ledger: &mut Ledger,
+        account: &Account,
+        statement: &Statement,
+        reach: &Reach,
+    ) -> bool {
+        let (period, parts, (uncut, cut)) =
+            (self.period.key(), self.parts(account, statement), account.uncut(statement));
+        let (mut inside, mut billed, mut outside) = (Vec::new(), [0; 2], Vec::new());
+        for (part, own) in parts.iter().zip(self.share_by_time(account, statement, &parts)) {
+            let (all, day) = (self.period.calendar.intervals(part.stay), part.stay.from_day);
+            let unmetered = match account.keyed_in(&common(&all, &reach.billed)) {
+                0 => {
+                    outside.push(day);
+                    0
+                }
+                keyed if keyed == part.keyed => {
+                    inside.push((day, keyed));
+                    billed = [0, 1].map(|flow| billed[flow] + total(&own[flow]));
+                    part.unmetered
+                }
+                _ => return false,
+            };
+            let [intervals, weight] = ([&reach.covered, &reach.billed].map(|it| common(it, &all)))
+                .map(|it| account.enrolled_in(&it) - account.keyed_in(&it) + unmetered);
+            ledger.unstated.push(Unstated { period, day, billed_on: day, intervals, weight, kwh: [0; 2] });
+        }
+        if !inside.is_empty() {
+            let (kwh, figures) =
+                (figures(uncut).map(|it| total(&it)), (uncut.import.len() + uncut.export.len()) as u64);
+            ledger.stated.push(Stated { period, kwh, cut, figures, inside, billed, outside });
+        }
+        true
+    }
+}
+
+fn common(one: &Range<Interval>, other: &Range<Interval>) -> Range<Interval> {
+    one.start.max(other.start)..one.end.min(other.end)
+}

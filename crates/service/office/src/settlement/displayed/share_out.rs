@@ -1,0 +1,133 @@
+//! Shares what each display moved over its ledger.
+
+use super::ledger::{Ledger, Stated};
+use super::{Displayed, Row, Unstated};
+use crate::settlement::accounts::kwh_max;
+use crate::settlement::apportion::{Claim, apportion, by_weight};
+use gridsum_protocol::roster::Class;
+use std::collections::BTreeMap;
+
+/// What some rows of one meter settle, in all periods.
+#[derive(Default)]
+pub(super) struct Outcome {
+    pub rows: Vec<Displayed>,
+    /// By the period's key and the part's first day.
+    pub parts: BTreeMap<(i64, u8), Taken>,
+    pub unstated: Vec<Unstated>,
+}
+
+/// What a row has taken of a statement, for one of its parts.
+pub(super) struct Taken {
+    /// Import and export.
+    pub kwh: [u64; 2],
+    /// By how much rounding may have put that off, or `None` if the row had other estimates to choose from.
+    rounding: Option<u64>,
+}
+
+/// How much of one flow of a statement can be a row's.
+struct Bounds {
+    least: u64,
+    likely: u64,
+    most: u64,
+    /// The intervals by which it shares whatever the display moved beyond the likely figures.
+    weight: u64,
+    /// That of the rows which left this.
+    rounding: u64,
+}
+
+/// Rows with the fewest estimates go first, since what one takes of a statement tells the next what is left.
+pub(super) fn all(rows: &[Row], class: Class) -> Outcome {
+    let reasons = rows.iter().map(|(_, ledger)| ledger.as_ref().err().copied().unwrap_or(Displayed::Settled));
+    let mut outcome = Outcome { rows: reasons.collect(), ..Outcome::default() };
+    let mut open = BTreeMap::from_iter(
+        (0..).zip(rows).filter_map(|(at, (it, ledger))| Some((at, (it.kwh, ledger.as_ref().ok()?)))),
+    );
+    while let Some((&at, &(kwh, ledger))) = open.iter().min_by_key(|(_, it)| outcome.estimates(it.1, class)) {
+        outcome.rows[at] = outcome.settle(kwh, ledger, class).err().unwrap_or(Displayed::Settled);
+        open.remove(&at);
+    }
+    outcome
+}
+
+impl Outcome {
+    /// Among how many estimates a row would have to choose. All unstated intervals count as one.
+    fn estimates(&self, ledger: &Ledger, class: Class) -> usize {
+        let is_open = |it: &&Stated| {
+            [0, 1].map(|flow| self.bounds(it, flow, class)).iter().any(|it| it.least < it.most)
+        };
+        ledger.stated.iter().filter(is_open).count()
+            + usize::from(ledger.unstated.iter().any(|it| it.weight > 0))
+    }
+
+    fn bounds(&self, stated: &Stated, flow: usize, class: Class) -> Bounds {
+        let taken =
+            Vec::from_iter(stated.outside.iter().filter_map(|&day| self.parts.get(&(stated.period, day))));
+        let most = stated.kwh[flow].saturating_sub(taken.iter().map(|it| it.kwh[flow]).sum());
+        let own = stated.inside.iter().map(|(_, intervals)| intervals).sum();
+        if taken.len() < stated.outside.len() {
+            return Bounds { least: 0, likely: 0, most, weight: own, rounding: 0 };
+        }
+        let likely =
+            if taken.is_empty() { stated.billed[flow] } else { by_weight(most, [own, stated.cut])[0] };
+        let rounding: Option<u64> = taken.iter().map(|it| it.rounding).sum();
+        let least = rounding.map_or(0, |_| most.saturating_sub(kwh_max(stated.cut, class)).min(likely));
+        Bounds { least, likely, most, weight: stated.cut, rounding: rounding.unwrap_or(0) }
+    }
+
+    /// It changes nothing if it fails.
+    fn settle(&mut self, moved: [u64; 2], ledger: &Ledger, class: Class) -> Result<(), Displayed> {
+        // Each of the display's own two figures may be cut short by up to one.
+        let rounding = ledger.stated.iter().map(|it| it.figures).sum::<u64>().div_ceil(2)
+            + ledger.stated.iter().map(|it| self.bounds(it, 0, class).rounding).sum::<u64>()
+            + 1;
+        let [import, export] = [0, 1].map(|flow| self.share(moved[flow], rounding, ledger, flow, class));
+        let mut shares = import?.into_iter().zip(export?).map(<[u64; 2]>::from);
+        let rounding = (self.estimates(ledger, class) <= 1).then_some(rounding);
+        for (stated, kwh) in ledger.stated.iter().zip(&mut shares) {
+            if stated.cut > 0 || !stated.outside.is_empty() {
+                let parts = kwh.map(|kwh| by_weight(kwh, stated.inside.iter().map(|it| it.1)));
+                for (at, &(day, _)) in stated.inside.iter().enumerate() {
+                    self.parts
+                        .insert((stated.period, day), Taken { kwh: [parts[0][at], parts[1][at]], rounding });
+                }
+            }
+        }
+        self.unstated.extend(ledger.unstated.iter().zip(shares).map(|(it, kwh)| Unstated { kwh, ..*it }));
+        Ok(())
+    }
+
+    /// The kWh of one flow for each of a ledger's statements, and then for its unstated intervals.
+    fn share(
+        &self,
+        moved: u64,
+        rounding: u64,
+        ledger: &Ledger,
+        flow: usize,
+        class: Class,
+    ) -> Result<Vec<u64>, Displayed> {
+        let unstated = |it: &Unstated| Bounds {
+            least: 0,
+            likely: 0,
+            most: kwh_max(it.weight, class),
+            weight: it.weight,
+            rounding: 0,
+        };
+        let stated = ledger.stated.iter().map(|it| self.bounds(it, flow, class));
+        let bounds = Vec::from_iter(stated.chain(ledger.unstated.iter().map(unstated)));
+        let mut shares = Vec::from_iter(bounds.iter().map(|it| it.least));
+        let steps: [fn(&Bounds) -> Claim; 2] = [
+            |it| Claim { weight: it.likely - it.least, room: it.likely - it.least },
+            |it| Claim { weight: it.weight, room: it.most - it.likely },
+        ];
+        for claim in steps {
+            let more = apportion(moved.saturating_sub(shares.iter().sum()), bounds.iter().map(claim));
+            shares.iter_mut().zip(more).for_each(|(share, more)| *share += more);
+        }
+        match shares.iter().sum::<u64>() {
+            billed if billed.abs_diff(moved) <= rounding => Ok(shares),
+            billed if billed > moved => Err(Displayed::BelowStatements),
+            _ if ledger.unstated.iter().any(|it| it.weight > 0) => Err(Displayed::BeyondClass),
+            _ => Err(Displayed::AboveStatements),
+        }
+    }
+}
