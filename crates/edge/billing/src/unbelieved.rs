@@ -13,6 +13,7 @@ pub struct Grounds {
     basis: String,
     unmetered_intervals: u16,
     shared_by: Option<SharedBy>,
+    forgotten_fall: bool,
 }
 
 /// What has decided an invoice's part of a statement, and is not known to the meter.
@@ -39,6 +40,11 @@ pub enum Doubt {
          or on what was read from the display"
     )]
     Shared,
+    /// It is the statement, with a mark that only an earlier statement can explain.
+    #[error(
+        "it bills the statement but is marked, which is right only if this meter lost its records while a register was too low"
+    )]
+    Marked,
     /// It is an estimate in the statement's place.
     #[error(
         "it is an estimate that makes no use of the statement, which is right only if the utility did not have that, \
@@ -66,6 +72,9 @@ impl Grounds {
         }
         if matches!(&*self.basis, "display" | "history" | "peers" | "unknown") {
             return adds_up(invoice).then_some(Doubt::Unused);
+        }
+        if self.forgotten_fall && invoice.check(statement, calendar) == [Discrepancy::Estimated] {
+            return Some(Doubt::Marked);
         }
         if self.shared_by.is_some() {
             let unmetered = statement.unmetered.max(self.unmetered_intervals);

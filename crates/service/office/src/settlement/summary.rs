@@ -29,6 +29,9 @@ pub struct Summary {
     /// How many are settled by display figures, and how many have some that could not be used.
     #[serde(skip)]
     displayed: [u64; 2],
+    /// How many may hold a register's return from a fall.
+    #[serde(skip)]
+    forgetful: u64,
     /// The first meters that exceed their class, in order.
     over_class: Vec<Label>,
 }
@@ -37,7 +40,7 @@ impl Summary {
     /// Takes the next invoice, in order of meter.
     pub fn add(
         &mut self,
-        Bill { invoice, basis, at_stake, over_class, carried_intervals, display, .. }: &Bill,
+        Bill { invoice, basis, at_stake, over_class, carried_intervals, display, forgotten_fall, .. }: &Bill,
     ) {
         self.currency.clone_from(&invoice.currency);
         self.invoices += 1;
@@ -47,6 +50,7 @@ impl Summary {
         }
         self.carrying += u64::from(carried_intervals.is_some());
         display.iter().for_each(|it| self.displayed[usize::from(*it != Displayed::Settled)] += 1);
+        self.forgetful += u64::from(*forgotten_fall);
         self.unknown += u64::from(*basis == Basis::Unknown);
         self.unpriced += u64::from(!at_stake.is_zero());
         self.at_stake = self.at_stake.saturating_add(*at_stake);
@@ -73,6 +77,7 @@ impl fmt::Display for Summary {
             unpriced,
             at_stake,
             carrying,
+            forgetful,
             displayed: [settled, unused],
             over_class,
         } = self;
@@ -111,6 +116,13 @@ impl fmt::Display for Summary {
             write!(
                 f,
                 "\n{unused} invoice(s) have display figures that could not be used. With --json, their `display` says why."
+            )?;
+        }
+        if *forgetful > 0 {
+            write!(
+                f,
+                "\n{forgetful} invoice(s) have `forgotten_fall` with --json, and may be too high. \
+                 Compare those meters with their displays, and give them new keys once they agree."
             )?;
         }
         if !over_class.is_empty() {

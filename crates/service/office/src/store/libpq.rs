@@ -4,6 +4,7 @@
 //! would have `psql` check more than sqlx does is refused. An error quotes only the names in this file, since any other
 //! word may be a piece of a password.
 
+use super::tunnel::Target;
 use anyhow::{Context, bail, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use std::collections::BTreeMap;
@@ -77,6 +78,7 @@ const ALIASES: [(&str, &str); 5] = [
 ];
 /// From the weakest to the strictest.
 const SSL_MODES: [&str; 6] = ["disable", "allow", "prefer", "require", "verify-ca", "verify-full"];
+const DEFAULT_PORT: u16 = 5432;
 const ESCAPING: &str = "In a URL, write a password's / ? & @ as %2F %3F %26 %40, or give it in PGPASSWORD";
 
 /// The parameters of one connection.
@@ -111,13 +113,30 @@ impl Connection {
         self.get("target_session_attrs").is_some_and(|it| it != "any")
     }
 
-    /// The same in the form that sqlx reads.
-    pub fn url(&self) -> String {
+    /// The server, if it is reached by TLS under authorities of the user's own.
+    pub fn target(&self) -> Option<Target> {
+        let own = |name| self.get(name).map(String::from);
+        let name = own("host").or(own("hostaddr")).unwrap_or("localhost".into());
+        let port = self.get("port").and_then(|it| it.parse().ok()).unwrap_or(DEFAULT_PORT);
+        let (address, identity) =
+            ((own("hostaddr").unwrap_or(name.clone()), port), ["sslcert", "sslkey"].map(own));
+        let is_verified = self.get("sslmode") == Some("verify-full") && !name.starts_with('/');
+        is_verified.then_some(Target { name, address, authorities: own("sslrootcert")?, identity })
+    }
+
+    /// The same in the form that sqlx reads, by way of the socket in a tunnel's folder if there is one.
+    pub fn url(&self, tunnel: Option<&Path>) -> String {
         let passed = PARAMETERS.iter().filter(|it| matches!(it.2, Passed) || it.0 == "sslmode");
         let pair = |name| Some(format!("{name}={}", utf8_percent_encode(self.get(name)?, NON_ALPHANUMERIC)));
         // A socket goes by this name in ~/.pgpass.
         let host = if self.get("host").is_some_and(|it| it.starts_with('/')) { "localhost" } else { "" };
-        format!("postgres://{host}/?{}", Vec::from_iter(passed.filter_map(|it| pair(it.0))).join("&"))
+        let detour = tunnel.map(|it| {
+            format!("host={}&sslmode=disable", utf8_percent_encode(&it.to_string_lossy(), NON_ALPHANUMERIC))
+        });
+        format!(
+            "postgres://{host}/?{}",
+            Vec::from_iter(passed.filter_map(|it| pair(it.0)).chain(detour)).join("&")
+        )
     }
 
     fn check(&self) -> anyhow::Result<()> {
@@ -259,7 +278,7 @@ mod tests {
     fn read(text: &str, variables: &[(&str, &str)]) -> String {
         let variable = |name: &str| variables.iter().find(|it| it.0 == name).map(|it| it.1.to_owned());
         match Connection::parse(text, variable) {
-            Ok(connection) => percent_decode_str(&connection.unwrap().url()).decode_utf8_lossy().into(),
+            Ok(connection) => percent_decode_str(&connection.unwrap().url(None)).decode_utf8_lossy().into(),
             Err(error) => error.to_string(),
         }
     }

@@ -1,7 +1,8 @@
 //! Where the database is. The text that names it may hold a password anywhere, so no error quotes it unless it is a path.
 
 use super::libpq;
-use anyhow::{Context, ensure};
+use super::tunnel::{CANNOT_CONNECT, Tunnel};
+use anyhow::{Context, anyhow, ensure};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -63,10 +64,32 @@ impl Database {
         }
     }
 
+    /// Why it could not be opened. PostgreSQL's own words would repeat the names that it was given.
+    pub fn explain(&self, error: sqlx::Error) -> anyhow::Error {
+        let code = error.as_database_error().and_then(|it| it.code()).map(String::from);
+        match code.as_deref().filter(|_| matches!(self, Self::Postgres(_))) {
+            None | Some(CANNOT_CONNECT) => error.into(),
+            Some("28P01") => anyhow!("the server does not take this user with this password"),
+            Some("28000") => {
+                anyhow!("the server has no such user, or its pg_hba.conf does not let that in this way")
+            }
+            Some("3D000") => anyhow!("the server has no such database"),
+            Some(code) => anyhow!("the server refuses the connection with SQLSTATE {code}; read its log"),
+        }
+    }
+
+    /// Opens the tunnel that it needs, if any.
+    pub fn tunnel(&self) -> anyhow::Result<Option<Tunnel>> {
+        match self {
+            Self::Postgres(connection) => connection.target().map(Tunnel::open).transpose(),
+            Self::Sqlite(_) => Ok(None),
+        }
+    }
+
     /// What sqlx is given, and the folder of an SQLite file.
-    pub fn url(&self) -> anyhow::Result<(String, Option<PathBuf>)> {
+    pub fn url(&self, tunnel: Option<&Tunnel>) -> anyhow::Result<(String, Option<PathBuf>)> {
         let path = match self {
-            Self::Postgres(connection) => return Ok((connection.url(), None)),
+            Self::Postgres(connection) => return Ok((connection.url(tunnel.map(Tunnel::folder)), None)),
             Self::Sqlite(path) => path,
         };
         let path = path.canonicalize().with_context(|| {

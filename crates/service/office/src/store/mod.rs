@@ -6,6 +6,7 @@
 mod clock;
 mod enrolments;
 mod failures;
+mod falls;
 mod holes;
 mod journal;
 mod keys;
@@ -18,6 +19,7 @@ mod schema_2;
 mod silences;
 mod statements;
 mod totals;
+mod tunnel;
 mod upgrade;
 mod warnings;
 mod writer;
@@ -65,6 +67,7 @@ pub struct Store {
     journal: Option<PathBuf>,
     failures: failures::Failures,
     notices: notices::Notices,
+    _tunnel: Option<Arc<tunnel::Tunnel>>,
 }
 
 impl Location {
@@ -91,7 +94,10 @@ impl Location {
         writer.sql().execute(AssertSqlSafe(SUPERSEDED.replace("BYTEA", store.engine.blob()))).await?;
         writer.sql().execute(notices::TABLE).await?;
         writer.commit().await?;
-        store.upgraded().await
+        let store = store.upgraded().await?;
+        let mut writer = store.writer().await?;
+        writer.sql().execute(AssertSqlSafe(store.engine.index_of_falls())).await?;
+        writer.commit().await.map(|()| store)
     }
 
     /// Opens a database that an office has made.
@@ -144,7 +150,9 @@ impl Store {
 
     async fn connect(Location { database, journal }: &Location) -> anyhow::Result<Self> {
         sqlx::any::install_default_drivers();
-        let (url, folder) = database.url()?;
+        let unopened = || format!("cannot open the database {}; check --database", database.name());
+        let tunnel = database.tunnel().with_context(unopened)?;
+        let (url, folder) = database.url(tunnel.as_ref())?;
         let engine = if matches!(database, Database::Sqlite(_)) { Engine::Sqlite } else { Engine::Postgres };
         let options = AnyPoolOptions::new().max_connections(CONNECTIONS_MAX);
         let options = options.acquire_timeout(Duration::from_secs(20)).after_connect(move |connection, _| {
@@ -160,9 +168,8 @@ impl Store {
                 Ok(true)
             })
         });
-        let pool = options.connect(&url).await;
         let pool =
-            pool.with_context(|| format!("cannot open the database {}; check --database", database.name()))?;
+            options.connect(&url).await.map_err(|error| database.explain(error)).with_context(unopened)?;
         if matches!(database, Database::Postgres(connection) if connection.needs_primary()) {
             let is_read_only = sqlx::query_scalar::<_, String>("SHOW transaction_read_only").fetch_one(&pool);
             ensure!(
@@ -178,6 +185,7 @@ impl Store {
             turn: Arc::default(),
             failures: Default::default(),
             notices: Default::default(),
+            _tunnel: tunnel.map(Arc::new),
         })
     }
 
@@ -203,18 +211,20 @@ impl Engine {
                  PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768; PRAGMA journal_size_limit = 134217728"
             }
             Self::Postgres => {
-                "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') <> 'remote_apply';
-                 SET idle_in_transaction_session_timeout = '2min'; SET lock_timeout = '2min';
+                "SET idle_in_transaction_session_timeout = '2min'; SET lock_timeout = '2min';
                  SET client_min_messages = warning"
             }
         }
     }
 
-    /// Starts a transaction that has the one lock for writing.
+    /// Starts a transaction that has the one lock for writing. A pool before PostgreSQL may give it another session, so
+    /// it sets what its commit rests on itself.
     fn begin(self) -> &'static str {
         match self {
             Self::Sqlite => "BEGIN IMMEDIATE",
-            Self::Postgres => "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(7400)",
+            Self::Postgres => "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL client_min_messages = warning;
+                 SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply';
+                 SELECT pg_advisory_xact_lock(7400)",
         }
     }
 
