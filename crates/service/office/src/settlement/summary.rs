@@ -122,7 +122,7 @@ impl fmt::Display for Summary {
             write!(
                 f,
                 "\n{forgetful} invoice(s) have `forgotten_fall` with --json, and may be too high. \
-                 Compare those meters with their displays, and give them new keys once they agree."
+                 See that those meters read what their displays show, and then record the displays."
             )?;
         }
         if !over_class.is_empty() {

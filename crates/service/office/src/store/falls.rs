@@ -1,13 +1,15 @@
 //! Meters that have forgotten that a register was too low.
 //!
 //! Such a meter takes the register's return for use. The statements that it made before are then the only record of the
-//! fall. A return may be of any size and come at any time, so the doubt lasts as long as the key.
+//! fall. A new key counts as well, since a meter that has lost its folder gets one, and reads the same register.
 
-use super::{Engine, Enrolments, Period, Store, list};
+use super::{Engine, Period, Store, list};
 use anyhow::Context;
-use gridsum_protocol::{Interval, MeterId};
+use gridsum_billing::civil;
+use gridsum_protocol::MeterId;
+use jiff::civil::Date;
 use sqlx::AssertSqlSafe;
-use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
 impl Engine {
     /// Whether a stored statement says that a fall is open. That is bit 6 of the byte before its signature.
@@ -30,22 +32,23 @@ impl Engine {
 }
 
 impl Store {
-    /// Those of a range of meters whose key for the last of these periods has forgotten a fall, each with the start of
-    /// the first stay that it stated without it.
+    /// Each stay in these periods that one of a range of meters stated when it had just forgotten a fall.
     pub(crate) async fn forgotten_falls(
         &self,
         periods: &[Period],
-        (first, last): (i64, i64),
-        enrolments: &HashMap<MeterId, Enrolments>,
-    ) -> anyhow::Result<HashMap<MeterId, Interval>> {
+        first: i64,
+        last: i64,
+    ) -> anyhow::Result<Vec<(MeterId, RangeInclusive<Date>)>> {
         let sql = format!(
             "SELECT DISTINCT meter FROM statements WHERE {} AND meter BETWEEN $1 AND $2",
             self.engine.has_open_fall()
         );
         let meters: Vec<i64> =
             sqlx::query_scalar(AssertSqlSafe(sql)).bind(first).bind(last).fetch_all(&self.pool).await?;
-        let (mut forgotten, mut watching) = (HashMap::new(), None);
-        let Some(present) = periods.last().filter(|_| !meters.is_empty()) else { return Ok(forgotten) };
+        let (mut forgotten, mut watching) = (Vec::new(), None);
+        if meters.is_empty() {
+            return Ok(forgotten);
+        }
         let sql = format!(
             "SELECT meter, period, statement, believed_intervals, row_checksum FROM statements
              WHERE period IN ({}) AND meter IN ({}) ORDER BY meter, period, from_day",
@@ -59,11 +62,10 @@ impl Store {
                 let day = period.first_day;
                 format!("the stored statement of meter {meter} for {day} is damaged; restore a backup, or delete its row")
             })?;
-            let key = |period| Some(enrolments.get(&statement.meter)?.stating(period)?.signing_key);
             if watching == Some(meter) && !statement.falls.at_last_statement {
-                forgotten.entry(statement.meter).or_insert(period.calendar.intervals(statement.stay).start);
+                forgotten.push((statement.meter, civil::dates(&period.calendar, statement.stay)?));
             }
-            watching = (statement.falls.now && key(period) == key(present)).then_some(meter);
+            watching = statement.falls.now.then_some(meter);
         }
         Ok(forgotten)
     }

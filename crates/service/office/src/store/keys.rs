@@ -65,8 +65,10 @@ impl Store {
         Ok(keyless)
     }
 
+    /// Gives the journal what the office was told at its start.
     async fn keep_keys(&self, keys: &Keys) -> anyhow::Result<()> {
         let mut writer = self.level_writer().await?;
+        writer.claim_journal().await?;
         let found = keys.at_hand.iter().map(|key| (name(key), FOUND));
         for (key, value) in found.chain(keys.lost.iter().map(|&key| (key, LOST))) {
             if writer.get(&given_up(key)).await?.as_deref().unwrap_or(FOUND) != value {

@@ -4,6 +4,7 @@
 //! anything. So any write may be cut short, repeated, or raced by a second office.
 
 mod clock;
+mod deployment;
 mod enrolments;
 mod failures;
 mod falls;
@@ -37,7 +38,7 @@ pub(crate) use writer::Writer;
 
 use anyhow::{Context, ensure};
 use borsh::BorshSerialize;
-use gridsum_protocol::{Hash, MeterId, wire};
+use gridsum_protocol::{MeterId, wire};
 use location::Database;
 use sqlx::any::AnyPoolOptions;
 use sqlx::{AnyPool, AssertSqlSafe, Connection, Executor};
@@ -110,23 +111,6 @@ impl Store {
     /// Opens a database that an office has made, by the text of its [`Location`].
     pub async fn open(location: &str) -> anyhow::Result<Self> {
         Location::parse(location)?.open().await
-    }
-
-    /// Ties the database to one deployment, so that a wrong URL cannot mix the meters of two.
-    pub async fn claim(&self, deployment: Hash) -> anyhow::Result<()> {
-        let (mut writer, deployment) = (self.writer().await?, deployment.to_string());
-        let claimed = writer.get("deployment").await?;
-        ensure!(
-            claimed.is_none_or(|claimed| claimed == deployment),
-            "the database belongs to another deployment; check --database and --committee"
-        );
-        writer.set("deployment", &deployment).await?;
-        writer.commit().await
-    }
-
-    /// What names the deployment that it is tied to.
-    pub(crate) async fn deployment(&self) -> anyhow::Result<String> {
-        self.setting("deployment").await?.context("no office has run on this database")
     }
 
     /// Gives up on PostgreSQL after so long. If its machine fails without a reset, nothing else ends the wait.

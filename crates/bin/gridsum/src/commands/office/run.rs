@@ -4,7 +4,7 @@ use crate::remote::Connection;
 use anyhow::{Context, ensure};
 use gridsum_ceremony::files::read_secrets;
 use gridsum_cli::Log;
-use gridsum_client::reader::Reader;
+use gridsum_client::reader::{Reader, Unanswered};
 use gridsum_client::uplink::TimeRelay;
 use gridsum_http::Settings;
 use gridsum_office::{Intake, Listener, Location};
@@ -76,13 +76,17 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     tokio::spawn(check_key(reader.clone(), secrets[0].public(), args.office_key.clone()));
     let store = database.create().await?;
     store.claim(reader.committee().terms().first_roster).await?;
+    let first =
+        async { ask("which committee was the first", || reader.first_committee()).await.fingerprint() };
+    store.claim_committee(reader.committee_chain().trusted().fingerprint(), first).await?;
     let keys =
         store.claim_keys(&Vec::from_iter(secrets.iter().map(|it| it.public())), &args.lost_key).await?;
     let journal =
         store.place_journal(gridsum_files::folder_of(&args.office_key), args.accept_one_disk).await?;
     if !args.begin_journal && store.would_begin(&journal).await? {
+        let calendars = async || reader.follow().await.calendars(0).await;
         ensure!(
-            !has_calendars(&reader).await,
+            ask("whether billing has begun, since there is no journal", calendars).await.is_empty(),
             "there is no journal {0}, though calendars are published. If this is a restore, mount the journal's volume, \
              or name it with --journal. If this office has never had one, or it is lost for good, run \
              `gridsum office new-journal {0}`, or start once with --begin-journal",
@@ -120,16 +124,14 @@ fn intervals_of_a_day(schedule: &Schedule) -> u64 {
     })
 }
 
-/// Whether billing has begun, which only the operators can tell an office with no journal. It waits for a quorum.
-async fn has_calendars(reader: &Reader) -> bool {
+/// Asks the operators until they answer.
+async fn ask<T>(what: &str, question: impl AsyncFn() -> Result<T, Unanswered>) -> T {
     let mut has_warned = false;
     loop {
-        match reader.follow().await.calendars(0).await {
-            Ok(published) => return !published.is_empty(),
+        match question().await {
+            Ok(answer) => return answer,
             Err(why) if !std::mem::replace(&mut has_warned, true) => {
-                tracing::warn!(
-                    "there is no journal, so the office waits until the operators say whether billing has begun: {why}"
-                );
+                tracing::warn!("the office waits until the operators say {what}: {why}");
             }
             Err(_) => {}
         }

@@ -81,6 +81,7 @@ impl Writer {
             Entry::Displays { undo, displays } => drop(self.change_displays(undo, displays).await?),
             Entry::Settings { names, value } => {
                 for name in names {
+                    self.check_journals_claim(&name, &value).await?;
                     self.set(&name, &value).await?;
                 }
             }
@@ -145,6 +146,9 @@ impl Writer {
         let rows: Vec<(i64, i64, i64, Vec<u8>)> = query.fetch_all(self.sql()).await?;
         let next = rows.get(COPIED_AT_ONCE - 1).map(|row| (row.0, row.1, row.2));
         let (mut entries, mut aside) = (Vec::new(), Vec::new());
+        if after == BEFORE_ALL {
+            entries.extend(self.journals_claim().await?);
+        }
         if next.is_none() {
             let sql = "SELECT period, meter, period, statement FROM superseded_statements ORDER BY period";
             aside = sqlx::query_as(sql).fetch_all(self.sql()).await?;
