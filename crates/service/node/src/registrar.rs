@@ -4,21 +4,21 @@
 //! Only a lead worker does this. It has a thread of its own, as checking two million rows takes many seconds.
 
 use crate::Config;
-use crate::disowned_file;
+use crate::disowned_file::{self, Disownings};
 use crate::first_roster::FirstRoster;
 use crate::register_source::RegisterSource;
 use crate::runtime::Context;
 use crate::worker::{Applied, Confirmation, MembershipWriter, Worker};
 use bytes::Bytes;
-use gridsum_aggregator::Disowned;
-use gridsum_protocol::amendment::Change;
+use gridsum_protocol::amendment::{Amendment, Change, Overlap};
 use gridsum_protocol::application::Opinion;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
-use gridsum_protocol::{Hash, Interval, wire};
+use gridsum_protocol::{Hash, Interval, MeterId, wire};
 use gridsum_register::{
-    ApprovalFolder, Assessment, Basis, Case, Ceiling, Register, Review, RosterCheck, assess,
+    ApprovalFolder, Assessment, Basis, Case, Ceiling, Register, Review, RosterCheck, RowChange, assess,
 };
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -44,8 +44,7 @@ pub(crate) struct Registrar {
     register: Option<Register>,
     /// The last check of the whole roster: the end of the history and the interval that it was for, and its time.
     checked: Option<((Hash, Option<Interval>), Instant)>,
-    /// The disowned meters that are on disk.
-    disowned: Disowned,
+    disowned: Disownings,
     /// How many amendments were in force at that check, if those that were still to come would leave fewer disowned.
     disowned_until: Option<u64>,
     /// What the last assessment was made from.
@@ -87,7 +86,11 @@ impl Registrar {
     pub fn new(config: &Config, first: &Committee) -> anyhow::Result<Self> {
         let source = RegisterSource::of(config)?;
         Ok(Self {
-            disowned: source.as_ref().map(|_| disowned_file::read(&config.data_dir)).unwrap_or_default(),
+            disowned: source
+                .as_ref()
+                .filter(|_| config.worker == 0)
+                .map(|_| Disownings::open(&config.data_dir))
+                .unwrap_or_default(),
             disowned_until: None,
             source,
             takes_utilitys_word: config.take_utilitys_word,
@@ -108,9 +111,10 @@ impl Registrar {
         self.findings.subscribe()
     }
 
-    /// What the register disowned at the last check, which may have been before a restart.
-    pub fn last_disowned(&self) -> Disowned {
-        self.disowned.clone()
+    /// Tells the worker what the register disowned at the last check, which may have been before a restart.
+    pub fn tell_disowned(&self, writer: &MembershipWriter) {
+        writer.disown(self.disowned.accepted.clone());
+        writer.await_confirmation(self.disowned.unconfirmed.is_some());
     }
 
     /// Runs for as long as the worker lasts. The result is closed if it stops.
@@ -132,6 +136,9 @@ impl Registrar {
             };
             while let Some((slice, applied, history, interval, in_force)) = worker.upgrade().map(look) {
                 if slice == 0 {
+                    if self.disowned.look_for_confirmation() {
+                        self.tell_disowned(&membership_writer);
+                    }
                     self.read_register(interval, applied.is_some() || self.is_check_due(&history, in_force));
                     self.check_roster(&history, interval, in_force, &membership_writer);
                     self.step(applied.as_deref(), &history, interval, &membership_writer);
@@ -184,7 +191,10 @@ impl Registrar {
             head != history.next_place().previous || time.elapsed() >= period
         };
         let has_changed = self.disowned_until.is_some_and(|count| count != in_force);
-        findings.roster_error.is_some() || has_changed || self.checked.is_none_or(is_stale)
+        findings.roster_error.is_some()
+            || self.disowned.unconfirmed.is_some()
+            || has_changed
+            || self.checked.is_none_or(is_stale)
     }
 
     /// Holds the roster that all adopted changes make against a register that has just been read. A node that is
@@ -204,19 +214,17 @@ impl Registrar {
             let last = history.registry(&first, u64::MAX);
             let newest = RosterCheck::of(&last, register, rule);
             // A meter whose removal is adopted is still counted until the notice has run out.
-            let present = (in_force < history.amendments().count() as u64).then(|| {
-                let present = history.registry(&first, in_force);
-                RosterCheck::of(&present, register, rule).follow_moves(&present, &last)
-            });
-            let disowned = newest.discounts(present.as_ref());
+            let earlier = Vec::from_iter(earlier_rosters(history, in_force).into_iter().map(|count| {
+                let earlier = history.registry(&first, count);
+                RosterCheck::of(&earlier, register, rule).follow_moves(&earlier, &last)
+            }));
+            let disowned = newest.discounts(&earlier);
             self.disowned_until = (disowned != newest.discounts(None)).then_some(in_force);
-            writer.disown(disowned.clone());
-            if disowned != self.disowned && disowned_file::write(&self.data_dir, &disowned) {
-                self.disowned = disowned;
-            }
+            self.disowned.take(disowned, last.sizes().values().sum());
             disowned_file::write_list(&self.data_dir, &newest);
             newest
         });
+        self.tell_disowned(writer);
         self.findings.send_modify(|findings| {
             let error = check.as_ref().err().cloned();
             if let Some(error) = error.as_ref().filter(|_| error != findings.roster_error) {
@@ -296,7 +304,11 @@ impl Registrar {
             Change::Roster(rows) => Ok(rows),
             _ => Err(anyhow::anyhow!("the utility has applied for something other than rows")),
         });
+        let overlapping = history.overlapping_meters();
+        let at_once =
+            applied.run.iter().filter(|it| it.overlap() == Overlap::None).flat_map(|it| meters_of(it));
         let case = Case {
+            ending_overlaps: &at_once.filter(|meter| overlapping.contains(meter)).collect(),
             first: &first,
             adopted: &adopted,
             rule,
@@ -316,4 +328,23 @@ pub(crate) fn in_force(history: &History, settled: Interval, interval: Option<In
     let oldest = interval.unwrap_or(0).saturating_sub(1).min(settled);
     let adoptions = history.in_force(history.former_term(oldest).unwrap_or(oldest));
     adoptions.iter().map(|adoption| adoption.amendments.len() as u64).sum()
+}
+
+/// The rosters before the newest that have rows which may still count, each as a number of amendments: the one in force,
+/// and each later one that has a row which is changed again.
+fn earlier_rosters(history: &History, in_force: u64) -> Vec<u64> {
+    let (mut counts, mut named) = (Vec::new(), HashSet::new());
+    for amendment in history.amendments().rev().take_while(|it| it.place().sequence >= in_force) {
+        if meters_of(amendment).any(|meter| named.contains(&meter)) {
+            counts.push(amendment.next_place().sequence);
+        }
+        named.extend(meters_of(amendment));
+    }
+    counts.extend((in_force < history.next_place().sequence).then_some(in_force));
+    counts
+}
+
+fn meters_of(amendment: &Amendment) -> impl Iterator<Item = MeterId> {
+    let rows = if let Change::Roster(rows) = amendment.change() { Some(rows) } else { None };
+    rows.into_iter().flat_map(RowChange::all_of).map(RowChange::meter)
 }

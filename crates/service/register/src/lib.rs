@@ -19,14 +19,15 @@ mod register;
 mod review;
 pub mod roster_csv;
 mod row;
+mod turns;
 mod wanted;
 
 pub use allowance::{Allowance, UNATTENDED_PERCENT};
 pub use approval::{Approval, ApprovalFolder};
 pub use assessment::{Assessment, Basis, Case, assess};
 pub use ceiling::Ceiling;
-pub use disowned::RosterCheck;
+pub use disowned::{RosterCheck, is_mass_disowning};
 pub use register::Register;
 pub use review::{Review, WaitingRow};
 pub use row::RowChange;
-pub use wanted::{Plan, Situation, is_swap};
+pub use wanted::{Miss, Plan, Situation, is_swap};
