@@ -21,16 +21,42 @@ Means, balances and the series make no use of it. A typing slip would otherwise 
 
 A household's only stay of under six days stays a marked estimate: the office keeps no figure that a meter would not state.
 
+## Rows in intervals
+
+At first a row was compared with whole days, and could fill only intervals that no statement covered. Four bugs came of that: [at a move](bugs/bug-display-ignored-at-a-move.md), [at a swap](bugs/bug-display-wrong-at-a-swap.md), [at both](bugs/bug-swap-bills-wrong-household.md) and [in a vacancy](bugs/bug-vacancy-cuts-statement.md).
+
+| option | why not, or why |
+|---|---|
+| More cases for whole days | A key with no whole day in a period has no case, and a row may end in a period of which it spans no day. |
+| Always compare, and only give a reason | It keeps the promise's letter. The household still pays 146 kWh for 11. |
+| Bill each household its display, and leave the other's share | The 135 kWh between would be on no bill. |
+| **Bounds for each statement, and one way to share the rest** | A whole statement is fixed. A household's part lies between nothing and what others have left. One that was cut down may grow back, or shrink by what the class allows in the intervals that were cut. |
+
+A row's ends move to the interval in which a key came or went, if that is on their day or the evening before. Two rows can share a statement, and each can have other estimates. So the row with the fewest goes first, and tells the next what is left.
+Each period works that out from all of the meter's rows, so periods that are run apart agree.
+
+`each_household_pays_for_what_its_display_moved_at_each_length_of_interval` plays real meters through moves, swaps and vacancies, at seven lengths of interval. The earlier program fails all seven of its towns.
+The first new design failed too, where only some displays were read. A household that came with a new device paid its display and an estimate for the old device's last morning, 2,875 kWh for 2,743. Either row now covers those hours.
+
+## Forgotten falls
+
+A meter that has lost all its records [takes a register's return for use](bugs/bug-lost-records-forget-dip.md). Its statements say whether a fall is open, and whether it knows that the last one said so. If those disagree, that invoice and all later ones are marked, under any key, since a lost folder means a new key on the same register.
+To mark for good would mark each home whose faulty device was replaced. So the mark ends at the first reading of the display after that stay. A return that comes later still is not noticed.
+A partial index finds the few statements with an open fall. A table of them would need a new schema, and would lack those that an earlier office had stored.
+
 ## Reference
 
 These details hold for version 0.3. [The manual](../docs/billing.md#settle-by-the-display) has what a user needs of them.
 
-What the display moved beyond the statements of those days is shared evenly over the intervals that no statement covers. The invoices then add up to the display, and stay marked. The reconciliation,
-the series, the losses and other homes' estimates make no use of it. In JSON, an invoice's `display` is `settled`, or says why its estimate stands:
+What the display moved beyond the household's whole statements is shared evenly over its other intervals: those that no statement covers, those for which one was cut down, and its part of one that covers a move. The invoices then add up to the display, and stay marked. The reconciliation,
+the series, the losses and other homes' estimates make no use of it. In JSON, an invoice's `display` is `settled`, or says why the figures were not used. It is absent if they agree with a statement that needs none.
 
 | `display` | the figures |
 |---|---|
-| `days_not_billed` | span a day without a calendar, or on which the meter was not enrolled |
+| `days_not_billed` | span a day without a calendar, or before the meter's first enrolment, or after its last |
 | `cuts_statement` | begin or end among a statement's days, at neither a move nor a change of key. If one key read two displays, add both up in one row |
 | `below_statements` | come to less than the statements, by more than their rounding |
+| `above_statements` | come to more, and the statements leave no interval out. A move counts from midnight, so the hours until the display was read can cause either |
 | `beyond_class` | leave more energy than the meter's class allows |
+
+`shared_by` is `display` or `enrolment` if that has decided the invoice's part of a statement. `forgotten_fall` is true as above, and the basis is then `spread` at best.

@@ -17,7 +17,7 @@ One file, to which every write that nobody else could repeat is appended. The da
 | Is it sealed? | To the office's key, or in the clear with mode 600. | **In the clear.** It holds what each backup holds. Sealed, a lost key and a lost database together would lose bills that the meters no longer have, and no command could replay without the key: one that met a killed office's last append would have to wait for a restart. |
 | How is a torn end told from damage? | By the last frame's looks, or by a head that is rewritten after each append. | **The head.** A last frame with a flipped bit looks torn, and dropping it would lose receipts in silence. The head also shows a file that was cut short. It costs a second sync for each batch. |
 | What does the database hold? | A name and an offset, or an offset and a running hash. | **The hash,** which starts from a random name. A journal that was restored and has grown again has the same offsets. |
-| What if none is named? | Refuse to start, or a default beside the database. | **The default,** with a warning if it is on the database's disk. It already outlasts every restore, and an upgrade needs no step. The unit gives it a folder of its own. |
+| What if none is named? | Refuse to start, or a default beside the database. | At first the default, with a warning, since it outlasts every restore. Now it [refuses](#starting-safely). |
 
 A first journal, one that replaces a lost one, and a backup from before the journal are one case. The database replays the journal that is new to it from the start, and is then copied into it, with a cursor in the same setting.
 So the copy may be cut short at any point. A backup from before the journal doubles it once. A journal's generation says which of two is the later, and an older one is never adopted, since its moves would replace newer ones.
@@ -31,9 +31,21 @@ A replay checks each signature again. It waits until the database has the calend
 - A statement from [an upgraded database](opening-early-files.md) has its signature on an earlier form. The first replay set every one aside, and would have estimated their homes. It now checks both forms.
 - Neither expected failure restored anything. One never sent the statement that it asked for, and the other deleted two rows. [Both were replaced](replaced-tests.md#restores-that-are-real).
 
+## Starting safely
+
+Two starts went on with only a warning, and could lose statements that had receipts: [on the database's disk](bugs/bug-journal-beside-database.md), and [with no journal](bugs/bug-empty-database-passes-for-new.md). Both now stop. The second needs a way to tell a restore from a first start.
+
+| option | why not, or why |
+|---|---|
+| Always demand a command for the first journal | It would be in every script, and so be run in a restore too. |
+| Stop if a period under this key has ended | Moves are recorded before that, and the key may have changed. |
+| **Stop if any calendar is published** | The guide starts the office before the first calendar, so it needs no further step. |
+
+`--begin-journal` has no variable, so that it cannot stay behind in `office.env`. A service uses `new-journal`, which acts once.
+
 ## What is left
 
-If the database and the journal go back together, nobody can tell, and the meters' last six statements are all that comes back. An empty database beside a volume that is not mounted starts a new journal, unless the journal's folder is inside the volume.
+If the database and the journal go back together, nobody can tell, and the meters' last six statements are all that comes back.
 The journal is never shortened. Its cost at two million meters, and on a network file system, has not been measured.
 
 ## Reference

@@ -76,7 +76,7 @@ JDBC's and SQLAlchemy's URLs do too. Several offices with the same key may share
 | parameter, or its `PG` variable | the office |
 |---|---|
 | `sslmode=verify-ca`, or `require` with a root certificate | also checks the server's name. If that differs from its address, give `host=NAME hostaddr=ADDRESS` |
-| `sslrootcert` | trusts the public authorities beside it |
+| `sslrootcert` | trusts only that file. It needs a temporary folder for this |
 | a list of hosts | refuses it. Give one name that follows the primary |
 | `channel_binding=require`, `sslcrl`, `require_auth`, `service`, or any other that it cannot honour | refuses it |
 | `connect_timeout`, `keepalives` and the like | uses its own limits |
@@ -133,7 +133,7 @@ One hacked meter can still pass for the largest of its peers, and two or more ca
 | `merged` | true | the same, but the price of a merged figure is estimated |
 | `spread` | true | the same, but some intervals lay in gaps, as after a power cut, so some of it may be in the wrong bands, or be that of another stay |
 | `partial` | true | the same, and an estimate for the intervals in which the meter was enrolled but that it left unmetered. That is made like `history` or `peers`, or else from the statement itself, and has the `kind` `unmetered import` or `unmetered export` |
-| `apportioned` | true | a share, by intervals, of a statement that covers several households, or [several periods](../docs/billing.md#blank-stays). The shares add up to the statement. Or it is the share for the time in which the meter's key was enrolled |
+| `apportioned` | true | a share, by the intervals in which its key was enrolled or by [the display](displays.md#reference), of a statement that covers several households, or [several periods](../docs/billing.md#blank-stays). The shares add up to the statement. Or it is the share for the time in which the meter's key was enrolled |
 | `display` | true | a share of what [the display](../docs/billing.md#settle-by-the-display) moved beyond the statements, in one figure for all bands |
 | `history` | true | a silent meter's last statement from the three periods before, if it is this household's alone, scaled by how its peers' use has changed since, and spread over the bands as theirs is. Without peers it is not scaled, and is spread evenly |
 | `peers` | true | its peers' mean import, and no export |
@@ -173,7 +173,7 @@ A hacked meter can sign anything, and the utility's key can give any meter a new
 |---|---|
 | A statement is refused until the office calls for its period. | A bill for a period that is not over. |
 | It must be signed with the last key that its meter had during the period. | A new key that states the past, and a removed meter that states any period after that of its removal. |
-| It is believed only for intervals in which its key was enrolled. Its figures are cut down in proportion, the time of other keys is estimated, and the invoice is marked. | A key that is enrolled in a period's last days, and states all of it. A device that replaces another loses nothing by this, since it has not metered the time before. |
+| It is believed only for intervals in which its key was enrolled. Its figures are cut down in proportion, the time of other keys is estimated, and the invoice is marked. Time between two enrolments of its key takes no share, as far as the statement has gaps. | A key that is enrolled in a period's last days, and states all of it. A device that replaces another loses nothing by this, since it has not metered the time before. |
 | If fewer than 50 intervals or 12.5 hours are left, it is not believed at all. | A few intervals that are scaled up to later estimates. |
 | Nor is it if any figure is more than the meter's class allows in that figure's intervals. The meter is named. | A credit without bound. |
 
@@ -346,5 +346,5 @@ came to 0.8 GB. PostgreSQL 15 had its default settings and the same cores, but i
 
 `gridsum office losses feeders.csv` gives, for each district, what its feeders delivered less what is stated and estimated there. It goes by the bills, since the totals lack the late energy.
 Rows may be of any length, are net of any flow back, and are passed over if they lie outside the period. A district gets no figure unless each of its feeders has rows for the whole period,
-and the output says where they are lacking. Nor does it while most of its meters have not stated, or one cannot be estimated, and then the exit code is 1.
+and no row that was left out may be its own. The output says what is lacking. Nor does it while most of its meters have not stated, or one cannot be estimated, and then the exit code is 1.
 Three columns show how much of the billed energy is not exact: `estimated`, with any statement that was [cut down](#how-far-a-statement-is-believed), or may be of other intervals than its meter was enrolled for; `carried`, which is the share by intervals of meters that changed district; and `in gaps`, or `spread_wh`, which meters spread over gaps between samples, and which may belong to another period.

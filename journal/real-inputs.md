@@ -81,6 +81,6 @@ In CSV that gridsum writes, text that starts with `=`, `+`, `-` or `@` gets a `'
 | writes `Signing key` for `signing_key`, `HOUSEHOLD`, or rows of empty cells | Yes. |
 | has other columns | Yes, unless a heading is like that of a column which a roster lacks. |
 | has a value with no heading above it, or a quotation mark that is not closed | No. |
-| puts semicolons or tabs between cells, and writes `81,20` | Yes. `798.113` between semicolons and `798,113` between tabs are refused, since they may be in thousands. |
+| puts semicolons or tabs between cells, and writes `81,20` | Yes. `798.113` between semicolons and `798,113` between tabs are refused, since they may be in thousands. So is [any that the file leaves in doubt](bugs/bug-spot-thousands-between-tabs.md). |
 | writes a date as `15/03/2027` | No. Format the column as `2027-03-15`. |
 | turns a long id into `4.3E+13` | No, and its digits are lost. Import that column as text. |

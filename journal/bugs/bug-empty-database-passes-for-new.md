@@ -1,13 +1,17 @@
-# empty-database-passes-for-new: a database that names no journal cannot miss one
+# A restore that lacked its journal passed for a new office
 
-**A limit.** When you restore from no backup, or from one older than the journal, check the journal's volume, and give `--journal` to every command until the office has run. An office that finds none begins one, and only warns.
-It then lacks the old statements, moves and means, as if the journal were lost.
+**Fixed.** An office whose database names no journal, and that finds none, asks a quorum of operators for the calendars. If any is published, it stops and says what to do.
 
-**How it showed.** It is how a new office starts, and how one is upgraded. [An attack](../attacking-the-office-journal.md) found that the real journal is refused afterwards, and that the error's advice, `new-journal`, would have given it up.
+**Found by** a review of the journal's own admissions against the promises.
 
-**Why it stays.** Such a database and such a folder are those of a first start. A command that makes the first journal would break every earlier guide, and would be run by habit in a restore too.
-A folder inside the journal's volume closes the gap, since no folder is ever made. In the packages the folder is the mount point, and systemd waits for it only if `/etc/fstab` names it.
+**How it showed.** The office was restored from no backup while its journal's volume was away. It began a journal, warned, and billed without statements that had receipts. This had been kept as a limit, because such a database and such a folder are those of a first start.
 
-**The way back.** [The manual](../../docs/runbooks.md#restore-the-office) joins the two journals, and no statement of either is lost. Estimates that were sent meanwhile cannot be taken back.
+**Cause.** The office looked only at its own machine. The operators know whether billing has begun.
 
-**Test.** `a_journal_that_was_begun_by_mistake_is_joined_to_the_real_one`, on both databases.
+**Fix.** As above. `office new-journal FILE`, or one start with `--begin-journal`, is a person's word that there is no journal. [The options](../office-journal.md#starting-safely) are with the journal's design.
+
+**Not done.** Moves that were recorded before the first calendar are not guarded. A command other than `run` asks no operator, so on a backup from before there were journals it still needs `--journal`.
+
+**Test.** `an_empty_database_without_its_journal_does_not_pass_for_a_new_office` fails on the earlier program, on both databases. `a_journal_that_was_begun_by_mistake_is_joined_to_the_real_one`, which pinned the limit, now has to ask for the new journal.
+
+**Cost.** A first start waits for a quorum of operators. One that comes after the first calendar, or upgrades from before journals, takes one more step.

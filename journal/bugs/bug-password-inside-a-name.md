@@ -10,4 +10,4 @@
 
 **Test.** Five more strings in `a_database_in_no_form_makes_a_stray_file_or_shows_its_password`.
 
-**Cost.** A bare password that is given as a name, as in `postgres://u%3Aabc@db`, is still repeated. So is one that the shell has split off into an argument of its own.
+**Cost.** A bare password that is given as a name, as in `postgres://u%3Aabc@db`, was [still repeated](bug-password-still-repeated.md), which is now fixed too.
