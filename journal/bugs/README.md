@@ -92,12 +92,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [dated-rows-hold-late](bug-dated-rows-hold-late.md): rows with over three dates in a notice held late, and `roster sync` said nothing.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
+- [day-of-47-hours](bug-day-of-47-hours.md): where summer time skips the hour before midnight, a day had 47 hours.
 - [deep-queue-after-outage](bug-deep-queue-after-outage.md): a full mesh with a deep queue lost readings if all its meters sent at once.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
 - [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md): a forged deferral stops a meter's resends to its gateway.
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [demo-csv-times](bug-demo-csv-times.md): the demo's CSV has made-up times.
 - [digit-hides-header](bug-digit-hides-header.md): a roster whose first heading had a digit was refused.
+- [display-ignored-at-a-move](bug-display-ignored-at-a-move.md): a display settled nothing where a statement covered a move.
+- [display-wrong-at-a-swap](bug-display-wrong-at-a-swap.md): a swap on a period's last or first day billed some hours twice, or not at all.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
 - [districts-enrol-removed-meters](bug-districts-enrol-removed-meters.md): a plan of districts counts removed meters.
@@ -214,6 +217,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.
 - [index-repeats-rows](bug-index-repeats-rows.md): one flipped bit in an index billed a statement twice.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
+- [invoice-of-other-household](bug-invoice-of-other-household.md): after a move, the manual's steps gave each household the other's invoice.
+- [journal-beside-database](bug-journal-beside-database.md): by default, the office's journal was lost with its database.
 - [json-feed-skips](bug-json-feed-skips.md): `feed --json` lost the lines in its pipe.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
@@ -252,6 +257,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [losses-hide-cut-down](bug-losses-hide-cut-down.md): a share of a statement passed for exact in the losses.
 - [losses-hide-gaps](bug-losses-hide-gaps.md): energy that was spread into another period was a loss.
 - [losses-hide-metered-elsewhen](bug-losses-hide-metered-elsewhen.md): a statement of other intervals than were enrolled passed for exact in the losses.
+- [losses-misread-feeders](bug-losses-misread-feeders.md): a district's losses rested on a misread number, or lacked a feeder that was left out.
 - [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
 - [lost-dip-returns-as-reading](bug-lost-dip-returns-as-reading.md): after a lost outbox, a dip's return was sent as a reading.
@@ -265,6 +271,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
 - [metered-elsewhen-exact](bug-metered-elsewhen-exact.md): an invoice was exact if two counts happened to agree.
 - [meters-taken-away](bug-meters-taken-away.md): meters that the utility had taken away still counted as cover.
+- [minutes-call-after-96-minutes](bug-minutes-call-after-96-minutes.md): with one-minute intervals, statements were called for after 96 minutes.
 - [mirror-holds-port](bug-mirror-holds-port.md): a node of the lab finds its own UDP port taken.
 - [mirror-memory](bug-mirror-memory.md): a besieged mirror took far more than its bounds.
 - [misdated-hours](bug-misdated-hours.md): a clock that stayed wrong gave wrong readings and unmarked bills.
@@ -288,8 +295,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
+- [office-mixes-deployments](bug-office-mixes-deployments.md): after a second ceremony for the same meters, the office gave the old deployment's totals.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
 - [office-ready-on-full-disk](bug-office-ready-on-full-disk.md): an office that could store nothing was ready.
+- [office-refused-by-pgbouncer](bug-office-refused-by-pgbouncer.md): a default PgBouncer refuses the office.
 - [office-token-never-sent](bug-office-token-never-sent.md): an office that needed a token got no statement.
 - [offset-steps](bug-offset-steps.md): a coarse register with an odd offset passed as cover.
 - [old-backup-loses-statements](bug-old-backup-loses-statements.md): a statement that no meter holds any more is lost with the database.
@@ -322,12 +331,14 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
 - [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
+- [password-still-repeated](bug-password-still-repeated.md): an error repeated a password that was given as a name, or as an argument.
 - [pause-signs-stale-row](bug-pause-signs-stale-row.md): after a pause, a meter signed a reading from a row that had waited in the pipe.
 - [paused-uploads](bug-paused-uploads.md): an upload that lies in its socket at the cutoff is late.
 - [pending-without-report](bug-pending-without-report.md): an overloaded operator told a meter that it held a report that it lacked.
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-key-read-twice](bug-piped-key-read-twice.md): a second try of `roster change` read the utility's key again.
 - [planned-enrolled-at-once](bug-planned-enrolled-at-once.md): `roster change` took a planned line, and passed over its date.
+- [pool-loses-synchronous-commit](bug-pool-loses-synchronous-commit.md): behind a pool of connections, a commit might not wait for the disk.
 - [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
 - [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
@@ -373,6 +384,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
 - [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.
 - [restarts-confirm-jump](bug-restarts-confirm-jump.md): nodes that restart during a jump of all clocks make the others follow it.
+- [restore-forgets-lost-key](bug-restore-forgets-lost-key.md): a restored office forgot a lost key, called no meter, and said that it was ready.
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
 - [restored-before-shelved](bug-restored-before-shelved.md) (a limit): an anchor gives back only what is on its shelf.
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md) (a limit): a meter that is restored across a boot can sign twice.
@@ -416,6 +428,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [share-starves-handover](bug-share-starves-handover.md): a gateway whose uploads waited gave no meter a whole handover.
 - [shelf-time-takes-share](bug-shelf-time-takes-share.md): a new meter's first whole period was billed only in part.
 - [short-gap-exact](bug-short-gap-exact.md): an invoice with short gaps was marked exact.
+- [short-hole-is-never-billed](bug-short-hole-is-never-billed.md): up to six days between two calendars were on no bill, and nothing said so.
 - [short-next-stay-drops-carry](bug-short-next-stay-drops-carry.md): energy that was carried and stated was not billed.
 - [short-notice](bug-short-notice.md): a stall that outlasts a change's notice loses readings.
 - [short-unmetered-exact](bug-short-unmetered-exact.md): an invoice that left out some hours was marked exact.
@@ -454,6 +467,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
 - [spent-copy-misread](bug-spent-copy-misread.md): a meter read another user's file as its copy of `spent`, and passed over its own.
 - [spent-runs](bug-spent-runs.md): two hours of false times silenced a meter for years.
+- [spot-thousands-between-tabs](bug-spot-thousands-between-tabs.md): between tabs, a price of `1.234` was read as one.
+- [sslrootcert-adds-to-public-roots](bug-sslrootcert-adds-to-public-roots.md): the office trusted public authorities beside `sslrootcert`.
 - [stale-key-voids-handover](bug-stale-key-voids-handover.md): one liar voided every ceremony with an old key.
 - [stale-sockets](bug-stale-sockets.md): a meter with a new address never reported again.
 - [stale-time-shows-load](bug-stale-time-shows-load.md): an old time showed when a reading's last sample came.
@@ -481,6 +496,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
+- [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
 - [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.
 - [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
@@ -530,6 +546,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [upload-cut-short](bug-upload-cut-short.md): an upload that a pause cuts short is late as a whole.
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
+- [vacancy-cuts-statement](bug-vacancy-cuts-statement.md): a statement was cut down for a week in which the home was switched off.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
 - [very-late-calendar-skipped](bug-very-late-calendar-skipped.md): a calendar that came a whole period too late was never stated.
 - [vetting-waits-past-cutoff](bug-vetting-waits-past-cutoff.md): a gateway held each parcel for 10 s while three operators were silent.
