@@ -11,3 +11,5 @@
 **Test.** `test_intervals_wait_for_a_historian_that_the_broker_has_forgotten`, which fails without the fix. `test_the_state_of_the_first_format_is_taken_up` opens the older state.
 
 **Cost.** The state has format 2. One look at `gridsum/#` with a subscriber that does not stay makes a feed without a historian wait, until `mqtt.json` is removed. The feed cannot tell the two apart.
+
+**Rerun.** The case that first showed it passes.

@@ -13,3 +13,5 @@
 **Test.** `a_later_history_has_the_amendment_that_an_earlier_one_showed`, `a_history_whose_last_amendment_too_few_serve_is_incomplete` and `a_list_of_calendars_that_a_later_one_could_take_back_says_so`. Each fails without the fix.
 
 **Cost.** Seven more requests, whose bodies are not read, and the wait for the fifth operator.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `test_lines_that_a_pipes_reader_never_took_come_again` and `test_a_line_that_a_full_disk_has_cut_short_does_not_spoil_its_repeat`. Both fail without the fix.
 
 **Cost.** A sync, or up to 2 ms, for each line.
+
+**Rerun.** A copy of the case that first showed it passes. It differs only in giving the ceremony `--no-anchor`, which is now needed.

@@ -11,3 +11,5 @@
 **Test.** `test_live_ends_with_the_figures_and_a_feed_without_totals_says_stale`, which fails without the fix.
 
 **Cost.** After such a cut there is no status until the feed returns.
+
+**Rerun.** The case that first showed it passes.

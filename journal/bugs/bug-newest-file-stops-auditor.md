@@ -20,3 +20,5 @@ A page that is pinned to an early file still says that the present totals cannot
 **Test.** `the_file_of_a_committee_that_is_not_in_charge_yet_verifies_the_present_totals`, `a_retired_committees_totals_are_neither_believed_nor_called_wrong_whatever_two_liars_say` and `test_a_later_file_verifies_totals_only_of_a_committee_that_is_still_in_charge`. Each fails without the fix.
 
 **Cost.** A reader whose file is the newest asks each operator one more question, once.
+
+**Rerun.** The first case waits for the command to print an early file, which it no longer does. A copy that takes that file from the old program, and gives the ceremony `--no-anchor`, passes.

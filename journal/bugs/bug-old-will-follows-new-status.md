@@ -11,3 +11,5 @@
 **Test.** `test_another_feeds_last_will_does_not_outlast_a_live_status`, which fails without the fix.
 
 **Cost.** A message every three seconds, and up to that long of a false `offline`.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `test_parts_keep_to_the_largest_packet_that_the_broker_names`, which fails without the fix.
 
 **Cost.** Each figure is serialised twice.
+
+**Rerun.** The case that first showed it passes.

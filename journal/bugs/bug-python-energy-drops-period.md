@@ -11,3 +11,5 @@
 **Test.** `test_a_range_is_widened_to_whole_periods_even_if_no_interval_starts_in_its_first`, which fails without the fix.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `test_python_passes_over_no_interval_for_a_fault_of_the_network`, which fails without the fix.
 
 **Cost.** An interval that cannot be fetched holds up later ones, with a warning.
+
+**Rerun.** A copy of the case that first showed it passes. It differs only in giving the ceremony `--no-anchor`, which is now needed.

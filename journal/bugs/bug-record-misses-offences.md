@@ -15,3 +15,5 @@
 **Test.** `evidence_that_is_served_only_after_the_audit_comes_into_the_record_and_slander_does_not`, which fails without the fix.
 
 **Cost.** About 18 small requests to each worker for each interval. An accusation of a meter costs a pass over the roster each time, even a false one. The record's format is the same, but older programs read only an interval's first line.
+
+**Rerun.** The case that first showed it passes.

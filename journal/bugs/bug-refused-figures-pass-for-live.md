@@ -11,3 +11,5 @@
 **Test.** `test_a_level_that_the_broker_refuses_is_not_live_and_holds_up_no_interval`, which fails without the fix.
 
 **Cost.** Up to six round trips an interval. While a level is refused, all figures go out every three seconds.
+
+**Rerun.** The case that first showed it passes.

@@ -9,3 +9,5 @@
 **Fix, and cost.** Those of [areas-lack-new-district](bug-areas-lack-new-district.md). The earlier intervals are partial, and name the old district. A tree with both names is exact throughout such a range.
 
 **Test.** `test_each_interval_of_a_range_is_judged_by_its_own_districts`, which fails without the fix.
+
+**Rerun.** The case that first showed it passes.
