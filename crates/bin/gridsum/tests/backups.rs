@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-const KEPT: [&str; 9] = [
+const KEPT: [&str; 8] = [
     "etc/tls/certificate.pem",
     "etc/tls/key.pem",
     "etc/tls/ca-key.pem",
@@ -18,10 +18,10 @@ const KEPT: [&str; 9] = [
     "lib/roster.bin",
     "lib/keys/anchor.key",
     "lib/keys/epoch-1-00.key",
-    "lib/keys/approved-rows/0-00.rows",
     "lib/keys/calendars/96",
 ];
-const LEFT_OUT: [&str; 6] = [
+const LEFT_OUT: [&str; 7] = [
+    "lib/keys/approved-rows/0-00.rows",
     "lib/keys/epoch-0-00.key.before-restore",
     "lib/data/store/votes-3",
     "lib/anchor/cells",
@@ -105,6 +105,7 @@ fn a_restore_brings_back_all_that_a_node_needs_in_doubt_and_nothing_that_must_no
         ("etc/node.toml", SETTINGS),
         ("etc/node.toml.before-restore", "the package's"),
         ("etc/register.csv.old", "secret etc/register.csv"),
+        ("lib/keys/approved-rows.old/0-00.rows", "secret lib/keys/approved-rows/0-00.rows"),
         ("lib/ceremony.toml", "threads = 2"),
         ("lib/keys/worker-0-00.restored", ""),
         (RECORD, "newer"),

@@ -13,6 +13,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use zeroize::Zeroize;
 
+/// In the key folder.
+pub const APPROVALS: &str = "approved-rows";
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     pub kind: Kind,
@@ -45,7 +48,7 @@ pub enum Kind {
 pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Vec<Entry>> {
     let (folder, keys) = (folder_of(&config.key_file), KeyFolder::around(&config.key_file));
     let mut found = files_in(folder, |name| !is_passing(name))?;
-    for within in [folder.join("approved-rows"), keys.signed_calendars()].iter().filter(|it| it.exists()) {
+    for within in [folder.join(APPROVALS), keys.signed_calendars()].iter().filter(|it| it.exists()) {
         found.extend(files_in(within, |name| !is_passing(name))?);
     }
     let is_setting = |name: &str| [".toml", ".env", ".pem"].iter().any(|end| name.ends_with(end));

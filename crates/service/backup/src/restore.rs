@@ -1,6 +1,6 @@
 //! Puts a backup's files back. It destroys none that it finds, and can be run again if it is cut short.
 
-use crate::contents::{Entry, Kind};
+use crate::contents::{APPROVALS, Entry, Kind};
 use crate::sealing;
 use anyhow::{Context, ensure};
 use gridsum_files::{Draft, create_folder, folder_of};
@@ -20,6 +20,8 @@ pub struct Restored {
     pub moved_aside: Vec<PathBuf>,
     /// The old register, which is not in use.
     pub old_register: Option<PathBuf>,
+    /// The folder of the old approvals of rows. They may have been taken back since, and are not in use.
+    pub old_approvals: Option<PathBuf>,
 }
 
 /// Restores a backup to where its files were, or to the same places below `root`.
@@ -47,8 +49,13 @@ pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result
         key_file.display()
     );
     let mut restored = Restored::default();
+    let approvals = key_file.with_file_name(APPROVALS);
     for entry in &entries {
-        let path = place(entry);
+        let mut path = place(entry);
+        if let Ok(name) = path.strip_prefix(&approvals) {
+            let aside = restored.old_approvals.insert(approvals.with_extension("old"));
+            path = aside.iter().chain(name).collect();
+        }
         restored
             .put(entry, path.clone(), node)
             .with_context(|| format!("cannot write {}", path.display()))?;

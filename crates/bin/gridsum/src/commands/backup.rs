@@ -64,10 +64,10 @@ pub fn run(Args { out, config, new_key, json }: Args) -> anyhow::Result<ExitCode
 }
 
 pub fn restore(RestoreArgs { backup, key, root, json }: RestoreArgs) -> anyhow::Result<ExitCode> {
-    let Restored { settings, files, moved_aside, old_register } =
+    let Restored { settings, files, moved_aside, old_register, old_approvals } =
         gridsum_backup::restore(&backup, &key, root.as_deref())?;
     if json {
-        let restored = json!({ "settings": settings, "files": files, "moved_aside": moved_aside, "old_register": old_register });
+        let restored = json!({ "settings": settings, "files": files, "moved_aside": moved_aside, "old_register": old_register, "old_approvals": old_approvals });
         println!("{restored}");
         return Ok(ExitCode::SUCCESS);
     }
@@ -82,6 +82,12 @@ pub fn restore(RestoreArgs { backup, key, root, json }: RestoreArgs) -> anyhow::
         println!(
             "Put today's register at {}. The backup's is {}, and is not in use.",
             register.display(),
+            old.display()
+        );
+    }
+    if let Some(old) = old_approvals {
+        println!(
+            "The backup's approvals of rows are in {}, and are not in use. Approve again what you still want.",
             old.display()
         );
     }

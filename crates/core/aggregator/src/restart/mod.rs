@@ -70,6 +70,11 @@ impl Restart {
         (self.owed, self.has_caught_up) = (Some(heads), false);
     }
 
+    /// The head that a lost log had followed of this lane, while any is owed.
+    pub fn owed_head(&self, author: Operator) -> Option<Head> {
+        self.owed.as_ref()?.get(author.index()).copied()
+    }
+
     /// Tells the worker once all that is owed has been followed again, or its operator has waived that.
     pub fn review_owed(&mut self, lanes: &Lanes, cx: &mut Context) {
         let is_paid = |heads: &mut Vec<Head>| {
