@@ -386,6 +386,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restarts-confirm-jump](bug-restarts-confirm-jump.md): nodes that restart during a jump of all clocks make the others follow it.
 - [restore-forgets-lost-key](bug-restore-forgets-lost-key.md): a restored office forgot a lost key, called no meter, and said that it was ready.
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
+- [restore-revives-approvals](bug-restore-revives-approvals.md): a restore brought back an approval that had been taken back.
 - [restored-before-shelved](bug-restored-before-shelved.md) (a limit): an anchor gives back only what is on its shelf.
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md) (a limit): a meter that is restored across a boot can sign twice.
 - [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
@@ -536,6 +537,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unreceipted-statement-forgotten](bug-unreceipted-statement-forgotten.md): a meter forgot statements that had no receipt.
 - [unseen-leap-billed-as-exact](bug-unseen-leap-billed-as-exact.md): a leap at a restart, or just after another, was billed as exact.
 - [unseen-outage](bug-unseen-outage.md) (a limit): a meter that is not told of an outage still signs 0 Wh.
+- [unsent-end-blocks-recovery](bug-unsent-end-blocks-recovery.md): a node that lost its disk just at a cutoff could not recover.
 - [unset-date-swaps-at-once](bug-unset-date-swaps-at-once.md): a database's empty date made `roster sync` swap a meter at once.
 - [untold-pace-shows-load](bug-untold-pace-shows-load.md) (a limit): samples at each change show the load, unless the meter is told of them.
 - [untold-workers-refuse-district](bug-untold-workers-refuse-district.md): with several workers, silent disowned meters could cost a district its total.
