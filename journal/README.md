@@ -181,3 +181,13 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 ## Mending the known bugs
 
 - [lasting-answers](lasting-answers.md): answers that a later command cannot take back.
+- [first-copies-first](first-copies-first.md): first copies go before what only waits.
+- [lasting-overlaps](lasting-overlaps.md): overlaps that last, and turns for dated rows.
+- [one-root-across-an-upgrade](one-root-across-an-upgrade.md): one root across an upgrade.
+- [salvaging-a-list](salvaging-a-list.md): salvaging a list from the totals.
+- [two-anchors](two-anchors.md): two anchors.
+- [backlogs](backlogs.md): input that has waited.
+- [early-committee-file](early-committee-file.md): a meter whose committee has yet to take over.
+- [retries-of-submit](retries-of-submit.md): telling a retry from the next reading.
+- [contradictions-resolved](contradictions-resolved.md): where the manual contradicted itself, and what shortening it dropped.
+- [limits-judged-again](limits-judged-again.md): the limits, judged again.

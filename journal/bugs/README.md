@@ -2,16 +2,26 @@
 
 One entry for each bug: how it showed, its cause, the fix, its test and its cost. Its first line says whether it is **fixed**, **open** or **a limit**.
 
+- [404-means-unpublished](bug-404-means-unpublished.md): a proxy's 404 meant "not published".
 - [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
+- [added-worker-keeps-old-pads](bug-added-worker-keeps-old-pads.md): a new worker's machine kept the first worker's pads and reports for good.
 - [added-worker-lacks-tokens](bug-added-worker-lacks-tokens.md): a new worker refuses the gateways' uploads.
 - [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
 - [alarm-covers-stale](bug-alarm-covers-stale.md): another alarm covered the mark of old figures.
 - [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
+- [anchor-clock-stalls-reboot](bug-anchor-clock-stalls-reboot.md): a step of an anchor's clock makes a reboot wait.
+- [anchor-key-open-to-group](bug-anchor-key-open-to-group.md): an anchor's key was accepted although its group could open it.
+- [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
+- [apostrophe-empties-panel](bug-apostrophe-empties-panel.md): an apostrophe empties a panel.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
+- [area-card-turns-into-district](bug-area-card-turns-into-district.md): an area's card turned into a district's.
 - [areas-lack-new-district](bug-areas-lack-new-district.md): an area that lacked a district passed for whole.
+- [at-once-ends-no-overlap](bug-at-once-ends-no-overlap.md): `roster change --at-once` did nothing if the row had been adopted already.
+- [at-once-is-forgotten](bug-at-once-is-forgotten.md): a stolen key's row got an overlap when a later change carried it on.
+- [backlog-goes-to-nobody](bug-backlog-goes-to-nobody.md): the feed sent its backlog to nobody.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
@@ -19,6 +29,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
 - [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.
 - [bench-time-takes-share](bug-bench-time-takes-share.md): days on a test bench take a share of a new meter's first whole period.
+- [bill-lags-a-move](bug-bill-lags-a-move.md): a bill lags a move.
 - [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
 - [blank-last-stay](bug-blank-last-stay.md): a household's last stay is estimated for good if it is blank.
 - [blank-spare](bug-blank-spare.md): a spare with no record passes for a first start.
@@ -27,9 +38,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
 - [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
 - [breaker-in-words](bug-breaker-in-words.md): a breaker that was `OFF` counted as closed.
+- [bridge-keeps-good-figure](bug-bridge-keeps-good-figure.md): a bridged broker keeps a good figure.
+- [brief-full-disk-ends-run](bug-brief-full-disk-ends-run.md): a disk that was full for a moment ended run.
 - [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
+- [busy-neighbour-delays-totals](bug-busy-neighbour-delays-totals.md): other programs on a node's cores delayed the totals by two minutes.
 - [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md): beside two faulty operators, `busy` kept a relayed meter from its receipt for over a minute.
 - [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
 - [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.
@@ -48,16 +62,22 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [coarse-registers](bug-coarse-registers.md): among meters that show whole kWh, a total ended in one home's reading.
 - [common-token-to-former-url](bug-common-token-to-former-url.md): the common token still goes to a URL that its operator has given up.
 - [compose-restart-strands-mirror](bug-compose-restart-strands-mirror.md): under Compose, a restart of the node cut off its mirror and its alerts.
+- [conflict-overwrites-receipt](bug-conflict-overwrites-receipt.md): a rejection replaced the receipt of a saved reading.
 - [copied-key-names-nobody](bug-copied-key-names-nobody.md): one liar stopped a ceremony by copying a key.
 - [copied-note-says-wait](bug-copied-note-says-wait.md): a copy of a note passed for an honest operator's word.
 - [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md) (a limit): five overtaking copies still give two lying relays second turns.
 - [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md): one overtaking copy let two lying relays delay a receipt twice.
 - [copy-without-notes](bug-copy-without-notes.md): a record's copy vouched for notes of votes that were gone.
+- [corrections-not-shown](bug-corrections-not-shown.md): a bill did not show its corrections.
+- [countersigned-slice-lost](bug-countersigned-slice-lost.md): totals were signed whose list nobody could make.
+- [cover-rule-unchecked](bug-cover-rule-unchecked.md): readers in Rust do not check the rule on cover.
 - [crash-loses-late-date](bug-crash-loses-late-date.md): a crash at the end of a stall lost an interval's date.
 - [crowd-cuts-downloads](bug-crowd-cuts-downloads.md): a crowd of new connections cut every download.
 - [crowd-ends-audit](bug-crowd-ends-audit.md): one cut connection at each mirror ended an audit.
 - [crowd-outnumbers-places](bug-crowd-outnumbers-places.md) (a limit): a crowd of thousands closes readers that wait for a mirror.
+- [csv-quote-silences-meter](bug-csv-quote-silences-meter.md): one quotation mark in a CSV silenced a meter for days.
 - [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
+- [cut-off-node-denies-totals](bug-cut-off-node-denies-totals.md): a node that is cut off denies totals.
 - [cutoff-outlasts-notice](bug-cutoff-outlasts-notice.md): with a cutoff longer than the notice no node is ever ready.
 - [daily-figures-by-clock](bug-daily-figures-by-clock.md): whoever set the clock got a figure for each day.
 - [damaged-key-signs-again](bug-damaged-key-signs-again.md): one flipped bit between two tries gave a meter's signing key away.
@@ -68,23 +88,34 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
 - [database-taken-for-file](bug-database-taken-for-file.md): `--database` took whatever it did not know for a file.
 - [dated-line-undoes-move](bug-dated-line-undoes-move.md): a sync dropped a meter's move beside its dated swap.
+- [dated-removal-hides-enrolment](bug-dated-removal-hides-enrolment.md): `roster sync` never enrolled a new meter that also had a dated removal.
+- [dated-rows-hold-late](bug-dated-rows-hold-late.md): rows with over three dates in a notice held late, and `roster sync` said nothing.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
+- [day-of-47-hours](bug-day-of-47-hours.md): where summer time skips the hour before midnight, a day had 47 hours.
 - [deep-queue-after-outage](bug-deep-queue-after-outage.md): a full mesh with a deep queue lost readings if all its meters sent at once.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
 - [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md): a forged deferral stops a meter's resends to its gateway.
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
+- [demo-csv-times](bug-demo-csv-times.md): the demo's CSV has made-up times.
+- [digit-hides-header](bug-digit-hides-header.md): a roster whose first heading had a digit was refused.
+- [display-ignored-at-a-move](bug-display-ignored-at-a-move.md): a display settled nothing where a statement covered a move.
+- [display-wrong-at-a-swap](bug-display-wrong-at-a-swap.md): a swap on a period's last or first day billed some hours twice, or not at all.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
+- [districts-enrol-removed-meters](bug-districts-enrol-removed-meters.md): a plan of districts counts removed meters.
 - [districts-share-numbers](bug-districts-share-numbers.md): a register took two districts for one, if it had over 65,536.
 - [done-on-a-lost-pass](bug-done-on-a-lost-pass.md): a holder was done thanks to a pass that only it had heard.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
+- [dot-splits-topic](bug-dot-splits-topic.md): a dot splits a topic.
 - [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
+- [dropout-makes-reading-late](bug-dropout-makes-reading-late.md): a source that dropped out at a close made its reading late.
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
 - [early-reports-wait-longest](bug-early-reports-wait-longest.md): in a backlog, a report whose checker was its relay, or was absent, went to the back.
 - [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
+- [empty-cells-pass-for-life](bug-empty-cells-pass-for-life.md): a row with empty registers passed for a sign of life.
 - [empty-database-passes-for-new](bug-empty-database-passes-for-new.md) (a limit): a database that names no journal cannot miss one.
 - [empty-home-never-counted](bug-empty-home-never-counted.md): a home that used nothing was never counted.
 - [empty-slice-stops-audit](bug-empty-slice-stops-audit.md): one slice's empty list kept an interval from being audited.
@@ -99,12 +130,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [estimates-across-restore](bug-estimates-across-restore.md): estimates from before and after a restore show the statement that came between.
 - [estimates-leak](bug-estimates-leak.md): an estimate showed a few neighbours' statements.
 - [estimates-of-two-runs](bug-estimates-of-two-runs.md): two estimates for one period show the statement that came between.
+- [events-skip-after-restart](bug-events-skip-after-restart.md): a subscriber of events loses intervals after a restart.
 - [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
+- [exit-1-for-a-counted-reading](bug-exit-1-for-a-counted-reading.md): submit said that a counted reading would never count.
 - [export-stale](bug-export-stale.md): a corrected feed looked no newer.
 - [export-without-handover](bug-export-without-handover.md): an export left out the handover.
 - [failed-fetch-as-no-totals](bug-failed-fetch-as-no-totals.md): the control room showed wrong figures for what it could not fetch.
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
 - [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
+- [failed-start-waits](bug-failed-start-waits.md): a page that could not start waited for a person.
 - [fall-before-reset-silences](bug-fall-before-reset-silences.md): a fall before a reset costs readings until the old level is reached.
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (a limit): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
@@ -113,6 +147,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
+- [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
 - [fetch-waits-for-disk](bug-fetch-waits-for-disk.md): each round trip for reports waited for the syncs of a slow disk.
 - [few-copies-on-bad-path](bug-few-copies-on-bad-path.md) (a limit): a very lossy path and two dead operators can cost a reading.
 - [few-witnesses-strand-meters](bug-few-witnesses-strand-meters.md): a meter never followed a handover that only one or two operators still served.
@@ -142,6 +177,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [format-taken-back](bug-format-taken-back.md) (a limit): a replayed time can undo what formatting gave up.
 - [formatted-ahead](bug-formatted-ahead.md): a meter that was formatted under a fast clock was silent until that date.
 - [former-key-buys-tries](bug-former-key-buys-tries.md): a former row's key gave free tries at a short ticket.
+- [former-key-takes-waiting-place](bug-former-key-takes-waiting-place.md): in a stall, a former key's report kept out the report to the announced committee.
 - [former-office-key-stops-bills](bug-former-office-key-stops-bills.md): no calls after a change of the office's key.
 - [former-row-gives-cover](bug-former-row-gives-cover.md): a disowned meter counted as cover under its former row.
 - [former-row-takes-place](bug-former-row-takes-place.md): liars choose the replaced device's reading.
@@ -156,6 +192,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
 - [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
 - [grind](bug-grind.md): one liar took all of a round's thread.
+- [guess-drops-waiting-report](bug-guess-drops-waiting-report.md): a liar's wrong ticket made nodes drop a report that they had kept on time.
 - [hacked-meter-skews-estimates](bug-hacked-meter-skews-estimates.md): one meter moved its neighbours' estimates.
 - [half-promise-fills-mirror](bug-half-promise-fills-mirror.md): half a promise to push held 144 KiB.
 - [handover-leaves-newcomer](bug-handover-leaves-newcomer.md): a handover did not wait for its newcomer.
@@ -164,12 +201,14 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [handover-signatures-uncounted](bug-handover-signatures-uncounted.md): a handover could be longer than the ceremony had reckoned.
 - [handshake-flood](bug-handshake-flood.md): a flood kept gateways from a node that had just restarted.
 - [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
+- [head-end-misses-handover](bug-head-end-misses-handover.md): meters behind a head-end were never counted after a rotation.
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [history-goes-back](bug-history-goes-back.md): a later history showed less than an earlier one.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
+- [hung-operator-drains-python](bug-hung-operator-drains-python.md): a hung operator drains Python of files.
 - [hung-request-freezes-bill](bug-hung-request-freezes-bill.md): one unanswered request froze a bill.
 - [idle-restart-shows-load](bug-idle-restart-shows-load.md) (a limit): a restart just after an idle interval shows one bit of the load.
 - [ids-asked-twice](bug-ids-asked-twice.md): a node that was behind asked several peers for the same ids.
@@ -178,9 +217,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [index-hides-rows](bug-index-hides-rows.md): one flipped bit in an index hid a move, or left meters out of a run.
 - [index-repeats-rows](bug-index-repeats-rows.md): one flipped bit in an index billed a statement twice.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
+- [invoice-of-other-household](bug-invoice-of-other-household.md): after a move, the manual's steps gave each household the other's invoice.
+- [journal-beside-database](bug-journal-beside-database.md): by default, the office's journal was lost with its database.
+- [json-feed-skips](bug-json-feed-skips.md): `feed --json` lost the lines in its pipe.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
 - [keyless-statement-pushed-out](bug-keyless-statement-pushed-out.md): meters were called on while they held the only statement for a key that was left out.
+- [killed-restore-locks-keys](bug-killed-restore-locks-keys.md): a restore that was killed could not be run again.
 - [last-digit](bug-last-digit.md) (a limit): among meters that count in tens, a total ends in one home's last digit.
 - [last-resort-too-late](bug-last-resort-too-late.md): a lying relay and a slow network kept out readings that were sent in time.
 - [late-answer-spins-meter](bug-late-answer-spins-meter.md): a relay's answer just after the last resort had begun kept a meter awake.
@@ -202,6 +245,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [liars-pass-hides-lone-report](bug-liars-pass-hides-lone-report.md): one liar could make a slow holder check its lone report last.
 - [liars-slow-catching-up](bug-liars-slow-catching-up.md): two liars made a meter late that had slept through many rotations.
 - [liars-strand-calendar](bug-liars-strand-calendar.md): two liars could strand a calendar.
+- [list-open-by-udp](bug-list-open-by-udp.md): a stranger learnt who had reported, though readers needed tokens.
+- [live-outlasts-feed](bug-live-outlasts-feed.md): the status stayed `live` without a feed.
 - [logs-name-meters](bug-logs-name-meters.md) (a limit): a few errors name single meters.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
 - [long-busy-delays-receipt](bug-long-busy-delays-receipt.md): overloaded nodes keep a direct meter from its receipt for over a minute.
@@ -212,6 +257,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [losses-hide-cut-down](bug-losses-hide-cut-down.md): a share of a statement passed for exact in the losses.
 - [losses-hide-gaps](bug-losses-hide-gaps.md): energy that was spread into another period was a loss.
 - [losses-hide-metered-elsewhen](bug-losses-hide-metered-elsewhen.md): a statement of other intervals than were enrolled passed for exact in the losses.
+- [losses-misread-feeders](bug-losses-misread-feeders.md): a district's losses rested on a misread number, or lacked a feeder that was left out.
 - [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
 - [lost-dip-returns-as-reading](bug-lost-dip-returns-as-reading.md): after a lost outbox, a dip's return was sent as a reading.
@@ -221,9 +267,11 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
 - [marks-show-load](bug-marks-show-load.md): a power cut or a gap made a statement show whether a home had just used 1.1 kWh.
 - [memory-snapshot](bug-memory-snapshot.md): a machine that is restored with its memory does not know it.
+- [mended-clock-drops-readings](bug-mended-clock-drops-readings.md): a jump of the clocks for four seconds lost all readings for 15 minutes.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
 - [metered-elsewhen-exact](bug-metered-elsewhen-exact.md): an invoice was exact if two counts happened to agree.
 - [meters-taken-away](bug-meters-taken-away.md): meters that the utility had taken away still counted as cover.
+- [minutes-call-after-96-minutes](bug-minutes-call-after-96-minutes.md): with one-minute intervals, statements were called for after 96 minutes.
 - [mirror-holds-port](bug-mirror-holds-port.md): a node of the lab finds its own UDP port taken.
 - [mirror-memory](bug-mirror-memory.md): a besieged mirror took far more than its bounds.
 - [misdated-hours](bug-misdated-hours.md): a clock that stayed wrong gave wrong readings and unmarked bills.
@@ -233,18 +281,24 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
 - [move-waits](bug-move-waits.md): a node on a new machine serves nothing beside two absent operators.
 - [moved-former-keys-give-cover](bug-moved-former-keys-give-cover.md): replaced devices hide a home in their new district.
+- [moved-node-holds-calendars](bug-moved-node-holds-calendars.md): a node that has ever moved holds calendars.
 - [names-as-formulas](bug-names-as-formulas.md): a district's name could run as a formula.
 - [names-file-stops-archive](bug-names-file-stops-archive.md): one failed sync kept a node from storing any totals.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
+- [new-authorities-hide-old-totals](bug-new-authorities-hide-old-totals.md): new authorities hide old totals.
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
 - [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
+- [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
+- [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
+- [office-mixes-deployments](bug-office-mixes-deployments.md): after a second ceremony for the same meters, the office gave the old deployment's totals.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
 - [office-ready-on-full-disk](bug-office-ready-on-full-disk.md): an office that could store nothing was ready.
+- [office-refused-by-pgbouncer](bug-office-refused-by-pgbouncer.md): a default PgBouncer refuses the office.
 - [office-token-never-sent](bug-office-token-never-sent.md): an office that needed a token got no statement.
 - [offset-steps](bug-offset-steps.md): a coarse register with an odd offset passed as cover.
 - [old-backup-loses-statements](bug-old-backup-loses-statements.md): a statement that no meter holds any more is lost with the database.
@@ -254,11 +308,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [old-key-wedges-node](bug-old-key-wedges-node.md): a copy of rows with the utility's old key wedged a node.
 - [old-office-skips-journal](bug-old-office-skips-journal.md): an office of 1bd5d95f gave receipts after the upgrade.
 - [old-register-on-a-worker](bug-old-register-on-a-worker.md): a further worker's old register undid its lead's discount.
+- [old-will-follows-new-status](bug-old-will-follows-new-status.md): an old last will followed the new status.
 - [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
 - [older-rows-as-last](bug-older-rows-as-last.md): a worker that was behind gave older rows as the last before a time.
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
+- [outage-alarm-miscounts](bug-outage-alarm-miscounts.md): the alarm of an outage miscounted.
 - [outage-audit](bug-outage-audit.md): what a stall held up was pruned as it was published.
 - [outage-clock-wait](bug-outage-clock-wait.md): after an outage, healthy nodes lose an interval while they doubt their clocks.
 - [outage-during-restart](bug-outage-during-restart.md): a power failure that was counted during a restart went unseen.
@@ -273,18 +329,24 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-frozen-by-long-answers](bug-page-frozen-by-long-answers.md): one liar froze the page at every poll.
 - [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
+- [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
+- [password-still-repeated](bug-password-still-repeated.md): an error repeated a password that was given as a name, or as an argument.
+- [pause-signs-stale-row](bug-pause-signs-stale-row.md): after a pause, a meter signed a reading from a row that had waited in the pipe.
 - [paused-uploads](bug-paused-uploads.md): an upload that lies in its socket at the cutoff is late.
 - [pending-without-report](bug-pending-without-report.md): an overloaded operator told a meter that it held a report that it lacked.
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-key-read-twice](bug-piped-key-read-twice.md): a second try of `roster change` read the utility's key again.
 - [planned-enrolled-at-once](bug-planned-enrolled-at-once.md): `roster change` took a planned line, and passed over its date.
+- [pool-loses-synchronous-commit](bug-pool-loses-synchronous-commit.md): behind a pool of connections, a commit might not wait for the disk.
 - [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
 - [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
 - [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
+- [python-energy-drops-period](bug-python-energy-drops-period.md): Python's `energy` dropped a period.
+- [python-follow-skips](bug-python-follow-skips.md): Python's `follow` skipped its backlog for a blip.
 - [ran-elsewhere](bug-ran-elsewhere.md): a machine does not know that its node has served from another.
 - [ready-too-soon](bug-ready-too-soon.md): a node that had restarted said that it was ready before it could save a reading.
 - [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
@@ -297,9 +359,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
 - [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.
+- [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
+- [refused-folder-is-relabelled](bug-refused-folder-is-relabelled.md): a node relabelled a data folder that it then refused.
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
 - [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
+- [rejoin-claims-success](bug-rejoin-claims-success.md): `gridsum rejoin` reported a success that never happened.
 - [release-cannot-be-packed](bug-release-cannot-be-packed.md): the lab's completions panicked.
 - [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
@@ -309,13 +374,19 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
 - [replaced-report-not-repeated](bug-replaced-report-not-repeated.md): where the cutoff is longer than an interval, a lost datagram could cost a reading.
 - [reports-dropped-at-start](bug-reports-dropped-at-start.md): a node that restarted with a wrong clock gave up an interval's reports.
+- [reports-outlive-totals](bug-reports-outlive-totals.md): a node that missed a close kept its whole reports for two hours.
+- [request-keeps-readings](bug-request-keeps-readings.md): a meter behind a head-end kept its readings for a year.
 - [reread-reports-dropped](bug-reread-reports-dropped.md): good reports were read back from the disk into a full queue.
 - [reset-hides-leap-in-parts](bug-reset-hides-leap-in-parts.md): a leap in parts is billed as exact if the register is reset after its fall.
 - [reset-taken-for-death](bug-reset-taken-for-death.md): a live peer whose connection was cut was not waited for.
 - [reset-taken-for-leap](bug-reset-taken-for-leap.md): a young register that is reset loses the energy before.
+- [restart-drops-doubtful-reports](bug-restart-drops-doubtful-reports.md): a restart in a stall lost the reports of meters whose enrolment the node had missed.
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
 - [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.
+- [restarts-confirm-jump](bug-restarts-confirm-jump.md): nodes that restart during a jump of all clocks make the others follow it.
+- [restore-forgets-lost-key](bug-restore-forgets-lost-key.md): a restored office forgot a lost key, called no meter, and said that it was ready.
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
+- [restore-revives-approvals](bug-restore-revives-approvals.md): a restore brought back an approval that had been taken back.
 - [restored-before-shelved](bug-restored-before-shelved.md) (a limit): an anchor gives back only what is on its shelf.
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md) (a limit): a meter that is restored across a boot can sign twice.
 - [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
@@ -332,12 +403,19 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [roster-holds-lookups](bug-roster-holds-lookups.md): two requests with homes_only held up every reader.
 - [roster-never-repaired](bug-roster-never-repaired.md): damage to the public roster stayed.
 - [rot-deletes-neighbour](bug-rot-deletes-neighbour.md): a flipped bit in one stored statement could delete another meter's.
+- [rot-is-not-repaired](bug-rot-is-not-repaired.md): one flipped bit in the first roster took a node out until a person acted.
 - [rot-never-repaired](bug-rot-never-repaired.md): damage in the public folder stayed.
 - [rotation-blames-honest](bug-rotation-blames-honest.md): a liar made a rotation fail, and an honest operator was named.
+- [rotation-cuts-swap-short](bug-rotation-cuts-swap-short.md): a rotation's handover ended a planned swap's overlap.
+- [rotten-evidence-is-lost](bug-rotten-evidence-is-lost.md): one flipped bit hid an operator's evidence for good.
+- [rotten-log-stalls](bug-rotten-log-stalls.md): a node that had recovered its log never settled a meter with two reports.
+- [rotten-marker-hides-log](bug-rotten-marker-hides-log.md): one flipped bit in a round's marker hid its sound log.
 - [route-grows-long](bug-route-grows-long.md): an operator that had once been near was never taken to be far.
 - [samples-pace-reports](bug-samples-pace-reports.md): samples that came at each change showed the load in a report's timing.
 - [scattered-depot-meters](bug-scattered-depot-meters.md): a few disowned meters in each of many districts filled the pool.
+- [second-anchor-gives-two-totals](bug-second-anchor-gives-two-totals.md): an earlier anchor vouched for a node whose spare had served with another.
 - [second-route-never-starts](bug-second-route-never-starts.md): a silent gateway cost every reading where the cutoff is long.
+- [secrets-outlast-restore](bug-secrets-outlast-restore.md): secrets that a restore had moved aside outlasted every rotation.
 - [seen-leap-billed-as-exact](bug-seen-leap-billed-as-exact.md): a leap that cost a reading is billed as exact.
 - [send-time-shows-load](bug-send-time-shows-load.md): the moment at which a report left showed the home's load.
 - [series-follows-estimates](bug-series-follows-estimates.md): the series overruled a complete total.
@@ -351,6 +429,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [share-starves-handover](bug-share-starves-handover.md): a gateway whose uploads waited gave no meter a whole handover.
 - [shelf-time-takes-share](bug-shelf-time-takes-share.md): a new meter's first whole period was billed only in part.
 - [short-gap-exact](bug-short-gap-exact.md): an invoice with short gaps was marked exact.
+- [short-hole-is-never-billed](bug-short-hole-is-never-billed.md): up to six days between two calendars were on no bill, and nothing said so.
 - [short-next-stay-drops-carry](bug-short-next-stay-drops-carry.md): energy that was carried and stated was not billed.
 - [short-notice](bug-short-notice.md): a stall that outlasts a change's notice loses readings.
 - [short-unmetered-exact](bug-short-unmetered-exact.md): an invoice that left out some hours was marked exact.
@@ -383,15 +462,20 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [small-district-fails-job](bug-small-district-fails-job.md): one district that was too small failed every monthly job.
 - [small-falls-push-out-large](bug-small-falls-push-out-large.md): four small falls make a meter forget a large one.
 - [small-jobs-starve-rounds](bug-small-jobs-starve-rounds.md): a stream of small applications could take the cores from the rounds.
+- [small-page-faults](bug-small-page-faults.md): small faults of the pages.
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
 - [spare-hides-calendar](bug-spare-hides-calendar.md): a machine that came back after its spare approved a second calendar.
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
 - [spent-copy-misread](bug-spent-copy-misread.md): a meter read another user's file as its copy of `spent`, and passed over its own.
 - [spent-runs](bug-spent-runs.md): two hours of false times silenced a meter for years.
+- [spot-thousands-between-tabs](bug-spot-thousands-between-tabs.md): between tabs, a price of `1.234` was read as one.
+- [sslrootcert-adds-to-public-roots](bug-sslrootcert-adds-to-public-roots.md): the office trusted public authorities beside `sslrootcert`.
 - [stale-key-voids-handover](bug-stale-key-voids-handover.md): one liar voided every ceremony with an old key.
 - [stale-sockets](bug-stale-sockets.md): a meter with a new address never reported again.
 - [stale-time-shows-load](bug-stale-time-shows-load.md): an old time showed when a reading's last sample came.
+- [stale-tokens-lose-a-slice](bug-stale-tokens-lose-a-slice.md): a worker with an old copy of the tokens refuses its slice's uploads.
 - [stall-after-changes](bug-stall-after-changes.md): an outage in a roll-out multiplied a node's memory.
+- [stall-fills-gateway](bug-stall-fills-gateway.md): while three operators were down, a gateway kept old uploads and turned new readings away.
 - [stalled-lone-holder](bug-stalled-lone-holder.md) (a limit): a reading that only a stalled operator holds is left out.
 - [stalled-sums-fill-mirror](bug-stalled-sums-fill-mirror.md): running sums were charged to nobody.
 - [starved-handover](bug-starved-handover.md): a stranger kept a rotation from every meter.
@@ -399,6 +483,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [starved-uploads](bug-starved-uploads.md): an upload that was still unread 3 s after the cutoff was late.
 - [steady-load-passes-for-pulses](bug-steady-load-passes-for-pulses.md): a sound meter under a perfectly steady load is taken for a coarse one.
 - [steady-tens-pass-for-pulses](bug-steady-tens-pass-for-pulses.md): a sound register that counts in tens was taken for a coarse one.
+- [steady-wrong-clock-prunes](bug-steady-wrong-clock-prunes.md): a clock that stayed a week ahead removed every receipt.
+- [step-back-drops-energy](bug-step-back-drops-energy.md): a clock that was put back left energy between two saved readings.
 - [step-before-answer-hurries-rival](bug-step-before-answer-hurries-rival.md): a step of the clock just before an answer went unnoticed.
 - [steps-found-late](bug-steps-found-late.md) (a limit): a coarse register with an odd offset is found out only as its load changes.
 - [steps-once-fine](bug-steps-once-fine.md): one fine movement passed a coarse register for good.
@@ -409,11 +495,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
+- [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
+- [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.
 - [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
 - [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
 - [thin-link-turns](bug-thin-link-turns.md): on a thin link, two faulty relays can cost a meter most of its time.
+- [tiles-claim-too-much](bug-tiles-claim-too-much.md): the settlement view's tiles claim too much.
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
@@ -434,6 +524,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
 - [unheard-amendment-billed](bug-unheard-amendment-billed.md): an office that could not hear of amendments billed a thief's statement as exact.
 - [unheard-seal](bug-unheard-seal.md): a restored operator acks beyond a seal that only liars heard.
+- [unknown-point-is-silent](bug-unknown-point-is-silent.md): an unknown point is silent.
+- [unlike-date-column](bug-unlike-date-column.md): a removal that was dated under another heading than `from` held at once.
+- [unlike-status-column](bug-unlike-status-column.md): a register's column of states is passed over if its heading and its words are unlike ours.
 - [unmarked-late-upload](bug-unmarked-late-upload.md) (a limit): a node that stood still counts a late upload that does not say so.
 - [unmetered-time-exact](bug-unmetered-time-exact.md): a stay that was mostly unmetered was marked exact.
 - [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-district.md) (a limit): silent disowned meters are discounted where workers cannot name them.
@@ -444,20 +537,28 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unreceipted-statement-forgotten](bug-unreceipted-statement-forgotten.md): a meter forgot statements that had no receipt.
 - [unseen-leap-billed-as-exact](bug-unseen-leap-billed-as-exact.md): a leap at a restart, or just after another, was billed as exact.
 - [unseen-outage](bug-unseen-outage.md) (a limit): a meter that is not told of an outage still signs 0 Wh.
+- [unsent-end-blocks-recovery](bug-unsent-end-blocks-recovery.md): a node that lost its disk just at a cutoff could not recover.
+- [unset-date-swaps-at-once](bug-unset-date-swaps-at-once.md): a database's empty date made `roster sync` swap a meter at once.
 - [untold-pace-shows-load](bug-untold-pace-shows-load.md) (a limit): samples at each change show the load, unless the meter is told of them.
 - [untold-workers-refuse-district](bug-untold-workers-refuse-district.md): with several workers, silent disowned meters could cost a district its total.
 - [unusable-copy-of-keys](bug-unusable-copy-of-keys.md): a worker vouched for keys that it could not use.
 - [unusable-key-moves-deadline](bug-unusable-key-moves-deadline.md): forgeries in the name of a meter that has no pads held up every node.
 - [unwitnessed-words](bug-unwitnessed-words.md): a snapshot from within an interval can hide the last acks or votes.
+- [upgrade-signs-totals-twice](bug-upgrade-signs-totals-twice.md): an upgrade from data format 2 gave an empty interval two signed roots.
+- [upload-cut-short](bug-upload-cut-short.md): an upload that a pause cuts short is late as a whole.
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
+- [vacancy-cuts-statement](bug-vacancy-cuts-statement.md): a statement was cut down for a week in which the home was switched off.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
 - [very-late-calendar-skipped](bug-very-late-calendar-skipped.md): a calendar that came a whole period too late was never stated.
+- [vetting-waits-past-cutoff](bug-vetting-waits-past-cutoff.md): a gateway held each parcel for 10 s while three operators were silent.
 - [volunteer-inherits-backoff](bug-volunteer-inherits-backoff.md): a liar took 16 s by answering a probe late.
 - [votes-rot](bug-votes-rot.md): damaged votes are cut off in silence.
 - [waiting-reports-dropped](bug-waiting-reports-dropped.md): a node that starts or wakes throws away the reports that wait for it.
 - [waiting-reports-lost-at-restart](bug-waiting-reports-lost-at-restart.md): a node without its roster loses what waits when it restarts.
+- [waiting-rows-displaced](bug-waiting-rows-displaced.md): rows that wait for approval are not adopted once the operators have adopted a change of their own.
 - [waiting-rows-dropped](bug-waiting-rows-dropped.md): the next change drops the rows that wait.
+- [waiting-uploads-fill-share](bug-waiting-uploads-fill-share.md): in a stall, uploads that only waited for answers filled a gateway's share, and nodes refused its new ones.
 - [who-stays](bug-who-stays.md): the utility chose who stayed behind in an approved merger.
 - [wiped-node-waits-for-history](bug-wiped-node-waits-for-history.md): a wiped node was in no round until it had every total.
 - [wiped-records](bug-wiped-records.md): a meter whose records were gone signed twice.
@@ -466,5 +567,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [word-adds-up](bug-word-adds-up.md): keys on the utility's word added up over approvals.
 - [word-moves-house](bug-word-moves-house.md): approved moves gathered keys on the utility's word.
 - [worker-inherits-from-itself](bug-worker-inherits-from-itself.md): a further worker on its own machine would not start.
+- [write-points-drops-columns](bug-write-points-drops-columns.md): `--write-points` drops other columns.
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
+- [wrong-clock-empties-outbox](bug-wrong-clock-empties-outbox.md): two readings under a wrong clock removed all true ones.
 - [wrong-key-told-late](bug-wrong-key-told-late.md): a meter with another signing key was told that it was late.

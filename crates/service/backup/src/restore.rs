@@ -1,9 +1,9 @@
 //! Puts a backup's files back. It destroys none that it finds, and can be run again if it is cut short.
 
-use crate::contents::{Entry, Kind};
+use crate::contents::{APPROVALS, Entry, Kind};
 use crate::sealing;
 use anyhow::{Context, ensure};
-use gridsum_files::{Draft, create_folder};
+use gridsum_files::{Draft, create_folder, folder_of};
 use std::fs::{self, File, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
@@ -20,6 +20,8 @@ pub struct Restored {
     pub moved_aside: Vec<PathBuf>,
     /// The old register, which is not in use.
     pub old_register: Option<PathBuf>,
+    /// The folder of the old approvals of rows. They may have been taken back since, and are not in use.
+    pub old_approvals: Option<PathBuf>,
 }
 
 /// Restores a backup to where its files were, or to the same places below `root`.
@@ -47,8 +49,13 @@ pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result
         key_file.display()
     );
     let mut restored = Restored::default();
+    let approvals = key_file.with_file_name(APPROVALS);
     for entry in &entries {
-        let path = place(entry);
+        let mut path = place(entry);
+        if let Ok(name) = path.strip_prefix(&approvals) {
+            let aside = restored.old_approvals.insert(approvals.with_extension("old"));
+            path = aside.iter().chain(name).collect();
+        }
         restored
             .put(entry, path.clone(), node)
             .with_context(|| format!("cannot write {}", path.display()))?;
@@ -65,12 +72,18 @@ impl Restored {
         };
         match entry.kind {
             Kind::Folder | Kind::Participation if path.exists() => return Ok(()),
-            Kind::Folder => return create_folder(&path, 0o700).and_then(|()| own(&File::open(&path)?)),
+            Kind::Folder => {
+                // The next run goes by the owner of any folder that it finds.
+                let draft = path.with_added_extension("draft");
+                create_folder(&draft, 0o700).and_then(|()| own(&File::open(&draft)?))?;
+                return fs::rename(draft, &path).and_then(|()| File::open(folder_of(&path))?.sync_all());
+            }
             Kind::Register => path = self.old_register.insert(path.with_added_extension("old")).clone(),
             Kind::Settings => self.settings = path.clone(),
             _ => {}
         }
         self.files.push(path.clone());
+        Draft::remove_abandoned(&path)?;
         if fs::read(&path).is_ok_and(|bytes| bytes == entry.bytes) {
             return Ok(());
         }

@@ -3,9 +3,11 @@
 use std::ffi::OsString;
 use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use tempfile::{Builder, NamedTempFile};
+
+const RANDOM_BYTES: usize = 6;
 
 /// A file that is being written. It takes its name only once it is on disk, and then the name is synced too.
 ///
@@ -20,7 +22,11 @@ impl Draft {
     /// Starts an empty file that is to be `path`. If the draft is dropped, the file is removed. A crash leaves it,
     /// as `PATH.RANDOM.draft`.
     pub fn new(path: &Path, mode: u32) -> io::Result<Self> {
-        Self::start(path, mode, Builder::new().prefix(&stem_of(path)).suffix(".draft"))
+        Self::start(
+            path,
+            mode,
+            Builder::new().prefix(&stem_of(path)).rand_bytes(RANDOM_BYTES).suffix(".draft"),
+        )
     }
 
     /// As [`Self::new`], with these bytes in it.
@@ -38,6 +44,22 @@ impl Draft {
             mode,
             Builder::new().prefix(&stem).rand_bytes(0).suffix("draft").disable_cleanup(true),
         )
+    }
+
+    /// Removes what crashes have left of [`Self::new`] for this path, which must have no other writer now.
+    pub fn remove_abandoned(path: &Path) -> io::Result<()> {
+        let stem = stem_of(path);
+        for entry in folder_of(path).read_dir()? {
+            let name = entry?.file_name();
+            let rest = name.as_encoded_bytes().strip_prefix(stem.as_encoded_bytes());
+            if rest
+                .and_then(|it| it.strip_suffix(b".draft"))
+                .is_some_and(|random| random.len() == RANDOM_BYTES)
+            {
+                std::fs::remove_file(path.with_file_name(name))?;
+            }
+        }
+        Ok(())
     }
 
     /// The file so far.
@@ -79,6 +101,27 @@ impl Write for Draft {
     }
 }
 
+/// The error inside the one that [`open_secret`] gives for a file that others can open. It has the file's mode.
+#[derive(Debug)]
+pub struct Exposed(u32);
+
+impl std::fmt::Display for Exposed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "other users can open it (mode {:o}); run `chmod 600` on it", self.0)
+    }
+}
+
+impl std::error::Error for Exposed {}
+
+/// Opens a file that holds a key, unless anyone but its owner can open it too.
+pub fn open_secret(path: &Path) -> io::Result<File> {
+    let file = File::open(path)?;
+    match file.metadata()?.permissions().mode() & 0o777 {
+        mode if mode & 0o077 == 0 => Ok(file),
+        mode => Err(io::Error::other(Exposed(mode))),
+    }
+}
+
 /// Makes a folder and any that lead to it, unless they exist, and syncs its name.
 pub fn create_folder(path: &Path, mode: u32) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(mode).create(path)?;
@@ -103,7 +146,6 @@ fn sync_folder_of(path: &Path) -> io::Result<()> {
 mod tests {
     use super::*;
     use std::fs;
-    use std::os::unix::fs::PermissionsExt;
 
     /// Each file's name and text.
     fn files(folder: impl AsRef<Path>) -> Vec<String> {

@@ -32,7 +32,7 @@ const KEYS_PERIOD: Duration = Duration::from_secs(1);
 
 pub(crate) struct Epochs {
     keys: KeyFolder,
-    roster_file: FirstRoster,
+    pub roster_file: Arc<FirstRoster>,
     data_dir: PathBuf,
     derivers: PadDerivers,
     preparer: Preparer,
@@ -83,10 +83,14 @@ impl Epochs {
         let keys = KeyFolder::around(&config.key_file);
         let key = keys.check(&first, config.worker)?;
         let outgoing = keys.outgoing()?.map(Arc::new);
-        let roster_file = FirstRoster::new(config, &first);
-        // A worker that has a copy of its slice has checked the whole roster before, and will at the next change.
+        let roster_file = Arc::new(FirstRoster::new(config, &first));
+        // A worker that has a copy of its slice, or has published the roster, has checked it before. Peers mend damage.
         let has_slice = slice_file::list(&config.data_dir).is_ok_and(|copies| !copies.is_empty());
-        if has_slice { roster_file.check_present() } else { roster_file.check() }?;
+        if has_slice || roster_file.was_published() {
+            roster_file.check_present()
+        } else {
+            roster_file.check()
+        }?;
         let derivers = PadDerivers::new(threads, config.data_dir.clone())?;
         let epochs = Self {
             keys,
@@ -212,8 +216,11 @@ impl Epochs {
             tracing::warn!(%error, "cannot keep a copy of the slice, so the next start will scan the roster too");
         }
         let scan = |former| self.roster_file.scan(history, former, &committee, slice);
-        let replaced =
-            history.former_term(term).map(scan).transpose()?.map(|former| former.replaced_in(&roster));
+        let replaced = history
+            .former_term(term)
+            .map(scan)
+            .transpose()?
+            .map(|former| history.former_rows(term, &former, &roster));
         let seat = Seat::with_slice(committee, roster, secrets, slice)?;
         let seat = Arc::new(replaced.into_iter().try_fold(seat, Seat::with_former)?);
         // A round verifies thousands of its peers' signatures. The tables for that take 5 MB, and go with the seat.
@@ -223,7 +230,8 @@ impl Epochs {
         let carry_over = || from_seats().unwrap_or(0).max(self.preparer.carry_over(&seat));
         let carried = if cache.path(&self.data_dir).exists() { 0 } else { carry_over() };
         if let Some(former) = &seat.former {
-            self.seats.values().for_each(|old| _ = pads::carry_over(&old.seat, former));
+            let earlier = self.seats.values().flat_map(|old| old.seat.former.iter().chain([&old.seat]));
+            earlier.for_each(|old| _ = pads::carry_over(old, former));
             if !PadCache::of(former).load(&self.data_dir, former) {
                 self.leaving.push(self.derivers.start(PadCache::of(former), former)?);
             }

@@ -169,27 +169,42 @@ fn beside_absent_operators_a_restart_waits_only_if_its_anchor_could_have_vouched
     assert_eq!(broken(5_000, true, Anchors::Kept), Some(Rule::Liveness));
 }
 
-/// A machine that has moved claims its life at once, so no peer tells it of the spare, and only the anchor could.
+/// The first anchor has run on and knows nothing of the spare, and only one honest peer on that side does.
 #[test]
-fn a_second_move_with_the_first_files_is_safe_only_if_the_spare_had_the_same_anchor() {
+fn a_second_move_with_the_first_files_is_safe_whichever_anchor_the_spare_had() {
     (0..4).into_par_iter().for_each(|seed| {
         let plan = |has_own_anchor| Plan::second_move_with_the_first_files(seed, has_own_anchor);
         let broken = [
             broken_rule(plan(false), Anchors::Kept),
             broken_rule(plan(true), Anchors::Declined),
-            broken_rule(plan(true).without_blame_for_returns(), Anchors::Kept),
+            broken_rule(plan(true), Anchors::Kept),
         ];
-        assert_eq!(broken, [None, None, Some(Rule::Agreement)], "seed {seed}");
+        assert_eq!(broken, [None; 3], "seed {seed}");
     });
 }
 
-/// The anchor has never known this machine, and might be a spare's own.
+/// It waits, since the anchor has never known this machine, and might be a spare's own.
 #[test]
-fn beside_two_absent_operators_a_late_first_start_waits_even_with_an_anchor() {
+#[should_panic(expected = "known issue: move-waits")]
+fn beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals() {
+    let broken = |late, absent, anchors| broken_rule(Plan::late_first_start_beside(late, absent), anchors);
     for anchors in [Anchors::Kept, Anchors::Declined] {
-        let broken = |late, absent| broken_rule(Plan::late_first_start_beside(late, absent), anchors);
-        assert_eq!([broken(0, 2), broken(1, 1), broken(1, 2)], [None, None, Some(Rule::Liveness)]);
+        assert_eq!([broken(0, 2, anchors), broken(1, 1, anchors)], [None; 2]);
     }
+    assert_eq!(broken(1, 2, Anchors::Declined), Some(Rule::Liveness), "it might be a blank spare");
+    let late = broken(1, 2, Anchors::Kept);
+    assert_ne!(late, Some(Rule::Liveness), "known issue: move-waits");
+    assert_eq!(late, None);
+}
+
+#[test]
+#[should_panic(expected = "known issue: anchor-clock-stalls-reboot")]
+fn beside_absent_operators_a_reboot_needs_nobody_though_the_anchors_clock_has_stepped() {
+    let broken = |ahead_ms| broken_rule(Plan::boot_after_the_anchors_clock_stepped(ahead_ms), Anchors::Kept);
+    assert_eq!(broken(0), None);
+    let stepped = broken(30_000);
+    assert_ne!(stepped, Some(Rule::Liveness), "known issue: anchor-clock-stalls-reboot");
+    assert_eq!(stepped, None);
 }
 
 #[test]

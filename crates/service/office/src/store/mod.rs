@@ -4,8 +4,10 @@
 //! anything. So any write may be cut short, repeated, or raced by a second office.
 
 mod clock;
+mod deployment;
 mod enrolments;
 mod failures;
+mod falls;
 mod holes;
 mod journal;
 mod keys;
@@ -18,15 +20,15 @@ mod schema_2;
 mod silences;
 mod statements;
 mod totals;
+mod tunnel;
 mod upgrade;
 mod warnings;
 mod writer;
 
 pub use clock::Clock;
 pub(crate) use enrolments::{Assessment, Enrolments, overlap};
-pub use holes::Hole;
 pub(crate) use journal::Entry;
-pub(crate) use keys::lacking_key;
+pub use keys::Keys;
 pub use location::Location;
 pub use periods::{Period, Progress};
 pub use silences::Silent;
@@ -36,7 +38,7 @@ pub(crate) use writer::Writer;
 
 use anyhow::{Context, ensure};
 use borsh::BorshSerialize;
-use gridsum_protocol::{Hash, MeterId, wire};
+use gridsum_protocol::{MeterId, wire};
 use location::Database;
 use sqlx::any::AnyPoolOptions;
 use sqlx::{AnyPool, AssertSqlSafe, Connection, Executor};
@@ -66,6 +68,7 @@ pub struct Store {
     journal: Option<PathBuf>,
     failures: failures::Failures,
     notices: notices::Notices,
+    _tunnel: Option<Arc<tunnel::Tunnel>>,
 }
 
 impl Location {
@@ -92,7 +95,10 @@ impl Location {
         writer.sql().execute(AssertSqlSafe(SUPERSEDED.replace("BYTEA", store.engine.blob()))).await?;
         writer.sql().execute(notices::TABLE).await?;
         writer.commit().await?;
-        store.upgraded().await
+        let store = store.upgraded().await?;
+        let mut writer = store.writer().await?;
+        writer.sql().execute(AssertSqlSafe(store.engine.index_of_falls())).await?;
+        writer.commit().await.map(|()| store)
     }
 
     /// Opens a database that an office has made.
@@ -105,23 +111,6 @@ impl Store {
     /// Opens a database that an office has made, by the text of its [`Location`].
     pub async fn open(location: &str) -> anyhow::Result<Self> {
         Location::parse(location)?.open().await
-    }
-
-    /// Ties the database to one deployment, so that a wrong URL cannot mix the meters of two.
-    pub async fn claim(&self, deployment: Hash) -> anyhow::Result<()> {
-        let (mut writer, deployment) = (self.writer().await?, deployment.to_string());
-        let claimed = writer.get("deployment").await?;
-        ensure!(
-            claimed.is_none_or(|claimed| claimed == deployment),
-            "the database belongs to another deployment; check --database and --committee"
-        );
-        writer.set("deployment", &deployment).await?;
-        writer.commit().await
-    }
-
-    /// What names the deployment that it is tied to.
-    pub(crate) async fn deployment(&self) -> anyhow::Result<String> {
-        self.setting("deployment").await?.context("no office has run on this database")
     }
 
     /// Gives up on PostgreSQL after so long. If its machine fails without a reset, nothing else ends the wait.
@@ -145,7 +134,9 @@ impl Store {
 
     async fn connect(Location { database, journal }: &Location) -> anyhow::Result<Self> {
         sqlx::any::install_default_drivers();
-        let (url, folder) = database.url()?;
+        let unopened = || format!("cannot open the database {}; check --database", database.name());
+        let tunnel = database.tunnel().with_context(unopened)?;
+        let (url, folder) = database.url(tunnel.as_ref())?;
         let engine = if matches!(database, Database::Sqlite(_)) { Engine::Sqlite } else { Engine::Postgres };
         let options = AnyPoolOptions::new().max_connections(CONNECTIONS_MAX);
         let options = options.acquire_timeout(Duration::from_secs(20)).after_connect(move |connection, _| {
@@ -161,9 +152,8 @@ impl Store {
                 Ok(true)
             })
         });
-        let pool = options.connect(&url).await;
         let pool =
-            pool.with_context(|| format!("cannot open the database {}; check --database", database.name()))?;
+            options.connect(&url).await.map_err(|error| database.explain(error)).with_context(unopened)?;
         if matches!(database, Database::Postgres(connection) if connection.needs_primary()) {
             let is_read_only = sqlx::query_scalar::<_, String>("SHOW transaction_read_only").fetch_one(&pool);
             ensure!(
@@ -179,6 +169,7 @@ impl Store {
             turn: Arc::default(),
             failures: Default::default(),
             notices: Default::default(),
+            _tunnel: tunnel.map(Arc::new),
         })
     }
 
@@ -204,18 +195,20 @@ impl Engine {
                  PRAGMA cache_size = -65536; PRAGMA wal_autocheckpoint = 32768; PRAGMA journal_size_limit = 134217728"
             }
             Self::Postgres => {
-                "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') <> 'remote_apply';
-                 SET idle_in_transaction_session_timeout = '2min'; SET lock_timeout = '2min';
+                "SET idle_in_transaction_session_timeout = '2min'; SET lock_timeout = '2min';
                  SET client_min_messages = warning"
             }
         }
     }
 
-    /// Starts a transaction that has the one lock for writing.
+    /// Starts a transaction that has the one lock for writing. A pool before PostgreSQL may give it another session, so
+    /// it sets what its commit rests on itself.
     fn begin(self) -> &'static str {
         match self {
             Self::Sqlite => "BEGIN IMMEDIATE",
-            Self::Postgres => "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock(7400)",
+            Self::Postgres => "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL client_min_messages = warning;
+                 SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') <> 'remote_apply';
+                 SELECT pg_advisory_xact_lock(7400)",
         }
     }
 

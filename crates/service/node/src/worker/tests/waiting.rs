@@ -231,6 +231,26 @@ fn a_peer_has_one_wrong_try_at_a_short_ticket_while_there_is_no_round() {
     }
 }
 
+/// The peer's copy has the meter's one place, so the meter's own is not kept.
+#[test]
+fn a_peers_wrong_try_in_the_round_does_not_undo_the_report_that_it_forwarded_before() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        site.wait_until(site.schedule().close(BEYOND)).await;
+        site.forward(0, 0, BEYOND, true).await;
+        site.send(&site.ticketed(0, BEYOND, 1));
+        site.wait_until(site.schedule().cutoff(BEYOND) + 1).await;
+        site.publish(0);
+        while site.worker.rounds.get(BEYOND).is_none() {
+            site.wait(1).await;
+        }
+        let round = site.worker.rounds.get(BEYOND).unwrap();
+        site.forward(0, 0, BEYOND, false).await;
+        assert!(site.worker.services.waiting.has_more_for(BEYOND, &round.admission), "the try came too late");
+        assert_eq!(site.admitted(BEYOND).await, 1);
+    });
+}
+
 #[test]
 fn reports_that_came_on_time_count_though_their_round_opens_after_the_cutoff_and_late_ones_do_not() {
     Runner::default().start(async |context| {
@@ -685,18 +705,18 @@ fn in_a_stall_no_flood_keeps_out_a_report_that_needs_a_change_which_waits() {
 }
 
 /// The stuck interval may adopt a change, so no node knows the terms of one a whole notice later.
-///
-/// Pins a limit: journal/bugs/bug-stuck-interval-delays-totals.md.
 #[test]
-fn one_undecided_interval_holds_up_those_beyond_the_notice() {
+#[should_panic(expected = "known issue: stuck-interval-delays-totals")]
+fn one_undecided_interval_does_not_hold_up_those_beyond_the_notice() {
     Runner::default().start(async |context| {
         let site = Site::new(context, Arc::new(Unmeasured)).await;
         (1..BEYOND).for_each(|interval| site.publish(interval));
         site.wait_until(site.schedule().cutoff(BEYOND)).await;
-        assert!(!site.worker.progress().contains_key(&BEYOND));
+        let had_opened = site.worker.progress().contains_key(&BEYOND);
         site.publish(0);
         site.wait(1_000).await;
         assert!(site.worker.progress().contains_key(&BEYOND));
+        assert!(had_opened, "known issue: stuck-interval-delays-totals");
     });
 }
 
@@ -905,6 +925,56 @@ fn reports_that_wait_unchecked_outlast_a_restart() {
         let site = site.restart().await;
         site.wait(2_000).await;
         assert_eq!(site.worker.progress()[&0].counters.admitted, 4);
+    });
+}
+
+/// Meter 0 is in an overlap, and a change waits that would give it a third device.
+#[test]
+fn a_report_under_a_former_row_keeps_out_none_that_needs_a_change_which_waits() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await;
+        let (first, secret) = (site.seat.clone(), MeterSecret::from_bytes([3; 32]));
+        let seat = |row| {
+            Seat::new(first.committee.clone(), &Roster::new([("A", row)]).unwrap(), first.secrets.clone(), 0)
+        };
+        let (present, coming) =
+            (seat(row(0)).unwrap(), Arc::new(seat(secret.enrolment(0, Class::Household)).unwrap()));
+        let replaced = first.roster.replaced_in(&present.roster);
+        let present = Arc::new(present.with_former(replaced).unwrap());
+        [&present, &coming].into_iter().for_each(|seat| seat.warm(0));
+        site.membership_writer.take_seat(0, present);
+        site.membership_writer.expect_seats(vec![coming.clone()]);
+
+        site.wait_until(site.schedule().close(BEYOND)).await;
+        site.send(&site.ticketed(0, BEYOND, 1));
+        let device =
+            Dealer::new(0, Class::Household, secret, &Recipient::new(first.committee.terms()).unwrap());
+        let report = device.report(BEYOND, 1).unwrap();
+        site.send(&(report.clone(), device.ticket_keys()[0].ticket(&report.id(), 0)));
+        site.wait_until(site.schedule().cutoff(BEYOND) + 1).await;
+        site.membership_writer.take_seat(0, coming);
+        site.publish(0);
+        assert_eq!(site.admitted(BEYOND).await, 1);
+    });
+}
+
+/// The worker has missed the change that enrols these meters.
+#[test]
+fn reports_that_the_known_terms_refuse_outlast_a_restart_and_count_under_the_true_ones() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        let whole = site.seat.clone();
+        site.reseat(whole.roster.meters()[4..].iter().copied());
+        site.wait_until(site.schedule().close(BEYOND)).await;
+        site.send_by_each_route(0, BEYOND).await;
+        site.wait_until(site.schedule().cutoff(BEYOND) + 100).await;
+        let site = site.restart().await;
+        site.wait(1_000).await;
+        site.membership_writer.take_seat(0, whole);
+        site.publish(0);
+        site.wait(2_000).await;
+        assert_eq!(site.worker.progress()[&BEYOND].counters.admitted, 4);
+        assert!(site.context.scan("doubtful").await.unwrap_or_default().is_empty());
     });
 }
 

@@ -284,6 +284,20 @@ fn a_past_interval_is_answered_from_its_list_with_and_without_keys() {
 }
 
 #[test]
+fn where_lists_are_private_a_poll_whose_ticket_cannot_be_checked_does_not_show_who_has_reported() {
+    play(async |mut rig| {
+        rig.ingress.set_private_lists(true);
+        rig.membership_writer.leave_seat(0);
+        let reports = [rig.report(0, PAST), rig.meters[0].report(PAST, 2).unwrap(), rig.report(1, PAST)];
+        (0..3).for_each(|from| rig.send(from, &rig.poll(&reports[from], 1), 1));
+        rig.wait(HOLD_MS).await;
+        assert_eq!(verdicts(rig.responses(0)), [Verdict::Saved]);
+        let [listed, unlisted] = [1, 2].map(|from| rig.responses(from));
+        assert_eq!((listed.len(), &listed), (1, &unlisted));
+    });
+}
+
+#[test]
 fn replays_about_a_past_interval_do_not_keep_a_late_meter_from_its_verdict() {
     play(async |mut rig| {
         rig.send(ATTACKER, &rig.poll(&rig.report(0, PAST), 1), 100 * HINTS);
@@ -344,5 +358,19 @@ fn a_damaged_datagram_brings_in_no_other_report_and_draws_no_longer_response() {
         let responses = rig.responses.lock();
         assert!(responses.len() > 5_000, "{} responses", responses.len());
         assert!(responses.iter().all(|(request_bytes, response)| response.len() <= *request_bytes));
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: note-keeps-round")]
+fn one_meter_that_has_asked_for_a_note_cannot_keep_a_round_for_minutes() {
+    play(async |mut rig| {
+        let (report, mut timer) = (rig.report(0, OPEN), crate::worker::retirement::RetirementTimer::new(0));
+        let stay_s = (1..1000).step_by(20).find(|&second: &u32| {
+            let ms = u64::from(second) * 1000;
+            rig.send_at(rig.admission.cutoff + ms, 0, &rig.poll(&report, second), 1);
+            timer.is_over(ms, rig.admission.late_arrivals(), true)
+        });
+        assert!(stay_s.unwrap() < 120, "known issue: note-keeps-round");
     });
 }
