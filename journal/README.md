@@ -191,3 +191,4 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [retries-of-submit](retries-of-submit.md): telling a retry from the next reading.
 - [contradictions-resolved](contradictions-resolved.md): where the manual contradicted itself, and what shortening it dropped.
 - [limits-judged-again](limits-judged-again.md): the limits, judged again.
+- [waiting-meters](waiting-meters.md): meters that only wait give way to first copies.
