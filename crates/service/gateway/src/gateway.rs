@@ -65,9 +65,7 @@ impl Gateway {
 
     /// The times of the committee that is in charge of the newest interval, which is the one that meters ask.
     pub fn signed_times(&self) -> Option<SignedTimes> {
-        let chain = self.uploaders.follower.committee_chain();
-        let interval = chain.trusted().schedule().last_opened(now_ms());
-        Some(self.uploaders.to(chain.committee_at(interval.unwrap_or(0))).ok()?.signed_times())
+        Some(self.uploaders.to(&self.uploaders.committee_in_charge()).ok()?.signed_times())
     }
 
     /// Those of the announced committee, without which no meter deals to it. They go after the others.
@@ -77,7 +75,7 @@ impl Gateway {
     }
 
     pub fn status(&self) -> GatewayStatus {
-        let uploader = self.uploaders.all().into_iter().next();
+        let uploader = self.uploaders.in_use();
         GatewayStatus {
             version: env!("CARGO_PKG_VERSION").into(),
             now_ms: now_ms(),

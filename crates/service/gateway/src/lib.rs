@@ -26,7 +26,7 @@ pub use listeners::Listeners;
 pub use mesh::Mesh;
 pub use runtime::runtime;
 pub use serve::serve;
-pub use uploaders::{MakeUploader, Uploaders};
+pub use uploaders::{ReadConfig, Uploaders};
 
 use std::time::Duration;
 

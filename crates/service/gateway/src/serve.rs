@@ -67,9 +67,7 @@ impl Drop for StopOnDrop<'_> {
 async fn watch_operators(uploaders: &Uploaders) {
     loop {
         sleep(Duration::from_secs(30)).await;
-        for (operator, error) in
-            uploaders.all().first().map(|uploader| uploader.troubles()).unwrap_or_default()
-        {
+        for (operator, error) in uploaders.in_use().map(|uploader| uploader.troubles()).unwrap_or_default() {
             tracing::warn!(%operator, %error, "the last request to an operator failed");
         }
     }

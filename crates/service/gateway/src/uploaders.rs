@@ -1,7 +1,7 @@
 //! Keeps one uploader for each epoch's committee.
 
 use crate::HandoverFile;
-use gridsum_client::{HandoverFollower, Uploader};
+use gridsum_client::{HandoverFollower, Uploader, UploaderConfig, now_ms};
 use gridsum_protocol::committee::Committee;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -12,26 +12,57 @@ use std::time::{Duration, Instant};
 /// parcel.
 const FAILURE_STANDS: Duration = Duration::from_secs(1);
 
-/// Makes an uploader, or says why it cannot.
-pub type MakeUploader = Box<dyn Fn(Arc<Committee>) -> Result<Uploader, String> + Send + Sync>;
+/// Reads an uploader's settings, with the tokens and authorities as their files now are, or says why it cannot.
+pub type ReadConfig = Box<dyn Fn() -> Result<UploaderConfig, String> + Send + Sync>;
 
 /// The uploader to each committee.
 pub struct Uploaders {
     pub(crate) follower: HandoverFollower,
     handover_file: Option<Mutex<HandoverFile>>,
-    make: MakeUploader,
+    read: ReadConfig,
     /// The uploaders that have been made, by epoch. One that is no longer used holds no connections.
     made: Mutex<BTreeMap<u32, Creation>>,
 }
 
 /// When making an uploader was last tried, and what came of it.
-type Creation = (Instant, Result<Uploader, String>);
+type Creation = (Instant, Result<Made, String>);
+
+struct Made {
+    uploader: Uploader,
+    config: UploaderConfig,
+}
+
+impl Made {
+    fn new(committee: &Arc<Committee>, config: UploaderConfig) -> Result<Self, String> {
+        let uploader = Uploader::new(committee.clone(), config.clone()).map_err(|error| error.to_string())?;
+        Ok(Self { uploader, config })
+    }
+
+    /// Whether some requests fail, and the other operators would be reached as before. A file may be half written.
+    fn can_only_gain_by(&self, new: &UploaderConfig) -> bool {
+        let (committee, troubles) = (self.uploader.committee(), self.uploader.troubles());
+        let authorities = |it: &UploaderConfig| {
+            String::from_utf8_lossy(it.access.ca_pem.as_deref().unwrap_or_default()).into_owned()
+        };
+        let keeps_authorities = authorities(new).contains(&authorities(&self.config));
+        let mut members = committee.threshold().operators().zip(&committee.terms().members);
+        !troubles.is_empty()
+            && members.all(|(operator, member)| {
+                troubles.iter().any(|(failing, _)| *failing == operator)
+                    || (keeps_authorities
+                        && new.tokens.get(&member.key) == self.config.tokens.get(&member.key))
+            })
+    }
+}
+
+fn uploader_of((_, result): &Creation) -> Result<Uploader, String> {
+    result.as_ref().map(|made| made.uploader.clone()).map_err(Clone::clone)
+}
 
 impl Uploaders {
-    /// `make` is not called until an epoch's first report comes, so that it reads the token for a new operator as late
-    /// as possible.
-    pub fn new(follower: HandoverFollower, handover_file: Option<HandoverFile>, make: MakeUploader) -> Self {
-        Self { follower, handover_file: handover_file.map(Mutex::new), make, made: Mutex::default() }
+    /// `read` is called when an epoch is first needed, and whenever the operators are asked for handovers.
+    pub fn new(follower: HandoverFollower, handover_file: Option<HandoverFile>, read: ReadConfig) -> Self {
+        Self { follower, handover_file: handover_file.map(Mutex::new), read, made: Mutex::default() }
     }
 
     /// Asks the operators for handovers, and keeps them. A write that fails is tried again the next time.
@@ -48,23 +79,50 @@ impl Uploaders {
         if let Some(Err(error)) = self.handover_file.as_ref().map(|file| file.lock().keep(&committee_chain)) {
             tracing::error!(%error, "cannot write the file given as --handovers");
         }
+        self.take_new_credentials();
+    }
+
+    /// Makes uploaders again if the tokens or authorities have changed. The one that is in use must stand to gain by it.
+    fn take_new_credentials(&self) {
+        let (Ok(config), epoch) = ((self.read)(), self.committee_in_charge().terms().epoch) else { return };
+        for made in self.made.lock().range_mut(epoch..).filter_map(|(_, (_, it))| it.as_mut().ok()) {
+            let Made { uploader, config: old } = &*made;
+            if (&old.tokens, &old.access.ca_pem) != (&config.tokens, &config.access.ca_pem)
+                && (uploader.committee().terms().epoch > epoch || made.can_only_gain_by(&config))
+                && let Ok(new) = Made::new(uploader.committee(), config.clone())
+            {
+                // Their meters are told to send the old one's parcels again.
+                std::mem::replace(made, new).uploader.retire();
+            }
+        }
+    }
+
+    /// The committee of the newest interval, which is the one that meters ask.
+    pub(crate) fn committee_in_charge(&self) -> Arc<Committee> {
+        let chain = self.follower.committee_chain();
+        chain.committee_at(chain.trusted().schedule().last_opened(now_ms()).unwrap_or(0)).clone()
+    }
+
+    /// The uploader to that committee, or to the last before it that has had one.
+    pub(crate) fn in_use(&self) -> Option<Uploader> {
+        let epoch = self.committee_in_charge().terms().epoch;
+        self.made.lock().range(..=epoch).rev().find_map(|(_, it)| uploader_of(it).ok())
     }
 
     /// The uploader to one of the chain's committees.
     pub fn to(&self, committee: &Arc<Committee>) -> Result<Uploader, String> {
         let (epoch, mut made) = (committee.terms().epoch, self.made.lock());
         let stands = |(when, result): &&Creation| result.is_ok() || when.elapsed() < FAILURE_STANDS;
-        if let Some((_, result)) = made.get(&epoch).filter(stands) {
-            return result.clone();
+        if made.get(&epoch).filter(stands).is_none() {
+            committee.prepare_keys();
+            let result = (self.read)().and_then(|config| Made::new(committee, config));
+            made.insert(epoch, (Instant::now(), result.inspect_err(|error| tracing::error!("{error}"))));
         }
-        committee.prepare_keys();
-        let result = (self.make)(committee.clone()).inspect_err(|error| tracing::error!("{error}"));
-        made.insert(epoch, (Instant::now(), result.clone()));
-        result
+        uploader_of(&made[&epoch])
     }
 
     /// All the uploaders, starting with the newest epoch's.
     pub(crate) fn all(&self) -> Vec<Uploader> {
-        self.made.lock().values().rev().filter_map(|(_, result)| result.clone().ok()).collect()
+        self.made.lock().values().rev().filter_map(|it| uploader_of(it).ok()).collect()
     }
 }

@@ -8,6 +8,7 @@ mod coverage;
 mod deployment;
 mod device;
 mod disowned;
+mod gateway;
 mod handing_in;
 mod hidden_handover;
 mod liars;

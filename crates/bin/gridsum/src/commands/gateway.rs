@@ -5,7 +5,7 @@ use gridsum_cli::{Log, Sending, read_ca, read_tokens};
 use gridsum_client::access::Access;
 use gridsum_client::uplink::{OfficeLink, Transport};
 use gridsum_client::uploader::Batching;
-use gridsum_client::{HandoverFollower, Uploader, UploaderConfig};
+use gridsum_client::{HandoverFollower, UploaderConfig};
 use gridsum_gateway::{HandoverFile, Limits, Listeners, Mesh, Uploaders};
 use gridsum_http::Settings;
 use gridsum_protocol::committee_chain::CommitteeChain;
@@ -21,7 +21,7 @@ pub struct Args {
     /// The operators' own certificate authorities (PEM). Each is trusted only for the operator whose card names it
     #[arg(long, value_name = "FILE", env = "GRIDSUM_CA")]
     ca: Option<PathBuf>,
-    /// The token that each operator gave this gateway, in lines like `3 = "token"`. It is read again at each handover
+    /// The token that each operator gave this gateway, in lines like `KEY = "token"`. `gridsum history` prints the keys. A number stands for that member of --committee. It is read again for each new committee, and while requests fail
     #[arg(long, value_name = "FILE", env = "GRIDSUM_TOKENS")]
     tokens: Option<PathBuf>,
     /// Keep the handovers in this file. Without it, each start needs three operators of every epoch since --committee
@@ -95,22 +95,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let handover_file = args.handovers.map(|path| HandoverFile::open(path, &mut committee_chain));
         let follower =
             HandoverFollower::new(committee_chain, &access)?.with_authorities_file(args.ca.clone());
-        let make = move |committee| {
+        let read = move || {
             let (first, _) = args.sending.load().map_err(|error| format!("{error:#}"))?;
             let access = to_operators(args.ca.as_deref()).map_err(|error| format!("{error:#}"))?;
             let tokens = read_tokens(args.tokens.as_deref(), &first).map_err(|error| format!("{error:#}"))?;
-            let config = UploaderConfig {
+            Ok(UploaderConfig {
                 batching,
                 relayed_reports_max,
                 relay_patience,
                 access,
                 tokens,
                 ..UploaderConfig::default()
-            };
-            Uploader::new(committee, config).map_err(|e| e.to_string())
+            })
         };
         let first = follower.committee_chain().trusted().clone();
-        let uploaders = Uploaders::new(follower, handover_file, Box::new(make));
+        let uploaders = Uploaders::new(follower, handover_file, Box::new(read));
         uploaders.to(&first).map_err(anyhow::Error::msg)?;
         let stop = gridsum_http::stop_signal()?;
         println!("listening on {}", listeners.url()?);

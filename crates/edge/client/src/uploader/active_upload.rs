@@ -13,6 +13,7 @@ use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
 use parking_lot::Mutex;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::sync::{SemaphorePermit, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
@@ -29,6 +30,9 @@ pub(super) async fn run(shared: Arc<UploaderState>, batch: UploadBatch) {
     let (upload, first_attempts) = ActiveUpload::new(shared, batch);
     let upload = Arc::new(upload);
     upload.shared.capacity.note_begun(upload.serial, upload.cutoff(), Arc::downgrade(&upload));
+    if upload.shared.is_retired.load(Relaxed) {
+        upload.give_up();
+    }
     let requests = first_attempts.into_iter().map(|(operator, first)| upload.serve(operator, first));
     // Unlike `join_all`, this frees each request as it ends, and polls only those that were woken.
     let mut requests: FuturesUnordered<_> = requests.collect();

@@ -86,6 +86,11 @@ impl Capacity {
         self.places.fetch_sub(reports + UPLOAD_PLACES, Relaxed);
     }
 
+    pub fn evict_all(&self) {
+        let all = std::mem::take(&mut *self.by_cutoff.lock());
+        all.values().filter_map(Weak::upgrade).for_each(|upload| upload.give_up());
+    }
+
     /// Evicts uploads until a place is free for a report with this cutoff. For one that is on time, it fails only if all
     /// places are held by others that are, and that are still on their first way to the operators.
     pub fn make(&self, places_max: usize, cutoff: UnixMs, now: UnixMs) -> Result<(), Full> {

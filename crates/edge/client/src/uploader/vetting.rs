@@ -41,6 +41,10 @@ impl Uploader {
         };
         let mut awaited: OperatorSet =
             threshold.operators().filter(|it| !self.0.is_mute(*it, slice)).collect();
+        // After an outage of the gateway's own link, whoever answers first must not decide alone.
+        if awaited.is_empty() {
+            awaited = threshold.operators().collect();
+        }
         let mut asked = FuturesUnordered::from_iter(threshold.operators().map(ask));
         let (mut open, mut answers) = (Vec::from_iter(0..parcels.len()), Vec::<Objections>::new());
         while !open.is_empty()

@@ -107,7 +107,7 @@ impl CoapServer {
     pub fn run(mut self, drain: Duration) {
         let mut receiver = Receiver::new(&self.socket);
         while !self.gateway.stopping.load(Relaxed) {
-            if self.gateway.uploaders.all().first().is_some_and(Uploader::is_congested) {
+            if self.gateway.uploaders.in_use().as_ref().is_some_and(Uploader::is_congested) {
                 self.congested_until = Instant::now() + CONGESTION_LASTS;
             }
             let drained = (0..READS_MAX).any(|_| self.read(&mut receiver));

@@ -1,7 +1,7 @@
 //! A gateway in front of the stage, and the meters' end of the wire.
 
 use crate::stage::{Role, Stage};
-use gridsum_client::{HandoverFollower, Uploader, UploaderConfig, now_ms};
+use gridsum_client::{HandoverFollower, UploaderConfig, now_ms};
 use gridsum_gateway::{Limits, Listeners, Uploaders};
 use gridsum_http::Settings;
 use gridsum_meter::exchange::ViaGateway;
@@ -50,8 +50,7 @@ impl Site {
         before(&listeners);
         let config = UploaderConfig { relayed_reports_max: reports_max, ..UploaderConfig::default() };
         let follower = HandoverFollower::new(CommitteeChain::new(stage.committee.clone()), &config.access);
-        let make = move |committee| Ok(Uploader::new(committee, config.clone()).unwrap());
-        let uploaders = Uploaders::new(follower.unwrap(), None, Box::new(make));
+        let uploaders = Uploaders::new(follower.unwrap(), None, Box::new(move || Ok(config.clone())));
         let limits = Limits { receipts_max: reports_max, patience: PATIENCE, meshes: Vec::new() };
         runtime.spawn(gridsum_gateway::serve(listeners, uploaders, None, limits, std::future::pending()));
         Self { stage, address, admin, runtime, _actors }

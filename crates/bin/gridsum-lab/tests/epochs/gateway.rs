@@ -1,0 +1,82 @@
+//! A gateway between an announcement and its handover.
+
+use crate::deployment::{Deployment, eventually, own_keys, reports};
+use crate::support::Guarded;
+use gridsum_client::now_ms;
+use gridsum_protocol::committee::Committee;
+use gridsum_protocol::datagram::{Request, Response};
+use gridsum_protocol::rehearsal::LAB_TOKEN;
+use gridsum_protocol::{Interval, coap};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::process::Stdio;
+use std::time::Duration;
+
+struct Gateway {
+    socket: UdpSocket,
+    _process: Guarded,
+}
+
+impl Gateway {
+    /// Has a committee announced, and starts a gateway that is then asked for the time.
+    fn after_an_announcement(it: &mut Deployment) -> Self {
+        it.ceremony("epoch1", &[1, 2, 3, 4], 1, "--after epoch0");
+        eventually("the announcement", || !it.history().is_empty());
+        it.publication(it.next_interval());
+        let mut command =
+            it.command("gateway --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0 --tokens given");
+        let (mut process, mut line) =
+            (Guarded(command.stdout(Stdio::piped()).spawn().unwrap()), String::new());
+        BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(line.trim().trim_start_matches("listening on http://")).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(2))).unwrap();
+        let gateway = Self { socket, _process: process };
+        eventually("the time", || gateway.ask(Request::time(0, true)).is_some());
+        gateway
+    }
+
+    fn ask(&self, request: Vec<u8>) -> Option<Response> {
+        let mut buffer = [0; 2048];
+        self.socket.send(&coap::observe(1, b"test", request)).unwrap();
+        let length = self.socket.recv(&mut buffer).ok()?;
+        Some(coap::read_response(&buffer[..length])?.1)
+    }
+
+    fn gives_a_receipt(&self, committee: &Committee, interval: Interval) -> bool {
+        let parcel = reports(committee, interval, own_keys([1])).remove(0);
+        self.ask(Request::parcel(&parcel)).is_some_and(|it| it.is_receipt())
+    }
+
+    fn status(&self) -> String {
+        let (mut link, mut text) =
+            (TcpStream::connect(self.socket.peer_addr().unwrap()).unwrap(), String::new());
+        link.write_all(b"GET /v1/status HTTP/1.1\r\nconnection: close\r\n\r\n").unwrap();
+        link.read_to_string(&mut text).map(|_| text).unwrap()
+    }
+}
+
+fn give_tokens(it: &Deployment, operators: &[u8]) {
+    it.write("given", operators.iter().map(|operator| format!("{operator} = '{LAB_TOKEN}'\n")).collect());
+}
+
+#[test]
+fn a_gateway_names_the_operators_that_refuse_it_though_a_committee_is_announced() {
+    let mut it = Deployment::start_with_notice(600);
+    give_tokens(&it, &[2, 3, 4]);
+    let (gateway, committee) = (Gateway::after_an_announcement(&mut it), it.committee("epoch0"));
+    let interval = it.next_interval();
+    eventually("a receipt", || gateway.gives_a_receipt(&committee, interval));
+    eventually("operator 1 to be named", || gateway.status().contains("\"unreachable\":[1]"));
+}
+
+#[test]
+fn a_gateway_takes_the_tokens_that_it_is_given_after_the_announcement() {
+    let mut it = Deployment::start_with_notice(3);
+    give_tokens(&it, &[]);
+    let (gateway, committee) = (Gateway::after_an_announcement(&mut it), it.committee("epoch1"));
+    give_tokens(&it, &[1, 2, 3, 4]);
+    let interval = it.handover("epoch1");
+    eventually("the new epoch", || now_ms() >= committee.schedule().opening(interval));
+    eventually("a receipt", || gateway.gives_a_receipt(&committee, interval));
+}
