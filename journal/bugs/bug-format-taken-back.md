@@ -1,6 +1,6 @@
 # format-taken-back: a replayed time can undo what formatting gave up
 
-**A limit.** Between a formatting and the meter's next signed reading, whoever puts its clock back and replays old signed times can have it sign a second reading for an interval. Nothing is revealed and the first counts once, but operators then hold proof against the meter. Keep the clock set.
+**Open.** Between a formatting and the meter's next signed reading, whoever puts its clock back and replays old signed times can have it sign a second reading for an interval. Nothing is revealed and the first counts once, but operators then hold proof against the meter. Keep the clock set.
 
 **How it showed.** It came with [formatted-ahead](bug-formatted-ahead.md). It needs both records to have been lost first, and the formatting's own clock may have been right.
 
@@ -15,5 +15,3 @@ A time with a nonce has not been built. It would cost a node a signature for eac
 **Test.** `a_replayed_time_takes_back_nothing_that_formatting_gave_up` is expected to fail.
 
 **Cost.** None.
-
-**Closed as a limit.** A meter that is restored may sign twice. One reading counts, and such evidence may show a restore and not fraud. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_replayed_time_takes_back_nothing_that_formatting_gave_up` became `a_clock_put_back_and_a_replayed_time_take_back_what_formatting_gave_up`.

@@ -1,6 +1,6 @@
 # liars-first-turns: a meter that has little time to spare for catching up loses it to the liars' first turns
 
-**A limit.** If a meter has slept through so many rotations that catching up takes most of the time to its first cutoff, two liars can make that one reading late. Twelve rotations and a round trip of 500 ms are enough. Its energy is still billed. Give a meter that has been in store a recent committee file.
+**Open.** If a meter has slept through so many rotations that catching up takes most of the time to its first cutoff, two liars can make that one reading late. Twelve rotations and a round trip of 500 ms are enough. Its energy is still billed. Give a meter that has been in store a recent committee file.
 
 **How it showed.** It is what is left of [slow-servers-keep-their-turns](bug-slow-servers-keep-their-turns.md), and breaks DG5 of [the list of promises](../../tests/promises/LIST.md) for such a meter.
 Of 130 random starts beside two liars, with round trips of 150 to 450 ms and up to two gateways, 34 took over 58 s. None did without liars.
@@ -28,5 +28,3 @@ Fetching from several sources at once was not built. It takes a buffer of up to 
 
 **Attack.** Someone else played it in [the attack on near-denial-strands-meter](bug-near-denial-strands-meter.md), with paths that were narrow to some operators or to all. Liars served true handovers quickly, and then dribbled the next or offered its rival.
 On production's timetable, 522 starts on such paths had 203 late readings for 204, and rivals took 21 of 493 meters both times. Nothing was found.
-
-**Closed as a limit.** "Connected" means half a second each way, the link of the sizing table, and a healthy disk, and what is promised is the totals' deadline. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `nor_one_whose_link_is_slower_still` became `they_do_make_one_late_whose_link_is_slower_still`.

@@ -1,6 +1,6 @@
 # untold-pace-shows-load: samples at each change show the load, unless the meter is told of them
 
-**A limit.** If a script or a firmware gives a sample whenever a register moves, and does not say so, its reports show the home's load until that is found out. Give samples at [a steady pace](../../docs/meters.md#samples-need-a-steady-pace).
+**Open.** If a script or a firmware gives a sample whenever a register moves, and does not say so, its reports show the home's load until that is found out. Give samples at [a steady pace](../../docs/meters.md#samples-need-a-steady-pace).
 
 **How it showed.** It is what is left of [samples-pace-reports](bug-samples-pace-reports.md). Telegrams, Home Assistant and the example firmware are not affected.
 
@@ -20,6 +20,6 @@ through six changes of its pace. Firmware has no such check, and no option that 
 
 **What is left.** Under a steady load, an undeclared source gives the very samples of a steady one. At 0 W it gives none, as a dead one does. The meter's host is trusted to keep the pace.
 
-**Test.** `rows_that_come_at_each_step_are_refused_though_nobody_has_said_so` shows the refusal, and `under_a_steady_load_nothing_shows_that_rows_come_at_each_step` pins the edge.
+**Test.** `rows_that_come_at_each_step_are_refused_though_nobody_has_said_so` shows the refusal, and `undeclared_rows_at_each_step_do_not_show_a_steady_load` is expected to fail.
 
 **Cost.** A made-up source that adds the same to its counter in each turn, and is paused three times, is refused too.

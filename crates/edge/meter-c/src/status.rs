@@ -56,7 +56,7 @@ impl From<Error> for GridsumStatus {
             Error::SecondReading | Error::Forgotten | Error::OtherFormat => Self::Spent,
             Error::Future | Error::Undated => Self::Clock,
             Error::NoReading => Self::NoReading,
-            Error::Committee => Self::Committee,
+            Error::Committee | Error::OtherDeployment => Self::Committee,
             Error::Glitch => Self::Glitch,
         }
     }

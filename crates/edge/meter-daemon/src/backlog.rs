@@ -66,6 +66,16 @@ impl TelegramBacklog {
         }
     }
 
+    /// Takes the arrival of a damaged telegram. It earns no time, since anyone can make one. But the input is opened anew
+    /// if the next could otherwise be stale.
+    pub fn arrive_damaged(&self, uptime_ms: u64) -> Age {
+        if uptime_ms.saturating_sub(self.earliest_ms) < self.tolerance_ms / 2 {
+            Age::Fresh
+        } else {
+            Age::Ageing
+        }
+    }
+
     /// Whether the program has been held up since the input was opened.
     pub fn has_waited(&self, arrival: ClockReading) -> bool {
         arrival.resumed_ms > self.opened_ms
@@ -96,10 +106,11 @@ impl SignBacklog {
 
     /// Takes the arrival of a sign that has no time of its own. Says whether it may be dated by that.
     pub fn is_fresh(&mut self, ClockReading { uptime_ms: now_ms, resumed_ms, .. }: ClockReading) -> bool {
-        let (last_ms, usual_ms) = self.last.unwrap_or((resumed_ms, now_ms.saturating_sub(resumed_ms)));
+        let (last_ms, usual_ms) = self.last.unwrap_or((resumed_ms, 0));
         let gap_ms = now_ms.saturating_sub(last_ms);
-        self.last = Some((now_ms, gap_ms));
-        let has_waited = now_ms.saturating_sub(resumed_ms) < SETTLE_MS;
+        // The first has no pace by which it could be late.
+        let is_first = self.last.replace((now_ms, gap_ms)).is_none();
+        let has_waited = is_first || now_ms.saturating_sub(resumed_ms) < SETTLE_MS;
         if has_waited || gap_ms.saturating_sub(usual_ms) > self.late_ms_max {
             let (length_ms, pace_ms) =
                 self.hold_up.map_or((CATCHING_UP_MS_MIN, usual_ms), |it| (it.length_ms, it.pace_ms));
@@ -159,7 +170,7 @@ mod tests {
             uptime_ms += **gap_ms;
             backlog.is_fresh(ClockReading { uptime_ms, ..ClockReading::default() })
         };
-        assert_eq!([10_000; 10].iter().filter(&mut is_fresh).count(), 10);
+        assert_eq!([10_000; 10].iter().filter(&mut is_fresh).count(), 8);
         gaps_ms.iter().filter(is_fresh).count()
     }
 
@@ -169,6 +180,17 @@ mod tests {
             let backlog = [&[840_000][..], &[draining_ms; 84]].concat();
             assert_eq!(fresh_signs(&backlog), 0);
             assert_eq!(fresh_signs(&[&backlog[..], &[10_000; 5]].concat()), 4);
+        }
+    }
+
+    #[test]
+    fn so_do_those_that_were_held_up_from_the_programs_start() {
+        for resumed_ms in [0, 835_000] {
+            let mut backlog = SignBacklog::new(900_000, 30_000);
+            let fresh = [840_000, 840_000, 840_001, 850_000, 860_000].map(|uptime_ms| {
+                backlog.is_fresh(ClockReading { uptime_ms, resumed_ms, ..ClockReading::default() })
+            });
+            assert_eq!(fresh, [false, false, false, false, true]);
         }
     }
 

@@ -6,10 +6,14 @@ use crate::power_failures;
 use crate::power_watch::PowerWatch;
 use crate::sample::SourceEvent;
 use gridsum_meter::home::{Home, Records};
-use gridsum_meter::{Entry, Loss, Meter, Power, SampleNotes};
+use gridsum_meter::{Entry, Loss, Meter, Power, Sample, SampleNotes};
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::schedule::Schedule;
 use std::borrow::BorrowMut;
+use std::time::Duration;
+
+/// An older sample says too little of whether a digit is damaged. A restart loses two of the slowest dongle's.
+const NEIGHBOUR_MS_MAX: u64 = 100_000;
 
 pub(crate) struct Feed {
     watch: PowerWatch,
@@ -49,6 +53,14 @@ impl Feed {
                     self.watch.distrust();
                 }
                 return Ok(entries);
+            }
+            SourceEvent::FirstUnchecked(sample) => {
+                let is_neighbour = |last: Sample| {
+                    sample.follows(&last) && sample.uptime_ms.wrapping_sub(last.uptime_ms) <= NEIGHBOUR_MS_MAX
+                };
+                if home.peek(|meter| meter.inherited()).is_some_and(is_neighbour) {
+                    return self.handle(home, now, SourceEvent::Sample(sample, Duration::ZERO));
+                }
             }
             SourceEvent::Power(power_w) => self.power_w = Some(power_w),
             SourceEvent::Repeat => self.is_repeat = true,

@@ -11,6 +11,8 @@ mod coverage;
 mod csv;
 mod daemon;
 mod error;
+#[cfg(test)]
+mod fault_tests;
 mod feed;
 mod home_assistant;
 mod lines;
@@ -29,6 +31,20 @@ mod source;
 #[cfg(test)]
 mod telegram_tests;
 mod transformers;
+
+// The committee and the office of the core's tests.
+#[cfg(test)]
+#[allow(dead_code, reason = "the core's own tests use the rest")]
+#[path = "../../meter/tests/core/flash.rs"]
+mod flash;
+#[cfg(test)]
+#[allow(dead_code, reason = "the core's own tests use the rest")]
+#[path = "../../meter/tests/core/town.rs"]
+mod town;
+#[cfg(test)]
+#[allow(dead_code, reason = "the core's own tests use the rest")]
+#[path = "../../meter/tests/core/world.rs"]
+mod world;
 
 pub use daemon::{MeterDaemon, ReportOutcome, Undelivered};
 pub use error::DaemonError;

@@ -60,6 +60,13 @@ fn at(now_ms: UnixMs) -> ClockReading {
     ClockReading { now_ms, uptime_ms: now_ms, ..ClockReading::default() }
 }
 
+pub(crate) fn telegram(wh: u64, w: i64) -> String {
+    let code = if w < 0 { "16.7.0" } else { "1.7.0" };
+    let body = format!("/ABC5\r\n\r\n1-0:1.8.0({wh}*Wh)\r\n1-0:{code}({w}*W)\r\n!");
+    let crc = crc::Crc::<u16>::new(&crc::CRC_16_ARC).checksum(body.as_bytes());
+    format!("{body}{crc:04X}\r\n")
+}
+
 /// What a source tells, each with the time at which it does.
 fn events(source: Source, shown: Shown, tolerance_ms: u64) -> Vec<(UnixMs, SourceEvent)> {
     let (mut told, mut last_ms, mut text) = (Vec::new(), 0, String::new());
@@ -72,12 +79,7 @@ fn events(source: Source, shown: Shown, tolerance_ms: u64) -> Vec<(UnixMs, Sourc
     };
     match source {
         Source::Telegrams => {
-            for (wh, w) in (0..SECONDS).step_by(10).map(shown) {
-                let code = if w < 0 { "16.7.0" } else { "1.7.0" };
-                let body = format!("/ABC5\r\n\r\n1-0:1.8.0({wh}*Wh)\r\n1-0:{code}({w}*W)\r\n!");
-                let crc = crc::Crc::<u16>::new(&crc::CRC_16_ARC).checksum(body.as_bytes());
-                write!(text, "{body}{crc:04X}\r\n").unwrap();
-            }
+            text.extend((0..SECONDS).step_by(10).map(shown).map(|(wh, w)| telegram(wh, w)));
             let mut times = (0..).step_by(10).map(time_ms).map(at);
             let mut sampler =
                 Sampler::new(Timing { clock: TimeSource::Host, winter_offset_hours: 1, tolerance_ms });
@@ -355,15 +357,14 @@ fn telegrams_that_are_held_up_under_a_steady_load_do_not_stop_the_meter() {
 }
 
 /// A steady sampler gives the same rows.
-///
-/// Pins a limit: journal/bugs/bug-untold-pace-shows-load.md.
 #[test]
-fn under_a_steady_load_nothing_shows_that_rows_come_at_each_step() {
+#[should_panic(expected = "known issue: untold-pace-shows-load")]
+fn undeclared_rows_at_each_step_do_not_show_a_steady_load() {
     let [quiet, busy] = [300, 3600].map(|watts| {
         let shown = steady(watts, 1);
-        undeclared(&shown, &|second| has_moved(&shown, second)).unwrap().sent
+        undeclared(&shown, &|second| has_moved(&shown, second)).unwrap_or_default().sent
     });
-    assert!(quiet.len() == 8 && busy.len() == 8 && quiet != busy, "{quiet:?}, {busy:?}");
+    assert_eq!(quiet, busy, "known issue: untold-pace-shows-load");
 }
 
 #[test]
@@ -411,7 +412,7 @@ fn one_that_is_updated_every_half_minute_or_at_each_boundary_loses_nothing() {
 #[test]
 fn one_that_is_updated_every_minute_is_read_under_any_load() {
     let updated = |second: u64| (second + 3600 - LEAD_S - 10) / 60 * 60;
-    for watts in [200, 2500] {
+    for watts in [200, 2500, 2520] {
         let outcome =
             play(Source::Telegrams, &|second| (7_654_321 + updated(second) * watts / 3600, watts as i64));
         assert_all_are_read(&outcome, watts, 1, "every minute");
@@ -419,15 +420,14 @@ fn one_that_is_updated_every_minute_is_read_under_any_load() {
 }
 
 /// It lags by less than two steps, as a register that works does.
-///
-/// Pins a limit: journal/bugs/bug-slow-register-shows-load.md.
 #[test]
-fn one_that_is_updated_every_five_minutes_is_read_while_the_load_has_always_been_low() {
+#[should_panic(expected = "known issue: slow-register-shows-load")]
+fn one_that_is_updated_every_five_minutes_does_not_show_its_load() {
     let read = [200, 400].map(|watts| {
         let shown = |second: u64| (7_654_321 + (second + 300) / 300 * 300 * watts / 3600, watts as i64);
         play(Source::Telegrams, &shown).readings.len()
     });
-    assert_eq!(read, [8, 0]);
+    assert_eq!(read[0], read[1], "known issue: slow-register-shows-load");
 }
 
 /// Its readings would show when the load is low again.

@@ -2,6 +2,9 @@
 
 use crate::MeterDaemon;
 use crate::clock::ClockReading;
+use crate::feed::Feed;
+use crate::p1::Telegram;
+use crate::sample::{Sampler, TimeSource, Timing};
 use gridsum_client::now_ms;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
 use gridsum_meter::MeterSecret;
@@ -106,4 +109,30 @@ fn a_clock_that_is_steadily_ahead_removes_no_reading() {
         ClockReading { now_ms: now_ms() + 8 * 86_400_000, steady_ms: 3_600_000, ..ClockReading::now() };
     daemon.prune_at(ahead).unwrap();
     assert_eq!(daemon.reading(0), Some(100));
+}
+
+/// The meter sends no checksums, and its dongle passes on a telegram every 30 s.
+#[test]
+fn the_first_telegram_after_a_restart_ends_an_interval_if_it_follows_the_last_before() {
+    for (first_wh, reading) in [(2200, Some(1199)), (1200, None)] {
+        let site = Site::new();
+        let (schedule, start_ms) = (site.committee.schedule(), site.committee.schedule().start(1));
+        let run = |telegrams: &[(u64, u64)]| {
+            let home =
+                Home::open(site.folder.path(), site.committee.clone(), |it| it.boot = Some(1)).unwrap();
+            let timing = Timing { clock: TimeSource::Host, winter_offset_hours: 1, tolerance_ms: 30_000 };
+            let (mut sampler, mut feed) = (Sampler::new(timing), Feed::new(schedule, 30_000));
+            for (after_s, wh) in telegrams {
+                let now_ms = start_ms - 25_000 + after_s * 1000;
+                let telegram = Telegram::parse(format!("/ISk5\r\n\r\n1-0:1.8.1({wh}*Wh)\r\n!").as_bytes());
+                let arrival = ClockReading { now_ms, uptime_ms: now_ms, ..ClockReading::default() };
+                sampler
+                    .handle(telegram, Some(arrival))
+                    .map(|event| feed.handle(&home, now_ms, event).unwrap());
+            }
+            home.peek(|meter| meter.reading(1))
+        };
+        run(&[(0, 990), (30, 1001), (60, 1012), (870, 2100), (900, 2150)]);
+        assert_eq!(run(&[(930, first_wh), (960, 2230), (990, 2260)]), reading);
+    }
 }

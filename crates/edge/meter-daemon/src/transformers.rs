@@ -31,14 +31,15 @@ impl FromStr for Ratio {
 
 impl Ratio {
     pub(crate) fn scale(self, event: SourceEvent) -> SourceEvent {
+        let scaled = |sample: Sample| {
+            let [import_wh, export_wh] =
+                [sample.import_wh, sample.export_wh].map(|wh| wh.saturating_mul(self.0.into()));
+            // Registers at two ratios must not be subtracted, so another ratio is like another meter.
+            Sample { import_wh, export_wh, device: sample.device ^ u64::from(self.0 - 1), ..sample }
+        };
         match event {
-            SourceEvent::Sample(sample, ahead) => {
-                let [import_wh, export_wh] =
-                    [sample.import_wh, sample.export_wh].map(|wh| wh.saturating_mul(self.0.into()));
-                // Registers at two ratios must not be subtracted, so another ratio is like another meter.
-                let device = sample.device ^ u64::from(self.0 - 1);
-                SourceEvent::Sample(Sample { import_wh, export_wh, device, ..sample }, ahead)
-            }
+            SourceEvent::Sample(sample, ahead) => SourceEvent::Sample(scaled(sample), ahead),
+            SourceEvent::FirstUnchecked(sample) => SourceEvent::FirstUnchecked(scaled(sample)),
             SourceEvent::Power(watts) => SourceEvent::Power(watts.saturating_mul(self.0.into())),
             event => event,
         }

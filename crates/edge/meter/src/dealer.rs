@@ -1,5 +1,6 @@
 //! Turning a reading into a report.
 
+use crate::Error;
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use core::hint::black_box;
@@ -53,6 +54,12 @@ impl Dealer {
         let (threshold, keys) = (committee.threshold(), terms.prepare_coalition_keys()?);
         let recipient = Recipient { epoch: terms.epoch, keyset: committee.keyset(), threshold, keys };
         Ok(Self::new(meter, class, secret, &recipient))
+    }
+
+    /// Returns a dealer whose pads have come out twice. One wrong step can leave a pad that others can guess.
+    pub(crate) fn checked(make: &mut dyn FnMut() -> Result<Self, Error>) -> Result<Self, Error> {
+        let pads = make()?.pads;
+        make().and_then(|dealer| if dealer.pads == pads { Ok(dealer) } else { Err(Error::Glitch) })
     }
 
     /// The digest of the committee's keys that its reports are made for.
@@ -213,13 +220,31 @@ mod tests {
         assert_eq!(release([report.clone(), report.clone()]), Ok(report));
     }
 
-    /// Under the label of one copy and the signature of the other, two tries would give the signing key away.
-    #[test]
-    fn nothing_is_signed_once_the_two_copies_of_the_public_key_differ() {
+    fn dealer() -> Dealer {
         let (threshold, key) = (Threshold::new(4).unwrap(), ExchangeSecret::from_seed(&[1; 32]).public());
         let keys = CoalitionKeys::new(threshold.coalitions().map(|set| (set, key))).unwrap();
         let recipient = Recipient { epoch: 0, keyset: Hash::default(), threshold, keys };
-        let mut dealer = Dealer::new(7, Class::Household, MeterSecret([2; 32]), &recipient);
+        Dealer::new(7, Class::Household, MeterSecret([2; 32]), &recipient)
+    }
+
+    #[test]
+    fn a_glitch_in_any_pad_of_either_derivation_gives_no_dealer() {
+        let derive = |runs: [Dealer; 2]| {
+            let mut runs = runs.into_iter();
+            Dealer::checked(&mut || Ok(runs.next().unwrap())).err()
+        };
+        for (run, pad) in (0..2).flat_map(|run| (0..dealer().pads.len()).map(move |pad| (run, pad))) {
+            let mut runs = [dealer(), dealer()];
+            runs[run].pads[pad] = Pad([0; 16]);
+            assert_eq!(derive(runs), Some(Error::Glitch));
+        }
+        assert_eq!(derive([dealer(), dealer()]), None);
+    }
+
+    /// Under the label of one copy and the signature of the other, two tries would give the signing key away.
+    #[test]
+    fn nothing_is_signed_once_the_two_copies_of_the_public_key_differ() {
+        let mut dealer = dealer();
         assert!(dealer.report(0, 420).is_ok());
         dealer.keys.signing.0[5] ^= 8;
         assert_eq!(dealer.report(0, 420).err(), Some(Refusal::Glitch));

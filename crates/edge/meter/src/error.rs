@@ -14,6 +14,12 @@ pub enum Error {
     /// See [`crate::Meter::format`].
     #[error("both records of the intervals that this meter has signed for are damaged, or are another key's")]
     Damaged,
+    /// Intervals are only numbers, so one deployment's readings would pass for another's.
+    #[error(
+        "the meter's records are of a deployment with another timetable; give it that committee's file, or start again \
+         with only its key"
+    )]
+    OtherDeployment,
     /// The class does not allow it.
     #[error("the reading is outside this meter's class; a household's is -32,768 to 32,767 Wh")]
     OutOfRange,

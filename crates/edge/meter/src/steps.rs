@@ -1,8 +1,9 @@
 //! Finds out that a register counts in coarse steps, whatever its offset and its step.
 //!
 //! Its values need not show that, but its movements are all multiples of the step. So are those of a fine register under
-//! a steady load, or for a while by chance. So only movements that differ from the one before are evidence, and it takes
-//! many. A fine movement starts the count again, since a register may be reset by hand or be made coarser.
+//! a steady load, or for a while by chance. So only movements that differ from the one before, in their size or in the
+//! wait for them, are evidence, and it takes many.
+//! A fine movement starts the count again, since a register may be reset by hand or be made coarser.
 
 use crate::Sample;
 use crate::register_history::{STEP_MAX_WH, at_most, common_step};
@@ -20,7 +21,10 @@ pub(crate) struct Steps {
     /// Their greatest common divisor, which is coarse, or 0 until there has been one.
     step_wh: u64,
     /// The low bits of the last one.
-    last_wh: u32,
+    last_wh: u16,
+    /// How many samples without a movement came before it, and how many have come since. Both wrap round.
+    last_wait: u8,
+    wait: u8,
     /// How many were neither 0 nor the same as the last, up to [`CHANGES_MIN`]. A fine step sets it back below 0.
     changes: i8,
 }
@@ -30,14 +34,19 @@ impl Steps {
     pub fn observe(&mut self, earlier: &Sample, sample: &Sample) {
         let both = |it: &Sample| it.import_wh.wrapping_add(it.export_wh);
         let moved_wh = both(sample).wrapping_sub(both(earlier));
-        let is_same = at_most((moved_wh as u32 ^ self.last_wh).into(), 0);
-        let is_change = !(at_most(moved_wh, 0) | is_same) & self.lacks_changes();
+        let difference = (moved_wh as u16 ^ self.last_wh) | u16::from(self.wait ^ self.last_wait);
+        let (is_still, is_same) = (at_most(moved_wh, 0), at_most(difference.into(), 0));
+        let is_change = !(is_still | is_same) & self.lacks_changes();
         let step_wh = common_step(self.step_wh, moved_wh);
         // All ones unless the step is fine. One of 0 is not, and wraps round.
         let keep = core::hint::black_box(at_most(step_wh.wrapping_sub(1), STEP_MAX_WH - 1).wrapping_sub(1));
         let changes = self.changes.wrapping_add(is_change as i8);
         self.changes = (changes & keep as i8) | (-CHANGES_MORE & !keep as i8);
-        (self.step_wh, self.last_wh) = (step_wh & keep, moved_wh as u32);
+        self.step_wh = step_wh & keep;
+        let still = core::hint::black_box(is_still.wrapping_neg());
+        self.last_wh = (self.last_wh & still as u16) | moved_wh as u16;
+        self.last_wait = (self.last_wait & still as u8) | (self.wait & !still as u8);
+        self.wait = self.wait.wrapping_add(1) & still as u8;
     }
 
     /// Hears that a sample may have been wrong, and so may have passed for a fine movement.

@@ -53,6 +53,9 @@ impl Framer {
     pub fn finish(&mut self) -> Result<Telegram, Unusable> {
         let text = self.text();
         let result = match self.trailer() {
+            Some(_) if self.has_parity() && self.buffer.iter().any(|byte| byte.count_ones() % 2 == 1) => {
+                Err(Unusable::Parity)
+            }
             Some(_) => Telegram::parse_after(&text, &mut self.algorithm)
                 .map_err(|unusable| foreign::recognise(&text).unwrap_or(unusable)),
             None => Err(self.trouble()),
@@ -99,7 +102,11 @@ impl Framer {
     }
 
     fn character(&self, byte: u8) -> u8 {
-        if self.inside && self.buffer.first() == Some(&SLASH_WITH_PARITY) { byte & 0x7f } else { byte }
+        if self.has_parity() { byte & 0x7f } else { byte }
+    }
+
+    fn has_parity(&self) -> bool {
+        self.inside && self.buffer.first() == Some(&SLASH_WITH_PARITY)
     }
 }
 

@@ -191,6 +191,18 @@ fn a_telegram_may_end_in_any_way_and_keep_its_parity_bits() {
 }
 
 #[test]
+fn no_telegram_with_parity_bits_is_believed_with_one_bit_flipped() {
+    let text = unchecked("1.8.0(1*Wh) 0-0:96.3.10(1)");
+    let sound = Vec::from_iter(text.bytes().map(|it| it | (it.count_ones() as u8 % 2) << 7));
+    assert!(Framer::first(&sound).is_ok_and(|it| !it.is_switched_off));
+    for bit in 0..8 * text.trim_end().len() {
+        let mut noisy = sound.clone();
+        noisy[bit / 8] ^= 1 << (bit % 8);
+        assert!(Framer::first(&noisy).is_err_and(|it| !matches!(it, Unusable::Breaker(_))), "bit {bit}");
+    }
+}
+
+#[test]
 fn what_comes_in_the_place_of_telegrams_is_named() {
     for seed in 0..50 {
         let after = |start: &[u8]| [start, &noise(seed)].concat();

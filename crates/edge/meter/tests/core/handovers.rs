@@ -497,11 +497,11 @@ fn two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare() {
     assert!(is_on_time_beside(1_900, 350));
 }
 
-/// Pins a limit: journal/bugs/bug-liars-first-turns.md.
 #[test]
-fn they_do_make_one_late_whose_link_is_slower_still() {
+#[should_panic(expected = "known issue: liars-first-turns")]
+fn nor_one_whose_link_is_slower_still() {
     assert!(is_on_time_beside(500, 500));
-    assert!(!is_on_time_beside(1_900, 500));
+    assert!(is_on_time_beside(1_900, 500), "known issue: liars-first-turns");
 }
 
 /// The gateway and two liars are near, and serve their rival at once. A piece from the others takes seven seconds.

@@ -229,3 +229,13 @@ fn readings_that_a_wrong_clock_has_dated_remove_no_other() {
     }
     assert_eq!(meter.reading(5), Some(500));
 }
+
+#[test]
+fn no_reading_of_one_deployment_is_signed_for_another() {
+    let (world, next) = (World::new(), World::beginning_at(close(20)));
+    let (flash, mut meter) = world.factory();
+    meter.post(close(5), 5, 54).unwrap();
+    let signed = Meter::open(flash.clone(), config(), next.trusted()).and_then(|mut it| it.report(5));
+    assert_eq!(signed.err(), Some(Error::OtherDeployment));
+    assert_eq!(world.boot(&flash).reading(5), Some(54));
+}

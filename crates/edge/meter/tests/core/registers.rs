@@ -237,14 +237,15 @@ fn a_meter_that_shows_whole_kwh_gives_no_reading_and_is_billed() {
 }
 
 /// Until it moves, it gives the samples of a fine register in a home that uses nothing.
-///
-/// Pins a limit: journal/bugs/bug-steps-found-late.md.
 #[test]
-fn one_whose_value_looks_fine_gives_zeros_until_it_first_moves() {
+#[should_panic(expected = "known issue: steps-found-late")]
+fn nor_does_one_whose_value_looks_fine_until_it_first_moves() {
     let mut home = Home::unseen(&World::new(), 7);
     let coarse = |it: Sample| Sample { import_wh: it.import_wh / 1000 * 1000 + 1, export_wh: 0, ..it };
     show(&mut home, start(FIRST), coarse);
-    assert_eq!(readings(&mut home, FIRST..FIRST + 300, coarse), [0, 0]);
+    let read = readings(&mut home, FIRST..FIRST + 300, coarse);
+    assert!([0, 0].starts_with(&read), "{read:?}");
+    assert!(read.is_empty(), "known issue: steps-found-late");
 }
 
 #[test]
@@ -357,12 +358,12 @@ fn a_meter_that_counts_in_steps_of_over_10_wh_gives_no_reading() {
 }
 
 /// This register moves by 250 Wh in every interval, as a fine one does under 1 kW.
-///
-/// Pins a limit: journal/bugs/bug-steps-found-late.md.
 #[test]
-fn a_coarse_register_with_an_odd_offset_gives_readings_under_a_steady_load() {
+#[should_panic(expected = "known issue: steps-found-late")]
+fn a_coarse_register_with_an_odd_offset_gives_no_reading() {
     let read = readings_in_steps(250, 1);
-    assert!(!read.is_empty() && read.iter().all(|&wh| wh == 250), "{read:?}");
+    assert!(read.iter().all(|&wh| wh == 250), "{read:?}");
+    assert!(read.is_empty(), "known issue: steps-found-late");
 }
 
 /// Lives through these intervals under a load that changes, and returns the readings of a register with these steps.
@@ -751,6 +752,16 @@ fn a_home_that_uses_nothing_is_counted_from_its_first_interval_if_its_value_is_f
         assert_eq!(readings_of_a_still_register(import_wh, Power::Counted), [Entry::Lost(Loss::Coarse); 4]);
         assert_eq!(readings_of_a_still_register(import_wh, Power::Idle), zeros, "{import_wh}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: empty-home-never-counted")]
+fn so_is_one_whose_fine_register_stands_at_a_round_value_and_shows_no_power() {
+    let entries = readings_of_a_still_register(7_654_350, Power::Counted);
+    assert!(
+        matches!(entries.last(), Some(Entry::Reading { wh: 0, .. })),
+        "known issue: empty-home-never-counted"
+    );
 }
 
 #[test]

@@ -58,6 +58,13 @@ impl World {
         Self::from_first(first)
     }
 
+    /// Another deployment, whose interval 0 closes at this time.
+    pub fn beginning_at(first_close_ms: UnixMs) -> Self {
+        let mut first = rehearsal(100);
+        first.terms.schedule.first_close_ms = first_close_ms;
+        Self::from_first(first)
+    }
+
     fn from_first(first: Rehearsal) -> Self {
         Self { committee_chain: CommitteeChain::new(Arc::new(first.sign().unwrap())), epochs: vec![first] }
     }

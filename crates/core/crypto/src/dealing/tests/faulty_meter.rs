@@ -76,7 +76,7 @@ fn a_damaged_pad_would_give_the_reading_to_one_operator_if_the_nonce_left_the_pa
     assert_ne!(first.part(Part::Nonce), second.part(Part::Nonce));
 }
 
-/// Pins a limit: journal/bugs/bug-pads-derived-once.md
+/// This is why a meter derives its pads twice.
 #[test]
 fn a_pad_that_is_derived_wrongly_opens_readings_only_if_its_coalition_can_guess_it() {
     let (sound, mut faulty) = (Committee::new(7), Committee::new(7));
