@@ -81,11 +81,17 @@ pub unsafe extern "C" fn gridsum_open(
     let open = || {
         let entropy = *required(entropy)?;
         // SAFETY: the header's rules.
-        let Settings { meter, committee, network, flash } = unsafe { Settings::new(required(config)?) }?;
-        let device = Device::new(Meter::open(flash, meter, Shared::new(committee))?, network, entropy);
-        Ok(Box::into_raw(Box::new(GridsumMeter { device, lent: Vec::new() })))
+        open_with(unsafe { Settings::new(required(config)?) }?, entropy)
     };
     status(|| put(meter, open))
+}
+
+/// This is apart, so that the stack does not hold copies of the device while the committee's signatures are verified.
+#[inline(never)]
+fn open_with(settings: Settings, entropy: [u8; 32]) -> Result<*mut GridsumMeter> {
+    let Settings { meter, committee, network, flash } = settings;
+    let device = Device::new(Meter::open(flash, meter, Shared::new(committee))?, network, entropy);
+    Ok(Box::into_raw(Box::new(GridsumMeter { device, lent: Vec::new() })))
 }
 
 /// Frees the meter. It writes nothing, so a device may as well lose power. Null is allowed.
