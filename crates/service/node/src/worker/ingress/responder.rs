@@ -161,7 +161,7 @@ impl<E: Runtime, A: Copy> Responder<E, A> {
                 });
                 // A probe has no room for a verdict. To be told to wait for no time says that it is ready.
                 responses.extend(group.iter().zip(signed).filter_map(|(it, signed)| {
-                    it.respond(Response::Verdict(signed)).or_else(|| it.notice(Notice::Pending, 0))
+                    it.respond(Response::Verdict(signed)).or_else(|| it.notice(it.undecided(&Answered), 0))
                 }));
             }
         }

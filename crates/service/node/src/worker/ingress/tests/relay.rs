@@ -368,6 +368,22 @@ fn a_probe_is_told_how_far_forwards_lag_and_a_padded_poll_is_not() {
 }
 
 #[test]
+fn a_probe_whose_verdict_is_ready_is_told_to_wait_for_no_time() {
+    play(async |mut rig| {
+        let mut probe = rig.poll(&rig.report(METER, OPEN), 1);
+        probe.truncate(100);
+        rig.send(METER, &probe, 1);
+        assert!(rig.admission.take().0[0].answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]));
+        rig.wait(100).await;
+        let responses = rig.responses(METER);
+        assert!(
+            matches!(responses[..], [Response::Notice { notice: Notice::Pending, wait_ms: 0, .. }]),
+            "{responses:?}"
+        );
+    });
+}
+
+#[test]
 fn each_member_of_a_forward_stands_by_its_own_ticket_and_one_wrong_try_ends_the_tries_within_it() {
     play(async |rig| {
         let peer = rig.admission.seat.committee.worker(PEER, 0).unwrap().link_key;
