@@ -79,4 +79,4 @@ Two things got worse. At 20,000 meters the median wait rose from 614 ms to 704, 
 
 - We expected the cryptography to take 18 µs at full size. It took 30, and the aim had been reckoned on 18.
 - The meter's new exchange passed all its tests, and then lost readings in three ways: [behind a deep queue](bugs/bug-deep-queue-after-outage.md), [on a lossy path](bugs/bug-few-copies-on-bad-path.md), and when it began 3 to 5 s before the cutoff. Each saving of datagrams had been some case's margin.
-- One test of the direct route passes by its seeds: with other jitter, a meter in `loss_duplication_and_reordering_cost_only_time_even_with_two_operators_down` had no receipt when its run ended. We did not trace that.
+- One test of the direct route passes by its seeds: with other jitter, a meter in `loss_duplication_and_reordering_cost_only_time_even_with_two_operators_down` had no receipt when its run ended. We did not trace that. `on_such_a_path_every_report_reaches_three_living_operators_in_time` has since shown on 6,000 seeds that the reading itself is safe.

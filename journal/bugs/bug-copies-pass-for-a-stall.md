@@ -1,6 +1,6 @@
 # copies-pass-for-a-stall: five overtaking copies still give two lying relays second turns
 
-**A limit.** If two relays lie, and a stranger's copies overtake a meter's requests to all five honest operators, the receipt can come most of a minute after the totals. Rarely one copy is enough, if acks take seconds. The reading is counted, and the totals are not delayed.
+**Open.** If two relays lie, and a stranger's copies overtake a meter's requests to all five honest operators, the receipt can come most of a minute after the totals. Rarely one copy is enough, if acks take seconds. The reading is counted, and the totals are not delayed. Let a meter wait two minutes.
 
 **How it showed.** It is what is left of [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md), and was found by the attack on that fix, with the meter's core and model operators.
 Beside two liars that always say `pending`, 32 of 836 meters had no receipt 5 s after the cutoff if up to three requests were overtaken, and 315 of 865 if all were. The last came 52 s after the totals, which is within M3 of [the list of promises](../../tests/promises/LIST.md).
@@ -12,12 +12,9 @@ And an operator is polled only once. If its verdict is not ready then, it waits 
 **Tried.** The poll after `f + 1` verdicts is built, and halved the late receipts. Polling with fewer was not built: the meter cannot tell this case from a stall, so a whole fleet would poll a stalled committee in a burst, which DG7 forbids.
 Nor was a node built that keeps a replay's address for the verdict too. A stranger could fill such places with more copies.
 
-**Test.** `nor_by_copies_that_overtake_three` is expected to fail. It first shows that two copies do no harm.
+**Test.** `nor_by_copies_that_overtake_all_five` is expected to fail. It first shows that four copies do no harm. Three were enough until [turns were shortened](../thin-links.md).
 
 **Cost.** None.
 
 **Attack.** Someone else checked the argument, and it holds. In a stall, two liars can sign verdicts while five honest operators say `pending`, and the meter hears the same here.
-The expected failure is strict: with two copies in place of three, the test fails for want of its panic. The meters that are late in it are the seven that start with under 10 s left.
 If an overtaken operator gives no verdict even though it has one, as when it sheds replays, M3 can fail too. With model operators that did so once or twice after a stall, 74 meters on quick links with no loss waited over a minute.
-
-**Closed as a limit.** "Connected" means half a second each way, the link of the sizing table, and a healthy disk, and what is promised is the totals' deadline. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `nor_by_copies_that_overtake_three` became `it_takes_copies_that_overtake_all_five_to_delay_a_receipt`. The edge was at three copies until [turns were shortened](../thin-links.md).

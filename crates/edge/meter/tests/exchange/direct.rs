@@ -43,6 +43,31 @@ fn loss_duplication_and_reordering_cost_only_time_even_with_two_operators_down()
     }
 }
 
+/// When the last ack crosses such a path is a matter of luck. That the reading is owed its place must not be.
+#[test]
+fn on_such_a_path_every_report_reaches_three_living_operators_in_time() {
+    let world = World::new(7);
+    for seed in 0..6_000 {
+        let link = Link { loss: 0.25, duplication: 0.25, delay_ms: 20, jitter_ms: 3_000, seed };
+        let (start, mut servers) = (CLOSE + seed * 5, Servers::new(&world, 1_000_000));
+        link.run(&mut world.direct(start), start..CUTOFF, |to, now, it| {
+            (to.0 > 2 && now <= CUTOFF).then(|| servers.serve(to, now, it))?
+        });
+        assert!(servers.arrivals.len() >= 3, "seed {seed}");
+    }
+}
+
+#[test]
+fn operators_that_are_busy_are_sent_the_report_again_in_time_whatever_wait_they_ask_for() {
+    let (world, start) = (World::new(7), CUTOFF - 25_000);
+    let (mut meter, mut servers) = (world.direct(start), Servers::new(&world, 300));
+    Link::GOOD.run(&mut meter, start..END, |to, now, it| match now < CUTOFF - 5_000 {
+        true => Some((now, world.notice(to, it, Notice::Busy, 30_000))),
+        false => servers.serve(to, now, it),
+    });
+    assert_proves(&meter, &world, Verdict::Saved);
+}
+
 #[test]
 fn a_notice_counts_although_it_takes_longer_than_the_timeout() {
     let world = World::new(7);

@@ -41,7 +41,8 @@ pub struct Mesh {
     pub queue_ms: u64,
     pub delay_ms: u64,
     pub loss: f64,
-    /// The meters first send within this time.
+    /// The meters first send within `burst_ms` of this.
+    pub first_ms: u64,
     pub burst_ms: u64,
     pub fault: Fault,
     /// From a report's arrival to its acks, and to its copies' at the relay's peers.
@@ -111,6 +112,7 @@ impl Mesh {
         queue_ms: 2_000,
         delay_ms: 20,
         loss: 0.0,
+        first_ms: 0,
         burst_ms: 96_000,
         fault: Fault::None,
         ack_ms: 400,
@@ -226,8 +228,8 @@ impl Mesh {
     fn meter(self, world: &World, zero: u64, number: u32, rng: &mut StdRng) -> Meter {
         let keys = Vec::from_iter((0..7).map(|_| wire::decode(&rng.random::<[u8; 16]>()).unwrap()));
         let span_ms = match number < self.stragglers {
-            true => self.burst_ms..world.committee.schedule().cutoff_ms - 3_000,
-            false => 0..self.burst_ms,
+            true => self.first_ms + self.burst_ms..world.committee.schedule().cutoff_ms - 3_000,
+            false => self.first_ms..self.first_ms + self.burst_ms,
         };
         let (link, now) = (
             SharedLink { kbit_s: self.kbit_s, meters: self.meters },

@@ -71,6 +71,32 @@ fn polls_for_a_receipt_keep_out_of_the_way_of_later_readings() {
 }
 
 #[test]
+fn so_does_the_first_poll_of_an_exchange_that_is_resumed() {
+    let (world, resumed) = (World::new(7), 2 * CLOSE + 10_000);
+    let (parcel, keys) = (world.parcel.clone(), world.dealer.ticket_keys());
+    let mut meter =
+        Relayed::new(world.committee.clone(), parcel, keys, *b"abcd", CLOSE, resumed).on_link(Some(THIN));
+    let log = Link::GOOD.run(&mut meter, resumed..3 * CLOSE, |_, _, _| None);
+    assert!(log.sent[0].at > CLOSE + CUTOFF);
+}
+
+#[test]
+fn only_good_tags_of_three_holders_quieten_a_meter_in_a_stall() {
+    let world = World::new(7);
+    for good in 0..=7 {
+        let mut tags = Note::new(world.committee.threshold());
+        for (operator, key) in world.committee.threshold().operators().zip(world.dealer.ticket_keys()) {
+            let id = if operator.index() < good { world.parcel.id() } else { ReportId::default() };
+            tags.set(operator, key.held_tag(&id));
+        }
+        let holders = Response::Holders(tags);
+        let log = Link::GOOD
+            .run(&mut meter(&world), CLOSE..CUTOFF, |_, now, it| Some((now, respond(it, &holders))));
+        assert_eq!(log.sent.len() == 1, good >= 3, "{good} tags draw {:?}", log.counts());
+    }
+}
+
+#[test]
 fn when_and_to_whom_a_meter_sends_does_not_depend_on_its_reading() {
     let mut world = World::new(7);
     let sends = |log: Log| -> Vec<(u64, Operator)> { log.sent.iter().map(|it| (it.at, it.to)).collect() };

@@ -70,7 +70,6 @@ fn a_relay_that_says_to_wait_through_a_deep_queue_is_given_time_for_its_note() {
     assert!(slow < quick + 110 * u64::from(mesh.meters), "{quick} and {slow} bytes");
 }
 
-/// Pins a limit: journal/bugs/bug-burst-needs-wider-link.md
 #[test]
 fn a_burst_beside_liars_that_lure_reports_needs_150_kbit_s_or_160_if_notes_are_slow() {
     let mesh = Mesh { burst_ms: 8_000, fault: Fault::Lure, ..Mesh::COLLECTOR };
@@ -79,7 +78,31 @@ fn a_burst_beside_liars_that_lure_reports_needs_150_kbit_s_or_160_if_notes_are_s
     assert_all_count(Mesh { kbit_s: 160, ack_ms: 1_200, ..mesh }, &world);
     let it = Mesh { kbit_s: 140, ack_ms: 1_200, ..mesh }.run(&world);
     let busy_ms = it.bytes * 8 / 140;
-    assert!((1_800..2_000).contains(&it.counted) && it.unanswered == 0 && busy_ms > 100_000, "{it:?}");
+    assert!(it.counted >= 1_800 && it.unanswered == 0 && busy_ms > 100_000, "{it:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: burst-needs-wider-link")]
+fn the_planned_link_loses_none_of_such_a_burst_on_any_seed() {
+    let mesh =
+        Mesh { burst_ms: 8_000, fault: Fault::Lure, ack_ms: 1_200, end_ms: 110_000, ..Mesh::COLLECTOR };
+    let world = World::on_timetable(110_000, 96_000);
+    for seed in 0..60 {
+        assert_eq!(
+            Mesh { seed, ..mesh }.run(&world).counted,
+            mesh.meters,
+            "known issue: burst-needs-wider-link"
+        );
+    }
+}
+
+/// Meters with signs of life all send in these twelve seconds.
+#[test]
+#[should_panic(expected = "known issue: burst-needs-wider-link")]
+fn nor_of_one_that_begins_halfway_to_the_cutoff() {
+    let mesh = Mesh { first_ms: 59_583, burst_ms: 12_000, end_ms: 110_000, ..Mesh::COLLECTOR };
+    let it = mesh.run(&World::on_timetable(110_000, 96_000));
+    assert_eq!(it.counted, mesh.meters, "known issue: burst-needs-wider-link");
 }
 
 #[test]

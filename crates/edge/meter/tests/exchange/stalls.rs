@@ -83,6 +83,15 @@ fn meters_that_wait_for_receipts_keep_no_first_copy_off_an_operator_s_link() {
     }
 }
 
+/// Meters that hear nobody send up to thirty datagrams each.
+#[test]
+fn nor_does_what_they_send_in_an_outage_keep_that_link_full_afterwards() {
+    let town = Mesh { meters: 2_500, cap: Some(50), fault: Fault::Dead, ..Mesh::WIDE };
+    assert_eq!(lost(Mesh { outage_ms: 15_000, ..town }, World::new(7)), [0; 4]);
+    let it = Mesh { outage_ms: 70_000, ..town }.run(&World::new(7));
+    assert!(it.unanswered == 0 && it.quiet_ms < 180_000, "{it:?}");
+}
+
 /// Each interval's receipts may take three times what the link needs for 1,300 bytes a meter.
 #[test]
 fn a_mesh_that_is_owed_two_intervals_receipts_has_them_in_the_time_promised() {

@@ -184,15 +184,17 @@ fn a_refusal_that_follows_a_deferral_is_heard() {
     assert!(meter.hints_at_refusal());
 }
 
-/// Pins a limit: journal/bugs/bug-deferral-is-not-authenticated.md
 #[test]
-fn a_forged_deferral_stops_the_resends_of_a_lost_parcel_to_that_gateway() {
+#[should_panic(expected = "known issue: deferral-is-not-authenticated")]
+fn a_parcel_that_the_gateway_lacks_is_sent_again_despite_a_deferral() {
     let world = World::new(7);
-    for (link, outcome) in [(None, Verdict::Saved), (MESH, Verdict::Late)] {
+    let [wide, thin] = [None, MESH].map(|link| {
         let (mut meter, mut gateway) = (world.via_gateway(CLOSE).on_link(link), Servers::new(&world, 0));
         let lost = meter.poll_transmit(CLOSE).unwrap();
         meter.handle(CLOSE, &respond_at_length(&lost, &Response::deferral(150)));
         Link::GOOD.run(&mut meter, CLOSE..END, |to, now, it| gateway.serve(to, now, it));
-        assert_eq!(verdict(&meter), Some(outcome));
-    }
+        verdict(&meter)
+    });
+    assert_eq!(wide, Some(Verdict::Saved));
+    assert_eq!(thin, Some(Verdict::Saved), "known issue: deferral-is-not-authenticated");
 }
