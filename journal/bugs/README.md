@@ -11,6 +11,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
 - [anchor-clock-stalls-reboot](bug-anchor-clock-stalls-reboot.md): a step of an anchor's clock makes a reboot wait.
 - [anchor-key-open-to-group](bug-anchor-key-open-to-group.md): an anchor's key was accepted although its group could open it.
+- [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
 - [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [apostrophe-empties-panel](bug-apostrophe-empties-panel.md): an apostrophe empties a panel.
@@ -53,8 +54,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
 - [check-passes-without-secrets](bug-check-passes-without-secrets.md): the check passes a node that lacks its epoch's secrets.
-- [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
+- [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
 - [clock-steps-hurry-rival](bug-clock-steps-hurry-rival.md): steps of the clock let a gateway outrun the operators.
 - [clock-wrong-from-boot](bug-clock-wrong-from-boot.md): a clock that is wrong from a boot on is believed if the meter has never heard the operators.
@@ -143,8 +144,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (a limit): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
 - [far-lone-holder](bug-far-lone-holder.md) (a limit): hundreds of readings that only a very far operator holds are left out.
-- [far-operator-only-probed](bug-far-operator-only-probed.md): a counted meter could wait for its receipt for ever.
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
+- [far-operator-only-probed](bug-far-operator-only-probed.md): a counted meter could wait for its receipt for ever.
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
@@ -190,6 +191,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gaps-fill-profile](bug-gaps-fill-profile.md) (a limit): with short intervals, frequent gaps shorten what a meter remembers.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
+- [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
 - [gateway-wait-passes-cutoff](bug-gateway-wait-passes-cutoff.md): a meter obeyed its gateway's wait until after the cutoff.
 - [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
 - [grind](bug-grind.md): one liar took all of a round's thread.
@@ -353,6 +355,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [python-follow-skips](bug-python-follow-skips.md): Python's `follow` skipped its backlog for a blip.
 - [ran-elsewhere](bug-ran-elsewhere.md): a machine does not know that its node has served from another.
 - [ready-too-soon](bug-ready-too-soon.md): a node that had restarted said that it was ready before it could save a reading.
+- [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
 - [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
 - [reboot-holds-calendars](bug-reboot-holds-calendars.md) (a limit): after reboots beside absent operators, calendars wait.
 - [reboot-waits](bug-reboot-waits.md): after a reboot beside two absent operators, the open intervals wait.
@@ -366,8 +369,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
 - [refused-folder-is-relabelled](bug-refused-folder-is-relabelled.md): a node relabelled a data folder that it then refused.
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
-- [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
+- [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [rejoin-claims-success](bug-rejoin-claims-success.md): `gridsum rejoin` reported a success that never happened.
 - [release-cannot-be-packed](bug-release-cannot-be-packed.md): the lab's completions panicked.
 - [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
@@ -399,10 +402,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [resumed-anchor-vouches](bug-resumed-anchor-vouches.md): an anchor that had gone back could still vouch.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
 - [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.
+- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rival-handover-in-history](bug-rival-handover-in-history.md): a history took a handover on one operator's word.
 - [rival-handover-on-the-only-route](bug-rival-handover-on-the-only-route.md) (a limit): a meter that hears only a liar takes its handover.
 - [rival-handover-takes-meters](bug-rival-handover-takes-meters.md): meters and gateways followed the first handover that verified.
-- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rolled-back-records](bug-rolled-back-records.md): a meter whose folder was restored could sign twice.
 - [roster-holds-lookups](bug-roster-holds-lookups.md): two requests with homes_only held up every reader.
 - [roster-never-repaired](bug-roster-never-repaired.md): damage to the public roster stayed.
@@ -463,6 +466,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.
 - [slower-lone-holder](bug-slower-lone-holder.md): a reading that only a much slower operator holds is left out.
 - [slowest-links-audit](bug-slowest-links-audit.md) (a limit): on a link under 2 Mbit/s two liars can still outlast the stubs.
+- [slowest-receipt](bug-slowest-receipt.md): after a backlog, two liars can hold a receipt up for a further minute.
 - [small-district-fails-job](bug-small-district-fails-job.md): one district that was too small failed every monthly job.
 - [small-falls-push-out-large](bug-small-falls-push-out-large.md): four small falls make a meter forget a large one.
 - [small-jobs-starve-rounds](bug-small-jobs-starve-rounds.md): a stream of small applications could take the cores from the rounds.
@@ -511,6 +515,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [tiles-claim-too-much](bug-tiles-claim-too-much.md): the settlement view's tiles claim too much.
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
+- [tokens-by-number-miss-newcomers](bug-tokens-by-number-miss-newcomers.md): by the guide, a new gateway bound newcomers' tokens to the operators that they had replaced.
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
 - [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
