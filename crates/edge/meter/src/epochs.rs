@@ -28,6 +28,7 @@ pub(crate) struct Epochs {
 impl Epochs {
     /// Reads the stored committees. If the record is damaged or does not descend from `trusted`, the meter starts from
     /// `trusted` and learns the handovers again.
+    #[inline(never)]
     pub fn load(store: &mut RecordStore<impl Storage>, trusted: Shared<Committee>) -> Result<Self, Error> {
         let root = trusted.fingerprint();
         if let Some(epochs) = Self::load_announced(store, root)? {
