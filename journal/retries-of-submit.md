@@ -22,11 +22,14 @@ While `unanswered.json` names an interval, a `submit` without `--interval` sends
 | value | that reading | exit code | later commands are about it |
 |---|---|--:|---|
 | the same | has its answer | 0 or 1 | no longer |
-| the same | meets silence | 3 | still |
-| the same | is turned away by the servers, is a day old, or is lost | 2 | until the next close |
-| another | meets silence | 1 | still |
+| the same | is signed, and meets silence | 3 | still |
+| the same | is turned away by the servers, is a day old, is lost, or is still unsigned | 2 | until the next close |
+| another | is signed, and meets silence | 1 | still |
 | another | anything else | 1 | until the next close |
 
 Code 2 ends a loop that waits for something other than 3. Without it, a meter that submitted before it was enrolled would never send another reading.
+
+A try with `--interval` is noted too, and the last to end with 3 has the note. A try without it that could not be noted, as on a full disk, ends with 2.
+The program names an interval in its advice only if it has signed for it, since `--interval` waives the operators' word on the clock.
 
 One case is beyond any rule: a retry that comes after other readings, and after a further close, is the very command of a new reading. It must have the `--interval` that exit code 3 printed.

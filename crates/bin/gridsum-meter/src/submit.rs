@@ -2,7 +2,7 @@
 
 use crate::unanswered::Unanswered;
 use anyhow::Context;
-use gridsum_meter::Error::{Forgotten, OtherFormat, OutOfRange, SecondReading};
+use gridsum_meter::Error::{Forgotten, NoReading, OtherFormat, OutOfRange, SecondReading};
 use gridsum_meter::home::HomeError;
 use gridsum_meter_daemon::{DaemonError, MeterDaemon, ReportOutcome};
 use gridsum_protocol::Interval;
@@ -12,7 +12,7 @@ use std::time::Duration;
 const NEVER_COUNTS: u8 = 1;
 const NEEDS_INTERVAL: u8 = 2;
 const NOT_KNOWN: u8 = 3;
-/// A reading whose interval closes later than this was dated by a wrong clock, which no operator has confirmed.
+/// A note that is to end later than this was ended by a wrong clock.
 const AHEAD_MAX: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
@@ -28,27 +28,45 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let folder = &args.reporting.folder.dir;
+    let ended = attempt(&args);
+    if ended.as_ref().is_ok_and(|&code| code != NOT_KNOWN) {
+        return ended.map(Into::into);
+    }
+    // Exit code 3 asks for a retry, which only the note keeps from passing for a later interval's reading.
+    if let Some(interval) = args.interval {
+        // The same command is safe without it.
+        let _ = Unanswered { interval, until: None }.store(folder);
+        return ended.map(Into::into);
+    }
+    if Unanswered::load(folder, None).is_ok_and(|note| note.is_some_and(|it| it.until.is_none())) {
+        return ended.map(Into::into);
+    }
+    let _ = gridsum_cli::exit(ended.map(Into::into));
+    eprintln!("this try could not be noted, so after the next close repeat it only with --interval");
+    Ok(NEEDS_INTERVAL.into())
+}
+
+fn attempt(args: &Args) -> anyhow::Result<u8> {
     let (daemon, folder) = (args.reporting.daemon(None, |_| {})?, &args.reporting.folder.dir);
     let interval =
         args.interval.or(daemon.last_closed()).context("no interval has closed yet; --interval 0 waits")?;
     let earlier = Unanswered::load(folder, daemon.waiting().first().copied())?.filter(|it| {
-        it.until.is_none_or(|until| interval <= until)
-            && daemon.until_close(it.until.unwrap_or(it.interval)) <= AHEAD_MAX
+        it.until.is_none_or(|until| interval <= until && daemon.until_close(until) <= AHEAD_MAX)
     });
-    let is_first_try = args.interval.is_none() && earlier.is_none();
-    if is_first_try {
-        Unanswered { interval, until: None }.store(folder)?;
-    }
-    if let Some(earlier) = earlier.filter(|it| args.interval.is_none() && it.interval != interval) {
-        return retry(&args, daemon, earlier.interval, interval).map(Into::into);
+    let other = earlier.filter(|it| it.interval != interval);
+    match other {
+        Some(other) if args.interval.is_none() => return retry(args, daemon, other.interval, interval),
+        Some(_) => {}
+        None => Unanswered { interval, until: None }.store(folder)?,
     }
     // The refusal of another reading does not answer the one that is kept.
     let is_same = daemon.reading(interval).is_none_or(|wh| wh == args.wh);
-    let code = submit(&args, daemon, interval)?;
-    if code != NOT_KNOWN && (is_first_try || (is_same && earlier.is_some_and(|it| it.interval == interval))) {
+    let code = submit(args, daemon, interval)?;
+    if code != NOT_KNOWN && other.is_none() && (earlier.is_none() || is_same) {
         Unanswered::remove(folder)?;
     }
-    Ok(code.into())
+    Ok(code)
 }
 
 fn submit(args: &Args, daemon: MeterDaemon, interval: Interval) -> anyhow::Result<u8> {
@@ -72,26 +90,30 @@ fn submit(args: &Args, daemon: MeterDaemon, interval: Interval) -> anyhow::Resul
 /// Takes the command to be about an earlier reading, though `last_closed` has closed since.
 fn retry(args: &Args, daemon: MeterDaemon, interval: Interval, last_closed: Interval) -> anyhow::Result<u8> {
     let (folder, kept_wh) = (&args.reporting.folder.dir, daemon.reading(interval));
-    let outcome = match kept_wh {
-        Some(_) => Some(crate::runtime()?.block_on(daemon.resend(interval))?),
-        None => None,
+    let runtime = crate::runtime()?;
+    let outcome = match kept_wh.map(|_| runtime.block_on(daemon.resend(interval))).transpose() {
+        // It was never signed, and is forgotten now that the clock has been put back.
+        Err(DaemonError::Home(HomeError::Meter(NoReading))) => None,
+        outcome => outcome?,
     };
-    let is_over = outcome.as_ref().is_none_or(|it| it.answer.as_ref().err().is_none_or(|it| it.is_lasting));
-    if is_over {
-        Unanswered { interval, until: Some(last_closed) }.store(folder)?;
-    }
+    // One that is still unsigned may never be dated, and would hold up a day's readings.
+    let signed = outcome.as_ref().filter(|it| it.report.is_some());
+    let is_signed = signed.is_some();
+    let is_over = signed.is_none_or(|it| it.answer.as_ref().err().is_none_or(|it| it.is_lasting));
+    Unanswered { interval, until: is_over.then_some(last_closed) }.store(folder)?;
     if kept_wh.is_some_and(|wh| wh != args.wh) {
         eprintln!(
             "refused: the reading for interval {interval} had no answer, so this command was taken for its retry, but \
-             it has another value. If that is for the interval that closed last, give --interval {last_closed}"
+             it has another value. If that is a new reading, give --interval"
         );
         return Ok(NEVER_COUNTS);
     }
     match outcome.map_or(NOT_KNOWN, |outcome| announce(args, &outcome)) {
         NOT_KNOWN if is_over => {
+            let fate = if is_signed { "learn what became of it" } else { "send it" };
             eprintln!(
-                "this command cannot learn what became of the reading for interval {interval}, so do not repeat it. \
-                 Give --interval {interval} for that reading, or --interval {last_closed} for a new one"
+                "this command was taken for the retry of an earlier reading, and cannot {fate}, so do not repeat it. \
+                 Until the next close, a new reading needs --interval"
             );
             Ok(NEEDS_INTERVAL)
         }
@@ -102,7 +124,8 @@ fn retry(args: &Args, daemon: MeterDaemon, interval: Interval, last_closed: Inte
 
 fn announce(args: &Args, outcome: &ReportOutcome) -> u8 {
     let code = args.reporting.announce(outcome);
-    if code == NOT_KNOWN {
+    // To name an interval is to vouch for it, so one that only the clock has chosen is never advised.
+    if code == NOT_KNOWN && outcome.report.is_some() {
         eprintln!("to learn whether it counts, run the command again with --interval {}", outcome.interval);
     }
     code

@@ -11,8 +11,8 @@ use std::path::Path;
 
 const NAME: &str = "unanswered.json";
 
-/// A reading that was submitted by the clock, and whose caller has not been told its final answer.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// A reading whose caller has not been told its final answer.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Unanswered {
     pub interval: Interval,
     /// Once no retry is expected any more, the last interval after whose close a command still counts as one.
@@ -29,7 +29,13 @@ impl Unanswered {
     }
 
     pub fn store(self, folder: &Path) -> Result<(), StoreError> {
-        store::replace(&folder.join(NAME), &self)
+        // Another process that prunes the folder would remove the draft.
+        let _turn = gridsum_meter::home::take_turn(folder);
+        // A retry needs no room on the disk.
+        match Self::load(folder, None) {
+            Ok(Some(stored)) if stored == self => Ok(()),
+            _ => store::replace(&folder.join(NAME), &self),
+        }
     }
 
     pub fn remove(folder: &Path) -> Result<(), StoreError> {

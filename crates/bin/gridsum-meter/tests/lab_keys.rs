@@ -13,7 +13,8 @@ const REFUSAL: &str = "has lab keys";
 fn no_reading_is_signed_for_lab_keys_unless_that_is_asked_for() {
     let folder = folder();
     assert_eq!(run(&folder, "init --meter 1 --district North").0, Some(0));
-    for arguments in ["submit --wh 1", "run --csv", "request --interval 0 --wh 1 --out payload"] {
+    for arguments in ["submit --interval 0 --wh 1", "run --csv", "request --interval 0 --wh 1 --out payload"]
+    {
         let (code, error) = run(&folder, arguments);
         assert!(code == Some(3) && error.contains(REFUSAL), "{arguments}: {error}");
     }

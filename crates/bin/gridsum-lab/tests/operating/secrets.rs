@@ -260,6 +260,6 @@ impl Search {
         damage(folder.join("tokens"));
         fail(gridsum("status --tokens tokens"));
         damage(folder.join(&home).join("key.json"));
-        fail(gridsum(&format!("meter submit --wh 1 --dir {home}")));
+        fail(gridsum(&format!("meter submit --interval 0 --wh 1 --dir {home}")));
     }
 }

@@ -1,0 +1,11 @@
+# A script that never retries loses the reading after an outage too
+
+**Open.** After a `submit` has ended with exit code 3, the next one without `--interval` is taken for its retry, so a script that never retries loses that reading too. Retry, or give `--interval`.
+
+**Found by** an independent test of the clients. It is the cost of the fix for [submit-again-counts-twice](bug-submit-again-counts-twice.md).
+
+**Cause.** A retry and the next reading can be the same command to the letter.
+
+**Tried.** Nothing more was built. [Each other rule](../retries-of-submit.md) counts a retry twice, or shows whether two readings are equal.
+
+**Test.** `a_script_that_never_retries_loses_only_the_reading_that_met_an_outage` is expected to fail.
