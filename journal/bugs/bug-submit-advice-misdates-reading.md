@@ -11,3 +11,5 @@
 **Test.** `an_interval_that_a_wrong_clock_has_chosen_is_never_advised_and_holds_up_one_command` fails without the fix.
 
 **Cost.** Whoever must name a new reading's interval has to work out its number.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `only_a_try_that_has_been_noted_asks_for_a_retry`, `a_retry_that_leaves_out_the_interval_of_its_first_try_counts_once` and `a_retry_after_the_clock_has_been_put_back_is_no_new_reading` fail without the fix.
 
 **Cost.** A wrong setting ends such a command with 2, and no longer with 3. One with `--interval` writes one more file. If that write fails too, only the very same command is a safe retry.
+
+**Rerun.** The case that first showed it passes.
