@@ -78,6 +78,10 @@ fn keep_one_household(bills: &mut Vec<Bill>, day: Option<u8>) -> anyhow::Result<
             )
         })?;
         bills.retain(|it| (it.household.from_day..it.household.until_day).contains(&day));
+        ensure!(
+            !bills.is_empty(),
+            "the meter was not enrolled for the household of that day, but for {stays}"
+        );
         eprintln!(
             "Several households had this meter: {stays}. This is only for that of the day in --period."
         );

@@ -1,10 +1,10 @@
 //! `gridsum office run`.
 
-use crate::remote::Connection;
+use crate::remote::{Connection, follow_from_the_first_epoch};
 use anyhow::{Context, ensure};
 use gridsum_ceremony::files::read_secrets;
 use gridsum_cli::Log;
-use gridsum_client::reader::{Reader, Unanswered};
+use gridsum_client::reader::Reader;
 use gridsum_client::uplink::TimeRelay;
 use gridsum_http::Settings;
 use gridsum_office::{Intake, Listener, Location};
@@ -76,15 +76,16 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     tokio::spawn(check_key(reader.clone(), secrets[0].public(), args.office_key.clone()));
     let store = database.create().await?;
     store.claim(reader.committee().terms().first_roster).await?;
-    let first =
-        async { ask("which committee was the first", || reader.first_committee()).await.fingerprint() };
+    let first = async {
+        ask("which committee was the first", async || Ok(reader.first_committee().await?)).await.fingerprint()
+    };
     store.claim_committee(reader.committee_chain().trusted().fingerprint(), first).await?;
     let keys =
         store.claim_keys(&Vec::from_iter(secrets.iter().map(|it| it.public())), &args.lost_key).await?;
     let journal =
         store.place_journal(gridsum_files::folder_of(&args.office_key), args.accept_one_disk).await?;
     if !args.begin_journal && store.would_begin(&journal).await? {
-        let calendars = async || reader.follow().await.calendars(0).await;
+        let calendars = async || Ok(follow_from_the_first_epoch(&reader).await?.calendars(0).await?);
         ensure!(
             ask("whether billing has begun, since there is no journal", calendars).await.is_empty(),
             "there is no journal {0}, though calendars are published. If this is a restore, mount the journal's volume, \
@@ -125,13 +126,13 @@ fn intervals_of_a_day(schedule: &Schedule) -> u64 {
 }
 
 /// Asks the operators until they answer.
-async fn ask<T>(what: &str, question: impl AsyncFn() -> Result<T, Unanswered>) -> T {
+async fn ask<T>(what: &str, question: impl AsyncFn() -> anyhow::Result<T>) -> T {
     let mut has_warned = false;
     loop {
         match question().await {
             Ok(answer) => return answer,
             Err(why) if !std::mem::replace(&mut has_warned, true) => {
-                tracing::warn!("the office waits until the operators say {what}: {why}");
+                tracing::warn!("the office waits until the operators say {what}: {why:#}");
             }
             Err(_) => {}
         }
