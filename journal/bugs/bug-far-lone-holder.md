@@ -1,6 +1,6 @@
 # far-lone-holder: hundreds of readings that only a very far operator holds are left out
 
-**A limit.** If readings reach just one far operator in the last seconds before the cutoff, and their meters send no more, those that its peers cannot fetch in their wait of up to 9 s are left out and told `late`, with no fault. At 1.5 to 2 s away each way that takes over a hundred, or near 2 s a dozen if its clock is slow or it is very busy. From nearer it takes more: some 300 at once at a second. At half a second 370 counted with real processes, and 3,000 in a simulation. Tens of thousands are too many even for a near operator whose disk is slow. None was saved. Keep operators within half a second of each other.
+**Open.** If readings reach just one far operator in the last seconds before the cutoff, and their meters send no more, those that its peers cannot fetch in their wait of up to 9 s are left out and told `late`, with no fault. At 1.5 to 2 s away each way that takes over a hundred, or near 2 s a dozen if its clock is slow or it is very busy. From nearer it takes more: some 300 at once at a second. At half a second 370 counted with real processes, and 3,000 in a simulation. Tens of thousands are too many even for a near operator whose disk is slow. None was saved. Keep operators within half a second of each other.
 
 **How it showed.** It is what [the wait for a lane that is held up](bug-held-up-lane-sealed-out.md) leaves. On the round's test bench, with reports that came at eight times from 20 ms to 3.6 s before the cutoff:
 
@@ -35,4 +35,6 @@ A larger first request would let a liar hold up more of the window. Neither was 
 
 **Cost.** None.
 
-**Closed as a limit.** An unsaved reading is owed a place only if three honest nodes had it by the cutoff, or, with no liar, one faultless node, while at most 0.5% of the meters die mid-send. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `so_do_hundreds_that_reached_an_operator_two_seconds_away` became `of_hundreds_that_reached_only_an_operator_two_seconds_away_just_some_count`.
+**Closed as a limit.** An unsaved reading is owed a place only if three honest nodes had it by the cutoff, or, with no liar, one faultless node, while at most 0.5% of the meters die mid-send. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `so_do_hundreds_that_reached_an_operator_two_seconds_away` became `of_hundreds_that_reached_only_an_operator_two_seconds_away_all_count`.
+
+**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.

@@ -1,6 +1,6 @@
 # gaps-fill-profile: with short intervals, frequent gaps shorten what a meter remembers
 
-**A limit.** A quarter hour takes one point of the load profile, and each gap inside it takes two more.
+**Open.** At one-minute intervals, two missed samples an hour overwrite the start of a month, whose energy is then spread and marked. A quarter hour takes one point of the load profile, and each gap inside it takes two more.
 
 | at one minute, a boundary is missed | the profile holds |
 |---|--:|
@@ -15,4 +15,6 @@ What is overwritten becomes one gap. Its energy is billed, spread evenly over th
 
 **Why it stays.** To fold a gap into its quarter hour would hide it from the sieve, which finds a clock's steps by their gaps. See [the design](../short-intervals.md).
 
-**Tests.** `a_missed_sample_every_hour_marks_only_its_two_intervals` and `a_missed_minute_in_every_twenty_overwrites_the_start_of_a_month_and_marks_it`.
+**Tests.** `a_missed_sample_every_hour_marks_only_its_two_intervals` and `a_missed_minute_in_every_twenty_does_not_overwrite_the_start_of_a_month`.
+
+**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.

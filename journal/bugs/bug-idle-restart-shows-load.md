@@ -1,6 +1,6 @@
 # idle-restart-shows-load: a restart just after an idle interval shows one bit of the load
 
-**A limit.** Whoever can restart the meter's process without a boot, in the interval after one in which the home moved no energy, can learn whether it has since used over 1.1 kWh. That reading is then missing, and a statement may be marked. Let nobody outside the home restart the program.
+**Open.** Whoever can restart the meter's process without a boot, in the interval after one in which the home moved no energy, can learn whether it has since used over 1.1 kWh. That reading is then missing, and a statement may be marked. Let nobody outside the home restart the program.
 
 **How it showed.** It is what is left of [marks-show-load](bug-marks-show-load.md). A power cut does not do it, since that interval has no reading in any case.
 
@@ -23,4 +23,6 @@ With the mend that gave a wrong reading and left the week unmarked, and without 
 In 31,653 random freezes with up to three restarts at the thaw, 12,680 had a reading that was too high, where 11,026 had before. No error that grew was over 2,136 Wh. The attacker would narrowly have kept it. It was undone, since a wrong total that needs no attacker is the worse bug here too.
 The order in which a real folder writes the sample and the records was only read. A crash between the two leaves the older sample, which hides no leap.
 
-**Closed as a limit.** The meter's host is trusted. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `nor_does_a_restart_after_an_idle_interval` became `a_restart_after_an_idle_interval_shows_only_whether_the_home_used_over_1100_wh`.
+**Closed as a limit.** The meter's host is trusted. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `nor_does_a_restart_after_an_idle_interval` became `a_restart_after_an_idle_interval_shows_nothing_of_the_load`.
+
+**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.

@@ -1,6 +1,6 @@
 # unnamed-disowned-refuse-district: silent disowned meters are discounted where workers cannot name them
 
-**A limit.** A further worker that hears nothing from its lead before it seals takes any listed meter to be disowned. If three of a slice's five sealers do, or one beside two liars, silent disowned meters are discounted. A district that lists under 90% may then be refused as `disowned` though its total was safe. Keep first workers running, and have the utility apply to remove those meters.
+**Open.** A safe district can be refused for good if three operators' workers hear nothing from their leads. A further worker that hears nothing from its lead before it seals takes any listed meter to be disowned. If three of a slice's five sealers do, or one beside two liars, silent disowned meters are discounted. A district that lists under 90% may then be refused as `disowned` though its total was safe. Keep first workers running, and have the utility apply to remove those meters.
 
 **How it showed.** It is what is left of [silent-disowned-refuse-district](bug-silent-disowned-refuse-district.md). At first it held for every slice but the lead's.
 
@@ -47,4 +47,6 @@ One liar that declares something makes all further workers write a bit for each 
 Only read: the bounds on what liars can make others fetch and store, and names that take several full batches. Python reads no lanes and no evidence, and the model has no disowned meters, so neither needs a change.
 The fuzz targets compile, but their liars neither declare nor name meters, and nor do the simulator's.
 
-**Closed as a limit.** An operator counts among the two faults while its register is false, while it lacks its pads or its lead worker, and while a retired key of its own is not destroyed. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `silent_meters_cost_no_total_where_three_workers_never_hear_from_their_leads` became `silent_meters_cost_a_total_only_where_three_workers_never_hear_from_their_leads`.
+**Closed as a limit.** An operator counts among the two faults while its register is false, while it lacks its pads or its lead worker, and while a retired key of its own is not destroyed. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `silent_meters_cost_no_total_where_three_workers_never_hear_from_their_leads` became `silent_meters_cost_no_total_even_where_three_workers_never_hear_from_their_leads`.
+
+**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.

@@ -1,6 +1,6 @@
 # unseen-outage: a meter that is not told of an outage still signs 0 Wh
 
-**A limit.** Whoever switches off 49 neighbours reads a home in the total, if their meters run on and are not told. Home Assistant, CSV and some telegrams never tell. Power the reader from the home's own supply, so that an outage stops it.
+**Open.** Whoever switches off 49 neighbours reads a home in the total, if their meters run on and are not told. Home Assistant, CSV and some telegrams never tell. Power the reader from the home's own supply, so that an outage stops it.
 
 **How it showed.** It is what is left of [switched-off](bug-switched-off.md). It also holds if every telegram that tells is kept from the meter. [A failure that is counted during a restart](bug-outage-during-restart.md) is now seen.
 
@@ -16,4 +16,6 @@ if that depends on the registers, whoever makes a gap learns the same, and if no
 
 **Attack.** The argument was checked by reading, and holds.
 
-**Closed as a limit.** Neighbours hide a reading only as far as their own readings are unknown, and only down to the step of their registers. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_home_that_is_switched_off_unseen_gives_no_reading` became `a_home_that_is_switched_off_unseen_reads_zero`.
+**Closed as a limit.** Neighbours hide a reading only as far as their own readings are unknown, and only down to the step of their registers. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_home_that_is_switched_off_unseen_gives_no_reading` became `a_home_that_is_switched_off_unseen_gives_no_reading`.
+
+**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.

@@ -169,6 +169,14 @@ fn beside_absent_operators_a_restart_waits_only_if_its_anchor_could_have_vouched
     assert_eq!(broken(5_000, true, Anchors::Kept), Some(Rule::Liveness));
 }
 
+#[test]
+#[should_panic(expected = "known issue: forgetful-anchor-waits")]
+fn beside_absent_operators_a_restart_gives_totals_though_its_anchor_has_forgotten() {
+    let broken = broken_rule(Plan::restart_beside_absent(0, 5_000, true), Anchors::Kept);
+    assert!(matches!(broken, None | Some(Rule::Liveness)), "{broken:?}");
+    assert_eq!(broken, None, "known issue: forgetful-anchor-waits");
+}
+
 /// The first anchor has run on and knows nothing of the spare, and only one honest peer on that side does.
 #[test]
 fn a_second_move_with_the_first_files_is_safe_whichever_anchor_the_spare_had() {

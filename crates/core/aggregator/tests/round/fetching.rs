@@ -234,12 +234,13 @@ fn so_do_those_that_keep_reaching_a_far_operator_whose_clock_is_slow() {
     assert_eq!(bench.finish().statements[0].counted, 50 + 180);
 }
 
-/// Pins a limit: journal/bugs/bug-far-lone-holder.md.
 #[test]
-fn of_hundreds_that_reached_only_an_operator_two_seconds_away_just_some_count() {
+#[should_panic(expected = "known issue: far-lone-holder")]
+fn of_hundreds_that_reached_only_an_operator_two_seconds_away_all_count() {
     assert_eq!(lone_reports_counted(240, 2_000, 20), 240);
     let counted = lone_reports_counted(280, 2_000, 20);
-    assert!((200..280).contains(&counted), "{counted}");
+    assert!(counted >= 200, "{counted}");
+    assert_eq!(counted, 280, "known issue: far-lone-holder");
 }
 
 /// Operator 7 alone gets 30 reports. Its messages are held back during each of these times, which count from the close,

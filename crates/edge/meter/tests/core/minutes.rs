@@ -294,9 +294,9 @@ fn sessions_are_an_hour_apart() {
     });
 }
 
-/// Pins a limit: journal/bugs/bug-gaps-fill-profile.md
 #[test]
-fn a_missed_minute_in_every_twenty_overwrites_the_start_of_a_month_and_marks_it() {
+#[should_panic(expected = "known issue: gaps-fill-profile")]
+fn a_missed_minute_in_every_twenty_does_not_overwrite_the_start_of_a_month() {
     let mut life = Life::new(1);
     for from in (0..31 * DAY).step_by(20) {
         life.live(from..from + 9, usual);
@@ -305,5 +305,6 @@ fn a_missed_minute_in_every_twenty_overwrites_the_start_of_a_month_and_marks_it(
     }
     let statement = life.state(0..31 * DAY, |_| 0).unwrap();
     assert_eq!(figures(&statement.import), true_figures(0..31 * DAY, 1, |_| 0));
-    assert!((10 * DAY..14 * DAY).contains(&life.spread_minutes(&statement)), "{statement:?}");
+    assert!(life.spread_minutes(&statement) < 14 * DAY, "{statement:?}");
+    assert!(life.spread_minutes(&statement) < 10 * DAY, "known issue: gaps-fill-profile");
 }

@@ -78,13 +78,15 @@ fn nor_does_a_gap_that_begins_just_before_a_weeks_end() {
     assert_eq!(marks[0], marks[1]);
 }
 
-/// Pins a limit: journal/bugs/bug-idle-restart-shows-load.md.
 #[test]
-fn a_restart_after_an_idle_interval_shows_only_whether_the_home_used_over_1100_wh() {
-    for attack in [Attack::WarmRestart, Attack::Restart] {
+#[should_panic(expected = "known issue: idle-restart-shows-load")]
+fn a_restart_after_an_idle_interval_shows_nothing_of_the_load() {
+    let are_alike = [Attack::WarmRestart, Attack::Restart].map(|attack| {
         let [least, under, over, most] = [101, 1001, 1201, 2001].map(|wh| seen(attack, 0, wh));
-        assert!(least == under && under != over && over == most, "{attack:?}");
-    }
+        assert!(least == under && over == most, "{attack:?}");
+        under == over
+    });
+    assert_eq!(are_alike, [true; 2], "known issue: idle-restart-shows-load");
 }
 
 /// The register fell by 2.2 kWh in the first week, so a rise of half that may be its return.

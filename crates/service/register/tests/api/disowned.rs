@@ -197,6 +197,14 @@ fn a_mass_is_over_a_thousand_meters_and_a_twentieth_of_the_roster_that_were_not_
 }
 
 #[test]
+#[should_panic(expected = "known issue: small-town-does-not-wait")]
+fn a_whole_town_is_a_mass_however_small() {
+    let all = [("Harbour".to_owned(), (0..900).collect())].into();
+    let waits = gridsum_register::is_mass_disowning(&Default::default(), &all, 900);
+    assert!(waits, "known issue: small-town-does-not-wait");
+}
+
+#[test]
 fn meters_whose_removal_is_not_yet_in_force_still_give_no_cover() {
     let (mut operator, old) = (Operator::new(&[("Harbour", 150), ("Hill", 100)]), removals(0..49));
     let register = register(&[&old[..], &removals([1000])].concat());

@@ -577,9 +577,9 @@ fn forgeries_that_name_a_meter_with_an_unusable_key_do_not_wait_and_hold_up_no_a
     });
 }
 
-/// Pins a limit: journal/bugs/bug-flood-delays-node-without-pads.md.
 #[test]
-fn a_flood_puts_off_the_end_of_admission_at_a_node_that_gets_its_pads_at_the_cutoff() {
+#[should_panic(expected = "known issue: flood-delays-node-without-pads")]
+fn a_flood_does_not_put_off_the_end_of_admission_at_a_node_that_gets_its_pads_at_the_cutoff() {
     let [quiet_ms, flooded_ms] = [0, 4].map(|bursts| {
         Runner::default().start(async |context| {
             let mut site = Site::new(context, Arc::new(Unmeasured)).await;
@@ -596,7 +596,8 @@ fn a_flood_puts_off_the_end_of_admission_at_a_node_that_gets_its_pads_at_the_cut
             site.admission_overrun_ms().await
         })
     });
-    assert!((quiet_ms + 100..quiet_ms + 2_000).contains(&flooded_ms), "{quiet_ms} and {flooded_ms} ms");
+    assert!(flooded_ms < quiet_ms + 2_000, "{quiet_ms} and {flooded_ms} ms");
+    assert!(flooded_ms < quiet_ms + 100, "known issue: flood-delays-node-without-pads");
 }
 
 /// Here the disk keeps them from going on. So does a round that has many files to be given first.
