@@ -1,10 +1,12 @@
 """`gridsum districts` on exports as databases write them."""
 
 import csv
+import re
 import subprocess
 
+import pytest
 from conftest import GRIDSUM
-from known_issues import demand, known_issue
+from gridsum import Areas
 
 
 def plan(folder, rows, *options, more_columns=""):
@@ -17,22 +19,38 @@ def plan(folder, rows, *options, more_columns=""):
     return [[] if done.returncode else list(csv.DictReader(file.read_text().splitlines())) for file in files]
 
 
-@known_issue("districts-enrol-removed-meters")
 def test_removed_meters_fill_no_district(tmp_path):
     rows = [f"{name},F1,Quay,{status}" for name in ("T1", "T2") for status in ["installed"] * 45 + ["removed"] * 20]
-    roster, tree = plan(tmp_path, rows, "--first", more_columns=",status")
-    demand((len(roster), len(tree)) == (90, 1), f"{len(roster)} meters are in {len(tree)} districts")
+    roster, tree = plan(tmp_path, [*rows, "T1,F1,Quay,planned", "NULL,,,removed"], "--first", more_columns=",status")
+    assert (len(roster), len(tree)) == (90, 1)
+    assert plan(tmp_path, rows, "--first", more_columns=",state") == [[], []]
+    assert plan(tmp_path, [*rows, "T1,F1,Quay,scrapped"], "--first", more_columns=",status") == [[], []]
 
 
-@known_issue("null-becomes-substation")
-def test_a_word_for_no_value_names_no_substation(tmp_path):
-    _, tree = plan(tmp_path, ["T1,F1,Quay"] * 70 + ["NULL,NULL,NULL"] * 70, "--first")
-    demand(all(row["substation"] != "NULL" for row in tree), "the plan has a substation called NULL")
+@pytest.mark.parametrize("word", ["NULL", "NA", "#N/A", "\\N", "None", "-"])
+def test_a_word_for_no_value_names_no_substation(tmp_path, capfd, word):
+    assert plan(tmp_path, ["T1,F1,Quay"] * 70 + [f"T2,F2,{word}"] * 70, "--first") == [[], []]
+    assert re.search("line 72.*stands for no value", capfd.readouterr().err)
+    (tmp_path / "areas.csv").write_text(f"district,substation\nT1,Quay\nT2,{word}\n")
+    with pytest.raises(ValueError, match=r"line 3.*stands for no value"):
+        Areas(tmp_path / "areas.csv")
+    assert subprocess.run([GRIDSUM, "totals", "--areas=areas.csv"], cwd=tmp_path, check=False).returncode
+    assert re.search("line 3.*stands for no value", capfd.readouterr().err)
 
 
-@known_issue("feeder-loses-its-point")
+def replan(folder, rows, *options):
+    (folder / "plan/districts.csv").rename(folder / "roster.csv")
+    return {row["district"]: row["feeder"] for row in plan(folder, rows, "--roster=roster.csv", *options)[1]}
+
+
 def test_a_feeder_keeps_its_name_when_another_substation_gets_one_of_the_same(tmp_path):
-    _, [before] = plan(tmp_path, ["T1,F1,Quay"] * 70, "--first")
-    (tmp_path / "plan/districts.csv").rename(tmp_path / "roster.csv")
-    _, [after, _] = plan(tmp_path, ["T1,F1,Quay"] * 70 + ["T2,F1,Mill"] * 70, "--roster=roster.csv")
-    demand(after == before, f"{before} has become {after}")
+    plan(tmp_path, rows := ["T1,F1,Quay"] * 70, "--first")
+    rows += ["T2,F1,Mill"] * 70
+    assert replan(tmp_path, rows) == {"T1": "F1", "T2": "Mill: F1"}
+    assert replan(tmp_path, rows + ["T3,F0,Quay"] * 5) == {"T1": "F1", "T2": "Mill: F1"}
+
+
+def test_a_name_follows_no_transformer_to_another_feeder(tmp_path, capfd):
+    plan(tmp_path, ["T1,F1,Quay"] * 70, "--first")
+    assert replan(tmp_path, ["T1,F10,Quay"] * 70) == {"T1": "F10"}
+    assert 'their points go stale: "F1"' in capfd.readouterr().err

@@ -357,14 +357,13 @@ def test_a_proxys_plain_404_is_a_failed_fetch_and_no_denial(page, past):
     assert "No total" not in page.locator("main").inner_text()
 
 
-@known_issue("demo-csv-times")
 def test_the_demos_history_is_saved_with_the_times_of_the_api(page, committee):
     page.goto(committee.page)
     expect_days_verified(page)
     first = saved(page, "Intervals as CSV")[0]
     query = {"scope": "system", "from": "2020-01-01T00:00:00Z"}
     rows = requests.get(f"{committee.urls[0]}/v1/totals", query, timeout=60).json()["totals"]
-    demand(any(it["start_utc"] == first["start_utc"] and it["end_utc"] == first["end_utc"] for it in rows), first)
+    assert any(it["start_utc"] == first["start_utc"] and it["end_utc"] == first["end_utc"] for it in rows), first
 
 
 @known_issue("small-page-faults")

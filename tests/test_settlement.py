@@ -13,12 +13,12 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
+from urllib.parse import urljoin
 from zoneinfo import ZoneInfo
 
 import pytest
 import requests
 from conftest import GRIDSUM, GRIDSUM_LAB, LAN_HOST, PATIENCE_S, ROOT
-from known_issues import demand, known_issue
 from lxml import etree
 from playwright.sync_api import expect
 from test_page_states import expect_stale_in_sight
@@ -308,16 +308,36 @@ def test_a_bill_tells_of_a_rejected_display_and_of_energy_from_an_earlier_bill(p
     assert "the statements come to more" in said and "96 intervals from before these days" in said
 
 
-@known_issue("tiles-claim-too-much")
 def test_a_district_that_is_too_small_to_check_is_not_called_explained(page, week):
     alter(page, OVERVIEW, lambda it: [balance.update(verdict="too_small") for balance in it["balances"]])
     page.goto(week.url)
     expect(tile := page.get_by_label("Districts that close")).to_contain_text("0 of 2")
-    demand("Every gap is explained" not in tile.inner_text(), "no gap was checked")
+    assert "Every gap is explained" not in tile.inner_text(), "no gap was checked"
 
 
-@known_issue("bill-lags-a-move")
 def test_a_bill_says_how_old_it_is(page, week):
     page.goto(week.url)
     expect(page.locator(".bill")).to_be_visible()
-    demand("as of" in page.locator(".bills").inner_text(), "it may be a minute old, and does not say so")
+    assert "as of" in page.locator(".bills").inner_text(), "it may be a minute old, and does not say so"
+
+
+def test_a_bill_follows_a_move_and_its_undoing_at_once(week):
+    meter = week.meter("solar")
+    (week.folder / "one-move.csv").write_text(f"meter,day\n{meter},2025-10-23\n")
+    counts = []
+    for command in ["moves one-move.csv", "moves one-move.csv --undo"] * 3:
+        assert week.gridsum(f"office {command}").returncode == 0
+        counts.append(len(requests.get(urljoin(week.url, f"/{OVERVIEW}/meters/{meter}"), timeout=60).json()))
+    assert counts == [2, 1] * 3
+
+
+def test_a_failing_band_and_an_invoice_without_energy_are_not_passed_over(page, week):
+    def spoil(overview):
+        for balance in overview["balances"]:
+            balance["verdict"] = "closes" if balance["band"] is None else "under_stated"
+        overview["invoices"]["summary"]["unknown"] = 1
+
+    alter(page, OVERVIEW, spoil)
+    page.goto(week.url)
+    expect(page.locator("tr.whole .tag")).to_have_text(["A band fails"] * 2)
+    expect(page.get_by_label("Billed on statements")).to_contain_text("1 invoice without energy")

@@ -18,6 +18,11 @@ from .periods import Per, add_up
 _LEVELS = ("region", "area", "substation", "feeder")
 # Each area would name the same districts that are in none, so it names only so many.
 _UNPLACED_NAMED_MAX = 20
+# What databases, spreadsheets, R and Python write for no value.
+_NO_VALUES = frozenset(
+    ["null", "(null)", "<null>", "[null]", "\\n", "na", "<na>", "n/a", "n.a.", "#n/a", "#nv", "nan"]
+    + ["none", "nil", "undefined", "-", "--", "?", "#null!", "#ref!", "#value!", "#name?", "#div/0!", "#num!"]
+)
 
 _Area = tuple[str, str]
 """A level and a name."""
@@ -110,6 +115,8 @@ def _read(text: str) -> tuple[list[tuple[str, _Area]], dict[_Area, _Area | None]
         seen.add(district)
         for area in ((level, cells[level]) for level in levels if cells[level]):
             level, name = area
+            if name.lower() in _NO_VALUES:
+                raise ValueError(f"line {line}: {name!r} stands for no value; fill it in, or write the name out")
             if (first := spellings.setdefault((level, "".join(name.lower().split())), name)) != name:
                 raise ValueError(f"line {line}: {name!r} and {first!r} differ only by case or spaces")
             if parents.setdefault(area, parent) != parent:

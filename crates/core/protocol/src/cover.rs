@@ -1,10 +1,11 @@
-//! Which sums may be opened. Aggregators and auditors both call this, so the rule is written once.
+//! Which sums may be opened. Aggregators, readers and auditors all call this, so the rule is written once.
 //!
 //! A total hides a home only among readings that the attacker does not know. The attacker may decide which reports
 //! arrive, so the rule measures the listed meters against those enrolled, which change only if a quorum of operators
 //! signs for it.
 
-use crate::totals::Refusal;
+use crate::totals::{Outcome, Publication, Refusal, Statement};
+use alloc::string::String;
 use alloc::vec::Vec;
 use core::iter::Sum;
 use core::ops::Add;
@@ -85,6 +86,35 @@ impl Rule {
         Ruling { fates, system, system_count: Count { counted: opened.counted, ..all } }
     }
 
+    /// Checks as much of the rule as an interval's statements show by their own figures.
+    pub fn check(self, publication: &Publication) -> Result<(), Breach> {
+        let districts = publication.districts();
+        publication.statements.iter().try_for_each(|statement| self.check_alone(statement))?;
+        let ruling = self.apply_barring(districts.iter().map(|it| (it.count(), it.is_barred())));
+        let is_due = |system: &Statement| {
+            (refusal(system), system.count()) == (ruling.system.err(), ruling.system_count)
+        };
+        let holds = publication.position(None) == Some(districts.len())
+            && publication.statements.last().is_some_and(is_due);
+        if holds { Ok(()) } else { Err(Breach(None)) }
+    }
+
+    /// The same for one statement.
+    pub fn check_alone(self, statement: &Statement) -> Result<(), Breach> {
+        let count = statement.count();
+        let holds = match (&statement.district, refusal(statement)) {
+            (district, Some(Refusal::Disowned)) => district.is_some(),
+            (Some(_), refusal) => refusal == self.alone(count).err(),
+            (None, Some(_)) => count.counted == 0,
+            (None, None) => self.is_enough(count),
+        };
+        if holds && count.counted <= count.enrolled {
+            Ok(())
+        } else {
+            Err(Breach(statement.district.clone()))
+        }
+    }
+
     /// How many enrolled meters an attacker must own to single out a home in a district of this size, whatever it
     /// does to the network.
     pub fn attacker_needs(self, size: u64) -> u64 {
@@ -114,6 +144,21 @@ impl Rule {
         least.try_into().unwrap_or(u64::MAX)
     }
 }
+
+fn refusal(statement: &Statement) -> Option<Refusal> {
+    match statement.outcome {
+        Outcome::Published { .. } => None,
+        Outcome::Refused { reason } => Some(reason),
+    }
+}
+
+/// This district's statement, or the system's, breaks the rule.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the committee signed what it must not: the statement of {:?} breaks the rule on cover",
+    .0.as_deref().unwrap_or("the system")
+)]
+pub struct Breach(pub Option<String>);
 
 /// The meters of one district in one interval, or of several districts together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! The file that says which districts each area has. The Python client reads the same file by the same rules.
 
 use anyhow::ensure;
-use gridsum_sheet::{Sheet, composed};
+use gridsum_sheet::{Sheet, composed, is_no_value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
@@ -141,7 +141,7 @@ fn describe(area: &Option<(Level, String)>) -> String {
     area.as_ref().map_or("no larger area".into(), |(level, name)| format!("{level} {name:?}"))
 }
 
-/// Catches one name that is written in two ways, which would make two short areas.
+/// Catches one name that is written in two ways, and a word that stands for no name. Either would make an area short.
 #[derive(Default)]
 pub(crate) struct Spellings(HashMap<(Level, String), String>);
 
@@ -149,6 +149,11 @@ impl Spellings {
     pub fn check(&mut self, level: Level, name: &str) -> Result<(), String> {
         if name.len() > NAME_BYTES_MAX {
             return Err(format!("a name has at most {NAME_BYTES_MAX} bytes"));
+        }
+        if !name.is_empty() && is_no_value(name) {
+            return Err(format!(
+                "{name:?} stands for no value; fill it in, or if it is a name, write that out"
+            ));
         }
         match self.0.entry((level, folded(name))).or_insert_with(|| name.into()) {
             first if first == name => Ok(()),

@@ -6,12 +6,14 @@
 mod lines;
 mod number;
 mod row;
+mod status;
 #[cfg(test)]
 mod tests;
 mod writer;
 
 pub use number::DecimalMarks;
 pub use row::{Row, composed, is_no_value, names};
+pub use status::Status;
 pub use writer::{Guarded, writer};
 
 use csv::{ByteRecord, Reader, ReaderBuilder};

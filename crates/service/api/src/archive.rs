@@ -27,6 +27,11 @@ pub trait Archive: Send + Sync + 'static {
     /// The newest interval that is published.
     fn latest(&self) -> Option<Interval>;
 
+    /// Whether it has what its peers have. It does not block.
+    fn is_level(&self) -> bool {
+        true
+    }
+
     /// Yields whenever anything has been published since the last item, or since this call.
     fn changes(&self) -> BoxStream<'static, ()>;
 

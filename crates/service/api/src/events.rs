@@ -31,7 +31,8 @@ pub struct Subscription {
 /// Totals as they are published
 ///
 /// Server-sent events named `total`, whose id is the interval and whose data is a `SignedRow`. The stream starts
-/// with the latest interval, or after the one in `Last-Event-ID` (at most 96 back).
+/// with the latest interval, or after the one in `Last-Event-ID` (at most 96 back). If intervals are published
+/// out of order, a bare `id` follows the event, and names the last one before the gap.
 #[utoipa::path(
     get, path = "/v1/events", tag = "signed",
     params(Subscription, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "The last interval received.")),
@@ -50,7 +51,8 @@ pub async fn events(
     let changes = service.archive.changes();
     let start = received.map_or(service.archive.latest().unwrap_or(0), |received| received.saturating_add(1));
 
-    let mut subscriber = Subscriber { service, changes, subscription, start, sent: BTreeSet::new() };
+    let mut subscriber =
+        Subscriber { service, changes, subscription, start, sent: BTreeSet::new(), resume_after: None };
     let first = subscriber.news().await?;
     // On any failure the stream ends, and the client connects again with the last id that it has.
     let later = stream::unfold(subscriber, async |mut subscriber| {
@@ -72,11 +74,16 @@ struct Subscriber {
     start: Interval,
     /// Those sent since then. After a partition, intervals may be published out of order.
     sent: BTreeSet<Interval>,
+    /// The id that the client is to be left with, in place of its last event's.
+    resume_after: Option<Interval>,
 }
 
 impl Subscriber {
     /// One event at a time, so that a subscriber who takes none holds none.
     async fn news(&mut self) -> Result<Option<Event>, Problem> {
+        if let Some(id) = self.resume_after.take() {
+            return Ok(Some(Event::default().id(id.to_string())));
+        }
         while let Some(latest) = self.service.archive.latest() {
             self.start = self.start.max(latest.saturating_sub(BACKLOG_MAX - 1));
             self.sent = self.sent.split_off(&self.start);
@@ -93,12 +100,22 @@ impl Subscriber {
             let next =
                 self.service.read(move |archive| read(archive, &unsent, latest, &subscription, classes));
             let Some((interval, event)) = next.await? else { break };
+            let overtakes = self.first_unsent() < interval;
+            if overtakes && !self.service.archive.is_level() {
+                break;
+            }
             self.sent.insert(interval);
             if event.is_some() {
+                self.resume_after = self.first_unsent().checked_sub(1).filter(|id| *id != interval);
                 return Ok(event);
             }
         }
         Ok(None)
+    }
+
+    fn first_unsent(&self) -> Interval {
+        self.start
+            + self.sent.iter().zip(self.start..).take_while(|(sent, due)| *sent == due).count() as Interval
     }
 }
 

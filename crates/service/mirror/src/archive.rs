@@ -10,7 +10,7 @@ use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::list::Listed;
 use gridsum_protocol::totals::{Publication, SignedTotal};
 use gridsum_protocol::{Hash, Interval, MeterId, Slice};
-use gridsum_public::{Folder, Index, Item, LinkedFile, ListFile, PublicTotals, RecentTotals};
+use gridsum_public::{Folder, Index, Item, LinkedFile, ListFile, PublicTotals, RecentTotals, Standing};
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -95,6 +95,10 @@ impl Archive for Mirror {
 
     fn latest(&self) -> Option<Interval> {
         self.index().totals.latest()
+    }
+
+    fn is_level(&self) -> bool {
+        self.index().standing == Standing::Level
     }
 
     fn changes(&self) -> BoxStream<'static, ()> {

@@ -9,7 +9,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use gridsum_api::Problem;
 use gridsum_protocol::status::{NAME_HEADER, Status};
-use gridsum_public::Item;
+use gridsum_public::{Item, Standing};
 use serde::Deserialize;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -39,6 +39,8 @@ pub(crate) fn router(mirror: Arc<Mirror>) -> std::io::Result<Router> {
 /// that is down denies nothing, and a mirror that outlived its node must not go on denying in its name. Nor
 /// may a node deny anything until it has caught up, since its disk may be old or empty. A folder that the node has refused
 /// is not served at all.
+///
+/// One that is adrift denies only handovers. Without that, no verified total could be read while three operators are down.
 async fn deny_only_while_current(
     State(mirror): State<Arc<Mirror>>,
     request: Request,
@@ -49,10 +51,15 @@ async fn deny_only_while_current(
         let detail = "this mirror's node has refused its data folder as another's; ask another operator";
         return Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).into_response();
     }
+    let is_of_epoch = request.uri().path().starts_with("/v1/epochs/");
     let response = next.run(request).await;
     let is_running = mirror.snapshots.borrow().status().is_some();
-    if !is_data || response.status() != StatusCode::NOT_FOUND || (is_running && mirror.index().has_caught_up)
-    {
+    let may_deny = match mirror.index().standing {
+        Standing::CatchingUp => false,
+        Standing::Level => true,
+        Standing::Adrift => is_of_epoch,
+    };
+    if !is_data || response.status() != StatusCode::NOT_FOUND || (is_running && may_deny) {
         return response;
     }
     let ((mut denial, _), (silence, body)) = (response.into_parts(), silence().into_response().into_parts());
@@ -63,7 +70,7 @@ async fn deny_only_while_current(
 }
 
 fn silence() -> Problem {
-    let detail = "this is a mirror, and its node is down, is catching up or cannot write to its disk; ask another operator";
+    let detail = "this is a mirror, and its node is down or cut off, is catching up or cannot write to its disk; ask another operator";
     Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail)
 }
 

@@ -4,7 +4,7 @@ import { count, plural } from "../static/app/view/format.js";
 import { Icon } from "../static/app/view/icon.js";
 import { html } from "../static/vendor/preact.js";
 import { save, useAnswer } from "./office.js";
-import { DISPLAYS, ESTIMATES, Standing, Tag, days, money } from "./words.js";
+import { DISPLAYS, ESTIMATES, Standing, Tag, clock, days, money } from "./words.js";
 
 /** It is in the top bar, since the tables between there and the bill have hundreds of stops for the Tab key. */
 export function MeterSearch({ choose }) {
@@ -30,6 +30,7 @@ export function Bills({ day, meter }) {
     <section class="card bills" tabindex="-1" aria-labelledby="bills-title">
       <h2 id="bills-title">A home's bill</h2>
       ${meter ? standing : html`<p class="empty">Find a meter in the top bar.</p>`}
+      ${answer.value && html`<p class="muted note">as of ${clock(answer.cameMs)}</p>`}
       ${answer.value?.map((bill) => html`<${Bill} bill=${bill} />`)}
     </section>
   `;

@@ -38,9 +38,9 @@ export function useAnswer(path) {
     let [timer, isWanted, tookMs] = [null, true, 0];
     const refresh = async () => {
       const began = performance.now();
-      const news = await ask(path, "json", scaled(PATIENCE_MS, tookMs)).then((value) => ({ value }), (error) => ({ error }));
+      const news = await ask(path, "json", scaled(PATIENCE_MS, tookMs)).then((value) => ({ value, cameMs: Date.now() }), (error) => ({ error }));
       if (!isWanted) return;
-      setAnswer((old) => ({ path, value: old.path === path && !news.error?.status ? old.value : undefined, ...news }));
+      setAnswer((old) => ({ path, value: old.path === path && !news.error?.status ? old.value : undefined, cameMs: old.cameMs, ...news }));
       tookMs = performance.now() - began;
       timer = setTimeout(refresh, news.error && !news.error.status ? REFRESH_MS.min : scaled(REFRESH_MS, tookMs));
     };

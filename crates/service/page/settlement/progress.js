@@ -14,7 +14,7 @@ export function Progress({ period, overview }) {
         ${lacking ? `${count(lacking)} still to come` : "All verified and stored"}
       <//>
       <${Tile} title="Statements" part=${period.stating_meters} whole=${period.meters} unit="meters">
-        ${silent > 0 ? `${plural(silent, "silent meter")} estimated` : "Every meter has stated"}
+        ${silent > 0 ? `${plural(silent, "silent meter")} estimated` : "Every meter has answered"}
       <//>
       <${Closing} districts=${overview && districtsOf(overview.balances)} />
       <${Billed} invoices=${overview?.invoices} />
@@ -25,12 +25,16 @@ export function Progress({ period, overview }) {
 function Closing({ districts }) {
   if (!districts) return html`<${Pending} title="Districts that close" />`;
   const having = (state) => districts.filter((district) => district.state === state);
-  const [open, unknown] = [having("open"), having("unknown")];
+  const [open, unknown, small] = [having("open"), having("unknown"), having("too_small")];
+  const unchecked = [
+    unknown.length > 0 && `${count(unknown.length)} cannot be judged yet`,
+    small.length > 0 && `${count(small.length)} too small to check`,
+  ];
   return html`
     <${Tile} title="Districts that close" part=${having("closes").length} whole=${districts.length} unit="">
       ${open.length > 0
         ? html`<b class="bad">${open.length === 1 ? `${open[0].name} does` : `${count(open.length)} do`} not</b>`
-        : unknown.length > 0 ? `${count(unknown.length)} cannot be judged yet` : "Every gap is explained"}
+        : unchecked.filter(Boolean).join(", ") || "Every gap is explained"}
     <//>
   `;
 }
@@ -38,11 +42,13 @@ function Closing({ districts }) {
 function Billed({ invoices }) {
   if (!invoices) return html`<${Pending} title="Billed on statements" />`;
   const { currency, stated, estimated, summary } = invoices;
+  const estimates = estimated.count - summary.unknown;
   return html`
     <section class="card" aria-label="Billed on statements">
       <h2>Billed on statements</h2>
       <p class="figure">${money(stated.total)} <span>${currency}</span></p>
-      <p class="muted note">${estimated.count ? `and ${money(estimated.total)} on ${plural(estimated.count, "estimate")}` : "Nothing is estimated"}</p>
+      <p class="muted note">${estimated.count ? `and ${money(estimated.total)} on ${plural(estimates, "estimate")}` : "Nothing is estimated"}</p>
+      ${summary.unknown > 0 && html`<p class="warn note">and on ${plural(summary.unknown, "invoice")} without energy, which cannot be estimated</p>`}
       ${summary.unpriced > 0 && html`<p class="warn note">${money(summary.at_stake)} at stake where bands are not known</p>`}
     </section>
   `;

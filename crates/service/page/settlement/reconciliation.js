@@ -68,7 +68,7 @@ function District({ district: { name, state, whole, bands }, isOneOfFew }) {
   const isUnfolded = choice ?? (isOneOfFew || state === "open");
   return html`
     <tbody data-district=${name}>
-      <${Row} balance=${whole}>
+      <${Row} balance=${whole} bandsFail=${state === "open" && whole.verdict === "closes"}>
         <button class="link" aria-expanded=${isUnfolded} onClick=${() => unfold(!isUnfolded)}>${name}</button>
         <span class="muted">${plural(whole.meters, "meter")}</span>
       <//>
@@ -77,8 +77,8 @@ function District({ district: { name, state, whole, bands }, isOneOfFew }) {
   `;
 }
 
-function Row({ balance, children }) {
-  const [tone, verdict] = VERDICTS[balance.verdict];
+function Row({ balance, bandsFail, children }) {
+  const [tone, verdict] = bandsFail ? ["warn", "A band fails"] : VERDICTS[balance.verdict];
   const missed = `${plural(balance.missed_readings, "reading")} in no total; ${count(balance.refused_intervals)} totals refused`;
   return html`
     <tr class=${balance.band === null ? "whole" : "band"}>

@@ -112,7 +112,7 @@ impl Folder {
         Ok(wire::decode_versioned(&self.read(item)?).map_err(Damage::from)?)
     }
 
-    /// The index. An early build's lacks the byte for [`Index::has_caught_up`], and its folder has all that it ever will.
+    /// The index. An early build's lacks the byte for [`Index::standing`], and its folder has all that it ever will.
     /// What follows that byte comes in fours, so neither form can be read as the other.
     pub fn index(&self) -> io::Result<Index> {
         const BEFORE: usize = 1 + size_of::<Slice>() + 2 * size_of::<Hash>();

@@ -18,9 +18,8 @@ pub struct Index {
     pub link_key: [u8; 32],
     /// The [tip](CommitteeChain::tip) of the committee chain.
     pub newest_committee: Hash,
-    /// Whether the folder has had, since the node started, all the totals and adoptions that `2f` peers claimed. Until
-    /// then, that it lacks something shows nothing.
-    pub has_caught_up: bool,
+    /// What it shows that the folder lacks something.
+    pub standing: Standing,
     /// The intervals that have totals.
     pub totals: Held,
     /// Lists of earlier intervals are no longer kept.
@@ -39,6 +38,18 @@ pub struct Index {
     pub calendars: BTreeSet<Interval>,
     /// The intervals about which there is evidence.
     pub evidence: BTreeSet<Interval>,
+}
+
+/// How a folder compares with those of its node's peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// It has not been level since the node started, so that it lacks something shows nothing.
+    #[default]
+    CatchingUp,
+    /// It has lately had all the totals and adoptions that `2f` peers claimed.
+    Level,
+    /// It was level once. Since then the node has lost its peers, or fallen behind them.
+    Adrift,
 }
 
 /// The first committee and every handover since, and then the announcement if one waits.

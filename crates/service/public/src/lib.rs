@@ -21,7 +21,7 @@ mod writer;
 pub use blocks::{Damage, ReadAt};
 pub use folder::{Folder, Item, LinkedFile, Pieces};
 pub use held::Held;
-pub use index::{CommitteeChainFile, Index};
+pub use index::{CommitteeChainFile, Index, Standing};
 pub use list_file::{ListFile, ListHead, encode_list};
 pub use public_totals::PublicTotals;
 pub use recent_totals::RecentTotals;

@@ -6,7 +6,7 @@ use futures::executor::block_on;
 use gridsum_protocol::list::{List, Listed};
 use gridsum_protocol::{Hash, ReportId, wire};
 use gridsum_public::blocks::{BLOCK_BYTES, CONTENT_BYTES};
-use gridsum_public::{Folder, Held, Index, Item, encode_list};
+use gridsum_public::{Folder, Held, Index, Item, Standing, encode_list};
 use serde_json::{Value, json};
 use std::fs;
 use std::io::Write;
@@ -74,7 +74,7 @@ fn the_files_match_their_vector() {
     let index = Index {
         slice: 1,
         newest_committee: Hash([9; 32]),
-        has_caught_up: true,
+        standing: Standing::Level,
         totals: Held { below: 20, others: [21].into() },
         lists_floor: 4,
         stubs_floor: 12,

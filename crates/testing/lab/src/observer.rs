@@ -107,7 +107,13 @@ async fn sight(reader: Reader, from: Operator, interval: Interval, observed: wat
 
 async fn poll(mut reader: Reader, from: Operator, slice: Slice, interval: Interval) -> Publication {
     loop {
-        match reader.source(from, slice).publication(Which::Interval(interval), WAIT_MAX).await {
+        match reader
+            .clone()
+            .for_audit()
+            .source(from, slice)
+            .publication(Which::Interval(interval), WAIT_MAX)
+            .await
+        {
             Ok(publication) => return publication,
             // The totals may be a later epoch's. Their time then includes the pause below.
             Err(ReadError { failure: Failure::Wrong(_), .. }) => reader = reader.follow().await,

@@ -36,7 +36,7 @@ pub fn run(
     json: bool,
 ) -> anyhow::Result<ExitCode> {
     options.log.start()?;
-    let (reader, runtime) = (connection.reader()?, Runtime::new()?);
+    let (reader, runtime) = (connection.reader()?.for_audit(), Runtime::new()?);
     let open =
         || create_folder(folder, 0o755).and_then(|()| Ok((File::open(folder)?, folder.canonicalize()?)));
     let (lock, folder) = open().with_context(|| format!("cannot use the folder {}", folder.display()))?;

@@ -64,7 +64,8 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
         (Fetched { audit, complaints: Vec::new() }, None)
     } else {
         args.remote.default_to(claims.receipts.first().map(|receipt| receipt.interval));
-        let (mut reader, runtime) = (args.remote.connection.reader()?, tokio::runtime::Runtime::new()?);
+        let (mut reader, runtime) =
+            (args.remote.connection.reader()?.for_audit(), tokio::runtime::Runtime::new()?);
         let publication = match runtime.block_on(args.remote.publication(&mut reader)) {
             Ok(publication) => publication,
             Err(error) => return remote::no_totals(error),

@@ -1,6 +1,7 @@
 //! `gridsum districts`.
 
 use anyhow::Context;
+use gridsum_areas::Tree;
 use gridsum_areas::districting::{Network, Plan, Report, Sizes};
 use gridsum_files::Draft;
 use gridsum_protocol::cover::METERS_MIN;
@@ -15,10 +16,10 @@ const NAMES_MAX: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The network's export: CSV with the columns meter, transformer, feeder, substation, and perhaps region
+    /// The network's export: CSV with the columns meter, transformer, feeder, substation, and perhaps region and status
     #[arg(value_name = "FILE")]
     export: PathBuf,
-    /// The folder for districts.csv, areas.csv and joined.csv
+    /// The folder for districts.csv, areas.csv and joined.csv. Feeders keep their names from the areas.csv that is there, or else beside --roster
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     #[command(flatten)]
@@ -55,7 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         read(roster, |file, progress| network.read_roster(file, progress))?;
     }
     let sizes = Sizes { meters_min: args.meters_min, missing_percent: args.missing_percent };
-    let plan = Plan::new(&network, sizes, args.allow_moves)?;
+    let plan = Plan::new(&network, sizes, args.allow_moves)?.after(last_tree(&args)?);
     write(&plan, &args.out).with_context(|| format!("cannot write to {}", args.out.display()))?;
     let report = plan.report();
     if args.json {
@@ -65,6 +66,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     warn(&report);
     Ok(ExitCode::SUCCESS)
+}
+
+fn last_tree(args: &Args) -> anyhow::Result<Tree> {
+    let Some(roster) = &args.start.roster else { return Ok(Tree::default()) };
+    let places = [args.out.join("areas.csv"), roster.with_file_name("areas.csv")];
+    places
+        .iter()
+        .find(|it| it.exists())
+        .map_or(Ok(Tree::default()), |path| read(path, |file, _| Tree::read(file)))
 }
 
 fn read<T>(path: &Path, parse: impl FnOnce(File, &dyn Fn(usize)) -> anyhow::Result<T>) -> anyhow::Result<T> {
@@ -111,6 +121,7 @@ fn warn(report: &Report) {
         Vec::from_iter(names.iter().take(NAMES_MAX).map(|name| format!("{name:?}")).chain(more)).join(", ")
     };
     let (small, inexact) = (some(&report.small_districts), some(&report.inexact_substations));
+    let lost = some(&report.lost_feeders);
     let warnings = [
         (
             report.small_districts.len(),
@@ -133,6 +144,14 @@ fn warn(report: &Report) {
         (
             report.absent_meters,
             "enrolled meter(s) are not in the export, and so not in districts.csv. Is the export whole?",
+        ),
+        (
+            report.uninstalled_meters,
+            "row(s) are of removed or planned devices, which count as not in the export",
+        ),
+        (
+            report.lost_feeders.len(),
+            &*format!("feeder(s) of the last areas.csv are gone or joined, so their points go stale: {lost}"),
         ),
     ];
     for (count, text) in warnings.into_iter().filter(|(count, _)| *count > 0) {

@@ -21,7 +21,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (mut reader, runtime) = (args.remote.connection.reader()?, tokio::runtime::Runtime::new()?);
+    let (mut reader, runtime) =
+        (args.remote.connection.reader()?.for_audit(), tokio::runtime::Runtime::new()?);
     let cannot_write = || format!("cannot write {}", args.out.display());
     // The bundle takes its name only when it is whole, so an archive never holds half of one.
     let mut file = Draft::new(&args.out, 0o666).with_context(cannot_write)?;

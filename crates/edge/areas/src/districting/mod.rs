@@ -15,6 +15,7 @@ mod report;
 pub use network::Network;
 pub use report::Report;
 
+use crate::Tree;
 use anyhow::ensure;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::DISTRICTS_MAX;
@@ -51,6 +52,7 @@ pub struct Plan<'a> {
     /// For each of the network's meters.
     district_of: Vec<usize>,
     places: Places,
+    last_tree: Tree,
 }
 
 impl<'a> Plan<'a> {
@@ -66,7 +68,12 @@ impl<'a> Plan<'a> {
             count <= DISTRICTS_MAX,
             "that makes {count} districts, and a roster holds {DISTRICTS_MAX}; give feeders in the column `transformer`"
         );
-        Ok(Self { network, sizes, names, district_of, places })
+        Ok(Self { network, sizes, names, district_of, places, last_tree: Tree::default() })
+    }
+
+    /// Lets feeders keep the names that they have in an earlier plan's tree, since points, topics and series go by those.
+    pub fn after(self, last_tree: Tree) -> Self {
+        Self { last_tree, ..self }
     }
 
     /// Writes each meter with its district, and with its class and keys if the export has those.
@@ -82,9 +89,9 @@ impl<'a> Plan<'a> {
         Ok(csv.flush()?)
     }
 
-    /// Writes the file that [`crate::Tree`] reads.
+    /// Writes the file that [`Tree`] reads.
     pub fn write_tree(&self, out: impl Write) -> csv::Result<()> {
-        let (mut csv, paths) = (gridsum_sheet::writer(out, false), names::paths(self.network, &self.places));
+        let (mut csv, paths) = (gridsum_sheet::writer(out, false), names::paths(self));
         csv.write_record(["district", "feeder", "substation", "region"])?;
         let mut rows =
             Vec::from_iter(self.places.districts.iter().map(|(&at, it)| (&self.names[at], it.feeder)));

@@ -1,9 +1,9 @@
 //! Names for districts and areas. The export's need only be unique below their parents, and these must be so everywhere.
 
-use super::Network;
-use super::placing::Places;
+use super::Plan;
 use crate::tree::{NAME_BYTES_MAX, folded};
 use foldhash::{HashMap, HashSet};
+use std::collections::BTreeMap;
 
 /// Room for a number that tells two names apart.
 const SUFFIX_BYTES_MAX: usize = 12;
@@ -38,7 +38,7 @@ fn qualified(name: &str, parents: &[&str]) -> String {
 }
 
 /// For each feeder that leads, its name in the tree, and those of its substation and its region.
-pub(super) fn paths(network: &Network, places: &Places) -> Vec<[String; 3]> {
+pub(super) fn paths(plan @ Plan { network, places, .. }: &Plan<'_>) -> Vec<[String; 3]> {
     fn census<T: Eq + std::hash::Hash>(all: impl Iterator<Item = T>) -> HashMap<T, usize> {
         let mut counts = HashMap::default();
         all.for_each(|each| *counts.entry(each).or_default() += 1);
@@ -48,6 +48,8 @@ pub(super) fn paths(network: &Network, places: &Places) -> Vec<[String; 3]> {
     let bearers = census(network.feeders.names.iter().map(String::as_str));
     let (mut paths, mut names) =
         (vec![<[String; 3]>::default(); places.leaders.len()], Names::new(NAME_BYTES_MAX, &[]));
+    let mut kept =
+        BTreeMap::from_iter(last_names(plan).map(|(leader, name)| (leader, names.claim(name, &[]))));
     for &transformer in &places.order {
         let (leader, [_, feeder, substation, region]) =
             (places.feeder_of[transformer], network.path(transformer));
@@ -55,10 +57,40 @@ pub(super) fn paths(network: &Network, places: &Places) -> Vec<[String; 3]> {
             // All of a name's bearers get their substation's, so that none passes for the only one.
             let parent = (bearers[feeder] > 1).then_some(substation);
             let name = qualified(&joined(feeder, members[&leader]), parent.as_slice());
-            paths[leader] = [names.claim(&name, &[]), substation.into(), region.into()];
+            let name = kept.remove(&leader).unwrap_or_else(|| names.claim(&name, &[]));
+            paths[leader] = [name, substation.into(), region.into()];
         }
     }
     paths
+}
+
+/// Each leader's name in the last tree. One that has taken in another with a name keeps none, since its sum is a new one.
+fn last_names<'a>(
+    Plan { network, places, names, last_tree, .. }: &'a Plan<'_>,
+) -> impl Iterator<Item = (usize, &'a str)> {
+    let mut found = BTreeMap::new();
+    for (&at, district) in &places.districts {
+        let Some(name) = last_tree.parent_of(&names[at]).map(String::as_str) else { continue };
+        // A district that was switched over brings along a name that is another's.
+        let is_own = |&transformer: &usize| {
+            let [_, feeder, substation, _] = network.path(transformer);
+            let leader = network.feeders.names[district.feeder].as_str();
+            !places.is_misplaced(at, transformer)
+                && [feeder, leader].iter().any(|it| is_made_from(name, it, substation))
+        };
+        if district.transformers.keys().any(is_own) {
+            let only = found.entry(district.feeder).or_insert(Some(name));
+            *only = only.filter(|it| *it == name);
+        }
+    }
+    found.into_iter().filter_map(|(leader, name)| Some((leader, name?)))
+}
+
+/// Whether [`joined`] and [`qualified`] make this name of a feeder's own.
+fn is_made_from(name: &str, feeder: &str, substation: &str) -> bool {
+    let is_count =
+        |rest: &str| rest.is_empty() || rest.strip_prefix(" +").is_some_and(|it| it.parse::<u32>().is_ok());
+    [feeder, &qualified(feeder, &[substation])].iter().any(|it| name.strip_prefix(it).is_some_and(is_count))
 }
 
 /// A key by which T9 comes before T10.

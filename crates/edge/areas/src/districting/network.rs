@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::METERS_MAX;
-use gridsum_sheet::{Row, Sheet, SheetError, composed};
+use gridsum_sheet::{Row, Sheet, SheetError, Status, composed};
 use std::io::Read;
 
 /// The roster's other columns. An export that has them gives a whole roster.
@@ -31,6 +31,8 @@ pub struct Network {
     pub(super) districts: Vec<String>,
     /// How many of the roster's meters the export lacks.
     pub(super) absent: usize,
+    /// How many of the export's rows are of removed or planned devices.
+    pub(super) not_installed: usize,
     positions: HashMap<MeterId, u32>,
 }
 
@@ -51,7 +53,7 @@ pub(super) struct Layer {
 }
 
 impl Network {
-    /// Reads CSV with the columns `meter`, `transformer`, `feeder`, `substation`, and perhaps `region`.
+    /// Reads CSV with the columns `meter`, `transformer`, `feeder`, `substation`, and perhaps `region` and `status`.
     /// `progress` is told after each row how many there have been.
     pub fn read(csv: impl Read, mut progress: impl FnMut(usize)) -> anyhow::Result<Self> {
         let (mut sheet, mut network, mut spellings) =
@@ -59,12 +61,19 @@ impl Network {
         let (header, [meter, transformer, feeder, substation]) =
             sheet.header(["meter", "transformer", "feeder", "substation"])?;
         let (region, mut carried) = (header.column("region")?, Vec::new());
-        let mut substations = HashSet::default();
+        let (status, mut substations) = (header.column("status")?, HashSet::default());
         for name in CARRIED {
             carried.extend(header.column(name)?.inspect(|_| network.carried_columns.push(name)));
         }
         for row in sheet {
             let row = row?.under(&header)?;
+            let status = status.map_or("", |column| &row.cells[column]);
+            if Status::of(row.line, status, row.cells.iter()).map_err(anyhow::Error::msg)?
+                != Status::Installed
+            {
+                network.not_installed += 1;
+                continue;
+            }
             let mut parent = 0;
             for (layer, level, column) in [
                 (&mut network.regions, Level::Region, region),

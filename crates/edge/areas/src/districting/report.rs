@@ -1,6 +1,7 @@
 //! What a plan has joined, and where it falls short.
 
-use super::Plan;
+use super::{Plan, names};
+use crate::Level;
 use serde::Serialize;
 use std::collections::BTreeSet;
 
@@ -29,12 +30,16 @@ pub struct Report {
     pub moved_meters: usize,
     /// Those of the roster that the export lacks. The plan leaves them out.
     pub absent_meters: usize,
+    /// The export's removed and planned devices. The plan leaves them out too.
+    pub uninstalled_meters: usize,
     /// Those whose district hangs on another feeder than they do.
     pub misplaced_meters: usize,
     /// Those that lack some of their meters, or have another's.
     pub inexact_substations: BTreeSet<String>,
     /// Those that a bad day would leave without a total.
     pub small_districts: BTreeSet<String>,
+    /// The last tree's names that this one lacks.
+    pub lost_feeders: BTreeSet<String>,
 }
 
 impl Plan<'_> {
@@ -60,6 +65,8 @@ impl Plan<'_> {
             new_meters: meters().filter(|(old, _)| old.is_none()).count(),
             moved_meters: meters().filter(|(old, new)| old.is_some_and(|old| old != **new)).count(),
             absent_meters: network.absent,
+            uninstalled_meters: network.not_installed,
+            lost_feeders: self.lost_feeders(),
             ..Report::default()
         };
         for (&at, district) in &places.districts {
@@ -78,5 +85,12 @@ impl Plan<'_> {
             }
         }
         report
+    }
+
+    fn lost_feeders(&self) -> BTreeSet<String> {
+        let paths = names::paths(self);
+        let kept = BTreeSet::from_iter(self.places.districts.values().map(|it| &paths[it.feeder][0]));
+        let feeders = self.last_tree.areas().iter().filter(|it| it.level == Level::Feeder);
+        feeders.filter(|it| !kept.contains(&it.name)).map(|it| it.name.clone()).collect()
     }
 }

@@ -99,7 +99,10 @@ impl WorkerSource {
                     )));
                 }
                 let committee = self.reader.committee_chain().committee_at(interval);
-                found.insert(interval, excerpt.verify(committee, district).map_err(Failure::wrong)?);
+                let (signed, statement) = excerpt.verify(committee, district).map_err(Failure::wrong)?;
+                self.reader
+                    .check_cover(interval, |rule| statement.iter().try_for_each(|it| rule.check_alone(it)))?;
+                found.insert(interval, (signed, statement));
             }
             Ok(found)
         })

@@ -89,6 +89,7 @@ impl WorkerSource {
                 publication
                     .verify(self.reader.signers_of(&publication.signed.summary)?)
                     .map_err(Failure::wrong)?;
+                self.reader.check_cover(publication.interval(), |rule| rule.check(&publication))?;
                 Offer::Whole(publication)
             };
             check_interval(which, offer.interval()).map(|()| offer)
@@ -111,6 +112,7 @@ impl WorkerSource {
             }
             let publication: Publication = wire::decode_versioned(&bytes).map_err(Failure::wrong)?;
             publication.verify(committee).map_err(Failure::wrong)?;
+            self.reader.check_cover(publication.interval(), |rule| rule.check(&publication))?;
             check_interval(Which::Interval(interval), publication.interval()).map(|()| publication)
         })
         .await

@@ -67,6 +67,8 @@ impl WorkerSource {
                 Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
             total.verify(self.reader.signers_of(&total.signed.summary)?).map_err(Failure::wrong)?;
             check_interval(which, total.signed.summary.interval)?;
+            self.reader
+                .check_cover(total.signed.summary.interval, |rule| rule.check_alone(&total.statement))?;
             if total.statement.district.as_deref() != district {
                 return Err(Failure::wrong("it is another district's total"));
             }

@@ -46,6 +46,7 @@ pub struct Fixture {
     /// The next read of totals waits here twice: to say that it has begun, and to go on.
     pub pause: Mutex<Option<Arc<Barrier>>>,
     pub are_lists_under_system: AtomicBool,
+    pub is_catching_up: AtomicBool,
     /// Only the lead worker has the totals before this interval.
     pub totals_floor: AtomicU64,
     publications: Mutex<BTreeMap<Interval, Arc<Publication>>>,
@@ -73,6 +74,7 @@ impl Fixture {
             history: Mutex::default(),
             rehearsal,
             pause: Mutex::default(),
+            is_catching_up: AtomicBool::default(),
             are_lists_under_system: AtomicBool::default(),
             totals_floor: AtomicU64::default(),
             publications: Mutex::default(),
@@ -153,6 +155,10 @@ impl Fixture {
 impl Archive for Fixture {
     fn committee_chain(&self) -> Arc<CommitteeChain> {
         Arc::new(CommitteeChain::new(self.committee.clone()))
+    }
+
+    fn is_level(&self) -> bool {
+        !self.is_catching_up.load(Ordering::Relaxed)
     }
 
     fn totals_floor(&self) -> Interval {

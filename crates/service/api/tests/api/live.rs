@@ -6,16 +6,26 @@ use axum::http::Request;
 use futures::StreamExt;
 use std::pin::pin;
 
+/// The next id, and whether an event came with it.
+async fn next_id(events: &mut BodyDataStream) -> (u64, bool) {
+    let event = String::from_utf8(events.next().await.unwrap().unwrap().into()).unwrap();
+    if let Some(id) = event.strip_prefix("id: ") {
+        return (id.trim_end().parse().unwrap(), false);
+    }
+    let (id, data) = event.strip_prefix("event: total\nid: ").unwrap().split_once("\ndata: ").unwrap();
+    let row: serde_json::Value = serde_json::from_str(data).unwrap();
+    assert_eq!(row["proof"]["signed"]["summary"]["interval"].to_string(), id);
+    (id.parse().unwrap(), true)
+}
+
 /// The intervals of the next few events.
 async fn next(events: &mut BodyDataStream, count: usize) -> Vec<u64> {
-    let interval = |event: Result<axum::body::Bytes, _>| {
-        let event = String::from_utf8(event.unwrap().into()).unwrap();
-        let (id, data) = event.strip_prefix("event: total\nid: ").unwrap().split_once("\ndata: ").unwrap();
-        let row: serde_json::Value = serde_json::from_str(data).unwrap();
-        assert_eq!(row["proof"]["signed"]["summary"]["interval"].to_string(), id);
-        id.parse::<u64>().unwrap()
-    };
-    events.take(count).map(interval).collect().await
+    let mut intervals = Vec::new();
+    while intervals.len() < count {
+        let (id, is_event) = next_id(events).await;
+        intervals.extend(is_event.then_some(id));
+    }
+    intervals
 }
 
 #[tokio::test]
@@ -49,14 +59,31 @@ async fn events_resume_after_the_last_one_received() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: events-skip-after-restart")]
 async fn a_subscriber_that_resumes_gets_the_interval_that_a_later_one_had_overtaken() {
     let (fixture, client) = Fixture::new([0, 1, 3]);
     let after = async |id: u64| {
-        let response = client.send(Request::get("/v1/events").header("Last-Event-ID", id)).await;
-        next(&mut response.into_body().into_data_stream(), 1).await[0]
+        client
+            .send(Request::get("/v1/events").header("Last-Event-ID", id))
+            .await
+            .into_body()
+            .into_data_stream()
     };
-    let first = after(1).await;
+    let mut events = after(1).await;
+    assert_eq!(next_id(&mut events).await, (3, true));
     [2, 4].into_iter().for_each(|interval| fixture.publish(interval));
-    assert!([first, after(first).await].contains(&2), "known issue: events-skip-after-restart");
+    assert_eq!(next_id(&mut events).await, (1, false));
+    assert_eq!(next(&mut after(1).await, 3).await, [2, 3, 4]);
+    for expected in [(2, true), (3, false), (4, true)] {
+        assert_eq!(next_id(&mut events).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_catches_up_sends_its_events_in_order() {
+    let (fixture, client) = Fixture::new([0, 1, 3]);
+    fixture.is_catching_up.store(true, std::sync::atomic::Ordering::Relaxed);
+    let request = Request::get("/v1/events").header("Last-Event-ID", 1);
+    let mut events = client.send(request).await.into_body().into_data_stream();
+    fixture.publish(2);
+    assert_eq!(next(&mut events, 2).await, [2, 3]);
 }

@@ -19,17 +19,19 @@ use bulk::BulkWriter;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use documents::Documents;
 use gridsum_protocol::Interval;
-use gridsum_public::{CommitteeChainFile, Folder, Held, Index, Item};
+use gridsum_public::{CommitteeChainFile, Folder, Held, Index, Item, Standing};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 
 /// How often the status is rewritten, and everything else is looked over.
 const PERIOD: Duration = Duration::from_millis(250);
+/// How long a node counts as level after it last knew so. No two learn of the same totals at quite the same moment.
+const LEVEL_LASTS: Duration = Duration::from_secs(3);
 
 /// What the two tasks share.
 struct Shared {
@@ -63,6 +65,7 @@ struct Publisher {
     index: Index,
     index_written: Option<Index>,
     is_chain_written: bool,
+    was_level: Option<Instant>,
     documents: Documents,
 }
 
@@ -107,7 +110,7 @@ impl Publisher {
         let index =
             Index { slice: membership.slice(), link_key: membership.link_key().0, ..Index::default() };
         let documents = Documents::new(&shared.node, folder)?;
-        Ok(Self { shared, index, index_written: None, is_chain_written: false, documents })
+        Ok(Self { shared, index, index_written: None, is_chain_written: false, was_level: None, documents })
     }
 
     async fn run(mut self, context: &Context, mut alarm: Alarm) -> ! {
@@ -134,8 +137,7 @@ impl Publisher {
         }
         // This comes first because it makes room, which the rest may need.
         let pruned = self.remove_old_lists();
-        let to_catch_up_with =
-            if self.index.has_caught_up { None } else { shared.node.worker.level_with_peers() };
+        let to_catch_up_with = shared.node.worker.level_with_peers();
         let totals = totals::write(&shared).await;
         let committee_chain = self.write_committee_chain();
         let first_index = self.write_index();
@@ -149,10 +151,15 @@ impl Publisher {
             .and(documents)
             .and(self.write_index())?;
         if to_catch_up_with.is_some_and(|held| held.missing_from(&self.index.totals).next().is_none()) {
-            self.index.has_caught_up = true;
-            self.write_index()?;
+            self.was_level = Some(Instant::now());
         }
-        shared.node.has_caught_up.store(self.index.has_caught_up, Ordering::Relaxed);
+        self.index.standing = match self.was_level {
+            None => Standing::CatchingUp,
+            Some(moment) if moment.elapsed() < LEVEL_LASTS => Standing::Level,
+            Some(_) => Standing::Adrift,
+        };
+        self.write_index()?;
+        shared.node.has_caught_up.store(self.was_level.is_some(), Ordering::Relaxed);
         shared.folder.write_plain(Item::Status, &serde_json::to_vec(&shared.node.status())?[..])
     }
 

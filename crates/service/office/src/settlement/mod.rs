@@ -90,6 +90,13 @@ impl Settlement {
         })
     }
 
+    /// The same period as the store has it now. It keeps the means for estimates, which take long to work out.
+    pub(crate) async fn with_latest_moves(&self) -> anyhow::Result<Self> {
+        let fresh = Self::open(&self.store, Some(self.period.first_day)).await?;
+        let has_same_periods = fresh.periods.len() == self.periods.len();
+        Ok(if has_same_periods { Self { estimator: self.estimator.clone(), ..fresh } } else { fresh })
+    }
+
     /// The period.
     pub fn period(&self) -> &Period {
         &self.period

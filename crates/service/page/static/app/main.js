@@ -41,7 +41,8 @@ try {
   const feed = new Feed(trust, changed);
   const demo = trust.isDemo ? await Demo.join(trust.host, feed) : null;
   const { first_close_ms, interval_ms } = feed.schedule;
-  const timeline = new Timeline(demo?.timeline ?? { firstStartMs: first_close_ms - interval_ms, intervalMs: interval_ms });
+  const signed = new Timeline({ firstStartMs: first_close_ms - interval_ms, intervalMs: interval_ms });
+  const timeline = demo?.timeline ? new Timeline(demo.timeline, signed) : signed;
   room = { feed, demo, timeline, pin: trust.pin, tree: trust.areas ?? [] };
   changed();
   // Countdowns move even when no node has news.

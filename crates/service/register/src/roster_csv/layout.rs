@@ -1,6 +1,7 @@
 //! Which cell of a line holds which column.
 
-use anyhow::{Context, bail};
+use super::Status;
+use anyhow::Context;
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::Label;
 use gridsum_sheet::{Row as Record, Sheet, SheetError};
@@ -93,14 +94,6 @@ impl Layout {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Status {
-    Installed,
-    /// The device that is to take an installed one's place.
-    Planned,
-    Removed,
-}
-
 pub(super) struct Line<'a> {
     pub record: &'a Record,
     pub layout: &'a Layout,
@@ -134,16 +127,9 @@ impl Line<'_> {
     }
 
     pub fn status(&self) -> anyhow::Result<Status> {
-        const NAMES: [(&str, Status); 3] =
-            [("installed", Status::Installed), ("planned", Status::Planned), ("removed", Status::Removed)];
-        let named = |text: &str| Some(NAMES.iter().find(|(name, _)| text.eq_ignore_ascii_case(name))?.1);
-        let status = self.cell("status", |text| {
-            named(text).context("expected installed or removed, or planned, or nothing")
-        })?;
-        if status.is_none() && self.layout.unread(self.record).any(|it| named(it) == Some(Status::Removed)) {
-            bail!("line {}: it says `removed`, but not in a column named `status`", self.record.line);
-        }
-        Ok(status.unwrap_or(Status::Installed))
+        let cell = self.layout.position("status").and_then(|at| self.record.cells.get(at));
+        Status::of(self.record.line, cell.unwrap_or_default(), self.layout.unread(self.record))
+            .map_err(anyhow::Error::msg)
     }
 
     fn place(&self, column: &str) -> String {

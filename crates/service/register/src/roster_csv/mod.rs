@@ -3,7 +3,7 @@
 mod layout;
 mod wanted;
 
-pub(crate) use layout::Status;
+pub(crate) use gridsum_sheet::Status;
 pub(crate) use wanted::WantedLine;
 pub use wanted::WantedRoster;
 
@@ -217,6 +217,13 @@ pub(crate) fn read_register(
     for record in records {
         let line = Line { record: &record?, layout: &layout };
         take(Row::parse(&line, false)?, line.status()?)?;
+    }
+    if let Some(heading) = layout.unread_headings.iter().find(|it| !it.is_empty() && !layout.has("status")) {
+        let heading: String = heading.chars().take(40).collect();
+        anyhow::bail!(
+            "it has no column `status`, so another, such as {heading:?}, may say which meters are gone; \
+             add `status`, with `removed` for those, and leave it empty for the rest"
+        );
     }
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The whole roster as the utility wants it, with a column `from` for lines that hold from a later time.
 
-use super::layout::{Layout, Line, Status, open};
+use super::Status;
+use super::layout::{Layout, Line, open};
 use super::{Row, parse_on_all_cores};
 use crate::RowChange;
 use anyhow::{Context, anyhow, bail, ensure};

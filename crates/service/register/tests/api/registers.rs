@@ -110,7 +110,6 @@ fn a_register_tells_the_most_districts_apart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: unlike-status-column")]
 fn a_register_with_its_states_in_other_words_confirms_no_meter_that_is_gone() {
     let keys = hex::encode([2; 32]);
     let csv = format!(
@@ -118,5 +117,7 @@ fn a_register_with_its_states_in_other_words_confirms_no_meter_that_is_gone() {
     );
     let confirms =
         |register: Register| register.confirms(RowChange::Enrol("Harbour", &enrolment(500, 2))).is_ok();
-    assert!(!Register::parse(csv.as_bytes()).is_ok_and(confirms), "known issue: unlike-status-column");
+    assert!(!Register::parse(csv.as_bytes()).is_ok_and(confirms));
+    let with_status = csv.replace("Zustand", "Strasse,status").replace("ausgebaut", "Am Kai,");
+    assert!(Register::parse(with_status.as_bytes()).is_ok_and(confirms));
 }

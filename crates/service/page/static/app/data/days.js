@@ -56,8 +56,8 @@ export function rowOf(timeline, history, interval) {
   const { wh, refusal, counted, enrolled } = history.totals.get(interval) ?? { refusal: history.gaps.get(interval) };
   return {
     interval,
-    start_utc: utc(timeline.startMs(interval)),
-    end_utc: utc(timeline.startMs(interval + 1)),
+    start_utc: utc(timeline.signed.startMs(interval)),
+    end_utc: utc(timeline.signed.startMs(interval + 1)),
     district: history.district,
     net_wh: wh,
     refusal,

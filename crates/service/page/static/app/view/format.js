@@ -6,8 +6,9 @@ const HOUR_MS = 3_600_000;
 
 /** Maps intervals to clock time, in the browser's own zone. */
 export class Timeline {
-  constructor({ firstStartMs, intervalMs }) {
-    Object.assign(this, { firstStartMs, intervalMs });
+  /** `signed` is the committee's own, if this one has a demo's made-up times. */
+  constructor({ firstStartMs, intervalMs }, signed = this) {
+    Object.assign(this, { firstStartMs, intervalMs, signed });
     const seconds = intervalMs % 60_000 ? "2-digit" : undefined;
     this.clock = new Intl.DateTimeFormat("en-GB", { hour: "2-digit", minute: "2-digit", second: seconds });
     this.weekday = new Intl.DateTimeFormat("en-GB", { weekday: "short" });

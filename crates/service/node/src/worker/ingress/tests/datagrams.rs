@@ -365,7 +365,8 @@ fn a_damaged_datagram_brings_in_no_other_report_and_draws_no_longer_response() {
 #[should_panic(expected = "known issue: note-keeps-round")]
 fn one_meter_that_has_asked_for_a_note_cannot_keep_a_round_for_minutes() {
     play(async |mut rig| {
-        let (report, mut timer) = (rig.report(0, OPEN), crate::worker::retirement::RetirementTimer::new(0));
+        let (report, mut timer) =
+            (rig.report(0, OPEN), crate::worker::retirement::RetirementTimer::new(0, 20_000));
         let stay_s = (1..1000).step_by(20).find(|&second: &u32| {
             let ms = u64::from(second) * 1000;
             rig.send_at(rig.admission.cutoff + ms, 0, &rig.poll(&report, second), 1);
