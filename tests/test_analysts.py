@@ -4,9 +4,10 @@ import io
 import json
 import subprocess
 from datetime import UTC, date, datetime, timedelta
+from importlib.resources import files
 from urllib.error import HTTPError
 from urllib.parse import urlencode
-from zoneinfo import ZoneInfo
+from zoneinfo import ZoneInfo, reset_tzpath
 
 import pandas as pd
 import pytest
@@ -289,3 +290,23 @@ def test_meter_ids_are_the_vectors():
     for refused in vectors["refused"]:
         with pytest.raises(ValueError):
             meter_number(refused)
+
+
+def test_the_machines_own_rules_for_a_zone_part_python_from_no_program(past, tmp_path):
+    (tmp_path / "America").mkdir()
+    (tmp_path / "America/Vancouver").write_bytes((files("tzdata") / "zoneinfo/UTC").read_bytes())
+    reset_tzpath([str(tmp_path)])
+    try:
+        for tz in ("America/Vancouver", "America/Havana", "Africa/Casablanca"):
+            everywhere(past, "day", day(-9), day(-6), [WELL], tz=tz)
+    finally:
+        reset_tzpath()
+
+
+@pytest.mark.parametrize("form", ["%d.%m.%Y", "01/%m/%Y", "%Y-%m-%d 00:00 UTC+02:00", "%Y-%m-%dT00:00[Asia/Tokyo]"])
+def test_a_time_that_could_be_misread_is_refused_everywhere(past, form):
+    start = (TODAY - timedelta(days=1)).strftime(form)
+    with pytest.raises(ValueError, match="a date like"):
+        Client(past.file).totals(scope="system", start=start, tz=TZ)
+    assert "a date like" in run(past, f"--from={start}", f"--tz={TZ}").stderr
+    assert requests.get(f"{past.page}/v1/totals", {"from": start, "tz": TZ}, timeout=60).status_code == 400

@@ -2,10 +2,12 @@
 
 import json
 import signal
+import socket
 import subprocess
 import time
 from itertools import islice
 
+import pytest
 import requests
 import test_feed
 from conftest import GRIDSUM, ROOT, run_past
@@ -59,6 +61,54 @@ def test_the_state_of_the_first_format_is_taken_up(room, past):
     (room.folder / "feed-state/lines.json").write_text(json.dumps(first))
     room.feed(past, "--json")
     soon(lambda: json.loads(room.lines("feed")[-1])["interval"] == 7)
+
+
+def test_one_look_at_the_topics_leaves_the_status_live_and_the_wait_has_a_metric(room, ticking):
+    room.broker()
+    address = "-h", "127.0.0.1", "-p", str(room.broker_port)
+    room.start("status", "mosquitto_sub", *address, "-t", "gridsum/status")
+    look = room.start("look", "mosquitto_sub", *address, "-t", "gridsum/intervals", "-q", "1", "-C", "1")
+    room.feed(ticking[0], room.mqtt)
+    look.wait(timeout=60)
+    soon(lambda: "gridsum_feed_held_up 1" in requests.get(f"{room.url}/metrics", timeout=60).text)
+    before = len(room.lines("status")) + 1
+    soon(lambda: "live" in room.lines("status")[before:])
+
+
+def test_parts_shrink_to_a_limit_that_the_broker_does_not_name(room):
+    with run_past(room.folder, "--districts=400", "--days=1") as (committee, _):
+        room.broker("allow_anonymous true\nmessage_size_limit 12000")
+        room.subscribe()
+        room.feed(committee, room.mqtt)
+        soon(lambda: any(it["part"] == it["parts"] for it in room.heard("intervals")))
+        parts = room.heard("intervals")
+        assert sum(len(it["figures"]) for it in parts[: parts[0]["parts"]]) == 401
+
+
+def test_intervals_that_the_broker_refuses_wait_on_the_same_connection(room, past):
+    rights = "topic read #\n" + "".join(f"topic gridsum/{it}\n" for it in ("status", "district/#", "system/#"))
+    (room.folder / "rights").write_text(rights)
+    broker = room.broker("allow_anonymous true\nacl_file rights")
+    room.subscribe()
+    room.feed(past, room.mqtt)
+    soon(lambda: len(room.heard("status")) > 2 and room.heard("status")[-1] == "stale" and not room.is_ready())
+    (room.folder / "rights").write_text("topic #\n")
+    broker.send_signal(signal.SIGHUP)
+    soon(lambda: room.heard("intervals"))
+    assert "offline" not in room.heard("status")
+
+
+@known_issue("json-feed-skips-on-socket")
+def test_lines_that_a_sockets_reader_never_took_are_still_owed(room, past):
+    command = [GRIDSUM, "feed", "--committee", past.file, "--listen=127.0.0.1:0", "--json", "--first-interval=0"]
+    ours, its = socket.socketpair()
+    with ours, its, subprocess.Popen(command, cwd=room.folder, stdout=its) as feed:
+        ours.settimeout(60)
+        ours.recv(1)
+        deadline = time.monotonic() + 20
+        until(lambda: state(room, "lines")["next"] > 0 or time.monotonic() > deadline)
+        feed.kill()
+    demand(state(room, "lines")["next"] == 0, "lines that nobody has read are struck off")
 
 
 def test_parts_keep_to_the_largest_packet_that_the_broker_names(room):
@@ -140,13 +190,16 @@ def test_the_system_names_the_district_that_its_total_lacks(room, past):
     assert (system["name"], system["quality"], system["missing"]) == ("all", "partial", ["District 001"])
 
 
-def test_python_passes_over_no_interval_for_a_fault_of_the_network(past):
+@pytest.mark.parametrize("by_proxy", [False, True])
+def test_python_passes_over_no_interval_for_a_fault_of_the_network(past, by_proxy):
     outage = []
 
     def serve(_url, path, request):
         if path.endswith("/v1/intervals/11") and not outage:
             outage.append(time.monotonic() + 0.5)
         if outage and time.monotonic() < outage[0]:
+            if by_proxy:
+                return 404, b"<h1>Not Found</h1>"
             raise requests.ConnectionError
         answer = requests.get(request.url, timeout=60)
         return answer.content if answer.ok else None

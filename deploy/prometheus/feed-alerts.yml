@@ -18,3 +18,11 @@ groups:
         annotations:
           summary: "The MQTT broker takes no figures."
           runbook: The broker takes nothing
+
+      - alert: GridsumFeedHeldUp
+        expr: gridsum_feed_held_up == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A historian is not getting its intervals."
+          runbook: Intervals are held up

@@ -6,7 +6,7 @@
 
 **Cause.** "No matching subscribers" was taken for delivery.
 
-**Fix.** The feed's state notes that `intervals` has had a subscriber. From then on that answer keeps the interval owed, with a warning, and the feed is neither `ready` nor `live`. A broker need not give that answer, and does not while anyone else subscribes, so the manual also asks for a broker that keeps its sessions.
+**Fix.** The feed's state notes that `intervals` has had a subscriber. From then on that answer keeps the interval owed, with a warning, and the feed is not `ready`. At first it was [not `live` either](bug-one-look-stales-feed.md). A broker need not give that answer, and does not while anyone else subscribes, so the manual also asks for a broker that keeps its sessions.
 
 **Test.** `test_intervals_wait_for_a_historian_that_the_broker_has_forgotten`, which fails without the fix. `test_the_state_of_the_first_format_is_taken_up` opens the older state.
 

@@ -1,11 +1,13 @@
-# The demo's CSV has made-up times
+# The demo's CSV had made-up times
 
-**Open.** A history that is saved from the demo's page has the demo's made-up times as `start_utc`, and not the API's.
+**Fixed.** A history that was saved from the demo's page had the demo's made-up times as `start_utc`, and not the API's.
 
 **Found by** an independent test of the pages in Chromium.
 
 **Cause.** Rows take their times from the page's timeline.
 
-**A fix to try.** Take them from the schedule.
+**Fix.** An interval's row takes its times from the schedule. The demo's days stay made up, since the API has none like them.
 
-**Test.** `test_the_demos_history_is_saved_with_the_times_of_the_api`, which is expected to fail.
+**Test.** `test_the_demos_history_is_saved_with_the_times_of_the_api`, which was expected to fail.
+
+**Cost.** None.

@@ -1,11 +1,13 @@
-# A subscriber of events loses intervals after a restart
+# A subscriber of events lost intervals after a restart
 
-**Open.** A node that catches up sends `/v1/events` out of order, and a subscriber that reconnects just then loses the intervals that were overtaken. Ask for any interval that is missing.
+**Fixed.** A node that caught up sent `/v1/events` out of order, and a subscriber that reconnected just then lost the intervals that were overtaken.
 
 **Found by** an independent test of earlier checks' leads, in 2 runs of 7.
 
 **Cause.** An event's id says nothing of the gaps before it.
 
-**A fix to try.** Hold events back while the node has not caught up, or let the id name the last interval with no gap before it.
+**Fix.** While a node is not level with its peers, no event overtakes another. If the committee itself publishes out of order, the event goes out at once, and a bare `id` after it names the last interval before the gap. An event's own id stays its interval, since programs may rely on that.
 
-**Test.** `a_subscriber_that_resumes_gets_the_interval_that_a_later_one_had_overtaken`, which is expected to fail.
+**Test.** `a_node_that_catches_up_sends_its_events_in_order`, and `a_subscriber_that_resumes_gets_the_interval_that_a_later_one_had_overtaken`, whose client now heeds a bare `id` as the standard says.
+
+**Cost.** A client that reconnects across such a gap gets the later intervals twice. One that stops reading between the event and the bare `id` still misses the gap.

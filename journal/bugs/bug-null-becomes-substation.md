@@ -1,11 +1,13 @@
-# NULL becomes a substation
+# NULL became a substation
 
-**Open.** `gridsum districts` and trees of areas take `NULL` or `NA` for a name, so the true substation's sum is short. Fill such cells in first.
+**Fixed.** `gridsum districts` and trees of areas took `NULL` or `NA` for a name, so the true substation's sum was short.
 
 **Found by** an independent test of the connectors against real servers.
 
 **Cause.** Only empty cells are refused.
 
-**A fix to try.** Use `gridsum_sheet::is_no_value` there, and its words in Python.
+**Fix.** Exports and trees refuse the usual words for no value, with the line, in Rust and in Python.
 
-**Test.** `test_a_word_for_no_value_names_no_substation`, which is expected to fail.
+**Test.** `test_a_word_for_no_value_names_no_substation`, which was expected to fail.
+
+**Cost.** A region that is really called `NA` must be written out.

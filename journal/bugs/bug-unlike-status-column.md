@@ -1,11 +1,13 @@
 # A register's column of states is passed over if its heading and its words are unlike ours
 
-**Open.** A register that has its states under a heading unlike `status`, and another word than `removed`, confirms meters that are gone, and they give cover. Name that column `status`, with `installed`, `planned` or `removed`.
+**Fixed.** A register that had its states under a heading unlike `status`, and another word than `removed`, confirmed meters that were gone, and they gave cover.
 
 **How it showed.** [A trial with real inputs](../real-inputs.md) found it.
 
 **Cause.** Columns that are not read are passed over, unless they look like ours.
 
-**Not fixed.** No list of words covers every language. To refuse every register that has other columns and no `status` would void sound ones that are in use, so that needs a setting which names the columns to pass over.
+**Fix.** No list of words covers every language, so a register that has other columns must also have `status`. That needs no setting, since the column may be empty.
 
-**Test.** `a_register_with_its_states_in_other_words_confirms_no_meter_that_is_gone` is expected to fail.
+**Test.** `a_register_with_its_states_in_other_words_confirms_no_meter_that_is_gone`, which was expected to fail.
+
+**Cost.** A sound register with other columns and no `status` is void until that is added. The changelog has the step.

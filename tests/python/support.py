@@ -106,7 +106,7 @@ def set_clock(monkeypatch, closed, after_ms=100_000):
 
 
 class Network(requests.Session):
-    """Answers each request with `serve(origin, path, request)`: bytes, JSON, or None for a 404."""
+    """Answers each request with `serve(origin, path, request)`: bytes, JSON, a status with bytes, or None for a 404."""
 
     def __init__(self, serve):
         super().__init__()
@@ -122,7 +122,8 @@ class _Served(requests.adapters.BaseAdapter):
         url = urlsplit(request.url)
         body = self.serve(f"{url.scheme}://{url.netloc}", url.path, request)
         response = requests.Response()
-        response.status_code = 404 if body is None else 200
+        body = (404, {"detail": "there is no such thing"}) if body is None else body
+        response.status_code, body = body if isinstance(body, tuple) else (200, body)
         response.raw = io.BytesIO(body if isinstance(body, bytes) else json.dumps(body).encode())
         return response
 

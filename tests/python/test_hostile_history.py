@@ -1,12 +1,14 @@
 """Liars that serve a rival handover, or that make the history slow or long."""
 
+import re
 import time
 from contextlib import nullcontext
+from datetime import UTC, datetime
 
 import pytest
 import requests
 from fraud import Amendments, Interval
-from gridsum import Client, Stale
+from gridsum import Client, Stale, Unavailable
 from gridsum.totals import Publication
 from gridsum.transport import Request, Transport
 from support import Cabal, Network, history, set_clock
@@ -110,3 +112,21 @@ def test_a_later_file_verifies_totals_only_of_a_committee_that_is_still_in_charg
 
     with nullcontext() if adopted == 19 else pytest.raises(Stale):
         assert len(Client(later.committee, session=Network(serve)).totals()) == 3
+
+
+def test_a_later_file_calls_nothing_before_its_epoch_wrong_and_loses_nothing_after(monkeypatch):
+    set_clock(monkeypatch, 40)
+    later, asked = FIRST.successor(schedule=FIRST.file["terms"]["schedule"]), []
+    first = 5 + later.committee.terms.notice_intervals
+
+    def serve(_url, path, request):
+        asked.extend(re.findall(r"excerpts.*first=(\d+)", request.url))
+        return FIRST.hand_over(later, 5) if path == "/v1/epochs/1" else None
+
+    client = Client(later.committee, session=Network(serve))
+    start, end = (datetime.fromtimestamp(later.committee.terms.schedule.start_ms(it) / 1000, UTC) for it in (1, 30))
+    with pytest.raises(Unavailable, match=f"nothing before interval {first}; use an older one"):
+        client.totals("Hill", start=start, end=end)
+    with pytest.raises(Unavailable, match="no operator gave any"):
+        client.totals("Hill", start=start, end=end, allow_gaps=True)
+    assert set(asked) == {str(first)}

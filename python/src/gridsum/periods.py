@@ -1,8 +1,11 @@
 """Plain dates, and totals added up by the local hour, day or month. An interval belongs where it starts."""
 
+import re
 from datetime import UTC, date, datetime, timedelta
+from functools import cache
+from importlib.resources import files
 from typing import Literal
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+from zoneinfo import ZoneInfo
 
 import pandas as pd
 
@@ -14,17 +17,23 @@ Per = Literal["hour", "day", "month"]
 
 _HOUR_MS = 3_600_000
 _MILLION = 1_000_000
+# Of other forms pandas guesses which number is the month, and it turns the sign in "UTC+2".
+_ISO_TIME = re.compile(r"\d{4}(-?\d\d){0,2}([T ][\d:.]+ ?(Z|UTC|[+-][\d:]+)?)?", re.IGNORECASE)
 
 
+@cache
 def zone_named(name: str) -> ZoneInfo:
-    try:
-        return ZoneInfo(name)
-    except (ZoneInfoNotFoundError, ValueError, OSError):
-        raise ValueError(f"{name!r} is no time zone's name, as 'Europe/Amsterdam' is") from None
+    """By the rules of the package `tzdata`. The machine's own may be older than those in the programs."""
+    if name not in (files("tzdata") / "zones").read_text().split():
+        raise ValueError(f"{name!r} is no time zone's name, as 'Europe/Amsterdam' is")
+    with (files("tzdata") / "zoneinfo" / name).open("rb") as rules:
+        return ZoneInfo.from_file(rules, key=name)
 
 
 def to_ms(time: Time, zone: ZoneInfo | None) -> int:
     """Milliseconds since the Unix epoch, rounded up, which keeps both "at or after" and "before" true."""
+    if isinstance(time, str) and not _ISO_TIME.fullmatch(time.strip()):
+        raise ValueError(f"{time!r} is not a date like 2027-01-31, or a time like 2027-01-31T18:00+01:00")
     timestamp = pd.Timestamp(time)
     if timestamp.tzinfo is None:
         if zone is None:

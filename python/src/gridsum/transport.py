@@ -26,6 +26,7 @@ _HEDGE_S = 1.0
 # A large answer gets more time. Below the first rate the next operator is asked; below the second this one is dropped.
 _BYTES_PER_S_USUAL = 10_000_000
 _BYTES_PER_S_MIN = 500_000
+_NO_DETAIL = "with no explanation"
 
 
 @dataclass(frozen=True)
@@ -47,6 +48,11 @@ class Answer:
     body: bytes = b""
     status: int | None = None
     trouble: str | None = None
+
+    @property
+    def is_denial(self) -> bool:
+        """A node says why. A proxy's own 404 shows nothing."""
+        return self.status == 404 and _detail(self.body) != _NO_DETAIL
 
 
 class Transport:
@@ -165,4 +171,4 @@ def _detail(problem: bytes) -> str:
     try:
         return repr(json.loads(problem)["detail"])
     except (ValueError, LookupError, TypeError, RecursionError):
-        return "with no explanation"
+        return _NO_DETAIL

@@ -88,8 +88,10 @@ impl FromStr for Moment {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let moment = text.parse().map(Self::Exact).or_else(|_| text.parse().map(Self::Local));
-        moment.map_err(|_| "expected a date like 2027-01-31, or a time like 2027-01-31T18:00Z")
+        // A local time would drop a zone in brackets.
+        let local = || text.parse().ok().filter(|_| !text.contains('[')).map(Self::Local);
+        let moment = text.parse().ok().map(Self::Exact).or_else(local);
+        moment.ok_or("expected a date like 2027-01-31, or a time like 2027-01-31T18:00Z")
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Feed {
     pub(crate) newest: Newest,
     /// Each output that cannot go on holds a receiver.
     pub(crate) stuck: watch::Sender<()>,
+    /// So does one whose intervals wait for a subscriber. That says nothing against the present figures.
+    pub(crate) unheard: watch::Sender<()>,
     reader: watch::Receiver<Reader>,
     tree: Arc<Tree>,
 }
@@ -34,6 +36,7 @@ impl Feed {
         let feed = Self {
             newest: newest.subscribe(),
             stuck: watch::Sender::new(()),
+            unheard: watch::Sender::new(()),
             reader: reader.subscribe(),
             tree: Arc::new(tree),
         };

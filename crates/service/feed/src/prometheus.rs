@@ -16,26 +16,26 @@ use tokio::sync::watch;
 
 /// `broker` says whether MQTT is being delivered, if that is an output.
 pub fn router(feed: Feed, broker: Option<watch::Receiver<bool>>) -> Router {
-    let stuck = feed.stuck.clone();
-    let state = move || (feed.current(), broker.as_ref().map(|it| *it.borrow()));
+    let state = move || {
+        let is_held_up = !feed.stuck.is_closed() || !feed.unheard.is_closed();
+        (feed.current(), broker.as_ref().map(|it| *it.borrow()), is_held_up)
+    };
     let (for_metrics, for_readiness) = (state.clone(), state);
     let metrics = async move || {
-        let ((snapshot, is_connected), mut text) = (for_metrics(), String::new());
-        let written = write(&mut text, snapshot.as_deref(), is_connected, now_ms());
+        let ((snapshot, is_connected, is_held_up), mut text) = (for_metrics(), String::new());
+        let written = write(&mut text, snapshot.as_deref(), is_connected, is_held_up, now_ms());
         let text = written.map(|()| text).or(Err(StatusCode::INTERNAL_SERVER_ERROR));
         ([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
     };
     let readiness = async move || match for_readiness() {
-        (snapshot, _) if !snapshot.as_ref().is_some_and(|it| it.is_fresh(now_ms())) => (
+        (snapshot, ..) if !snapshot.as_ref().is_some_and(|it| it.is_fresh(now_ms())) => (
             StatusCode::SERVICE_UNAVAILABLE,
             "not ready: it has no fresh totals; `gridsum status` says why\n",
         ),
-        (_, Some(false)) => {
+        (_, Some(false), _) => {
             (StatusCode::SERVICE_UNAVAILABLE, "not ready: the broker takes nothing; the log says why\n")
         }
-        _ if !stuck.is_closed() => {
-            (StatusCode::SERVICE_UNAVAILABLE, "not ready: it cannot catch up; the log says why\n")
-        }
+        (.., true) => (StatusCode::SERVICE_UNAVAILABLE, "not ready: it cannot catch up; the log says why\n"),
         _ => (StatusCode::OK, "ready\n"),
     };
     Router::new().route("/metrics", get(metrics)).route("/readyz", get(readiness))
@@ -75,7 +75,13 @@ fn is_partial_area(figure: &Figure) -> bool {
     figure.quality == Quality::Partial && figure.level != Level::System
 }
 
-fn write(out: &mut String, snapshot: Option<&Snapshot>, is_connected: Option<bool>, now: u64) -> fmt::Result {
+fn write(
+    out: &mut String,
+    snapshot: Option<&Snapshot>,
+    is_connected: Option<bool>,
+    is_held_up: bool,
+    now: u64,
+) -> fmt::Result {
     let head = |out: &mut String, name, help| {
         writeln!(out, "# HELP gridsum_{name} {help}\n# TYPE gridsum_{name} gauge")
     };
@@ -89,6 +95,11 @@ fn write(out: &mut String, snapshot: Option<&Snapshot>, is_connected: Option<boo
             snapshot.map(|it| it.times.end_utc.as_second()),
         ),
         ("feed_mqtt_up", "Whether the broker takes what it is sent.", is_connected.map(i64::from)),
+        (
+            "feed_held_up",
+            "Whether an output is owed intervals that cannot go out.",
+            Some(i64::from(is_held_up)),
+        ),
     ] {
         if let Some(value) = value {
             head(out, name, help)?;

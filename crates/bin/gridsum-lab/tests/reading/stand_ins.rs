@@ -13,7 +13,7 @@ use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::totals::{Publication, SignedSummary, Statement, Summary};
+use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Hash, Interval, Operator, Threshold};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -88,7 +88,8 @@ pub fn hand_over_in(interval: Interval, old: &Rehearsal, new: &Rehearsal) -> (St
 
 /// The latest totals, as JSON.
 pub fn publish(by: &Rehearsal) -> String {
-    publish_these(by, Vec::new())
+    let refused = Outcome::Refused { reason: Refusal::TooFewMeters };
+    publish_these(by, vec![Statement::new(None, refused, Default::default(), Vec::new())])
 }
 
 pub fn publish_these(by: &Rehearsal, statements: Vec<Statement>) -> String {

@@ -136,14 +136,18 @@ impl Town {
                 let (counted, wh) = readings.fold((0, 0), |(count, sum), wh| (count + 1, sum + wh));
                 (Count { counted, ..district.count() }, wh)
             };
-            let total = |name, (count, wh): (Count, i64)| {
-                let refused = Outcome::Refused { reason: totals::Refusal::TooFewMeters };
-                let outcome =
-                    if count.counted < 50 { refused } else { Outcome::Published { wh, blinding: [0; 32] } };
+            let total = |name, count, wh, refusal: Option<totals::Refusal>| {
+                let published = Outcome::Published { wh, blinding: [0; 32] };
+                let outcome = refusal.map_or(published, |reason| Outcome::Refused { reason });
                 totals::Statement::new(name, outcome, count, Vec::new())
             };
-            let mut statements =
-                Vec::from_iter(self.roster.districts().iter().map(|it| total(Some(&*it.name), tally(it))));
+            let tallies = Vec::from_iter(self.roster.districts().iter().map(tally));
+            let ruling = self.rehearsal.terms.rule().apply(tallies.iter().map(|it| it.0));
+            let fated = || tallies.iter().zip(&ruling.fates);
+            let districts = self.roster.districts().iter().zip(fated());
+            let mut statements = Vec::from_iter(
+                districts.map(|(it, (&(count, wh), fate))| total(Some(&*it.name), count, wh, fate.refusal())),
+            );
             let mut list = Vec::new();
             for (district, statement) in
                 self.roster.districts().iter().zip(&mut statements).filter(|_| has_lists)
@@ -155,12 +159,8 @@ impl Town {
                 list.extend_from_slice(&wire::encode(&entries)[4..]);
             }
             self.served.write().unwrap().lists.as_mut().map(|lists| lists.insert(interval, list.into()));
-            let published = || statements.iter().filter(|it| it.wh().is_some());
-            let count = Count {
-                counted: published().map(|it| it.counted).sum(),
-                ..statements.iter().map(|it| it.count()).sum()
-            };
-            statements.push(total(None, (count, published().filter_map(|it| it.wh()).sum())));
+            let wh = fated().filter(|(_, fate)| fate.is_in_system_total()).map(|(it, _)| it.1).sum();
+            statements.push(total(None, ruling.system_count, wh, ruling.system.err()));
             self.sign(interval, None, statements)
         };
         let from = self.served.read().unwrap().publications.len() as Interval;

@@ -38,6 +38,12 @@ pub struct Connection {
 #[error("it refuses a message: {0:?}")]
 pub struct Refused(PubAckReason);
 
+impl Refused {
+    pub fn is_for_rights(&self) -> bool {
+        self.0 == PubAckReason::NotAuthorized
+    }
+}
+
 impl Connection {
     pub async fn open(broker: &Broker, client_id: &str, will: LastWill) -> anyhow::Result<Self> {
         let stream = timeout(PATIENCE, reach(broker)).await.context("it takes no connection")??;

@@ -31,6 +31,8 @@ const PART_FIGURES: usize = 250;
 const PART_BYTES: usize = 40_000;
 /// What a packet takes beside its topic and its figures, at most.
 const PART_HEAD_BYTES: usize = 250;
+/// Parts are made no smaller than this by trial.
+const PART_BYTES_MIN: usize = 1000;
 
 /// Where to publish.
 pub struct Broker {
@@ -62,8 +64,9 @@ impl Broker {
         // Two feeds of one name would throw each other out. But each must throw out its own dead connection, whose last
         // will would otherwise come after the new status.
         let (client_id, mut complaint) = (format!("gridsum{:016x}", rand::random::<u64>()), String::new());
+        let mut size = PartSize { bytes: PART_BYTES, has_failed: false };
         loop {
-            let Err(error) = self.session(&client_id, &feed, &mut backlog, &is_up).await;
+            let Err(error) = self.session(&client_id, &feed, &mut backlog, &mut size, &is_up).await;
             let error = format!("{error:#}");
             if is_up.send_replace(false) || error != complaint {
                 tracing::warn!(
@@ -82,6 +85,7 @@ impl Broker {
         client_id: &str,
         feed: &Feed,
         backlog: &mut Backlog,
+        size: &mut PartSize,
         is_up: &watch::Sender<bool>,
     ) -> anyhow::Result<Infallible> {
         let will = LastWill::new(format!("{}/status", self.prefix), "offline", QoS::AtLeastOnce, true, None);
@@ -91,8 +95,22 @@ impl Broker {
         tokio::select! {
             biased;
             ended = session.publish_present(feed.clone(), is_up) => ended,
-            ended = session.publish_intervals(feed, backlog) => ended,
+            ended = session.publish_intervals(feed, backlog, size) => ended,
             ended = session.keep_alive() => ended,
+        }
+    }
+}
+
+/// A broker need not name its limit on payloads. So parts are halved whenever an interval fails twice in a row.
+struct PartSize {
+    bytes: usize,
+    has_failed: bool,
+}
+
+impl PartSize {
+    fn note(&mut self, fails: bool) {
+        if std::mem::replace(&mut self.has_failed, fails) && fails {
+            self.bytes = PART_BYTES_MIN.max(self.bytes / 2);
         }
     }
 }
@@ -191,41 +209,66 @@ impl Session<'_> {
         Publish { retain: true, ..message }
     }
 
-    async fn publish_intervals(&self, feed: &Feed, backlog: &mut Backlog) -> anyhow::Result<Infallible> {
-        let (topic, mut stuck) = (format!("{}/intervals", self.prefix), None);
-        let limit = self
-            .connection
-            .lock()
-            .await
-            .packet_bytes_max
-            .map_or(PART_BYTES, |it| PART_BYTES.min(it as usize));
-        let mut unheard = None;
-        'owed: loop {
-            let snapshot = match unheard.take() {
-                Some(snapshot) => snapshot,
-                None => backlog.next().await?,
-            };
-            let all = cut_into_parts(&snapshot.figures, limit.saturating_sub(topic.len() + PART_HEAD_BYTES))?;
-            for (part, &figures) in (1..).zip(&all) {
-                let body = Part { part, parts: all.len(), figures };
-                let payload = serde_json::to_vec(&Timed { times: &snapshot.times, body })?;
-                let message = Publish::new(&topic, QoS::AtLeastOnce, payload, None);
-                let is_heard = self.connection.lock().await.deliver(message).await?;
-                if !backlog.is_delivered(is_heard) {
-                    if stuck.replace(feed.stuck.subscribe()).is_none() {
-                        tracing::warn!(
-                            "{topic} has lost its subscriber, so the intervals wait for it; \
-                             if it is gone for good, remove mqtt.json from --state and restart"
-                        );
+    async fn publish_intervals(
+        &self,
+        feed: &Feed,
+        backlog: &mut Backlog,
+        size: &mut PartSize,
+    ) -> anyhow::Result<Infallible> {
+        let topic = format!("{}/intervals", self.prefix);
+        loop {
+            let (snapshot, mut stuck, mut unheard) = (backlog.next().await?, None, None);
+            loop {
+                let outcome = self.publish_parts(&topic, &snapshot, backlog, size.bytes).await;
+                size.note(
+                    outcome.as_ref().is_err_and(|it| !it.downcast_ref().is_some_and(Refused::is_for_rights)),
+                );
+                match outcome {
+                    Ok(true) => break,
+                    Ok(false) => {
+                        stuck = None;
+                        if unheard.replace(feed.unheard.subscribe()).is_none() {
+                            tracing::warn!(
+                                "{topic} has lost its subscriber, so the intervals wait for it; \
+                                 if it is gone for good, remove mqtt.json from --state and restart"
+                            );
+                        }
                     }
-                    sleep(RECONNECT_PAUSE).await;
-                    unheard = Some(snapshot.clone());
-                    continue 'owed;
+                    Err(error) => {
+                        let refusal = error.downcast::<Refused>()?;
+                        if stuck.replace(feed.stuck.subscribe()).is_none() {
+                            tracing::warn!(
+                                "{topic} does not go out; check the rights of the broker's user: {refusal}"
+                            );
+                        }
+                    }
                 }
+                sleep(RECONNECT_PAUSE).await;
             }
-            stuck = None;
             backlog.strike(snapshot.times.interval);
         }
+    }
+
+    /// Returns whether all were delivered.
+    async fn publish_parts(
+        &self,
+        topic: &str,
+        snapshot: &Snapshot,
+        backlog: &mut Backlog,
+        bytes_max: usize,
+    ) -> anyhow::Result<bool> {
+        let named = self.connection.lock().await.packet_bytes_max;
+        let limit = bytes_max.min(named.map_or(usize::MAX, |it| it as usize));
+        let all = cut_into_parts(&snapshot.figures, limit.saturating_sub(topic.len() + PART_HEAD_BYTES))?;
+        for (part, &figures) in (1..).zip(&all) {
+            let body = Part { part, parts: all.len(), figures };
+            let payload = serde_json::to_vec(&Timed { times: &snapshot.times, body })?;
+            let message = Publish::new(topic, QoS::AtLeastOnce, payload, None);
+            if !backlog.is_delivered(self.connection.lock().await.deliver(message).await?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn keep_alive(&self) -> anyhow::Result<Infallible> {
