@@ -3,9 +3,10 @@
 use crate::access::{Access, AccessError};
 use crate::reader::Failure;
 use gridsum_protocol::Hash;
-use gridsum_protocol::committee::Member;
+use gridsum_protocol::committee::{Member, authority_hash};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 
 /// Only signed cards add a client. Over the years they could still be many, so beyond this all are made anew.
 const CLIENTS_MAX: usize = 64;
@@ -27,6 +28,8 @@ impl TrustedUrl {
 #[derive(Debug)]
 pub(crate) struct OperatorClients {
     access: Access,
+    /// Where `access` has its authorities from.
+    ca_file: Option<PathBuf>,
     keeps_connections: bool,
     clients: Mutex<BTreeMap<Option<Hash>, reqwest::Client>>,
 }
@@ -36,7 +39,12 @@ impl OperatorClients {
     pub fn new(access: Access, keeps_connections: bool) -> Result<Self, AccessError> {
         access.authorities()?;
         access.authorization()?;
-        Ok(Self { access, keeps_connections, clients: Mutex::default() })
+        Ok(Self { access, ca_file: None, keeps_connections, clients: Mutex::default() })
+    }
+
+    /// The same, but an authority that is not known is looked for in this file, until it is there.
+    pub fn rereading(&self, ca_file: Option<PathBuf>) -> Self {
+        Self { access: self.access.clone(), ca_file, clients: Mutex::default(), ..*self }
     }
 
     /// The client for an operator whose card names this authority.
@@ -45,14 +53,23 @@ impl OperatorClients {
         if let Some(client) = clients.get(&authority) {
             return Ok(client.clone());
         }
-        let builder = self.access.operator_client(authority);
+        let lacks_it = |access: &Access| {
+            authority.is_some_and(|named| {
+                !access.authorities().iter().flatten().any(|it| authority_hash(it) == named)
+            })
+        };
+        let reread = self.ca_file.as_ref().filter(|_| lacks_it(&self.access));
+        let reread = reread.map(|file| Access { ca_pem: std::fs::read(file).ok(), ..self.access.clone() });
+        let builder = reread.as_ref().unwrap_or(&self.access).operator_client(authority);
         let builder = builder.map_err(|error| Failure::Unreachable(error.to_string()))?;
         let client =
             if self.keeps_connections { builder } else { builder.pool_max_idle_per_host(0) }.build()?;
         if clients.len() >= CLIENTS_MAX {
             clients.clear();
         }
-        clients.insert(authority, client.clone());
+        if !reread.as_ref().is_some_and(lacks_it) {
+            clients.insert(authority, client.clone());
+        }
         Ok(client)
     }
 }

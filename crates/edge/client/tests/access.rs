@@ -114,3 +114,15 @@ async fn a_liars_unfinished_line_takes_nothing_from_the_next_authority_in_the_fi
         assert!(matches!(ask(&reader, 1).await, Failure::Refused(..)), "{}", &whole[..cut]);
     }
 }
+
+#[tokio::test]
+async fn an_authority_that_is_added_to_the_file_later_is_trusted_for_its_own_operator_alone() {
+    let ((committee, pem), file) = (echoing_committee().await, tempfile::NamedTempFile::new().unwrap());
+    let reader = Reader::new(committee, &Access::default()).unwrap().with_ca_file(Some(file.path().into()));
+    assert!(matches!(ask(&reader, 1).await, Failure::Unreachable(_)));
+    std::fs::write(file.path(), pem).unwrap();
+    assert!(matches!(ask(&reader, 1).await, Failure::Refused(..)));
+    for other in [3, 4] {
+        assert!(matches!(ask(&reader, other).await, Failure::Unreachable(_)));
+    }
+}

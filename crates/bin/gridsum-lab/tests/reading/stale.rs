@@ -1,5 +1,6 @@
 //! What two liars can make a reader believe while the other operators are jammed. The operators are stand-ins.
 
+use crate::stand_ins::of_no_meters;
 use crate::support::{Guarded, expect};
 use Plays::{Babbles, Denies, Jammed, Serves};
 use axum::Router;
@@ -192,7 +193,8 @@ impl Troupe {
             ("adoptions/0", Some(adoption)) => Ok(wire::encode_versioned(adoption)),
             ("status", _) => Ok(serde_json::to_vec(&status(operator, interval + 1)).unwrap()),
             _ if path.starts_with("intervals/") => {
-                let publication = Publication { signed: self.sign(interval, None), statements: Vec::new() };
+                let publication =
+                    Publication { signed: self.sign(interval, None), statements: of_no_meters() };
                 Ok(serde_json::to_vec(&publication).unwrap())
             }
             _ => Err(StatusCode::NOT_FOUND),
@@ -200,8 +202,9 @@ impl Troupe {
     }
 
     fn sign(&self, interval: Interval, amendment: Option<Hash>) -> SignedSummary {
-        let (committee, roster, root) = (self.committee.fingerprint(), Hash::default(), Statement::root(&[]));
-        let summary = Summary { committee, epoch: 0, interval, roster, amendment, statements: 0, root };
+        let (committee, roster, root) =
+            (self.committee.fingerprint(), Hash::default(), Statement::root(&of_no_meters()));
+        let summary = Summary { committee, epoch: 0, interval, roster, amendment, statements: 1, root };
         let endorse = |operator: Operator| {
             let signature = self.rehearsal.operators[operator.index()].signing.sign(&summary.digest());
             Endorsement { operator, signature }

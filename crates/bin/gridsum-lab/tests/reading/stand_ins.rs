@@ -88,8 +88,13 @@ pub fn hand_over_in(interval: Interval, old: &Rehearsal, new: &Rehearsal) -> (St
 
 /// The latest totals, as JSON.
 pub fn publish(by: &Rehearsal) -> String {
+    publish_these(by, of_no_meters())
+}
+
+/// The statements of a roster that has none.
+pub fn of_no_meters() -> Vec<Statement> {
     let refused = Outcome::Refused { reason: Refusal::TooFewMeters };
-    publish_these(by, vec![Statement::new(None, refused, Default::default(), Vec::new())])
+    vec![Statement::new(None, refused, Default::default(), Vec::new())]
 }
 
 pub fn publish_these(by: &Rehearsal, statements: Vec<Statement>) -> String {

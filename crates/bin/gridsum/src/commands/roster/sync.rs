@@ -121,7 +121,7 @@ impl Sync<'_> {
                     said = text;
                 }
                 Err(why) if why != said => {
-                    tracing::error!("{why}; trying again in each interval");
+                    eprintln!("error: {why}; trying again in each interval");
                     said = why;
                 }
                 _ => {}
