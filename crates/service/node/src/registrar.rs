@@ -89,7 +89,7 @@ impl Registrar {
             disowned: source
                 .as_ref()
                 .filter(|_| config.worker == 0)
-                .map(|_| Disownings::open(&config.data_dir))
+                .map(|_| Disownings::open(&config.data_dir, &config.key_file))
                 .unwrap_or_default(),
             disowned_until: None,
             source,

@@ -24,6 +24,8 @@ pub struct Situation<'a> {
     pub first: &'a Roster,
     /// Every change that has been adopted, in order.
     pub adopted: &'a [&'a Change],
+    /// From when each of them holds.
+    pub holding_from: &'a [Interval],
     /// The intervals that adopted those which do not hold yet, announcements aside.
     pub adopted_in: &'a [Interval],
     /// From when the operators adopt the end of the overlaps, if there are any.
@@ -175,15 +177,21 @@ impl Situation<'_> {
                 plain
             }));
         }
+        let overlap = if is_swap(registry, plain.row()) { self.notice } else { 0 };
+        let was_put_off = *date > self.now.max(past.key_since.saturating_add(overlap));
         match plain.row() {
             RowChange::Remove(_) if past.has_come_back => Ok(None),
             RowChange::Remove(_) => Err(Miss::Contradicted(plain.number, dated.number)),
+            RowChange::Enrol(_, row) if past.former_keys.contains(&row.signing_key) => {
+                if was_put_off {
+                    Err(Miss::Early(*date))
+                } else {
+                    Ok(None)
+                }
+            }
             // The dated line's turn has come, so the other is history.
             _ if ahead <= self.notice => Ok(None),
             row if is_swap(registry, row) && ahead <= self.notice.saturating_mul(2) => Ok(None),
-            RowChange::Enrol(_, row) if past.former_keys.contains(&row.signing_key) => {
-                Err(Miss::Early(*date))
-            }
             RowChange::Enrol(..) => Ok(Some(plain)),
         }
     }
@@ -193,6 +201,8 @@ impl Situation<'_> {
 #[derive(Default)]
 struct Past {
     key: Option<gridsum_crypto::Point>,
+    /// From when it has had that key, or none.
+    key_since: Interval,
     former_keys: Vec<gridsum_crypto::Point>,
     /// Whether it was last enrolled after a removal.
     has_come_back: bool,
@@ -204,15 +214,21 @@ impl Past {
         let twice = meters.iter().filter(|lines| lines.len() == 2);
         let mut all: HashMap<_, _> = twice.map(|lines| (lines[0].meter, Self::default())).collect();
         let first = at.first.districts().iter().flat_map(District::enrolments);
-        let first = first.map(|(district, row)| RowChange::Enrol(district, row));
-        for row in first.chain(pieces(at.adopted).flat_map(RowChange::all_of)) {
-            all.entry(row.meter()).and_modify(|past| past.note(row));
+        let first = first.map(|(district, row)| (RowChange::Enrol(district, row), 0));
+        let later = (at.adopted.chunks(1).zip(at.holding_from)).flat_map(|(change, &from)| {
+            pieces(change).flat_map(RowChange::all_of).map(move |row| (row, from))
+        });
+        for (row, from) in first.chain(later) {
+            all.entry(row.meter()).and_modify(|past| past.note(row, from));
         }
         all
     }
 
-    fn note(&mut self, row: RowChange) {
+    fn note(&mut self, row: RowChange, from: Interval) {
         let key = if let RowChange::Enrol(_, row) = row { Some(row.signing_key) } else { None };
+        if key != self.key {
+            self.key_since = from;
+        }
         self.has_come_back = self.key.is_none() && !self.former_keys.is_empty();
         self.former_keys.extend(std::mem::replace(&mut self.key, key));
         self.former_keys.retain(|former| Some(*former) != key);

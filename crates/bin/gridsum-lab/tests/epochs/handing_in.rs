@@ -137,6 +137,25 @@ fn a_liar_can_neither_bring_back_rows_that_were_withdrawn_nor_stop_the_next_chan
     }
 }
 
+#[tokio::test]
+async fn an_application_that_only_a_liar_holds_and_withholds_stops_no_other() {
+    for (holders, is_passed_over) in [(1, true), (2, true), (3, false)] {
+        let (application, mut urls) = (Arc::new(OnceLock::<Application>::new()), Vec::new());
+        for number in 0..7 {
+            let application = application.clone();
+            let answer =
+                async move || wire::encode_versioned(&application.get().filter(|_| number < holders));
+            urls.push(serve(axum::Router::new().route("/v1/application", axum::routing::post(answer))).await);
+        }
+        let (rehearsal, reader) = committee_at(&urls);
+        let history = gridsum_protocol::history::History::new(reader.committee().clone());
+        let rows = RosterChange { remove: vec![1], ..Default::default() };
+        application.get_or_init(|| Application::sign(0, history.next_place(), [rows], &rehearsal.utility).0);
+        let held = reader.application(&rehearsal.utility, &history).await;
+        assert_eq!(held.map(|it| it.is_none()).ok(), is_passed_over.then_some(true), "{holders} hold it");
+    }
+}
+
 fn committee_at(urls: &[String]) -> (Rehearsal, Reader) {
     let address = |operator: Operator, _| (String::new(), urls[operator.index()].clone());
     let rehearsal = Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), address, &mut rand::rng());

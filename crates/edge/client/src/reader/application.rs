@@ -20,7 +20,8 @@ impl Reader {
     /// only withhold one or give an older one, so more must answer than can be lying.
     ///
     /// Honest operators hold none once theirs is adopted, so that a liar's would be the newest. One that adopted rows
-    /// have overtaken therefore counts only if more hold it than can be lying.
+    /// have overtaken therefore counts only if more hold it than can be lying. So does one whose rows nobody gives, once a
+    /// quorum has answered.
     pub async fn application(
         &self,
         utility: &SigningKey,
@@ -42,23 +43,30 @@ impl Reader {
         while let Ok(Some(answer)) = timeout_at(deadline, running.next()).await {
             answers.extend(answer.ok());
         }
+        let answered = answers.len();
         let held = Vec::from_iter(answers.into_iter().filter_map(|(source, it)| Some((source, it?))));
         let newer = |one, other| if Application::replaces(other, one) { other } else { one };
         let last_rows = history.amendments().rfind(|it| matches!(it.change(), Change::Roster(_)));
+        let is_witnessed =
+            |application: &Application| held.iter().filter(|(_, it)| it == application).count() >= needed;
         let may_wait = |application: &&Application| {
             last_rows.is_none_or(|rows| rows.place().sequence < application.head.sequence)
-                || held.iter().filter(|(_, it)| it == *application).count() >= needed
+                || is_witnessed(application)
         };
-        let Some(newest) = held.iter().map(|(_, it)| it).filter(may_wait).reduce(newer) else {
-            return Ok(None);
-        };
-        for (source, _) in held.iter().filter(|(_, application)| application == newest) {
-            match source.applied_run(newest, utility).await {
-                Ok(run) => return Ok(Some((newest.clone(), run))),
-                Err(error) => errors.push(error),
+        let mut candidates = Vec::from_iter(held.iter().map(|(_, it)| it).filter(may_wait));
+        while let Some(newest) = candidates.iter().copied().reduce(newer) {
+            for (source, _) in held.iter().filter(|(_, application)| application == newest) {
+                match source.applied_run(newest, utility).await {
+                    Ok(run) => return Ok(Some((newest.clone(), run))),
+                    Err(error) => errors.push(error),
+                }
             }
+            if is_witnessed(newest) || answered < self.committee.threshold().quorum() {
+                return Err(Unanswered::sorted(errors));
+            }
+            candidates.retain(|it| *it != newest);
         }
-        Err(Unanswered::sorted(errors))
+        Ok(None)
     }
 }
 

@@ -49,6 +49,7 @@ struct Town {
     /// When each change was adopted, and the meters that overlap in it.
     adoptions: Vec<(Interval, Vec<u64>)>,
     /// When the handover is adopted, if one is announced.
+    holding_from: Vec<Interval>,
     handover_due: Option<Interval>,
     /// What the last plan said would not hold.
     misses: Vec<(u64, Miss)>,
@@ -56,7 +57,13 @@ struct Town {
 
 impl Town {
     fn new() -> Self {
-        Self { operator: harbour(), adoptions: Vec::new(), handover_due: None, misses: Vec::new() }
+        Self {
+            operator: harbour(),
+            adoptions: Vec::new(),
+            holding_from: Vec::new(),
+            handover_due: None,
+            misses: Vec::new(),
+        }
     }
 
     /// Returns how many rows are due, held back and dated.
@@ -70,7 +77,9 @@ impl Town {
         let last = self.adoptions.last().map_or(0, |(at, _)| *at);
         let overlap = self.adoptions.iter().rfind(|(_, meters)| !meters.is_empty()).map(|(at, _)| *at);
         let overlap = overlap.filter(|at| at + NOTICE > last);
+        self.holding_from.resize(adopted.len(), last + NOTICE);
         let at = Situation {
+            holding_from: &self.holding_from,
             first,
             adopted: &adopted,
             adopted_in: &Vec::from_iter(self.adoptions.iter().map(|(at, _)| *at)),
@@ -427,4 +436,22 @@ fn the_ceiling_is_warned_of_while_a_tenth_is_left() {
     let warning = |first| Ceiling::new(first, [].into_iter(), Some(1000)).warning();
     assert_eq!(warning(899), None);
     assert!(warning(900).unwrap().starts_with("900 rows have been enrolled, of the 1000"));
+}
+
+#[test]
+fn a_visit_or_a_removal_that_is_put_off_a_little_is_named_until_its_new_date() {
+    let swap = |date| installed(0..200) + &line(0, new_keys(), "planned", Some(date));
+    let mut town = Town::new();
+    assert_eq!(town.follow(&swap(30), 0..30), [].into());
+    let end = town.holds_from(0)[0] + NOTICE;
+    assert_eq!(town.follow(&swap(end), 30..31), [].into());
+    for now in [31, end + 2] {
+        assert_eq!(town.follow(&swap(end + 3), now..now + 1), [(0, Miss::Early(end + 3))].into());
+    }
+    assert_eq!(town.follow(&swap(end + 3), end + 3..end + 4), [].into());
+
+    let removal = |date| installed(0..200) + &line(0, 0, "removed", Some(date));
+    let mut town = Town::new();
+    assert_eq!(town.follow(&removal(30), 0..28), [].into());
+    assert_eq!(town.follow(&removal(34), 28..29), [(0, Miss::Early(34))].into());
 }

@@ -248,9 +248,14 @@ impl Args {
         let committee = history.committee_chain().newest();
         let (now, notice) = (under_way(committee.schedule(), now_ms()), committee.terms().notice_intervals);
         let coming = history.terms().rev().take_while(|from| *from > now);
+        let holding_from = history
+            .adoptions()
+            .iter()
+            .flat_map(|it| std::iter::repeat_n(it.proof.summary.interval + notice, it.amendments.len()));
         let situation = Situation {
             first,
             adopted: &Vec::from_iter(history.amendments().map(|amendment| amendment.change())),
+            holding_from: &Vec::from_iter(holding_from),
             adopted_in: &Vec::from_iter(coming.map(|from| from - notice)),
             overlaps_end_due: history.overlaps_end_due(),
             handover_due: history.committee_chain().announced().map(|(from, _)| from.saturating_sub(notice)),
