@@ -10,12 +10,15 @@ Each mailbox is a folder that stands for three byte strings in a meter: `request
 import asyncio
 import struct
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import aiocoap
 
 #: A gateway pursues a report for two minutes.
 PATIENCE_S = 130
+#: A request or its answer may be lost. To repeat one does no harm.
+REPEAT_S = 3
 #: These are from docs/wire-format.md.
 VERSION, HANDOVER_REQUEST, PIECE_BYTES, PREDECESSOR = 4, 4, 1024, 1 << 30
 WRONG_EPOCH = bytes([VERSION, 2, 6])
@@ -31,9 +34,13 @@ def write(mailbox: Path, name: str, content: bytes) -> None:
 
 async def post(client: aiocoap.Context, gateway: str, request: bytes) -> bytes:
     # A CoAP library has one confirmable request under way at a time, which would be three meters a second.
-    message = aiocoap.Message(code=aiocoap.POST, uri=gateway, payload=request, transport_tuning=aiocoap.Unreliable())
-    answer = await asyncio.wait_for(client.request(message).response_raising, PATIENCE_S)
-    return bytes(answer.payload)
+    tuning = aiocoap.Unreliable()
+    for _ in range(PATIENCE_S // REPEAT_S):
+        message = aiocoap.Message(code=aiocoap.POST, uri=gateway, payload=request, transport_tuning=tuning)
+        with suppress(TimeoutError):
+            answer = await asyncio.wait_for(client.request(message).response_raising, REPEAT_S)
+            return bytes(answer.payload)
+    raise TimeoutError
 
 
 class Handovers:

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -12,6 +13,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import aiocoap
 import pytest
@@ -173,6 +175,23 @@ def test_a_polling_head_end_carries_a_report_and_its_receipt_past_broken_meters(
     swept = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=True)
     assert "1 of 3 meters" in swept.stdout and str(silent) in swept.stderr and str(garbled) in swept.stderr
     assert len(meter.assert_saved([good / "response"])) == 5
+
+
+def test_a_head_end_repeats_a_request_that_was_lost(committee, gateway, tmp_path):
+    meter, target = Meter(committee, tmp_path), urlsplit(gateway)
+    assert meter.run("request", "--wh", 420, "--out", tmp_path / "request").returncode == 0
+    with socket.socket(type=socket.SOCK_DGRAM) as path:
+        path.bind(("127.0.0.1", 0))
+        path.settimeout(PATIENCE_S)
+        url = f"coap://127.0.0.1:{path.getsockname()[1]}{target.path}"
+        with subprocess.Popen([sys.executable, ROOT / "examples/head_end.py", url, tmp_path]) as sweep:
+            _lost, head_end = path.recvfrom(2048)
+            path.settimeout(0.2)
+            while sweep.poll() is None:
+                with suppress(TimeoutError):
+                    datagram, sender = path.recvfrom(2048)
+                    path.sendto(datagram, (target.hostname, target.port) if sender == head_end else head_end)
+    assert len(meter.assert_saved([tmp_path / "response"])) == 5
 
 
 def test_a_parcel_goes_to_a_relay_and_brings_its_receipt(committee, tmp_path):

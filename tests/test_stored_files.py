@@ -52,6 +52,15 @@ def test_a_receipt_verifies_and_is_on_the_list(meter):
     assert Receipt.load(receipt(meter)).verify(Committee.load(newest)) == "saved"
 
 
+def test_receipts_of_two_intervals_are_refused_and_fail_no_audit(tmp_path):
+    other = json.loads(Path(receipt(2)).read_text())
+    (tmp_path / "other.json").write_text(json.dumps(other | {"interval": other["interval"] + 1}))
+    both = receipt(2), tmp_path / "other.json"
+    run(GRIDSUM, "audit", "--bundle", "printed/export.bundle", *(f"--receipt={it}" for it in both), codes=(3,))
+    with pytest.raises(ValueError, match="several intervals"):
+        Client(COMMITTEE).audit(receipts=both)
+
+
 def test_the_office_has_the_same_invoices_and_a_home_has_its_statement():
     for _ in range(2):
         assert changed_bills("utility/office.sqlite", Path("utility"), "--period", "2027-03-01") == []

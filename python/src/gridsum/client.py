@@ -236,6 +236,8 @@ class Client:
             Unavailable: the audit could not be done. The interval is not published yet, pruned, or out of reach.
         """
         source, loaded = self._source, [_receipt(each) for each in receipts]
+        if len({each.interval for each in loaded}) > 1:
+            raise ValueError("the receipts are of several intervals; audit each interval by itself")
         source.follow_epochs()
         if interval is None:
             interval = loaded[0].interval if loaded else source.latest()

@@ -53,6 +53,10 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     }
     let receipts = args.receipt.iter().map(|path| read_receipt(path));
     let receipts: Vec<Receipt> = receipts.collect::<Result<_, _>>()?;
+    anyhow::ensure!(
+        receipts.windows(2).all(|pair| pair[0].interval == pair[1].interval),
+        "the receipts are of several intervals; audit each interval by itself"
+    );
     let accusations = args.evidence.as_deref().map(|path| read_json::<Vec<Accusation>>(path, "evidence"));
     let evidence = accusations.transpose()?.into_iter().flatten().map(|accusation| accusation.0).collect();
     let claims = Claims { receipts, evidence };
