@@ -15,6 +15,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [apostrophe-empties-panel](bug-apostrophe-empties-panel.md): an apostrophe empties a panel.
+- [application-stuck-at-liars](bug-application-stuck-at-liars.md): one operator could stop `roster sync` for good.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
@@ -172,6 +173,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [forged-refusal](bug-forged-refusal.md): unsigned hints gave a meter a final refusal.
 - [forged-time-hurries-rival](bug-forged-time-hurries-rival.md): on a slow link, times that do not verify let a gateway outrun the operators.
 - [forged-time-keeps-off-http](bug-forged-time-keeps-off-http.md): a forged answer about the time kept a meter from HTTP.
+- [forgetful-anchor-waits](bug-forgetful-anchor-waits.md): a node waits if its anchor has restarted too.
 - [forgetful-log](bug-forgetful-log.md): a log that loses its end loses a saved reading.
 - [forgetful-node](bug-forgetful-node.md): a restored machine helps two liars to a second total.
 - [forgotten-former-key](bug-forgotten-former-key.md): one start without the old key gave up its periods.
@@ -207,6 +209,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [handshake-flood](bug-handshake-flood.md): a flood kept gateways from a node that had just restarted.
 - [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
 - [head-end-misses-handover](bug-head-end-misses-handover.md): meters behind a head-end were never counted after a rotation.
+- [head-end-never-resends](bug-head-end-never-resends.md): the example of a head-end lost a reading with each lost datagram.
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
@@ -226,6 +229,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [invoice-of-other-household](bug-invoice-of-other-household.md): after a move, the manual's steps gave each household the other's invoice.
 - [journal-beside-database](bug-journal-beside-database.md): by default, the office's journal was lost with its database.
 - [json-feed-skips](bug-json-feed-skips.md): `feed --json` lost the lines in its pipe.
+- [json-feed-skips-on-socket](bug-json-feed-skips-on-socket.md): `feed --json` loses lines on a socket.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
 - [keyless-statement-pushed-out](bug-keyless-statement-pushed-out.md): meters were called on while they held the only statement for a key that was left out.
@@ -267,6 +271,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
 - [lost-dip-returns-as-reading](bug-lost-dip-returns-as-reading.md): after a lost outbox, a dip's return was sent as a reading.
+- [lost-disk-makes-mass](bug-lost-disk-makes-mass.md): after a lost disk, old disownings were a new mass.
 - [lost-outbox-forgets-dip](bug-lost-outbox-forgets-dip.md): a meter that lost its outbox billed a dip's return as exact.
 - [lost-page-hides-points](bug-lost-page-hides-points.md): after a lost page, a meter's statement came up to a day late.
 - [lost-records-forget-dip](bug-lost-records-forget-dip.md) (a limit): a meter that has lost both its records bills a dip's return as exact.
@@ -296,10 +301,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
 - [new-authorities-hide-old-totals](bug-new-authorities-hide-old-totals.md): new authorities hide old totals.
+- [new-authorities-stop-sync](bug-new-authorities-stop-sync.md): running readers never learnt an operator's new authority.
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
 - [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
+- [newest-file-strands-calendar](bug-newest-file-strands-calendar.md): with the newest committee file, `calendar propose` left an earlier calendar unsigned, and billing stopped.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
 - [noise-opens-breaker](bug-noise-opens-breaker.md): one flipped bit passed for an open breaker.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
@@ -322,9 +329,11 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
 - [older-rows-as-last](bug-older-rows-as-last.md): a worker that was behind gave older rows as the last before a time.
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
+- [one-look-stales-feed](bug-one-look-stales-feed.md): one look at the topics made the feed stale for good.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
 - [open-overflows-stack](bug-open-overflows-stack.md): the Cortex-M4's firmware reset as it opened its meter.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
+- [other-receipt-fails-audit](bug-other-receipt-fails-audit.md): two sound receipts failed an audit.
 - [outage-alarm-miscounts](bug-outage-alarm-miscounts.md): the alarm of an outage miscounted.
 - [outage-audit](bug-outage-audit.md): what a stall held up was pruned as it was published.
 - [outage-clock-wait](bug-outage-clock-wait.md): after an outage, healthy nodes lose an interval while they doubt their clocks.
@@ -342,6 +351,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
 - [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
+- [part-outgrows-payload-limit](bug-part-outgrows-payload-limit.md): parts outgrew a limit that the broker does not name.
 - [partition-fills-mesh](bug-partition-fills-mesh.md): a partition between operators cost a mesh a tenth of its readings.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
 - [password-still-repeated](bug-password-still-repeated.md): an error repeated a password that was given as a name, or as an argument.
@@ -353,6 +363,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [planned-enrolled-at-once](bug-planned-enrolled-at-once.md): `roster change` took a planned line, and passed over its date.
 - [pool-loses-synchronous-commit](bug-pool-loses-synchronous-commit.md): behind a pool of connections, a commit might not wait for the disk.
 - [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
+- [postponed-visit-goes-unnamed](bug-postponed-visit-goes-unnamed.md): a visit that was put off by some hours went unnamed.
 - [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
 - [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
@@ -360,9 +371,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
 - [python-energy-drops-period](bug-python-energy-drops-period.md): Python's `energy` dropped a period.
 - [python-follow-skips](bug-python-follow-skips.md): Python's `follow` skipped its backlog for a blip.
+- [python-follow-trusts-proxy-404](bug-python-follow-trusts-proxy-404.md): Python's `follow` took a proxy's 404 for the operators' word.
+- [python-later-file-drops-totals](bug-python-later-file-drops-totals.md): with a later committee file, Python dropped sound totals and called a receipt invalid.
 - [ran-elsewhere](bug-ran-elsewhere.md): a machine does not know that its node has served from another.
+- [range-ends-misread](bug-range-ends-misread.md): the ends of a range were misread.
 - [ready-too-soon](bug-ready-too-soon.md): a node that had restarted said that it was ready before it could save a reading.
 - [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
+- [ready-without-calendars](bug-ready-without-calendars.md): a node that has lost its disk is ready before it has the calendars.
 - [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
 - [reboot-holds-calendars](bug-reboot-holds-calendars.md) (a limit): after reboots beside absent operators, calendars wait.
 - [reboot-waits](bug-reboot-waits.md): after a reboot beside two absent operators, the open intervals wait.
@@ -479,6 +494,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [small-falls-push-out-large](bug-small-falls-push-out-large.md): four small falls make a meter forget a large one.
 - [small-jobs-starve-rounds](bug-small-jobs-starve-rounds.md): a stream of small applications could take the cores from the rounds.
 - [small-page-faults](bug-small-page-faults.md): small faults of the pages.
+- [small-town-does-not-wait](bug-small-town-does-not-wait.md): a small town does not wait for its operators.
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
 - [spare-hides-calendar](bug-spare-hides-calendar.md): a machine that came back after its spare approved a second calendar.
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
@@ -517,6 +533,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
+- [sync-service-says-no-error](bug-sync-service-says-no-error.md): `roster sync --follow` kept its errors to itself.
 - [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.
 - [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
 - [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
@@ -590,3 +607,4 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
 - [wrong-clock-empties-outbox](bug-wrong-clock-empties-outbox.md): two readings under a wrong clock removed all true ones.
 - [wrong-key-told-late](bug-wrong-key-told-late.md): a meter with another signing key was told that it was late.
+- [zones-differ-in-python](bug-zones-differ-in-python.md): Python and the programs gave different days in some zones.
