@@ -529,7 +529,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
+- [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
+- [submit-retry-still-misdated](bug-submit-retry-still-misdated.md): three kinds of exit code 3 still let a retry pass for a later reading.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
