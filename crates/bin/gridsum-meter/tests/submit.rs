@@ -305,3 +305,21 @@ fn request_and_response_remove_old_receipts_and_readings() {
     };
     assert_eq!([old, recent].map(is_kept), [[false; 2], [true; 2]]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: old-receipt-is-not-verified")]
+fn a_saved_reading_is_still_called_saved_after_two_handovers() {
+    let mut world = World::new();
+    for interval in [10, 30] {
+        world.hand_over(interval);
+    }
+    let site = Site::new(world);
+    site.carry(0, 5);
+    site.leave_handovers(&[1, 2]);
+    site.carry(0, 62);
+    *site.answers.lock().unwrap() = Answers::Hint(Notice::Unknown);
+    let again = site
+        .output(&format!("submit --gateway {} --no-direct --timeout 4 --interval 5 --wh 420", site.gateway));
+    assert!(matches!(again.status.code(), Some(0 | 3)), "{again:?}");
+    assert!(again.status.success(), "known issue: old-receipt-is-not-verified");
+}

@@ -1,6 +1,7 @@
 //! Gives a source's events to the meter, with all that they show of each sample.
 
 use crate::error::DaemonError;
+use crate::late_moves;
 use crate::pace::PaceCheck;
 use crate::power_failures;
 use crate::power_watch::PowerWatch;
@@ -10,6 +11,7 @@ use gridsum_meter::{Entry, Loss, Meter, Power, Sample, SampleNotes};
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::schedule::Schedule;
 use std::borrow::BorrowMut;
+use std::path::Path;
 use std::time::Duration;
 
 /// An older sample says too little of whether a digit is damaged. A restart loses two of the slowest dongle's.
@@ -18,6 +20,7 @@ const NEIGHBOUR_MS_MAX: u64 = 100_000;
 pub(crate) struct Feed {
     watch: PowerWatch,
     pace: PaceCheck,
+    has_had_sample: bool,
     /// A sample that is older than this is a recording's, whose pace shows nothing.
     tolerance_ms: u64,
     /// This and the next are what has been said of the sample that is to come.
@@ -28,7 +31,14 @@ pub(crate) struct Feed {
 impl Feed {
     pub fn new(schedule: &Schedule, tolerance_ms: u64) -> Self {
         let watch = PowerWatch::new(schedule.interval_ms, tolerance_ms);
-        Self { watch, pace: PaceCheck::default(), tolerance_ms, power_w: None, is_repeat: false }
+        Self {
+            watch,
+            pace: PaceCheck::default(),
+            has_had_sample: false,
+            tolerance_ms,
+            power_w: None,
+            is_repeat: false,
+        }
     }
 
     /// Returns what has become of the intervals that the event ends.
@@ -40,12 +50,11 @@ impl Feed {
     ) -> Result<Vec<Entry>, DaemonError> {
         match event {
             SourceEvent::Sample(sample, _) => {
-                if now.abs_diff(sample.at_ms) <= self.tolerance_ms
-                    && self.pace.follows_load(sample, self.tolerance_ms)
-                {
+                let is_live = now.abs_diff(sample.at_ms) <= self.tolerance_ms;
+                if is_live && self.pace.follows_load(sample, self.tolerance_ms) {
                     return Err(DaemonError::PacedByUse);
                 }
-                let power = self.watch.observe(&sample, self.power_w.take());
+                let power = self.watch(&sample, is_live.then(|| home.folder()));
                 let notes = SampleNotes { is_repeat: std::mem::take(&mut self.is_repeat), power };
                 let entries = home.with(|meter| meter.sample_with(now, sample, notes))?;
                 let lags = matches!(power, Power::Uncounted | Power::NeverCounted);
@@ -69,5 +78,19 @@ impl Feed {
             SourceEvent::Skipped(_) => {}
         }
         Ok(Vec::new())
+    }
+
+    /// Holds a sample to the power. A recording may be played again, so it has no `folder` in which findings are kept.
+    fn watch(&mut self, sample: &Sample, folder: Option<&Path>) -> Power {
+        let mut known = self.watch.late_moves();
+        if !std::mem::replace(&mut self.has_had_sample, true) {
+            known = folder.and_then(late_moves::load);
+            self.watch.inherit(known);
+        }
+        let power = self.watch.observe(sample, self.power_w.take());
+        if let Some(folder) = folder.filter(|_| self.watch.late_moves() != known) {
+            late_moves::keep(folder, self.watch.late_moves());
+        }
+        power
     }
 }

@@ -15,6 +15,7 @@ mod error;
 mod fault_tests;
 mod feed;
 mod home_assistant;
+mod late_moves;
 mod lines;
 #[cfg(test)]
 mod load_tests;

@@ -156,6 +156,15 @@ fn live(
     has_repeats: bool,
     tolerance_ms: u64,
 ) -> Result<Outcome, DaemonError> {
+    live_with_restart(events, has_repeats, tolerance_ms, None)
+}
+
+fn live_with_restart(
+    events: Vec<(UnixMs, SourceEvent)>,
+    has_repeats: bool,
+    tolerance_ms: u64,
+    restart_s: Option<u64>,
+) -> Result<Outcome, DaemonError> {
     let (folder, nowhere) = (tempfile::tempdir().unwrap(), |_, _| Default::default());
     let mut all =
         Rehearsal::new(Threshold::new(4).unwrap(), 1, Default::default(), nowhere, &mut rand::rng());
@@ -177,6 +186,9 @@ fn live(
     let (mut feed, mut events) = (Feed::new(&schedule, tolerance_ms), events.into_iter().peekable());
     let mut outcome = Outcome::default();
     for now in (0..SECONDS).map(time_ms) {
+        if restart_s.map(time_ms) == Some(now) {
+            feed = Feed::new(&schedule, tolerance_ms);
+        }
         while let Some((_, event)) = events.next_if(|it| it.0 <= now) {
             for entry in feed.handle(&home, now, event)? {
                 outcome.losses.extend(if let Entry::Lost(loss) = entry { Some(loss) } else { None });
@@ -439,6 +451,9 @@ fn one_that_has_been_late_three_times_gives_no_reading_until_it_moves_quickly() 
         let updated = |second: u64| if second < mended_s { second / 300 * 300 } else { second };
         let shown = |second: u64| (true_wh(updated(second)), if second < low_s { 904 } else { 124 });
         assert_eq!(play(Source::Telegrams, &shown).readings, vec![31; read]);
+        let restarted =
+            live_with_restart(events(Source::Telegrams, &shown, 30_000), false, 30_000, Some(low_s + 600));
+        assert_eq!(restarted.unwrap().readings, vec![31; read], "after a restart");
     }
 }
 

@@ -21,6 +21,15 @@ pub(crate) struct PowerWatch {
     /// How long a register may stand under any load, since it may be updated less often than the power.
     patience_ms: u64,
     seen: Option<Seen>,
+    /// What an earlier process has found, until the first sample.
+    inherited: Option<LateMoves>,
+}
+
+/// See [`LATE_MOVES_MAX`].
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
+pub(crate) struct LateMoves {
+    device: u64,
+    count: u8,
 }
 
 /// What one device has shown.
@@ -51,7 +60,22 @@ struct Register {
 
 impl PowerWatch {
     pub fn new(interval_ms: u64, tolerance_ms: u64) -> Self {
-        Self { interval_ms, patience_ms: (tolerance_ms * 5 / 2).min(interval_ms * 3 / 4), seen: None }
+        Self {
+            interval_ms,
+            patience_ms: (tolerance_ms * 5 / 2).min(interval_ms * 3 / 4),
+            seen: None,
+            inherited: None,
+        }
+    }
+
+    /// Takes what an earlier process has found. It must come before the first sample.
+    pub fn inherit(&mut self, late_moves: Option<LateMoves>) {
+        self.inherited = late_moves;
+    }
+
+    pub fn late_moves(&self) -> Option<LateMoves> {
+        let seen = self.seen.as_ref().filter(|seen| seen.late_moves > 0)?;
+        Some(LateMoves { device: seen.device, count: seen.late_moves.min(LATE_MOVES_MAX) })
     }
 
     /// Takes the next sample, with its net power if that is known.
@@ -64,7 +88,11 @@ impl PowerWatch {
             shown_wh: 0.0,
             registers: values_wh.map(|wh| Register { wh, ..Register::default() }),
             is_distrusted: false,
-            late_moves: 0,
+            late_moves: self
+                .inherited
+                .take()
+                .filter(|it| it.device == sample.device)
+                .map_or(0, |it| it.count),
             turned_ms: None,
         });
         let is_recent = |since_ms: u64| sample.uptime_ms.wrapping_sub(since_ms) <= self.patience_ms;

@@ -31,7 +31,7 @@ const KEPT_DEPTH_WH_MIN: u64 = 500;
 pub(crate) const STEP_MAX_WH: u64 = 10;
 /// Steps come from round ratios of transformers and counts of pulses, which all divide this. Any other common factor is
 /// taken for chance, or for a steady load on a register that began at 0.
-const RATIOS: u64 = 2u64.pow(10) * 3u64.pow(5) * 5u64.pow(5) * 7u64.pow(2);
+pub(crate) const RATIOS: u64 = 2u64.pow(10) * 3u64.pow(5) * 5u64.pow(5) * 7u64.pow(2);
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RegisterHistory {

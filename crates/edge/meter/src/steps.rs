@@ -6,21 +6,24 @@
 //! A fine movement starts the count again, since a register may be reset by hand or be made coarser.
 
 use crate::Sample;
-use crate::register_history::{STEP_MAX_WH, at_most, common_step};
+use crate::register_history::{RATIOS, STEP_MAX_WH, at_most, common_step};
 use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_protocol::schedule::{QUARTER_HOUR_MS, REAL_INTERVAL_MS_MIN};
 
 /// So many changing movements with a coarse step in common show that the register has it. With 12, some of the Swiss
 /// homes would lose a reading after their meter's first start.
 const CHANGES_MIN: i8 = 16;
 /// It takes so many more after a fine movement, since chance then has a meter's whole life to bring them.
 const CHANGES_MORE: i8 = 48;
+/// Registers that have stood for four weeks have nothing to count, whatever their step. One at 0 could have any.
+const STILL_MINUTES_MAX: u16 = 28 * 24 * 60;
 
 /// What the movements of one device's registers have had in common, since they last showed a fine step.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Steps {
     /// Their greatest common divisor, which is coarse, or 0 until there has been one.
     step_wh: u64,
-    /// The low bits of the last one.
+    /// The low bits of the last one. Until there is one, it counts the minutes of standstill, so that the record is no longer.
     last_wh: u16,
     /// How many samples without a movement came before it, and how many have come since. Both wrap round.
     last_wait: u8,
@@ -59,6 +62,22 @@ impl Steps {
     /// Whether there has been no movement to go by.
     pub fn are_unknown(&self) -> bool {
         self.step_wh == 0 && self.changes == 0
+    }
+
+    /// Hears that a whole interval has passed. A rehearsal's stands for a quarter hour.
+    pub fn pass_interval(&mut self, interval_ms: u64) {
+        if self.are_unknown() {
+            let interval_ms = if interval_ms < REAL_INTERVAL_MS_MIN { QUARTER_HOUR_MS } else { interval_ms };
+            self.last_wh = self.last_wh.saturating_add((interval_ms as u32 / 60_000) as u16);
+        }
+    }
+
+    /// Whether registers that have never moved have stood for so long that their home uses one fine step in a quarter hour
+    /// at most, even if they count in the coarsest round step that their values allow.
+    pub fn show_idle_home(&self, sample: &Sample) -> bool {
+        let step_wh = common_step(RATIOS, common_step(sample.import_wh, sample.export_wh));
+        self.last_wh >= STILL_MINUTES_MAX
+            || step_wh <= (u32::from(self.last_wh) * STEP_MAX_WH as u32 / 15).into()
     }
 
     pub fn are_coarse(&self) -> bool {

@@ -3,6 +3,7 @@
 //! No error quotes a sensor's state, since errors are logged and a state may be a reading.
 
 use super::HomeAssistant;
+use super::telegram_times::TelegramTimes;
 use gridsum_client::access::Access;
 use reqwest::StatusCode;
 use serde_json::Value;
@@ -13,7 +14,7 @@ use tokio::runtime::Runtime;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A sensor's state takes about 500 bytes.
-const RESPONSE_BYTES_MAX: usize = 64 << 10;
+pub(super) const RESPONSE_BYTES_MAX: usize = 64 << 10;
 /// No meter shows as many Wh or W. Sums of values up to this cannot overflow.
 const VALUE_MAX: f64 = 1e13;
 
@@ -46,6 +47,8 @@ impl SensorValues {
 pub(crate) struct ApiClient<'a> {
     source: &'a HomeAssistant,
     client: reqwest::Client,
+    token: String,
+    telegram_times: Option<TelegramTimes>,
     runtime: Runtime,
 }
 
@@ -53,11 +56,37 @@ impl<'a> ApiClient<'a> {
     pub fn new(source: &'a HomeAssistant) -> io::Result<Self> {
         let token = std::fs::read_to_string(&source.token_file)
             .map_err(|error| io::Error::other(format!("{}: {error}", source.token_file.display())))?;
-        let access = Access { ca_pem: None, token: Some(token.trim().into()) };
-        let builder = access.client().map_err(io::Error::other)?;
+        let token = token.trim().to_owned();
+        let access = Access { ca_pem: None, token: Some(token.as_str().into()) };
+        // A proxy might choose HTTP/2, whose connections cannot become WebSockets.
+        let mut tls = access.tls().map_err(io::Error::other)?;
+        tls.alpn_protocols.clear();
+        let builder = access.client().map_err(io::Error::other)?.tls_backend_preconfigured(tls);
         let client = builder.timeout(REQUEST_TIMEOUT).build().map_err(io::Error::other)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Self { source, client, runtime })
+        Ok(Self { source, client, token, telegram_times: None, runtime })
+    }
+
+    /// When the meter's last telegram came, if Home Assistant can say.
+    pub fn last_telegram(&mut self) -> Option<String> {
+        let (open, request) = (self.telegram_times.take(), self.get("websocket"));
+        let ask = async {
+            let mut times = match open {
+                Some(times) => times,
+                None => TelegramTimes::connect(request, &self.token, &self.source.power).await?,
+            };
+            Some((times.last().await?, times))
+        };
+        let (last, times) =
+            self.runtime.block_on(async { tokio::time::timeout(REQUEST_TIMEOUT, ask).await }).ok()??;
+        self.telegram_times = Some(times);
+        Some(last)
+    }
+
+    /// Does what [`Self::fetch`] does, with the time of the last telegram for the sign of life.
+    pub fn fetch_with_telegram(&mut self) -> Result<SensorValues, ApiError> {
+        let (last, values) = (self.last_telegram(), self.fetch(&[])?);
+        Ok(SensorValues { alive: vec![last.ok_or(ApiError::WebSocket)?], ..values })
     }
 
     /// Fetches every sensor once. The energy comes last, so that it is at least as new as the sign of life and the power.
@@ -101,9 +130,12 @@ impl<'a> ApiClient<'a> {
         if value.abs() <= VALUE_MAX { Ok(value) } else { Err(ApiError::Unavailable(sensor.into())) }
     }
 
+    fn get(&self, path: &str) -> reqwest::RequestBuilder {
+        self.client.get(format!("{}/api/{path}", self.source.url.trim_end_matches('/')))
+    }
+
     async fn entity(&self, sensor: &str) -> Result<Value, ApiError> {
-        let url = format!("{}/api/states/{sensor}", self.source.url.trim_end_matches('/'));
-        let mut response = self.client.get(url).send().await?;
+        let mut response = self.get(&format!("states/{sensor}")).send().await?;
         match response.status() {
             StatusCode::OK => {}
             StatusCode::UNAUTHORIZED => return Err(ApiError::Token),
@@ -132,6 +164,10 @@ pub(crate) enum ApiError {
     Token,
     #[error("it has no {0}; look the entity id up under Developer tools, States")]
     NoSuchSensor(String),
+    #[error(
+        "its WebSocket API no longer says when the last telegram came; if that goes on, give --alive-sensor"
+    )]
+    WebSocket,
     #[error("it answers {0}")]
     Status(StatusCode),
     #[error("its answer is not a sensor's state; give Home Assistant's address, with no path")]

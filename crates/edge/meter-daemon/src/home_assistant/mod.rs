@@ -7,6 +7,7 @@
 pub(crate) mod api;
 pub(crate) mod freshness;
 mod signs;
+mod telegram_times;
 #[cfg(test)]
 mod tests;
 
@@ -39,10 +40,33 @@ pub struct HomeAssistant {
     /// The power that is being given to the grid, if the meter has a separate sensor for that.
     pub export_power: Option<String>,
     /// A sensor that changes every few seconds whatever the load, such as the meter's clock. If none is given, one is
-    /// looked for among the meter's sensors. Failing that, the power and the energy serve until they first stand still.
+    /// looked for among the meter's sensors. Failing that, the times of its telegrams serve, or else the power and the
+    /// energy until they first stand still.
     pub alive: Option<String>,
     /// Made when they have. The meter is then refused, since it would be silent whenever the home is idle.
     pub refusal_file: PathBuf,
+}
+
+/// Where the signs of life come from.
+enum Signs {
+    Sensors(Vec<String>),
+    /// See [`telegram_times`].
+    Telegrams,
+    /// The power and the energy, for want of better.
+    Load,
+}
+
+impl Signs {
+    fn log(&self) {
+        match self {
+            Self::Sensors(alive) => tracing::info!("taking signs of life from {}", alive.join(", ")),
+            Self::Telegrams => tracing::info!("taking signs of life from the times of the meter's telegrams"),
+            Self::Load => tracing::warn!(
+                "the meter's clock and voltage were not found, so it runs only until its power and energy first stand \
+                 still. Enable one of them, and give --alive-sensor"
+            ),
+        }
+    }
 }
 
 impl HomeAssistant {
@@ -53,33 +77,23 @@ impl HomeAssistant {
         tolerance_ms: u64,
         mut tell: impl FnMut(SourceEvent) -> Result<(), DaemonError>,
     ) -> Result<(), DaemonError> {
-        let api = ApiClient::new(self).map_err(|error| DaemonError::Input(self.url.clone(), error))?;
+        let mut api = ApiClient::new(self).map_err(|error| DaemonError::Input(self.url.clone(), error))?;
         let mut freshness = Freshness::new(self, interval_ms, tolerance_ms);
-        let (mut alive, mut follows_load) = (Vec::from_iter(self.alive.clone()), false);
+        let mut signs = self.alive.clone().map(|sensor| Signs::Sensors(vec![sensor]));
         loop {
             let asked_ms = clock::uptime_ms();
-            let fetched = if alive.is_empty() {
-                match self.find_alive(&api) {
-                    Ok(found) if found.is_empty() && self.refusal_file.exists() => {
-                        return Err(DaemonError::NoAliveSensor);
-                    }
-                    Ok(found) if found.is_empty() => {
-                        tracing::warn!(
-                            "the meter's clock and voltage were not found, so it runs only until its power and \
-                             energy first stand still. Enable one of them, and give --alive-sensor"
-                        );
-                        (alive, follows_load) = (self.load_sensors(), true);
-                        continue;
-                    }
+            let fetched = match &signs {
+                Some(Signs::Sensors(alive)) => api.fetch(alive),
+                Some(Signs::Telegrams) => api.fetch_with_telegram(),
+                Some(Signs::Load) => api.fetch(&self.load_sensors()),
+                None => match self.find_signs(&mut api) {
+                    Ok(Signs::Load) if self.refusal_file.exists() => return Err(DaemonError::NoAliveSensor),
                     Ok(found) => {
-                        tracing::info!("taking signs of life from {}", found.join(", "));
-                        alive = found;
+                        signs.insert(found).log();
                         continue;
                     }
                     Err(error) => Err(error),
-                }
-            } else {
-                api.fetch(&alive)
+                },
             };
             let values = match fetched {
                 Ok(values) => values,
@@ -92,11 +106,13 @@ impl HomeAssistant {
             };
             match freshness.check(values, asked_ms, ClockReading::now()) {
                 Ok(events) => events.into_iter().try_for_each(&mut tell)?,
-                Err(SensorFault::Stale(_)) if follows_load => {
+                Err(SensorFault::Stale(_)) if matches!(signs, Some(Signs::Load)) => {
                     let file = &self.refusal_file;
                     std::fs::write(file, "")
                         .map_err(|error| DaemonError::Input(file.display().to_string(), error))?;
-                    return Err(DaemonError::NoAliveSensor);
+                    // Better signs may have come since the start.
+                    signs = None;
+                    freshness.forget();
                 }
                 Err(fault) => tell(SourceEvent::Skipped(format!("no readings are made: {fault}")))?,
             }
@@ -107,6 +123,14 @@ impl HomeAssistant {
     fn load_sensors(&self) -> Vec<String> {
         let energy = self.import_energy.iter().chain(&self.export_energy);
         energy.chain([&self.power]).chain(&self.export_power).cloned().collect()
+    }
+
+    fn find_signs(&self, api: &mut ApiClient) -> Result<Signs, ApiError> {
+        Ok(match self.find_alive(api)? {
+            alive if !alive.is_empty() => Signs::Sensors(alive),
+            _ if api.last_telegram().is_some() => Signs::Telegrams,
+            _ => Signs::Load,
+        })
     }
 
     /// The meter's own sensors that change whatever the load, if it has any.

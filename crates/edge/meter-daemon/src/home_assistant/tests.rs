@@ -3,8 +3,10 @@
 use super::api::{ApiError, SensorValues};
 use super::*;
 use gridsum_meter::Sample;
+use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
+use tokio_tungstenite::tungstenite::protocol::{Message, Role, WebSocket};
 
 const TOLERANCE_MS: u64 = 30_000;
 const INTERVAL_MS: u64 = 900_000;
@@ -147,6 +149,10 @@ fn stand_in() -> String {
         for (socket, requests) in listener.incoming().map(Result::unwrap).zip(0..) {
             let lines = BufReader::new(&socket).lines().map_while(Result::ok);
             let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+            if head[0].starts_with("GET /api/websocket ") {
+                std::thread::spawn(|| serve_websocket(socket));
+                continue;
+            }
             let (rising, endless) = ((7 * requests).to_string(), "1".repeat(100_000));
             let sensor = match head[0].split(' ').nth(1).unwrap() {
                 "/api/states/sensor.day" => Some(("1234.567", "kWh")),
@@ -173,12 +179,44 @@ fn stand_in() -> String {
             let is_let_in = head.iter().any(|line| line == "authorization: Bearer secret");
             let status = if is_let_in { sensor.map_or(404, |_| 200) } else { 401 };
             let (state, unit) = sensor.unwrap_or_default();
-            let body = serde_json::json!({ "state": state, "attributes": { "unit_of_measurement": unit } });
+            let body = json!({ "state": state, "attributes": { "unit_of_measurement": unit } });
             let _ = (&socket)
                 .write_all(format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}").as_bytes());
         }
     });
     url
+}
+
+/// The meters `quiet`, `hung` and `old` are of the DSMR integration, and the others of one that polls.
+fn serve_websocket(mut socket: TcpStream) -> Option<()> {
+    socket.write_all(b"HTTP/1.1 101 \r\nconnection: upgrade\r\nupgrade: websocket\r\n\r\n").ok()?;
+    let mut socket = WebSocket::from_raw_socket(socket, Role::Server, None);
+    let mut answers = vec![json!({ "type": "auth_required" })];
+    loop {
+        answers.iter().try_for_each(|it| socket.send(Message::text(it.to_string())).ok())?;
+        let asked: Value = serde_json::from_str(socket.read().ok()?.to_text().ok()?).ok()?;
+        let id = &asked["id"];
+        let result = |result| json!({ "id": id, "type": "result", "success": true, "result": result });
+        answers = match asked["type"].as_str()? {
+            "auth" if asked["access_token"] == "secret" => vec![json!({ "type": "auth_ok" })],
+            "config/entity_registry/get" => {
+                let is_dsmr = ["quiet", "hung", "old"]
+                    .iter()
+                    .any(|it| asked["entity_id"] == format!("sensor.{it}_power"));
+                vec![result(json!({ "platform": if is_dsmr { "dsmr" } else { "homewizard" } }))]
+            }
+            "render_template" => {
+                let time = match asked["variables"]["sensor"].as_str()? {
+                    "sensor.old_power" => String::new(),
+                    "sensor.hung_power" => "noon".into(),
+                    _ => format!("noon and {id}"),
+                };
+                vec![result(Value::Null), json!({ "id": id, "type": "event", "event": { "result": time } })]
+            }
+            "unsubscribe_events" => vec![result(Value::Null)],
+            _ => return None,
+        };
+    }
 }
 
 fn with_token(token: &str) -> (HomeAssistant, tempfile::NamedTempFile) {
@@ -275,8 +313,19 @@ fn a_meter_with_no_sign_of_life_of_its_own_is_refused_for_good_once_it_has_stood
 }
 
 #[test]
+fn a_dsmr_meter_with_neither_clock_nor_voltage_is_sampled_while_its_telegrams_come() {
+    let ((source, _file), refusal) = (with_token("secret"), tempfile::NamedTempFile::new().unwrap());
+    let source = HomeAssistant { refusal_file: refusal.path().into(), ..source };
+    let [quiet, hung, old] = ["quiet", "hung", "old"]
+        .map(|it| first_sample(&idle_meter(&source, &format!("{it}_energy"), &format!("{it}_power"))));
+    assert_eq!(quiet.unwrap().import_wh, 1_234_567);
+    assert!(matches!(&hung, Err(DaemonError::NoReading(why)) if why.contains("stale")), "{hung:?}");
+    assert!(matches!(old, Err(DaemonError::NoAliveSensor)), "{old:?}");
+}
+
+#[test]
 #[should_panic(expected = "known issue: home-assistant-without-life")]
-fn a_sound_meter_with_neither_clock_nor_voltage_goes_on_while_its_home_is_idle() {
+fn a_polled_meter_with_neither_clock_nor_voltage_goes_on_while_its_home_is_idle() {
     let ((source, _file), folder) = (with_token("secret"), tempfile::tempdir().unwrap());
     let source = HomeAssistant { refusal_file: folder.path().join("refusal"), ..source };
     let ended = first_sample(&idle_meter(&source, "bare_energy", "bare_power"));

@@ -754,13 +754,19 @@ fn a_home_that_uses_nothing_is_counted_from_its_first_interval_if_its_value_is_f
 }
 
 #[test]
-#[should_panic(expected = "known issue: empty-home-never-counted")]
-fn so_is_one_whose_fine_register_stands_at_a_round_value_and_shows_no_power() {
-    let entries = readings_of_a_still_register(7_654_350, Power::Counted);
-    assert!(
-        matches!(entries.last(), Some(Entry::Reading { wh: 0, .. })),
-        "known issue: empty-home-never-counted"
-    );
+fn one_with_a_round_value_and_no_power_is_counted_once_its_standstill_shows_that_it_uses_next_to_nothing() {
+    let world = World::new();
+    for (import_wh, silent) in [(7_654_450, 4), (1250, 124), (7_653_000, 299), (0, 2687)] {
+        let mut home = Home::unseen(&world, 7);
+        let (still, first) = (|it: Sample| Sample { import_wh, export_wh: 0, ..it }, FIRST + silent);
+        show(&mut home, start(FIRST), still);
+        assert_eq!(readings(&mut home, FIRST..first, still), [0; 0], "{import_wh}");
+        assert_eq!(readings(&mut home, first..first + 2, still), [0; 2], "{import_wh}");
+        home.reboot(&world);
+        assert_eq!(readings(&mut home, first + 2..first + 5, still), [0; 2], "{import_wh}");
+        let moved = |it: Sample| Sample { import_wh: import_wh + 1000, ..still(it) };
+        assert_eq!(readings(&mut home, first + 5..first + 400, moved), [0; 0], "{import_wh}");
+    }
 }
 
 #[test]
