@@ -80,7 +80,7 @@ The two worst were in lines that no test ran. The two about DSMR showed only wit
 
 These details hold for version 0.3. [The manual](../docs/home-assistant.md) has what a user needs of them.
 
-A sign of life is found by itself if its id begins as the other sensors' do, and ends in `_timestamp`, `_voltage`, `_voltage_phase_l1`, `_frequency` or the like.
+A sign of life is found by itself if its id begins as the other sensors' do, and ends in `_timestamp`, `_voltage`, `_voltage_phase_l1`, `_frequency` or the like. Failing that, a sensor of the DSMR integration gives [the time of each telegram](bugs/bug-home-assistant-without-life.md).
 
 ### Why it needs the power and a sign of life
 

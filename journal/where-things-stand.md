@@ -16,7 +16,7 @@ Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 | the anchor's cost at a round trip of 1 ms | 5% of CPU, 50 ms | at worst 1.3%, 36 ms for slow receipts and 24 ms for totals |
 | an office restored from any backup, or none | every statement | every one, on both databases |
 | homes at 0, 100 and 1,500 W | counted alike | alike from five kinds of source. Home Assistant needs a sensor that shows life. |
-| estimates and empty homes | not taken for average ones | **missed** for those whose registers stand at multiples of 50 Wh, with no power shown |
+| estimates and empty homes | not taken for average ones | met, but for a first wait of 6 hours at the median where registers stand at multiples of 50 Wh, with no power shown |
 | an operator's CPU against 1bd5d95f's; beside liars | 0.4 / 0.25 | 0.30; 0.38 (medians of three, at daa4e401, as are the next three rows) |
 | receipts' p99 against 1bd5d95f's; beside liars | 0.35 / 0.15; 0.35 / 0.2 | 0.21; **0.36: missed** |
 | cutoff to last total; beside liars, s | 1 / 0.5; 5 / 2 | 0.27; 0.58. On a starved host, **13.4; 8.8** |

@@ -1,11 +1,22 @@
 # With Home Assistant and no sign of life, a sound meter stops for good
 
-**Open.** If Home Assistant shows neither the meter's clock nor its voltage, `gridsum-meter` stops for good when the load is first low and steady, which also shows that load once. Enable one of those sensors, and give `--alive-sensor`.
+**Open.** If Home Assistant shows neither the meter's clock nor its voltage, and is older than 2024.4 or has another integration than DSMR, `gridsum-meter` stops for good when the load is first low and steady, which also shows that load once. Enable one of those sensors, and give `--alive-sensor`.
 
-**How it showed.** A review of the known issues found it left over from [silence-shows-load](bug-silence-shows-load.md). Both common integrations leave those sensors disabled.
+**Found by** a review of the known issues. It was left over from [silence-shows-load](bug-silence-shows-load.md), and both common integrations leave those sensors disabled.
 
 **Cause.** By the REST API, an idle home looks just like a device that has hung.
 
-**Tried.** Nothing was built. To go on after the standstill would show every idle spell, and to sign zeros through it would sign a hung device's too. The WebSocket API may tell the two apart, and is untried.
+**Fixed in part.** The DSMR integration writes its sensors when a telegram comes, and at no other time. That moves their `last_reported`, which the meter now takes for a sign of life. A meter that was refused before goes on.
 
-**Test.** `a_sound_meter_with_neither_clock_nor_voltage_goes_on_while_its_home_is_idle` is expected to fail.
+| way to it, by the source of 2026.2.3 | why not |
+|---|---|
+| the REST API's state | It is a cached copy. |
+| `/api/template` | It needs an administrator. |
+| a template by the WebSocket API, for any integration | HomeWizard's writes whenever its dongle answers. If that had lost its meter, zeros would be signed. |
+| **the same, for DSMR only** | Chosen. |
+
+For the others, nothing that we know of tells the two cases apart, so they stay refused.
+
+**Test.** `a_dsmr_meter_with_neither_clock_nor_voltage_is_sampled_while_its_telegrams_come` fails without the fix. `a_polled_meter_with_neither_clock_nor_voltage_goes_on_while_its_home_is_idle` is expected to fail.
+
+**Cost.** One more library, `tokio-tungstenite`, and two messages to Home Assistant for each poll.

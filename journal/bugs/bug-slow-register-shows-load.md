@@ -1,14 +1,14 @@
 # slow-register-shows-load: a register that is updated every few minutes is read only under a low load
 
-**Open.** A register that is updated only every few minutes gives readings under a low load and none under a high one, which anyone can see. The line lies at a lag of 20 Wh.
+**Open.** A register that is updated only every few minutes gives readings under a low load and none under a high one, which anyone can see, until it has been late three times. The line lies at a lag of 20 Wh.
 
 **How it showed.** With an update every five minutes, a recording gave 8 of 8 readings at 150 W, and none at 900 W.
 
 **Cause.** Under a low load it gives the samples of a register that works, in steps of 10 Wh or as a 32-bit float. To silence those would show every quiet home.
 
 **Fixed in part.** Readings used to resume whenever the load was low again, and so showed it for good. Now, after a register has cost a reading and caught up three times, there are none until it moves twice within 75 s, or with two samples in a row.
-What is left is the time until then, after each start of the program. Samples that are minutes apart can show the same, if both catch a short load that moves the register by less than its step.
+That finding is kept in `late-moves.json`, so what is left is the time until it is first made. Samples that are minutes apart can show the same, if both catch a short load that moves the register by less than its step.
 
-**Test.** `one_that_has_been_late_three_times_gives_no_reading_until_it_moves_quickly`. `one_that_is_updated_every_five_minutes_does_not_show_its_load` is expected to fail.
+**Test.** `one_that_has_been_late_three_times_gives_no_reading_until_it_moves_quickly`, whose restart fails without the file. `one_that_is_updated_every_five_minutes_does_not_show_its_load` is expected to fail.
 
 **What to do.** Use a source whose registers are updated at least every minute. The log says when one is too slow.
