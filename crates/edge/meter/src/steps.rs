@@ -66,10 +66,12 @@ impl Steps {
 
     /// Hears that a whole interval has passed. A rehearsal's stands for a quarter hour.
     pub fn pass_interval(&mut self, interval_ms: u64) {
-        if self.are_unknown() {
-            let interval_ms = if interval_ms < REAL_INTERVAL_MS_MIN { QUARTER_HOUR_MS } else { interval_ms };
-            self.last_wh = self.last_wh.saturating_add((interval_ms as u32 / 60_000) as u16);
-        }
+        let interval_ms = if interval_ms < REAL_INTERVAL_MS_MIN { QUARTER_HOUR_MS } else { interval_ms };
+        // It does not branch on the movements.
+        let unknown = at_most(self.step_wh | u64::from(self.changes as u8), 0).wrapping_neg();
+        let minutes = (interval_ms as u32 / 60_000) as u16 & core::hint::black_box(unknown) as u16;
+        let sum = u32::from(self.last_wh) + u32::from(minutes);
+        self.last_wh = (sum | core::hint::black_box(sum >> u16::BITS).wrapping_neg()) as u16;
     }
 
     /// Whether registers that have never moved have stood for so long that their home uses one fine step in a quarter hour
