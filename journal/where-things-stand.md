@@ -2,7 +2,20 @@
 
 This is the state of version 0.3.0, which is not yet released. [Promises](../docs/promises.md#latest-results) has its results, and [performance](../docs/performance.md) its figures.
 
-## Since 1bd5d95f
+## Since 3acd3b40
+
+All work has gone on correctness. Independent tests of 3acd3b40 found about eighty bugs, and the limits that had a fix left to try [became open bugs again](limits-judged-again.md). [Each has an entry](bugs/README.md), and [the README](../README.md#known-issues) lists those that are open.
+
+These designs changed: [answers that last](lasting-answers.md), [one root across an upgrade](one-root-across-an-upgrade.md), [two anchors](two-anchors.md), [a salvaged list](salvaging-a-list.md), [backlogs at a meter](backlogs.md), [retries of `submit`](retries-of-submit.md), [an early committee file](early-committee-file.md), [waiting meters](waiting-meters.md), [first copies first](first-copies-first.md), [lasting overlaps](lasting-overlaps.md) and [a mass disowning](mass-disowning.md).
+
+Tests of the fixes found many more, of two kinds above all:
+
+- **A cost that an entry admitted was itself a bug.** [One look at a feed](bugs/bug-one-look-stales-feed.md) is an example. A cost that plain use meets needs a test like any other fault.
+- **A fix covered the input that had shown the bug, and not its kind:** a pipe but not [a socket](bugs/bug-json-feed-skips-on-socket.md), or one of [a broker's two limits](bugs/bug-part-outgrows-payload-limit.md).
+
+The whole promise check, the campaign, the fuzzers and the mutants have not run on this code.
+
+## From 1bd5d95f to 3acd3b40
 
 Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 [The short report](short-report.md), [the data path](the-data-path.md), [thin links](meshes.md) and [many districts](many-districts.md) have their own figures.
@@ -46,9 +59,6 @@ Of its 46 open bugs, 14 are fixed and 32 are [stated limits](../docs/limits.md).
 | `.ci/run` on 32 cores, minutes | 18 / 12 | 14.3, in one run with the tools installed |
 | words in the README | 800 / 600 | about 700 |
 | words in docs/ | 60,000 / 48,000 | about 55,000 |
-
-Unfinished fixes are on branches: `wip-mesh` (a meter's turns on thin links), `wip-liars` (the slowest receipts, and rounds that notes keep), `wip-snoop` (secrets that a restore moves aside) and `wip-loop` (a release build of 30 core-minutes).
-The last four [open bugs](../README.md#known-issues) have no expected failure yet.
 
 These are steps back from 1bd5d95f, each the price of a fix. They are in the limits, the threat model or the changelog.
 

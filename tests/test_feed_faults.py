@@ -75,16 +75,6 @@ def test_one_look_at_the_topics_leaves_the_status_live_and_the_wait_has_a_metric
     soon(lambda: "live" in room.lines("status")[before:])
 
 
-def test_parts_shrink_to_a_limit_that_the_broker_does_not_name(room):
-    with run_past(room.folder, "--districts=400", "--days=1") as (committee, _):
-        room.broker("allow_anonymous true\nmessage_size_limit 12000")
-        room.subscribe()
-        room.feed(committee, room.mqtt)
-        soon(lambda: any(it["part"] == it["parts"] for it in room.heard("intervals")))
-        parts = room.heard("intervals")
-        assert sum(len(it["figures"]) for it in parts[: parts[0]["parts"]]) == 401
-
-
 def test_intervals_that_the_broker_refuses_wait_on_the_same_connection(room, past):
     rights = "topic read #\n" + "".join(f"topic gridsum/{it}\n" for it in ("status", "district/#", "system/#"))
     (room.folder / "rights").write_text(rights)
@@ -111,9 +101,10 @@ def test_lines_that_a_sockets_reader_never_took_are_still_owed(room, past):
     demand(state(room, "lines")["next"] == 0, "lines that nobody has read are struck off")
 
 
-def test_parts_keep_to_the_largest_packet_that_the_broker_names(room):
+@pytest.mark.parametrize("limit", ["max_packet_size 4096", "message_size_limit 12000"], ids=["named", "unnamed"])
+def test_parts_keep_to_the_largest_packet_that_the_broker_takes(room, limit):
     with run_past(room.folder, "--districts=400", "--days=1") as (committee, _):
-        room.broker("allow_anonymous true\nmax_packet_size 4096")
+        room.broker(f"allow_anonymous true\n{limit}")
         room.subscribe()
         room.feed(committee, room.mqtt)
         soon(lambda: any(it["part"] == it["parts"] for it in room.heard("intervals")))

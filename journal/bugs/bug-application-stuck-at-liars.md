@@ -11,3 +11,5 @@
 **Test.** `an_application_that_only_a_liar_holds_and_withholds_stops_no_other`.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

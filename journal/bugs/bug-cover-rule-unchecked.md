@@ -11,3 +11,5 @@
 **Test.** `a_signed_total_over_one_meter_is_refused`, which was expected to fail, and `the_systems_statement_must_follow_from_the_districts`. Two fixtures had signed what no committee may: totals with no statement, and a town with no pool. Both now follow the rule.
 
 **Cost.** One pass over the statements.
+
+**Rerun.** The case that first showed it passes.

@@ -13,3 +13,5 @@ Two simpler rules were weighed. To clear the mark at once would turn a 404 into 
 **Test.** `the_mirror_of_a_node_that_has_lost_its_peers_denies_nothing`, which was expected to fail.
 
 **Cost.** A node takes up to 6 s to notice, and denies meanwhile. While three operators are down, nobody says that an interval is unpublished. The index's byte has a third value, so a mirror must be upgraded with its node.
+
+**Rerun.** The case that first showed it passes, once its ceremony is given `--no-anchor`.

@@ -11,3 +11,5 @@
 **Test.** `test_removed_meters_fill_no_district`, which was expected to fail.
 
 **Cost.** An export with other words under `status` is now refused.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `test_a_feeder_keeps_its_name_when_another_substation_gets_one_of_the_same`, which was expected to fail, and `test_a_name_follows_no_transformer_to_another_feeder`.
 
 **Cost.** A name no longer shows that a small new feeder has joined it; `joined.csv` does. Without the last tree, names are worked out anew as before.
+
+**Rerun.** The case that first showed it passes.

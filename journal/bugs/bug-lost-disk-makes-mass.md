@@ -11,3 +11,5 @@
 **Test.** `a_confirmation_outlasts_the_loss_or_the_rot_of_either_file`, and `a_file_from_before_there_were_checksums_is_taken_over`.
 
 **Cost.** Eight bytes in the key folder for each disowned meter. A newcomer must still confirm a mass once, and so must a node whose backup is older than the mass.
+
+**Rerun.** The case that first showed it passes.

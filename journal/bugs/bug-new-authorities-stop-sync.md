@@ -11,3 +11,5 @@
 **Test.** `an_authority_that_is_added_to_the_file_later_is_trusted_for_its_own_operator_alone`.
 
 **Cost.** One read of a small file for each request to such an operator.
+
+**Rerun.** The case that first showed it passes.

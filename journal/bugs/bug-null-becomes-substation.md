@@ -11,3 +11,5 @@
 **Test.** `test_a_word_for_no_value_names_no_substation`, which was expected to fail.
 
 **Cost.** A region that is really called `NA` must be written out.
+
+**Rerun.** The case that first showed it passes.

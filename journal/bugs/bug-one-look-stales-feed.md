@@ -11,3 +11,5 @@
 **Test.** `test_one_look_at_the_topics_leaves_the_status_live_and_the_wait_has_a_metric`.
 
 **Cost.** The feed cannot tell a look from a historian, so after one it is still not ready until `mqtt.json` is removed.
+
+**Rerun.** The case that first showed it passes.

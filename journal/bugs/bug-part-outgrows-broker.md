@@ -8,7 +8,7 @@
 
 **Fix.** Parts keep to that limit, and to 40 kB. A single figure that is longer still fails with both sizes in the error.
 
-**Test.** `test_parts_keep_to_the_largest_packet_that_the_broker_names`, which fails without the fix.
+**Test.** `test_parts_keep_to_the_largest_packet_that_the_broker_takes`, which fails without the fix.
 
 **Cost.** Each figure is serialised twice.
 

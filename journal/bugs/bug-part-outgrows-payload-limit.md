@@ -8,6 +8,8 @@
 
 **Fix.** Parts are halved whenever an interval fails twice in a row, down to 1 kB. A refusal keeps the connection, and makes the status `stale`.
 
-**Test.** `test_parts_shrink_to_a_limit_that_the_broker_does_not_name` and `test_intervals_that_the_broker_refuses_wait_on_the_same_connection`.
+**Test.** `test_parts_keep_to_the_largest_packet_that_the_broker_takes` and `test_intervals_that_the_broker_refuses_wait_on_the_same_connection`.
 
 **Cost.** Parts stay small until a restart. An interval that is sent again may be cut differently.
+
+**Rerun.** The case that first showed it passes.

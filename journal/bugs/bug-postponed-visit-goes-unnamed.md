@@ -11,3 +11,5 @@
 **Test.** `a_visit_or_a_removal_that_is_put_off_a_little_is_named_until_its_new_date`.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

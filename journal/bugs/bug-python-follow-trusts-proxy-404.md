@@ -11,3 +11,5 @@
 **Test.** `test_python_passes_over_no_interval_for_a_fault_of_the_network`, now also with a proxy.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `test_a_later_file_calls_nothing_before_its_epoch_wrong_and_loses_nothing_after`.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

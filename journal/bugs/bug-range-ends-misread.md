@@ -11,3 +11,5 @@
 **Test.** `test_a_time_that_could_be_misread_is_refused_everywhere`.
 
 **Cost.** Python takes text only in ISO forms.
+
+**Rerun.** The case that first showed it passes.

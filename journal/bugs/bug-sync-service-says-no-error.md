@@ -11,3 +11,5 @@
 **Test.** `a_sync_that_keeps_running_says_why_it_cannot_use_its_file`.
 
 **Cost.** None. The service still has no metric, so its log must be watched.
+
+**Rerun.** The case that first showed it passes.

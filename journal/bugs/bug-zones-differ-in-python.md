@@ -11,3 +11,5 @@
 **Test.** `test_the_machines_own_rules_for_a_zone_part_python_from_no_program`.
 
 **Cost.** A change of the law reaches the programs only with a release, so a newer `tzdata` can still differ from them. The manual says so.
+
+**Rerun.** The case that first showed it passes.
