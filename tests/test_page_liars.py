@@ -74,6 +74,7 @@ class Operators:
                     body = [each for each in body if query == f"interval={each['interval']}"]
                 self.send_response(200 if body is not None else 404 if outer.answers[operator] else 503)
                 self.send_header("Access-Control-Allow-Origin", "*")
+                self.send_header("Content-Type", "application/json")
                 self.send_header("Content-Encoding", "gzip")
                 self.end_headers()
                 with suppress(OSError):

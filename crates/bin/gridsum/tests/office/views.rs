@@ -9,7 +9,7 @@ on_both!(a_refused_total_is_null_in_every_view, a_forged_total_is_never_stored);
 fn a_refused_total_is_null_in_every_view(database: Option<String>) {
     let town = town(database, &[("Harbour", 0..100), ("Hamlet", 100..110)]);
     // Harbour is refused at 01:15 on Monday, and lacks a fifth of its meters all Tuesday.
-    let is_out = |meter, interval| (interval == 5 && meter < 60) || (interval / 96 == 1 && meter < 20);
+    let is_out = |meter, interval| (interval == 5 && meter < 61) || (interval / 96 == 1 && meter < 20);
     town.publish(676 + 2, |meter, interval| (!is_out(meter, interval)).then_some(10));
     // With no calendar yet, days are those of UTC.
     let _office = town.open_office();
