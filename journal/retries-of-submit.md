@@ -29,7 +29,7 @@ While `unanswered.json` names an interval, a `submit` without `--interval` sends
 
 Code 2 ends a loop that waits for something other than 3. Without it, a meter that submitted before it was enrolled would never send another reading.
 
-A try with `--interval` is noted too, and the last to end with 3 has the note. A try without it that could not be noted, as on a full disk, ends with 2.
+A try with `--interval` is noted too, unless a try without it is still open. Of several with it, the last to end with 3 has the note. A try without it that could not be noted, as on a full disk, ends with 2.
 The program names an interval in its advice only if it has signed for it, since `--interval` waives the operators' word on the clock.
 
-One case is beyond any rule: a retry that comes after other readings, and after a further close, is the very command of a new reading. It must have the `--interval` that exit code 3 printed.
+One case is beyond any rule: a retry that leaves out its `--interval` after other readings, and after a further close, is the very command of a new reading. It must have the `--interval` that exit code 3 printed.

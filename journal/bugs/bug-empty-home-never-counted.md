@@ -28,3 +28,5 @@ A second term in the margin, for one empty home in 300, was built and undone. Wi
 
 **Cost.** A coarse register with an odd offset gives zeros until it first moves, which is part of [steps-found-late](bug-steps-found-late.md).
 During the wait, which outlasts a reboot, a home is still estimated as an average one. A source that has repeated one round value from its very start gives zeros after it, as one with any other value does at once.
+
+**Rerun.** Beside seven real nodes, a meter whose rows stood at 7,654,450 Wh was counted from its fifth interval.

@@ -11,3 +11,5 @@
 **Test.** `so_do_those_that_were_held_up_from_the_programs_start` and `whatever_holds_up_or_damages_its_input_a_meter_signs_only_what_was_used` fail without the fix.
 
 **Cost.** The first two empty lines after a start give no sample. Lines with a time are not affected.
+
+**Rerun.** 2,100 seeded lives of 40 intervals pass.

@@ -20,3 +20,5 @@ For the others, nothing that we know of tells the two cases apart, so they stay 
 **Test.** `a_dsmr_meter_with_neither_clock_nor_voltage_is_sampled_while_its_telegrams_come` fails without the fix. `a_polled_meter_with_neither_clock_nor_voltage_goes_on_while_its_home_is_idle` is expected to fail.
 
 **Cost.** One more library, `tokio-tungstenite`, and two messages to Home Assistant for each poll.
+
+**Rerun.** A real Home Assistant 2026.2.3 read an idle home's made-up telegrams by its DSMR integration. The old program stopped. The new one was saved in four intervals, and gave no reading in the two that a gap in the telegrams touched. No other version was tried.

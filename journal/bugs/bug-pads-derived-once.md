@@ -12,4 +12,4 @@ It stood as a limit at first, on the guess that this would nearly double a Corte
 
 **Test.** `a_glitch_in_any_pad_of_either_derivation_gives_no_dealer` fails without the comparison.
 
-**Cost.** The first report after a boot or a handover takes an M0 about 300 million instructions more.
+**Cost.** From a first boot to the first receipt, an M4 takes 199 million instructions where 3acd3b40 took 157, and an M0 1,528 million for 1,155. The call that makes the first report takes 93 and 693 million.

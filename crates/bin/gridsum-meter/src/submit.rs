@@ -34,12 +34,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return ended.map(Into::into);
     }
     // Exit code 3 asks for a retry, which only the note keeps from passing for a later interval's reading.
-    if let Some(interval) = args.interval {
+    let open = Unanswered::load(folder, None).ok().flatten().filter(|it| it.until.is_none());
+    if let Some(interval) = args.interval.filter(|_| open.is_none_or(|it| it.is_named)) {
         // The same command is safe without it.
-        let _ = Unanswered { interval, until: None }.store(folder);
-        return ended.map(Into::into);
+        let _ = Unanswered { interval, until: None, is_named: true }.store(folder);
     }
-    if Unanswered::load(folder, None).is_ok_and(|note| note.is_some_and(|it| it.until.is_none())) {
+    if args.interval.is_some() || open.is_some() {
         return ended.map(Into::into);
     }
     let _ = gridsum_cli::exit(ended.map(Into::into));
@@ -58,7 +58,10 @@ fn attempt(args: &Args) -> anyhow::Result<u8> {
     match other {
         Some(other) if args.interval.is_none() => return retry(args, daemon, other.interval, interval),
         Some(_) => {}
-        None => Unanswered { interval, until: None }.store(folder)?,
+        None => {
+            let is_named = args.interval.is_some() && earlier.is_none_or(|it| it.is_named);
+            Unanswered { interval, until: None, is_named }.store(folder)?;
+        }
     }
     // The refusal of another reading does not answer the one that is kept.
     let is_same = daemon.reading(interval).is_none_or(|wh| wh == args.wh);
@@ -100,7 +103,7 @@ fn retry(args: &Args, daemon: MeterDaemon, interval: Interval, last_closed: Inte
     let signed = outcome.as_ref().filter(|it| it.report.is_some());
     let is_signed = signed.is_some();
     let is_over = signed.is_none_or(|it| it.answer.as_ref().err().is_none_or(|it| it.is_lasting));
-    Unanswered { interval, until: is_over.then_some(last_closed) }.store(folder)?;
+    Unanswered { interval, until: is_over.then_some(last_closed), is_named: false }.store(folder)?;
     if kept_wh.is_some_and(|wh| wh != args.wh) {
         eprintln!(
             "refused: the reading for interval {interval} had no answer, so this command was taken for its retry, but \

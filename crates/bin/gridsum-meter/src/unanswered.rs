@@ -17,13 +17,18 @@ pub struct Unanswered {
     pub interval: Interval,
     /// Once no retry is expected any more, the last interval after whose close a command still counts as one.
     pub until: Option<Interval>,
+    /// Whether all its tries have named the interval. Only such a note gives way to a later reading's.
+    #[serde(default)]
+    pub is_named: bool,
 }
 
 impl Unanswered {
     /// A damaged file is taken to be about `newest`, the reading that was submitted last.
     pub fn load(folder: &Path, newest: Option<Interval>) -> Result<Option<Self>, StoreError> {
         match store::read(&folder.join(NAME)) {
-            Err(StoreError::Damaged(_)) => Ok(newest.map(|interval| Self { interval, until: None })),
+            Err(StoreError::Damaged(_)) => {
+                Ok(newest.map(|interval| Self { interval, until: None, is_named: false }))
+            }
             read => read,
         }
     }

@@ -199,6 +199,17 @@ fn a_retry_that_leaves_out_the_interval_of_its_first_try_counts_once() {
 }
 
 #[test]
+fn a_later_reading_that_names_its_interval_leaves_a_retry_its_own() {
+    let site = Site::new(World::with_interval(2000));
+    site.submit(Answers::Lost, 3, "--wh 1000");
+    let later = format!("--wh 30 --interval {}", site.last_closed());
+    site.submit(Answers::Lost, 3, &later);
+    site.submit(Answers::Receipts, 0, &later);
+    site.submit(Answers::Receipts, 0, "--wh 1000");
+    assert_eq!(site.readings(), [1000, 30]);
+}
+
+#[test]
 fn only_a_try_that_has_been_noted_asks_for_a_retry() {
     let site = Site::new(World::with_interval(2000));
     let without_committee = |code| {

@@ -1,0 +1,13 @@
+# An emptied folder kept the old deployment's spent intervals
+
+**Fixed.** A meter that began a new deployment at the same path, with no boot between, refused every reading until the numbers had passed the old ones.
+
+**Found by** an independent check of the fix for [meter-resends-other-deployment](bug-meter-resends-other-deployment.md).
+
+**Cause.** The copy of `spent` in memory was named by the key, the boot and the path alone.
+
+**Fix.** The timetable is in its name too, and in that of the last sample's copy.
+
+**Test.** `a_folder_that_is_emptied_for_a_new_deployment_has_spent_none_of_its_intervals` fails without the fix.
+
+**Cost.** An upgrade leaves the earlier program's copies unused, as a boot would.
