@@ -1,6 +1,7 @@
 //! Asking the operators which parcels are junk, without sending the parcels.
 
 use super::{Uploader, UploaderState};
+use crate::now_ms;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::manifest::{MANIFEST_BYTES_MAX, Manifest, Objections};
@@ -9,10 +10,13 @@ use gridsum_protocol::{Interval, Operator, OperatorSet, Slice, Threshold, wire};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 /// How long to wait for an operator's answer.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Near the cutoff, operators are waited for only half of the time to it, but no less than this. Otherwise a liar that
+/// answers first would decide alone.
+const WAIT_MS_MIN: u64 = 200;
 
 impl Uploader {
     /// Asks the operators whether each parcel's ticket is valid, by sending them a manifest of ids and tickets. `settle`
@@ -20,7 +24,7 @@ impl Uploader {
     ///
     /// A parcel passes once `f + 1` operators accept it, since one of those is honest. Otherwise a quorum's answers
     /// decide, since `f + 1` of them are honest. So liars can neither let junk through, nor stop or delay a reading.
-    /// If no quorum can be reached, a parcel passes that all who answer accept.
+    /// If no quorum can be reached in time for the cutoff, a parcel passes that all who answer accept.
     ///
     /// The parcels must be of this interval and slice, and no more than fit an upload.
     pub async fn vet(
@@ -47,12 +51,19 @@ impl Uploader {
         }
         let mut asked = FuturesUnordered::from_iter(threshold.operators().map(ask));
         let (mut open, mut answers) = (Vec::from_iter(0..parcels.len()), Vec::<Objections>::new());
-        while !open.is_empty()
-            && answers.len() < threshold.quorum()
-            && let Some(Ok((operator, answer))) = asked.next().await
-        {
-            awaited.remove(operator);
-            answers.extend(answer);
+        // Just after the cutoff there may still be time, since this clock may be ahead.
+        let wait_ms = self.committee().schedule().cutoff(interval).abs_diff(now_ms()) / 2;
+        let deadline = Instant::now() + Duration::from_millis(wait_ms.max(WAIT_MS_MIN)).min(PATIENCE);
+        while !open.is_empty() && answers.len() < threshold.quorum() {
+            tokio::select! {
+                biased;
+                next = asked.next() => {
+                    let Some(Ok((operator, answer))) = next else { break };
+                    awaited.remove(operator);
+                    answers.extend(answer);
+                }
+                () = sleep_until(deadline), if !awaited.is_empty() => awaited = OperatorSet::default(),
+            }
             let passes = |at: &mut usize| {
                 let accepted = answers.iter().filter(|all| all[*at].is_none()).count();
                 accepted >= threshold.witnesses() || (awaited.is_empty() && accepted == answers.len().max(1))

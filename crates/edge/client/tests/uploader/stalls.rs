@@ -34,3 +34,19 @@ async fn uploads_whose_cutoff_has_passed_give_way_to_a_reading_that_is_on_time_a
     tokio::time::sleep(Duration::from_millis(100)).await;
     assert!(uploader.make_room(ON_TIME).is_err(), "the only copy of a reading was given up");
 }
+
+/// The junk beside it is settled only once the silent operators have been given up on.
+#[tokio::test]
+async fn near_the_cutoff_a_reading_does_not_wait_for_five_silent_operators() {
+    let roles = std::array::from_fn(|at| if at < 2 { ACKS } else { Role::Paused });
+    let stage = Stage::closed_at(now_ms() - 3_598_000, None, roles, 1).await;
+    let (uploader, parcels) = (stage.uploader(UploaderConfig::default()), [spoiled(2, &[1], 0), report(1)]);
+    let (settled, mut results) = tokio::sync::mpsc::unbounded_channel();
+    tokio::select! {
+        biased;
+        () = uploader.vet(0, 0, &parcels, |at, result| settled.send((at, result)).unwrap()) => {
+            panic!("the reading has waited for the silent operators")
+        }
+        first = results.recv() => assert_eq!(first, Some((1, Ok(())))),
+    }
+}
