@@ -202,6 +202,12 @@ impl Membership {
         self.seats.borrow().get(&term).cloned()
     }
 
+    /// The oldest seat at hand in an interval's epoch. A meter's tickets are the same in all, unless its keys have changed.
+    pub(super) fn seat_in_epoch_of(&self, interval: Interval) -> Option<Arc<Seat>> {
+        let epoch = self.committee_at(interval).terms().epoch;
+        self.seats.borrow().values().find(|seat| seat.committee.terms().epoch == epoch).cloned()
+    }
+
     /// Waits until the worker has a seat, and returns the newest.
     pub(super) async fn any_seat(&self) -> Option<Arc<Seat>> {
         self.seats.clone().wait_for(|seats| !seats.is_empty()).await.ok()?.values().next_back().cloned()

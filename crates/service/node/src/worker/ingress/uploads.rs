@@ -116,7 +116,10 @@ impl<E: Runtime> Ingress<E> {
     /// be asked about is answered at once.
     fn questions(&self, upload: Upload, answers: &AnswerSender) -> Vec<(u16, ListQuestion)> {
         let (mut questions, mut at_once) = (Vec::new(), Vec::new());
-        let seat = self.membership.seat(upload.interval);
+        let seat = self
+            .membership
+            .seat(upload.interval)
+            .or_else(|| self.membership.seat_in_epoch_of(upload.interval));
         for ((position, report), ticket) in (0..=u16::MAX).zip(upload.reports).zip(upload.tickets) {
             let check = |seat: &Seat, it: Subject| {
                 ShownTicket::uploaded(ticket).check(seat, seat.find(it.meter)?, &it.id)

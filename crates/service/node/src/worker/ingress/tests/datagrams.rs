@@ -298,6 +298,22 @@ fn where_lists_are_private_a_poll_whose_ticket_cannot_be_checked_does_not_show_w
 }
 
 #[test]
+fn where_lists_are_private_a_late_meter_is_told_so_after_a_change_of_the_roster_and_no_stranger_is() {
+    play(async |mut rig| {
+        rig.ingress.set_private_lists(true);
+        rig.move_to_a_later_term();
+        let report = rig.report(1, PAST);
+        let ticketless = Credential { counter: 1, ticket: Default::default() };
+        rig.send(0, &rig.copy(&report, 1), 1);
+        rig.send(1, &rig.poll(&report, 2), 1);
+        rig.send(2, &coap::observe(1, b"token", Request::poll(ticketless, (&report).into())), 1);
+        rig.wait(HOLD_MS).await;
+        assert_eq!([0, 1].map(|from| verdicts(rig.responses(from))), [[Verdict::Late]; 2]);
+        assert!(matches!(rig.responses(2)[..], [Response::Hint { notice: Notice::Unknown, .. }]));
+    });
+}
+
+#[test]
 fn replays_about_a_past_interval_do_not_keep_a_late_meter_from_its_verdict() {
     play(async |mut rig| {
         rig.send(ATTACKER, &rig.poll(&rig.report(0, PAST), 1), 100 * HINTS);

@@ -117,6 +117,12 @@ impl Rig {
         }
     }
 
+    /// Leaves it only the seat of a later term, as a change of the roster does.
+    fn move_to_a_later_term(&self) {
+        self.membership_writer.take_seat(OPEN, self.admission.seat.clone());
+        self.membership_writer.leave_seat(0);
+    }
+
     fn report(&self, meter: usize, interval: Interval) -> Report {
         self.meters[meter].report(interval, 1).unwrap()
     }

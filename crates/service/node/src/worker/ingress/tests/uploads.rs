@@ -147,3 +147,30 @@ fn where_lists_are_private_an_upload_with_false_tickets_does_not_show_who_has_re
         assert!(matches!(frames[1].body, FrameBody::Verdict(Verdict::Late, _)));
     });
 }
+
+#[test]
+fn where_lists_are_private_a_late_upload_is_told_so_after_a_change_of_the_roster() {
+    play(async |rig| {
+        rig.ingress.set_private_lists(true);
+        rig.move_to_a_later_term();
+        let mut upload =
+            Upload { interval: PAST, ..rig.upload(&[1, 2].map(|meter| rig.report(meter, PAST))) };
+        upload.tickets[0] = Ticket::default();
+        let frames = rig.ingress.upload(0, rig.ingress.stamp(), upload).await.next().await.unwrap();
+        assert_eq!((frames[0].members, frames[0].body), (0b1, FrameBody::Notice(Notice::Unknown)));
+        assert!(matches!(frames[1].body, FrameBody::Verdict(Verdict::Late, _)));
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: no-rejection-after-handover")]
+fn where_lists_are_private_a_late_report_is_told_so_after_its_epochs_keys_are_gone() {
+    play(async |rig| {
+        rig.ingress.set_private_lists(true);
+        rig.membership_writer.leave_seat(0);
+        let upload = Upload { interval: PAST, ..rig.upload(&[rig.report(1, PAST)]) };
+        let frames = rig.ingress.upload(0, rig.ingress.stamp(), upload).await.next().await.unwrap();
+        let is_told = matches!(frames[0].body, FrameBody::Verdict(Verdict::Late, _));
+        assert!(is_told, "known issue: no-rejection-after-handover");
+    });
+}
