@@ -1,11 +1,13 @@
-# A worker with an old copy of the tokens refuses its slice's uploads
+# A worker with an old copy of the tokens refused its slice's uploads
 
-**Open.** A worker on another machine that has an old copy of its operator's tokens refuses new gateways' uploads for its slice. After a change of tokens, copy the settings to every machine. A stale copy fails `node --check`, and pages after ten minutes.
+**Fixed.** A worker on another machine that had an old copy of its operator's settings answered a new gateway with 401.
 
-**How it showed.** It is what is left of [added-worker-lacks-tokens](bug-added-worker-lacks-tokens.md).
+**Found by** reading what was left of [added-worker-lacks-tokens](bug-added-worker-lacks-tokens.md).
 
-**Cause.** Each worker reads its own settings, and divides its memory among their tokens when it starts.
+**Cause.** Each worker read its own settings, and divided its memory among their tokens when it started.
 
-**Not fixed.** The lead could send its tokens' hashes to the others. That needs [a new message, a copy on disk](../inherited-settings.md), and shares that change while the server runs. It was not tried.
+**Fix.** Every 2 s a further worker asks its lead's `/healthz` which tokens may upload, and takes those beside its own. [The design](../inherited-settings.md). A token that was taken back still works wherever a copy names it, so a stale copy still fails `node --check`, and pages.
 
-**Test.** `a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens` is expected to fail.
+**Test.** `a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens`.
+
+**Cost.** One request every 2 s from each further worker. Tokens that its copy lacks share 32 MiB beyond `upload_memory_mib`. A worker that starts while it cannot reach its lead's port for uploads lacks them until it can.

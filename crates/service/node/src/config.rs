@@ -3,7 +3,7 @@
 use crate::AnchorSettings;
 use crate::retention::RetentionSettings;
 use gridsum_ceremony::KeyFolder;
-use gridsum_http::{Client, Limits, QuotaServer, Tls};
+use gridsum_http::{Client, Limits, QuotaServer, Tls, TokenHash};
 use gridsum_protocol::Slice;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -116,11 +116,15 @@ impl Config {
         Ok(server.with_tokens_tag(self.tokens_tag()?))
     }
 
+    /// The tokens that may upload.
+    pub(crate) fn upload_tokens(&self) -> impl Iterator<Item = TokenHash> {
+        self.access.clients.values().filter(|client| client.may_upload).map(|client| client.token_sha256)
+    }
+
     /// It is the same for those of an operator's workers that take uploads with the same tokens. It is keyed with the
     /// operator's secret, so nobody else can try guesses of a token against it.
     pub(crate) fn tokens_tag(&self) -> anyhow::Result<String> {
-        let uploaders = self.access.clients.values().filter(|client| client.may_upload);
-        let hashes = BTreeSet::from_iter(uploaders.map(|client| client.token_sha256.to_string()));
+        let hashes = BTreeSet::from_iter(self.upload_tokens().map(|token| token.to_string()));
         let key = KeyFolder::around(&self.key_file).identity()?;
         Ok(gridsum_crypto::hash(
             "gridsum/1 upload tokens",

@@ -76,7 +76,6 @@ fn an_added_worker_takes_the_tokens_of_the_first_and_the_check_fails_if_it_would
 }
 
 #[test]
-#[should_panic(expected = "known issue: stale-tokens-lose-a-slice")]
 fn a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens() {
     let rows = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
     let mut it =
@@ -87,9 +86,21 @@ fn a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens() {
     }
     eventually("the workers", || places.iter().all(|&place| it.is_ready(place)));
     it.publication(it.next_interval());
-    let [lead, further] = [0, 1].map(|worker| it.ask((1, worker), "/v1/time", Some(Vec::new())).unwrap().0);
-    assert_eq!(lead, 200);
-    assert_eq!(further, 200, "known issue: stale-tokens-lose-a-slice");
+    let status = |it: &Deployment, worker| it.ask((1, worker), "/v1/time", Some(Vec::new())).unwrap().0;
+    assert_eq!(status(&it, 0), 200);
+    eventually("the lead's token", || status(&it, 1) == 200);
+
+    // Each receipt of that slice now needs the worker with the old copy.
+    it.kill_node((4, 1));
+    let committee = it.committee("epoch0");
+    let deliveries =
+        it.deliver(&committee, reports(&committee, it.next_interval() + 1, own_keys(1..=METERS)));
+    assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
+
+    it.kill_node((1, 0));
+    assert_eq!(status(&it, 1), 200);
+    it.start_node_without_token((1, 0));
+    eventually("the end of a token that the lead has dropped", || status(&it, 1) == 401);
 }
 
 /// Every meter reports in the last interval of one committee and in the first of the next. Returns an old receipt.

@@ -1,5 +1,6 @@
 //! Who may call, and each one's fixed share.
 
+use super::TokenCheck;
 use super::holds::{Hold, Holds};
 use super::turns::Turns;
 use crate::http2::SLOT_BYTES;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// The utility's share, and that of a private listener's callers. It holds 20 of the longest amendments.
+/// The utility's share, that of guests, and that of a private listener's callers. It holds 20 of the longest amendments.
 const FIXED_SHARE_BYTES: usize = 32 << 20;
 /// The least share of a gateway. It holds two of the longest uploads.
 const SHARE_BYTES_MIN: usize = 8 << 20;
@@ -50,6 +51,8 @@ pub(super) enum Clients {
     WithTokens {
         by_token: BTreeMap<TokenHash, Option<Arc<Quota>>>,
         utility: Arc<Quota>,
+        /// Which other tokens may upload, and the one share that they all have.
+        guests: Option<(TokenCheck, Arc<Quota>)>,
     },
 }
 
@@ -75,12 +78,18 @@ impl Clients {
                 .is_none();
             ensure!(is_new, "access.clients.{name} has the same token as another client");
         }
-        Ok(Self::WithTokens { by_token, utility: Quota::new(0, FIXED_SHARE_BYTES) })
+        Ok(Self::WithTokens { by_token, utility: Quota::new(0, FIXED_SHARE_BYTES), guests: None })
+    }
+
+    pub fn admit_guests(&mut self, is_guest: TokenCheck) {
+        if let Self::WithTokens { by_token, guests, .. } = self {
+            *guests = Some((is_guest, Quota::new(by_token.len() as u64 + 1, FIXED_SHARE_BYTES)));
+        }
     }
 
     /// Those who may upload, by names that stay the same when others come or go: their tokens' hashes, and `utility`.
     pub fn named(&self) -> BTreeMap<String, &Quota> {
-        let Self::WithTokens { by_token, utility } = self else { return BTreeMap::new() };
+        let Self::WithTokens { by_token, utility, .. } = self else { return BTreeMap::new() };
         let others = by_token.iter().filter_map(|(hash, quota)| Some((hash.to_string(), &**quota.as_ref()?)));
         others.chain([("utility".into(), &**utility)]).collect()
     }
@@ -91,15 +100,19 @@ impl Clients {
         headers: &HeaderMap,
         is_utility: impl Fn(&[u8]) -> bool,
     ) -> Result<&Arc<Quota>, Refusal> {
-        let (by_token, utility) = match self {
+        let (by_token, utility, guests) = match self {
             Self::Anyone(quota) => return Ok(quota),
-            Self::WithTokens { by_token, utility } => (by_token, utility),
+            Self::WithTokens { by_token, utility, guests } => (by_token, utility, guests),
         };
         let token = token::shown_in(headers)?.ok_or(Refusal::NoToken)?;
         match by_token.get(&TokenHash::of(token)) {
             Some(quota) => quota.as_ref().ok_or(Refusal::ReadOnly),
             None if is_utility(token) => Ok(utility),
-            None => Err(Refusal::BadToken),
+            None => guests
+                .as_ref()
+                .filter(|(is_guest, _)| is_guest(token))
+                .map(|(_, quota)| quota)
+                .ok_or(Refusal::BadToken),
         }
     }
 }

@@ -22,7 +22,7 @@ pub use holds::Hold;
 pub use marks::{Mark, Marks};
 
 use crate::listener::{DRAIN, Listener, MAINTENANCE_PERIOD, raise_file_limit, subscriber};
-use crate::{Client, Counts, Enrolment, Limits, Precedence, Refusal, Tls};
+use crate::{Client, Counts, Enrolment, Limits, Precedence, Refusal, Tls, TokenHash};
 use address_file::AddressFile;
 use axum::Router;
 use clients::Clients;
@@ -56,6 +56,7 @@ pub struct QuotaServer {
     marks: Marks,
     address_file: Option<PathBuf>,
     tokens_tag: String,
+    private_health: Option<(TokenHash, String)>,
 }
 
 /// What a [`QuotaServer`] serves.
@@ -98,6 +99,7 @@ impl QuotaServer {
             marks,
             address_file,
             tokens_tag,
+            private_health: None,
         }
     }
 
@@ -114,6 +116,17 @@ impl QuotaServer {
     /// What `GET /healthz` says of its clients' tokens.
     pub fn with_tokens_tag(self, tokens_tag: String) -> Self {
         Self { tokens_tag, ..self }
+    }
+
+    /// What `GET /healthz` answers to a caller that shows this token.
+    pub fn with_private_health(self, token: TokenHash, text: String) -> Self {
+        Self { private_health: Some((token, text)), ..self }
+    }
+
+    /// Also takes the tokens that this accepts. They have one share together, of 32 MiB beyond `upload_memory_mib`.
+    pub fn with_guests(mut self, is_guest: TokenCheck) -> Self {
+        self.clients.admit_guests(is_guest);
+        self
     }
 
     /// Where it listens, with its scheme.
@@ -164,13 +177,21 @@ impl QuotaServer {
         mut mark: ListenerMark,
         stopping: CancellationToken,
     ) -> io::Result<()> {
-        let Self { mut listener, clients, limits, address_file, tokens_tag, .. } = self;
+        let Self { mut listener, clients, limits, address_file, tokens_tag, private_health, .. } = self;
         let (socket, counts) = (listener.take_socket()?, listener.counts.clone());
         let mut screen = Screen::new(raise_file_limit());
         let mut address_file = address_file.map(|path| AddressFile::restore(path, &clients, &mut screen));
         let screen = Mutex::new(screen);
-        let service =
-            Arc::new(Service { application, tokens_tag, clients, limits, screen, counts, stopping });
+        let service = Arc::new(Service {
+            application,
+            tokens_tag,
+            private_health,
+            clients,
+            limits,
+            screen,
+            counts,
+            stopping,
+        });
         let (connections, mut maintenance) = (TaskTracker::new(), interval(MAINTENANCE_PERIOD));
         loop {
             mark.review(&socket);

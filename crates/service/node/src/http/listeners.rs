@@ -1,5 +1,6 @@
 //! A node's two HTTP sockets: one for uploads, and one for its operator.
 
+use super::lead_tokens::LeadTokens;
 use super::{Node, admin, calendars};
 use crate::Config;
 use crate::worker::Stamp;
@@ -18,6 +19,7 @@ const ADDRESS_FILE: &str = "addresses";
 pub(crate) struct Listeners {
     uploads: QuotaServer,
     admin: QuotaServer,
+    lead_tokens: Arc<LeadTokens>,
 }
 
 impl Listeners {
@@ -34,8 +36,10 @@ impl Listeners {
         };
         let admin = admin.context("cannot serve on `admin_listen`")?;
         tracing::info!(uploads = uploads.url(), admin = admin.url(), "listening");
-        let uploads = uploads.with_address_file(config.data_dir.join(ADDRESS_FILE));
-        Ok(Self { uploads: uploads.with_threads(threads.min(THREADS_MAX)), admin })
+        let lead_tokens = LeadTokens::new(config)?;
+        let uploads =
+            lead_tokens.attach(uploads, config).with_address_file(config.data_dir.join(ADDRESS_FILE));
+        Ok(Self { uploads: uploads.with_threads(threads.min(THREADS_MAX)), admin, lead_tokens })
     }
 
     /// The figures of the listener for uploads.
@@ -64,6 +68,7 @@ impl Listeners {
             served = self.uploads.serve(application(super::router(node.clone())), stop) => served,
             served = self.admin.serve(application(admin::router(node.clone())), std::future::pending()) => served,
             never = calendars::exchange(node.clone()) => never,
+            never = self.lead_tokens.follow(&node) => never,
             never = crate::monitor::run(node.clone()) => never,
         }
     }

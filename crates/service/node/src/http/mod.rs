@@ -6,6 +6,7 @@ mod calendars;
 mod force_seal;
 mod ingress;
 mod last_seconds;
+mod lead_tokens;
 mod listeners;
 
 pub(crate) use listeners::Listeners;
