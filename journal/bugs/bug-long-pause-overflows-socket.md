@@ -1,6 +1,6 @@
 # long-pause-overflows-socket: datagrams that outgrow a paused node's socket are lost
 
-**A limit.** While a node is paused, each of its sockets holds some tens of thousands of datagrams, and the kernel drops the rest. A gateway's connection holds some hundreds of reports, and an upload that is cut short there is late as a whole. A node that is starting keeps 256 MiB more. If five nodes stay so until the cutoff, or three beside two faulty ones, those readings are told `late`, though they reached the machines on time. Restart nodes one at a time, and after the totals.
+**Open.** If five nodes stand still until the cutoff, or three beside two faulty ones, meters' repeats can fill their sockets, and readings that reached the machines on time are lost. While a node is paused, each of its sockets holds some tens of thousands of datagrams, and the kernel drops the rest. A gateway's connection holds some hundreds of reports, and an upload that is cut short there is late as a whole. A node that is starting keeps 256 MiB more. The lost readings are told `late`. Restart nodes one at a time, and after the totals.
 
 **How it showed.** All seven nodes were paused for 30 s across a cutoff, with 10,000 meters that sent to each. Their repeats filled the sockets, and 2,421 of 27,630 readings that had reached the machines were left out.
 
@@ -23,3 +23,5 @@ The second holds back an upload's last byte itself, so that it depends on no buf
 **Attack.** The argument was read, and holds. Beside two liars, three paused nodes are enough. A stranger's flood fills a socket in a pause of any useful length.
 
 **Closed as a limit.** An unsaved reading is owed a place only if three honest nodes had it by the cutoff, or, with no liar, one faultless node, while at most 0.5% of the meters die mid-send. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `every_datagram_that_comes_during_a_pause_is_read_after_it` became `what_a_pause_overflows_is_counted_as_dropped`. The upload that is cut short [is open](bug-upload-cut-short.md).
+
+**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix, which has not been tried. `repeats_that_come_during_a_pause_crowd_out_no_first_copy` demands every first copy, and is expected to fail.

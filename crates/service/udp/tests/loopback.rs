@@ -94,8 +94,6 @@ fn every_datagram_is_read_or_counted_as_dropped() {
 }
 
 /// The reader is paused. Datagrams come in a burst that is sure to be more than the buffer, whatever the kernel grants.
-///
-/// Pins a limit: journal/bugs/bug-long-pause-overflows-socket.md.
 #[test]
 fn what_a_pause_overflows_is_counted_as_dropped() {
     let (server, client) = (bind("127.0.0.1:0"), bind("127.0.0.1:0"));
