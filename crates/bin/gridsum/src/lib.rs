@@ -13,6 +13,7 @@ mod flapping;
 mod home;
 mod mesh;
 mod remote;
+mod zone;
 
 pub use allocator::tune_allocator;
 pub use commands::Command;

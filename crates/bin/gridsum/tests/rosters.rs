@@ -79,3 +79,20 @@ fn a_list_of_meters_may_have_any_other_columns() {
         assert!(format!("{:#}", read(text).unwrap_err()).contains(why), "{text}");
     }
 }
+
+#[test]
+fn a_mistyped_zone_is_not_taken_for_utc() {
+    let folder = tempfile::tempdir().unwrap();
+    for (zone, option, complaint) in [
+        ("Europe/Amsterdm", "", "which is no time zone"),
+        ("Europe/Amsterdm", " --tz UTC", "absent"),
+        ("Europe/Amsterdam", "", "absent"),
+        ("", "", "absent"),
+    ] {
+        let arguments = format!("roster sync absent --committee absent --utility-key absent{option}");
+        let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
+        let output = command.args(arguments.split(' ')).env("TZ", zone).current_dir(&folder).output();
+        let error = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert!(error.contains(complaint), "{zone}: {error}");
+    }
+}

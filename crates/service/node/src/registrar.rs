@@ -270,7 +270,11 @@ impl Registrar {
         let current = assessed.filter(|(applied, _)| applied.application.head == history.next_place());
         let current = current.map(|(applied, assessment)| (applied.application.digest(), assessment));
         let confirmation = |(application, assessment): &(Hash, Assessment)| {
-            Some(Confirmation { application: *application, ground: assessment.ground? })
+            Some(Confirmation {
+                application: *application,
+                ground: assessment.ground?,
+                is_urgent: assessment.is_urgent,
+            })
         };
         membership_writer.confirm(current.as_ref().and_then(confirmation));
         let opinion =
@@ -309,6 +313,7 @@ impl Registrar {
             applied.run.iter().filter(|it| it.overlap() == Overlap::None).flat_map(|it| meters_of(it));
         let case = Case {
             ending_overlaps: &at_once.filter(|meter| overlapping.contains(meter)).collect(),
+            overlaps: &Vec::from_iter(applied.run.iter().map(|it| it.overlap())),
             first: &first,
             adopted: &adopted,
             rule,

@@ -10,13 +10,13 @@ use crate::RowChange;
 use crate::roster_csv::{WantedLine, WantedRoster};
 use crate::turns::{self, Need};
 use anyhow::bail;
-use gridsum_protocol::amendment::{Change, RosterChange};
+use gridsum_protocol::amendment::{Change, Overlap, RosterChange};
 use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::Registry;
 use gridsum_protocol::roster::{District, Roster};
 use gridsum_protocol::{Interval, MeterId};
 use rayon::prelude::*;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 /// All that a plan rests on, beside the file.
 pub struct Situation<'a> {
@@ -26,6 +26,10 @@ pub struct Situation<'a> {
     pub adopted: &'a [&'a Change],
     /// From when each of them holds.
     pub holding_from: &'a [Interval],
+    /// The overlap of each of them.
+    pub overlaps: &'a [Overlap],
+    /// The rows that wait with the operators, and are to end a meter's former keys at once.
+    pub at_once: &'a [RowChange<'a>],
     /// The intervals that adopted those which do not hold yet, announcements aside.
     pub adopted_in: &'a [Interval],
     /// From when the operators adopt the end of the overlaps, if there are any.
@@ -90,7 +94,17 @@ impl<'a> Plan<'a> {
         let absent = at.ever_enrolled().map(|(meter, _)| meter).filter(|meter| !wanted.names(*meter));
         let absent = BTreeSet::from_iter(absent.filter(|it| !RowChange::Remove(*it).is_met(registry)));
         let absent = absent.into_iter().map(|meter| (Need::Undated, RowChange::Remove(meter)));
-        let rows = Vec::from_iter(absent.chain(lines.iter().map(|line| (need(line, registry), line.row()))));
+        let mut rows =
+            Vec::from_iter(absent.chain(lines.iter().map(|line| (need(line, registry), line.row()))));
+        // Such a row may be met already, and only end an overlap. Its meter's other line comes after it.
+        let still_wanted = |row: &RowChange| {
+            let mut lines = wanted.lines_of(row.meter()).iter();
+            let line = lines.find(|it| it.row() == *row && (it.from.is_none() || row.is_met(registry)))?;
+            Some((line.meter, line.row()))
+        };
+        let at_once = BTreeMap::from_iter(at.at_once.iter().filter_map(still_wanted));
+        rows.retain(|(_, row)| !at_once.contains_key(&row.meter()));
+        plan.due.extend(at_once.into_values());
 
         let turns = turns::allot(&rows.iter().map(|(need, _)| *need).collect(), at);
         for (need, row) in rows {
@@ -112,7 +126,7 @@ impl<'a> Plan<'a> {
         plan.is_timed |= !plan.deferred.is_empty();
         plan.dated.sort_by_key(|(date, _)| *date);
         plan.foreseen = plan.dated.partition_point(|(date, _)| *date <= at.now.saturating_add(at.foresight));
-        plan.refuse_former_keys(registry, at)?;
+        plan.refuse_former_keys(registry, at, &past)?;
         Ok(plan)
     }
 
@@ -126,14 +140,27 @@ impl<'a> Plan<'a> {
     }
 
     /// A file that is older than the roster would bring back a key that may have been replaced for being stolen.
-    fn refuse_former_keys(&self, registry: &Registry, at: &Situation) -> anyhow::Result<()> {
+    ///
+    /// But a swap that was undone, because its visit was put off, may be made again for a date after that.
+    fn refuse_former_keys(
+        &self,
+        registry: &Registry,
+        at: &Situation,
+        past: &HashMap<MeterId, Past>,
+    ) -> anyhow::Result<()> {
         let new_key = |row: &RowChange| {
             let RowChange::Enrol(_, new) = row else { return None };
             let old = registry.find(new.meter)?.row.map(|old| old.signing_key);
             (old != Some(new.signing_key)).then_some((new.meter, new.signing_key))
         };
         let rows = self.due.iter().chain(self.dated.iter().map(|(_, row)| row));
-        let new: HashMap<_, _> = rows.filter_map(new_key).collect();
+        let mut new: HashMap<_, _> = rows.filter_map(new_key).collect();
+        for (meter, date, _) in &self.turns {
+            let Past { undone_key, key_since, .. } = &past[meter];
+            if new.get(meter) == undone_key.as_ref() && date.saturating_add(at.notice) > *key_since {
+                new.remove(meter);
+            }
+        }
         if !new.is_empty()
             && let Some((meter, _)) = at.ever_enrolled().find(|(meter, key)| new.get(meter) == Some(key))
         {
@@ -204,31 +231,39 @@ struct Past {
     /// From when it has had that key, or none.
     key_since: Interval,
     former_keys: Vec<gridsum_crypto::Point>,
+    /// The key before that one.
+    previous_key: Option<gridsum_crypto::Point>,
+    /// The same, if the meter went back from it to the key that it had replaced, and every row since has had an overlap.
+    undone_key: Option<gridsum_crypto::Point>,
     /// Whether it was last enrolled after a removal.
     has_come_back: bool,
 }
 
 impl Past {
-    /// That of each of these meters that has two lines.
+    /// That of each of these meters that has a dated line.
     fn of(meters: &[&[WantedLine]], at: &Situation) -> HashMap<MeterId, Self> {
-        let twice = meters.iter().filter(|lines| lines.len() == 2);
-        let mut all: HashMap<_, _> = twice.map(|lines| (lines[0].meter, Self::default())).collect();
+        let dated = meters.iter().filter(|lines| lines.iter().any(|line| line.from.is_some()));
+        let mut all: HashMap<_, _> = dated.map(|lines| (lines[0].meter, Self::default())).collect();
         let first = at.first.districts().iter().flat_map(District::enrolments);
-        let first = first.map(|(district, row)| (RowChange::Enrol(district, row), 0));
-        let later = (at.adopted.chunks(1).zip(at.holding_from)).flat_map(|(change, &from)| {
-            pieces(change).flat_map(RowChange::all_of).map(move |row| (row, from))
-        });
-        for (row, from) in first.chain(later) {
-            all.entry(row.meter()).and_modify(|past| past.note(row, from));
+        let first = first.map(|(district, row)| (RowChange::Enrol(district, row), 0, Overlap::None));
+        let later = (at.adopted.chunks(1).zip(at.holding_from).zip(at.overlaps)).flat_map(
+            |((change, &from), &overlap)| {
+                pieces(change).flat_map(RowChange::all_of).map(move |row| (row, from, overlap))
+            },
+        );
+        for (row, from, overlap) in first.chain(later) {
+            all.entry(row.meter()).and_modify(|past| past.note(row, from, overlap));
         }
         all
     }
 
-    fn note(&mut self, row: RowChange, from: Interval) {
+    fn note(&mut self, row: RowChange, from: Interval, overlap: Overlap) {
         let key = if let RowChange::Enrol(_, row) = row { Some(row.signing_key) } else { None };
         if key != self.key {
-            self.key_since = from;
+            self.undone_key = self.key.filter(|_| key.is_some() && key == self.previous_key);
+            (self.previous_key, self.key_since) = (self.key, from);
         }
+        self.undone_key.take_if(|_| overlap == Overlap::None);
         self.has_come_back = self.key.is_none() && !self.former_keys.is_empty();
         self.former_keys.extend(std::mem::replace(&mut self.key, key));
         self.former_keys.retain(|former| Some(*former) != key);

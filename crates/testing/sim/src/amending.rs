@@ -42,8 +42,11 @@ pub(crate) fn start(
             prepare(&worker, &membership_writer, approve(&host, &worker, &membership_writer));
             let applied = worker.amendments.applied();
             let confirmed = applied.map(|applied| applied.application.digest());
-            membership_writer
-                .confirm(confirmed.map(|application| Confirmation { application, ground: Ground::Register }));
+            membership_writer.confirm(confirmed.map(|application| Confirmation {
+                application,
+                ground: Ground::Register,
+                is_urgent: false,
+            }));
             if host.plan.amendment_to == Some(host.index) {
                 apply(&host.stock, &worker).await;
             }

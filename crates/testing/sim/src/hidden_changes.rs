@@ -250,6 +250,7 @@ impl Stage {
                 writer.confirm(Some(Confirmation {
                     application: application.digest(),
                     ground: Ground::Register,
+                    is_urgent: false,
                 }));
                 self.hidden
             }

@@ -95,3 +95,21 @@ fn rows_that_wait_past_the_end_of_an_overlap_are_adopted_once_they_are_approved(
     it.publication(it.next_interval() + 5);
     assert!(it.history().len() > 2, "known issue: waiting-rows-displaced");
 }
+
+/// The notice is longer than the test, so no turn comes free.
+#[test]
+fn a_stolen_key_passes_three_routine_changes_and_sync_keeps_the_next_one_that_must_wait() {
+    const CHANGE: &str = "roster change --enrol enrol.csv --utility-key utility.key";
+    let it = on_the_utilitys_word("--interval 2s --cutoff 2s --notice 400");
+    for (meter, option) in [(1, ""), (2, ""), (3, ""), (1, " --at-once")] {
+        it.write("enrol.csv", row(meter, "Harbour", 100 + meter));
+        it.run(0, &format!("{CHANGE} --wait 180{option}"));
+    }
+    it.write("enrol.csv", row(2, "Harbour", 102));
+    assert!(it.run(3, &format!("{CHANGE} --wait 3 --at-once")).contains("not adopted yet"));
+
+    let keys = |meter| if meter <= 3 { 100 + meter } else { meter };
+    it.write("wanted.csv", (1..=METERS).map(|meter| row(meter, "Harbour", keys(meter))).collect());
+    let said = it.run(3, "roster sync wanted.csv --utility-key utility.key --wait 3");
+    assert!(said.contains("Applying for 1 row(s)") && said.contains("not adopted yet"), "{said}");
+}

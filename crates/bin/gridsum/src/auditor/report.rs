@@ -11,7 +11,6 @@ use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::period::Per;
 use gridsum_protocol::row::utc;
 use jiff::civil::Date;
-use jiff::tz::TimeZone;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -36,7 +35,7 @@ pub fn run(
     })?;
     let auditor = auditor.trim();
     let key = hex::FromHex::from_hex(auditor).ok().context("an auditor's key has 64 hex digits")?;
-    let (committee, zone) = (connection.committee()?, options.tz.clone().unwrap_or_else(TimeZone::system));
+    let (committee, zone) = (connection.committee()?, crate::zone::or_local(options.tz.as_ref())?);
     let (schedule, name) = (committee.schedule(), month.strftime("%Y-%m").to_string());
     let all = schedule.intervals_in(&Per::Month.around(zone.to_timestamp(month.into())?, &zone));
     let Contents { entries, unsigned_lines } =

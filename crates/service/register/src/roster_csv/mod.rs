@@ -1,5 +1,6 @@
 //! Rosters and changes to them as CSV: `meter,district,class,signing_key,exchange_key`.
 
+mod dates;
 mod layout;
 mod wanted;
 

@@ -1,6 +1,7 @@
 //! The whole roster as the utility wants it, with a column `from` for lines that hold from a later time.
 
 use super::Status;
+use super::dates::readings_of;
 use super::layout::{Layout, Line, open};
 use super::{Row, parse_on_all_cores};
 use crate::RowChange;
@@ -83,6 +84,11 @@ impl WantedRoster {
         &self.0
     }
 
+    pub(crate) fn lines_of(&self, meter: MeterId) -> &[WantedLine] {
+        let onward = &self.0[self.0.partition_point(|line| line.meter < meter)..];
+        &onward[..onward.partition_point(|line| line.meter == meter)]
+    }
+
     /// Whether it has a line for this meter, if only to remove it.
     pub fn names(&self, meter: MeterId) -> bool {
         self.0.binary_search_by_key(&meter, |line| line.meter).is_ok()
@@ -147,8 +153,9 @@ impl WantedLine {
         })?;
         (wanted.from, wanted.is_before_all) = (from.map(Option::unwrap_or_default), from == Some(None));
         if !line.layout.has("from") && (is_swap || status == Status::Removed) {
-            let date =
-                |(heading, text): (&str, &str)| Some((interval_of(as_date(text)?)?, heading.to_owned()));
+            let date = |(heading, text): (&str, &str)| {
+                Some((readings_of(text).into_iter().filter_map(&interval_of).max()?, heading.to_owned()))
+            };
             wanted.unread_date = line.unread().filter_map(date).max().map(Box::new);
         }
         ensure!(
@@ -158,17 +165,4 @@ impl WantedLine {
         wanted.written = (wanted.from.is_some() && wanted.place.is_some()).then(|| Box::new(row));
         Ok(wanted)
     }
-}
-
-/// What may be a date. If it has its year last, the later of the two ways to read it.
-fn as_date(text: &str) -> Option<Moment> {
-    let day = |year: &str, month: &str, day: &str| format!("{year}-{month:0>2}-{day:0>2}");
-    let mut days = match Vec::from_iter(text.split(['-', '/', '.', ' ', 'T']).take(3))[..] {
-        [a, b, year] if year.len() == 4 => [day(year, a, b), day(year, b, a)],
-        [year, month, last] => [day(year, month, last), text.to_owned()],
-        _ => return None,
-    };
-    days.sort();
-    // The year 9999 stands for no end.
-    days.iter().rev().filter(|it| !it.starts_with("9999")).find_map(|it| it.parse().ok())
 }

@@ -2,7 +2,7 @@
 
 use gridsum_crypto::Point;
 use gridsum_protocol::MeterId;
-use gridsum_protocol::amendment::{Change, RosterChange};
+use gridsum_protocol::amendment::{Change, Overlap, RosterChange};
 use gridsum_protocol::application::Objection;
 use gridsum_protocol::cover::{COVERAGE_DEFAULT_PERCENT, METERS_MIN, Rule};
 use gridsum_protocol::registry::Registry;
@@ -23,6 +23,7 @@ pub struct Operator {
     pub rows_max: Option<u64>,
     pub rule: Rule,
     pub ending_overlaps: std::collections::HashSet<MeterId>,
+    pub overlap: Overlap,
 }
 
 impl Operator {
@@ -38,6 +39,7 @@ impl Operator {
             rows_max: None,
             rule: RULE,
             ending_overlaps: Default::default(),
+            overlap: Overlap::ForANotice,
         }
     }
 
@@ -47,6 +49,7 @@ impl Operator {
             first: &self.first,
             adopted: &adopted,
             ending_overlaps: &self.ending_overlaps,
+            overlaps: &vec![self.overlap; run.len()],
             rule: self.rule,
             approvals: &self.approvals,
             basis,

@@ -3,7 +3,7 @@
 use crate::operator::{Operator, enrolment, signed_for};
 use gridsum_crypto::Point;
 use gridsum_protocol::Interval;
-use gridsum_protocol::amendment::Change;
+use gridsum_protocol::amendment::{Change, Overlap};
 use gridsum_protocol::application::Objection::*;
 use gridsum_protocol::period::Moment;
 use gridsum_protocol::registry::Registry;
@@ -48,8 +48,10 @@ struct Town {
     operator: Operator,
     /// When each change was adopted, and the meters that overlap in it.
     adoptions: Vec<(Interval, Vec<u64>)>,
-    /// When the handover is adopted, if one is announced.
     holding_from: Vec<Interval>,
+    /// The places in the history of the changes that were made at once.
+    without_overlap: Vec<usize>,
+    /// When the handover is adopted, if one is announced.
     handover_due: Option<Interval>,
     /// What the last plan said would not hold.
     misses: Vec<(u64, Miss)>,
@@ -61,6 +63,7 @@ impl Town {
             operator: harbour(),
             adoptions: Vec::new(),
             holding_from: Vec::new(),
+            without_overlap: Vec::new(),
             handover_due: None,
             misses: Vec::new(),
         }
@@ -78,7 +81,11 @@ impl Town {
         let overlap = self.adoptions.iter().rfind(|(_, meters)| !meters.is_empty()).map(|(at, _)| *at);
         let overlap = overlap.filter(|at| at + NOTICE > last);
         self.holding_from.resize(adopted.len(), last + NOTICE);
+        let overlap_of =
+            |at| if self.without_overlap.contains(&at) { Overlap::None } else { Overlap::ForANotice };
         let at = Situation {
+            overlaps: &Vec::from_iter((0..adopted.len()).map(overlap_of)),
+            at_once: &[],
             holding_from: &self.holding_from,
             first,
             adopted: &adopted,
@@ -454,4 +461,90 @@ fn a_visit_or_a_removal_that_is_put_off_a_little_is_named_until_its_new_date() {
     let mut town = Town::new();
     assert_eq!(town.follow(&removal(30), 0..28), [].into());
     assert_eq!(town.follow(&removal(34), 28..29), [(0, Miss::Early(34))].into());
+}
+
+/// Meter 0's swap was adopted for interval 30, and its old device was enrolled again in 28.
+fn with_an_undone_swap() -> Town {
+    let mut town = Town::new();
+    town.follow(&(installed(0..200) + &line(0, new_keys(), "planned", Some(30))), 0..28);
+    let old = enrolment(0, usable_keys().next().unwrap());
+    town.operator
+        .adopted
+        .extend(RowChange::pack([RowChange::Enrol("Harbour", &old)]).pop().map(Change::Roster));
+    town.adoptions.push((28, vec![0]));
+    town
+}
+
+#[test]
+fn a_swap_that_was_undone_is_made_again_at_its_new_date() {
+    let (mut town, swap) = (with_an_undone_swap(), line(0, new_keys(), "planned", Some(100)));
+    let file = installed(0..200) + &swap + &line(500, new_keys(), "", None);
+    assert_eq!(town.follow(&file, 29..130), [].into());
+    assert_eq!((town.holds_from(0), town.holds_from(500)), (vec![26, 40, 96], vec![41]));
+}
+
+#[test]
+fn no_old_file_makes_an_undone_swap_again_and_none_brings_back_a_key_that_was_ended_at_once() {
+    let is_refused = |town: &mut Town, keys, from| {
+        let outcome = town.sync(&(installed(1..200) + &line(0, keys, "", from)), 29, false);
+        outcome.is_err_and(|error| error.to_string().contains("a key that has been replaced"))
+    };
+    let mut town = with_an_undone_swap();
+    assert_eq!(
+        [None, Some(27), Some(100)].map(|from| is_refused(&mut town, new_keys(), from)),
+        [true, true, false]
+    );
+    town.without_overlap.push(town.operator.adopted.len() - 1);
+    assert!(is_refused(&mut town, new_keys(), Some(100)));
+
+    town.operator.adopted.pop();
+    town.adoptions.pop();
+    assert!(
+        is_refused(&mut town, usable_keys().next().unwrap(), Some(100)),
+        "no swap to that key was undone"
+    );
+}
+
+#[test]
+fn a_date_to_come_in_another_column_stops_a_removal_however_it_is_written() {
+    // Noon on 9 January 2027.
+    const NOW: Interval = 1_799_496_000;
+    let is_refused = |date: &&str| {
+        let file = format!("meter;status;effective_date\n7;removed;{date}\n");
+        Town::new()
+            .sync(&file, NOW, false)
+            .inspect_err(|it| assert!(it.to_string().contains("to come")))
+            .is_err()
+    };
+    let coming = "20270208|20270208103000|20270109T164800Z|08-FEB-27|08-FEB-2027|02/08/27|08.02.27|27-02-08|8 mei 2027|\
+        Monday, February 8th, 2027|2027/01/09 16:48|09.01.2027 16:48|1/9/27 4:48 PM|09-JAN-27 04.48.00.000000 PM|\
+        2027-01-09T10:00-05:00|2027-01-09 16:48:00 UTC|31-DEC-27";
+    assert_eq!(coming.split('|').find(|date| !is_refused(date)), None);
+    let others = "20260208|45120315|99991231|9999-12-31|31.12.9999|31.12.99|28.03.19|28-MAR-19|09.01.2027|\
+        09.01.2027 09:15|1/9/27 12:30 AM|871234567890123456|12 High Street|2.1.7|NULL|0000-00-00";
+    assert_eq!(others.split('|').find(is_refused), None);
+}
+
+#[test]
+fn only_a_run_that_ends_former_keys_at_once_is_urgent() {
+    let is_urgent = |operator: &Operator, row| operator.assess(Basis::UtilitysWord, &[row]).is_urgent;
+    let (mut operator, same) = (harbour(), (7, Some(("Harbour", usable_keys().next().unwrap()))));
+    let rows = [(7, Some(("Harbour", 2))), (500, Some(("Harbour", 2))), (7, None)];
+    assert_eq!(rows.map(|row| is_urgent(&operator, row)), [false; 3]);
+    operator.overlap = Overlap::None;
+    assert_eq!(rows.map(|row| is_urgent(&operator, row)), [true, false, false]);
+    operator.ending_overlaps.insert(7);
+    assert!(is_urgent(&operator, same));
+}
+
+#[test]
+#[should_panic(expected = "known issue: busy-notice-shortens-lead")]
+fn a_lone_visit_that_is_planned_just_after_three_changes_may_be_an_hour_early() {
+    let (mut town, mut file) = (Town::new(), installed(0..200));
+    for now in [2, 4, 6] {
+        file += &line(500 + now, new_keys(), "", None);
+        town.follow(&file, now..now + 1);
+    }
+    town.follow(&(file + &line(7, new_keys(), "planned", Some(27))), 7..60);
+    assert!(town.overlap(7).0 <= 27 - 4, "known issue: busy-notice-shortens-lead");
 }

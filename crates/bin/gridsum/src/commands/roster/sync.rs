@@ -1,7 +1,7 @@
 //! `gridsum roster sync`.
 
 use super::applying::{Applicant, Left, Outcome, Overtaken, explain};
-use super::backlog::{Backlog, rows_of};
+use super::backlog::{Backlog, Carried, rows_of};
 use super::change::ATTEMPTS;
 use super::overlaps::Overlaps;
 use super::tally::Tally;
@@ -66,12 +66,13 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let zone = crate::zone::or_local(args.tz.as_ref())?;
     let key = read_secrets(&args.utility_key)?.signing;
     if let megabytes @ 10.. = args.stamp()?.1 / 1_000_000 {
         eprintln!("Fetching the roster, and reading {megabytes} MB of {}.", args.file.display());
     }
     let (reader, history, first) = super::fetch(&args.waiting.connection.reader()?).await?;
-    let mut sync = Sync { args: &args, key, reader, history, first, wanted: None };
+    let mut sync = Sync { args: &args, zone, key, reader, history, first, wanted: None };
     if args.follow {
         return tokio::select! {
             never = sync.follow() => never,
@@ -97,6 +98,7 @@ type Stamp = (SystemTime, u64);
 
 struct Sync<'a> {
     args: &'a Args,
+    zone: TimeZone,
     key: SigningKey,
     reader: Reader,
     history: History,
@@ -140,7 +142,7 @@ impl Sync<'_> {
         self.reader = self.reader.follow().await;
         self.history =
             self.reader.complete(self.history.clone()).await.context("cannot fetch the history")?;
-        let Self { args, key, reader, history, first, wanted } = self;
+        let Self { args, zone, key, reader, history, first, wanted } = self;
         let committee = history.committee_chain().newest();
         ensure!(
             key.public() == history.committee_chain().last_fixed().terms().utility,
@@ -149,13 +151,19 @@ impl Sync<'_> {
         let (registry, stamp) = (history.registry(first, u64::MAX), args.stamp()?);
         let (_, wanted) = match wanted.take().filter(|(read, _)| *read == stamp || !args.follow) {
             Some(known) => wanted.insert(known),
-            None => wanted.insert((stamp, args.read(&registry, committee.schedule()).await?)),
+            None => wanted.insert((stamp, args.read(&registry, committee.schedule(), zone).await?)),
         };
-        let plan = args.plan(wanted, &registry, history, first).with_context(|| args.cannot_use())?;
-
         let held = reader.application(key, history).await.context("cannot learn which rows wait")?;
         let backlog = Backlog::beside(&args.utility_key);
-        let at_once = backlog.beside_held(held.as_ref(), (history, &registry))?.at_once;
+        let Carried { pieces: waiting, at_once } =
+            backlog.beside_held(held.as_ref(), (history, &registry))?;
+        let waiting = waiting.iter().flat_map(RowChange::all_of);
+        let ending =
+            Overlaps::of(waiting.clone(), (history, &registry), |meter| at_once.contains(meter)).at_once;
+        let urgent = Vec::from_iter(waiting.filter(|row| ending.contains(&row.meter())));
+        let plan =
+            args.plan(wanted, &registry, history, first, &urgent).with_context(|| args.cannot_use())?;
+
         let rows = plan.due.iter().chain(&plan.deferred).copied();
         let overlaps = Overlaps::of(rows, (history, &registry), |meter| at_once.contains(meter));
         let (due, deferred) = (overlaps.pack(plan.due.clone()), overlaps.pack(plan.deferred.clone()));
@@ -219,10 +227,15 @@ impl Args {
         stamp.with_context(|| self.cannot_use())
     }
 
-    async fn read(&self, registry: &Registry<'_>, schedule: &Schedule) -> anyhow::Result<WantedRoster> {
-        let (zone, stamp) = (self.tz.clone().unwrap_or_else(TimeZone::system), self.stamp()?);
+    async fn read(
+        &self,
+        registry: &Registry<'_>,
+        schedule: &Schedule,
+        zone: &TimeZone,
+    ) -> anyhow::Result<WantedRoster> {
+        let stamp = self.stamp()?;
         let interval_of = |time: Moment| {
-            let ms = u64::try_from(time.at(&zone).as_millisecond()).ok();
+            let ms = u64::try_from(time.at(zone).as_millisecond()).ok();
             ms.filter(|ms| *ms >= schedule.start(0)).map(|ms| under_way(schedule, ms))
         };
         let read = || WantedRoster::parse(File::open(&self.file)?, registry, interval_of);
@@ -244,6 +257,7 @@ impl Args {
         registry: &Registry,
         history: &History,
         first: &Roster,
+        at_once: &[RowChange],
     ) -> anyhow::Result<Plan<'a>> {
         let committee = history.committee_chain().newest();
         let (now, notice) = (under_way(committee.schedule(), now_ms()), committee.terms().notice_intervals);
@@ -256,6 +270,8 @@ impl Args {
             first,
             adopted: &Vec::from_iter(history.amendments().map(|amendment| amendment.change())),
             holding_from: &Vec::from_iter(holding_from),
+            overlaps: &Vec::from_iter(history.amendments().map(|amendment| amendment.overlap())),
+            at_once,
             adopted_in: &Vec::from_iter(coming.map(|from| from - notice)),
             overlaps_end_due: history.overlaps_end_due(),
             handover_due: history.committee_chain().announced().map(|(from, _)| from.saturating_sub(notice)),

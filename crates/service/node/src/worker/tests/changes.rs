@@ -83,18 +83,39 @@ fn a_copy_of_adopted_rows_with_the_utilitys_old_key_is_fetched_again() {
 fn no_rows_are_signed_for_while_three_adopted_changes_do_not_hold_yet() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
-        let mut signed_in = Vec::new();
-        for interval in 0..14 {
-            let motion = it.apply(interval, it.history().next_place().sequence).await;
-            it.wait((it.committee.schedule().close(interval) + 100).saturating_sub(it.worker.now())).await;
-            let is_signed = it.has_signed(motion.last, interval);
-            if is_signed {
-                signed_in.push(interval);
-                it.certify(motion).await;
-            }
-            it.publish(interval, is_signed.then_some(motion.last)).await;
-        }
-        assert_eq!(signed_in, [0, 1, 2, 12, 13]);
+        assert_eq!(it.keep_applying(false, 0..14).await, [0, 1, 2, 12, 13]);
+    });
+}
+
+#[test]
+fn a_stolen_key_gets_a_fourth_turn_and_no_fifth() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        assert_eq!(it.keep_applying(false, 0..3).await, [0, 1, 2]);
+        assert_eq!(it.keep_applying(true, 3..13).await, [3, 12]);
+    });
+}
+
+#[test]
+fn a_stolen_key_does_not_take_the_turn_of_an_announced_handover() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let announcement = it.history().step_towards(&it.successor().sign().unwrap());
+        it.certify(Motion { interval: 0, head: announcement.place(), last: announcement.digest() }).await;
+        it.publish(0, Some(announcement.digest())).await;
+        it.send(AmendmentMessage::Amendment(Arc::new(announcement))).await;
+        assert_eq!(it.keep_applying(true, 1..7).await, [1, 2, 3]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: second-stolen-key-waits")]
+fn a_second_stolen_key_in_a_notice_waits_for_no_turn() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        assert_eq!(it.keep_applying(false, 0..3).await, [0, 1, 2]);
+        assert_eq!(it.keep_applying(true, 3..4).await, [3]);
+        assert_eq!(it.keep_applying(true, 4..5).await, [4], "known issue: second-stolen-key-waits");
     });
 }
 
@@ -366,11 +387,39 @@ impl Scene {
 
     /// Applies to remove a meter, and gives the worker grounds and pads for that.
     async fn apply(&self, interval: Interval, meter: u64) -> Motion {
+        self.apply_as(false, interval, meter).await
+    }
+
+    /// Applies in each interval, and has adopted what is signed for. Returns the intervals in which it was.
+    async fn keep_applying(
+        &mut self,
+        is_urgent: bool,
+        intervals: std::ops::Range<Interval>,
+    ) -> Vec<Interval> {
+        let mut signed_in = Vec::new();
+        for interval in intervals {
+            let motion = self.apply_as(is_urgent, interval, self.history().next_place().sequence).await;
+            self.wait((self.committee.schedule().close(interval) + 100).saturating_sub(self.worker.now()))
+                .await;
+            let is_signed = self.has_signed(motion.last, interval);
+            if is_signed {
+                signed_in.push(interval);
+                self.certify(motion).await;
+            }
+            self.publish(interval, is_signed.then_some(motion.last)).await;
+        }
+        signed_in
+    }
+
+    async fn apply_as(&self, is_urgent: bool, interval: Interval, meter: u64) -> Motion {
         let head = self.history().next_place();
         let (application, mut run) = Application::sign(0, head, [removal(meter)], &self.all.utility);
         let (last, committee) = (run[0].digest(), self.committee.clone());
-        self.grounds
-            .confirm(Some(Confirmation { application: application.digest(), ground: Ground::Register }));
+        self.grounds.confirm(Some(Confirmation {
+            application: application.digest(),
+            ground: Ground::Register,
+            is_urgent,
+        }));
         self.grounds.prepare(vec![Preparation { change: last, committee, is_patient: false }]);
         self.worker.amendments.submit(application, run.remove(0)).await.unwrap();
         Motion { interval, head, last }
