@@ -284,7 +284,7 @@ A node signs when all of these hold:
 2. The other members of that committee say the same, or it has waited for them as long again as its own pads took. So honest operators that are slower get time, and no liar gets a veto.
 3. For a committee, every newcomer is ready. One that first started after its epoch had would use up one of the two faults, and each could have blocked the ceremony anyway. For rows, at most two are unready.
 4. For rows, it is not deriving a handover's pads. A thief of the utility's key could otherwise keep adding to those.
-5. For rows, fewer than three adopted changes have yet to hold. In a stall a node needs a roster with its pads for each. So there are at most three changes of rows in each period of notice.
+5. For rows, fewer than three adopted changes have yet to hold. In a stall a node needs a roster with its pads for each. So there are at most three changes of rows in each period of notice, and [a fourth for a stolen key](bugs/bug-stolen-key-waits-for-a-turn.md) while no committee is announced.
 
 A worker derives for one application and one committee at a time, and erases the pads of those that are withdrawn. Rows that nobody confirms cost it no deriving.
 

@@ -119,3 +119,9 @@ def test_each_bug_that_became_a_limit_is_on_that_page_and_has_a_test_that_pins_i
 
 def test_the_readme_is_short():
     assert len(README.replace(KNOWN_ISSUES, "").split()) <= 800
+
+
+def test_the_guides_name_tokens_by_key():
+    """A number stands for a member of the gateway's own committee file, who may have been replaced."""
+    names = {name for page in ROOT.glob("docs/*.md") for name in re.findall(r'(\w+) = "token"', page.read_text())}
+    assert names == {"KEY"}

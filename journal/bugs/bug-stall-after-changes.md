@@ -12,6 +12,6 @@ Seats that share their unchanged rows would be better, and are a much larger cha
 
 **Test.** `no_rows_are_signed_for_while_three_adopted_changes_do_not_hold_yet` and `a_worker_that_catches_up_needs_no_seat_for_each_change_that_it_missed` fail without the fix. The first reproduction passes with 20,000 meters, and was not run again with more.
 
-**Cost.** There are at most three changes of rows in each period of notice, which is three hours by default. A fourth waits, perhaps for longer than `gridsum roster change` does. A node in a stall still holds four rosters, up to two more while it catches up, and one more for a handover.
+**Cost.** There are at most three changes of rows in each period of notice, which is three hours by default. A fourth waits, perhaps for longer than `gridsum roster change` does. A node in a stall still holds four rosters, up to two more while it catches up, and one more for a handover or [a stolen key](bug-stolen-key-waits-for-a-turn.md).
 
 **Attack.** Only read. The limit counts from the first unsettled interval, so it lifts as totals come, and it never holds a handover. No road was found.
