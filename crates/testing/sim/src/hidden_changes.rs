@@ -91,6 +91,16 @@ fn a_replacement_that_reaches_three_honest_operators_counts_though_the_others_he
 }
 
 #[test]
+fn an_overlap_that_lasts_until_the_next_change_loses_no_reading_in_a_stall_either() {
+    for switch in
+        [Switch::Replace, Switch::RunBoth, Switch::RunBothBesideLiars(7), Switch::RunBothBesideLiars(3)]
+    {
+        assert_eq!(lost(Kind::Rows(Overlap::UntilNextChange, switch), 7, 50, 4), []);
+    }
+    assert_eq!(lost(Kind::Rows(Overlap::UntilNextChange, Switch::Replace), 4, 4, 48), []);
+}
+
+#[test]
 fn two_operators_that_ignore_meters_in_a_stall_across_a_newcomers_handover_lose_no_reading() {
     assert_eq!(lost(Kind::NewcomerBesideLiars, 7, 50, 4), []);
 }
@@ -530,7 +540,7 @@ impl Run {
         let (history, stalled, archive) =
             (self.history(), self.links.stalled().unwrap(), self.sites[0].0.archive());
         assert_eq!(history.terms().next(), Some(stalled + NOTICE_INTERVALS), "the stall hid no change");
-        if matches!(self.stage.kind, Kind::Rows(Overlap::ForANotice, _)) {
+        if matches!(self.stage.kind, Kind::Rows(Overlap::ForANotice | Overlap::UntilNextChange, _)) {
             assert_eq!(history.amendments().next_back().map(|it| it.change()), Some(&Change::OverlapEnd));
             assert_eq!(history.former_term(intervals - 1), None, "the former rows still count");
         }

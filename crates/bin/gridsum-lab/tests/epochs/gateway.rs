@@ -23,8 +23,13 @@ impl Gateway {
         it.ceremony("epoch1", &[1, 2, 3, 4], 1, "--after epoch0");
         eventually("the announcement", || !it.history().is_empty());
         it.publication(it.next_interval());
+        Self::start(it, "given", Stdio::null())
+    }
+
+    fn start(it: &Deployment, tokens: &str, input: Stdio) -> Self {
         let mut command =
-            it.command("gateway --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0 --tokens given");
+            it.command(&format!("gateway --listen 127.0.0.1:0 --admin-listen 127.0.0.1:0 --tokens {tokens}"));
+        command.stdin(input);
         let (mut process, mut line) =
             (Guarded(command.stdout(Stdio::piped()).spawn().unwrap()), String::new());
         BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
@@ -76,6 +81,18 @@ fn a_gateway_takes_the_tokens_that_it_is_given_after_the_announcement() {
     give_tokens(&it, &[]);
     let (gateway, committee) = (Gateway::after_an_announcement(&mut it), it.committee("epoch1"));
     give_tokens(&it, &[1, 2, 3, 4]);
+    let interval = it.handover("epoch1");
+    eventually("the new epoch", || now_ms() >= committee.schedule().opening(interval));
+    eventually("a receipt", || gateway.gives_a_receipt(&committee, interval));
+}
+
+#[test]
+fn a_gateway_keeps_the_tokens_that_came_through_a_pipe_across_a_handover() {
+    let (mut it, (input, mut pipe)) = (Deployment::start_with_notice(3), std::io::pipe().unwrap());
+    (1..=4).for_each(|operator| writeln!(pipe, "{operator} = '{LAB_TOKEN}'").unwrap());
+    drop(pipe);
+    let gateway = Gateway::start(&it, "/dev/stdin", input.into());
+    let committee = it.ceremony("epoch1", &[1, 2, 3, 4], 1, "--after epoch0");
     let interval = it.handover("epoch1");
     eventually("the new epoch", || now_ms() >= committee.schedule().opening(interval));
     eventually("a receipt", || gateway.gives_a_receipt(&committee, interval));

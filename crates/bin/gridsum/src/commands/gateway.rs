@@ -91,6 +91,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
     gridsum_gateway::runtime()?.block_on(async {
         let access = to_operators(args.ca.as_deref())?;
+        // A pipe can be read only once.
+        let pipe = args.tokens.as_deref().filter(|path| !path.is_file());
+        let piped_tokens = pipe.map(|path| read_tokens(Some(path), &committee)).transpose()?;
         let mut committee_chain = CommitteeChain::new(committee);
         let handover_file = args.handovers.map(|path| HandoverFile::open(path, &mut committee_chain));
         let follower =
@@ -98,7 +101,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let read = move || {
             let (first, _) = args.sending.load().map_err(|error| format!("{error:#}"))?;
             let access = to_operators(args.ca.as_deref()).map_err(|error| format!("{error:#}"))?;
-            let tokens = read_tokens(args.tokens.as_deref(), &first).map_err(|error| format!("{error:#}"))?;
+            let tokens = piped_tokens.clone().map_or_else(|| read_tokens(args.tokens.as_deref(), &first), Ok);
+            let tokens = tokens.map_err(|error| format!("{error:#}"))?;
             Ok(UploaderConfig {
                 batching,
                 relayed_reports_max,
