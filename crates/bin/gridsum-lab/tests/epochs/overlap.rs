@@ -37,8 +37,8 @@ fn former_keys_and_classes_count_in_exact_totals_that_pass_the_audit_until_the_o
 }
 
 /// Four nodes that sign for new keys by themselves.
-fn on_the_utilitys_word(schedule: &str) -> Deployment {
-    let meters = (1..=METERS).map(|meter| row(meter, "Harbour", meter)).collect();
+fn on_the_utilitys_word(meters: u64, schedule: &str) -> Deployment {
+    let meters = (1..=meters).map(|meter| row(meter, "Harbour", meter)).collect();
     let mut it = Deployment::found(&[1, 2, 3, 4], meters, schedule);
     for operator in 1..=4 {
         it.set(operator, "take_utilitys_word = true");
@@ -51,7 +51,7 @@ fn on_the_utilitys_word(schedule: &str) -> Deployment {
 #[test]
 fn at_once_ends_the_overlap_of_a_row_that_is_adopted_already_and_no_other_meters() {
     const CHANGE: &str = "roster change --enrol enrol.csv --utility-key utility.key --wait 180";
-    let it = on_the_utilitys_word("--interval 2s --cutoff 2s --notice 12");
+    let it = on_the_utilitys_word(METERS, "--interval 2s --cutoff 2s --notice 12");
     it.write("enrol.csv", row(1, "Harbour", 101) + &row(2, "Harbour", 102));
     it.run(0, CHANGE);
     it.write("enrol.csv", row(1, "Harbour", 101));
@@ -87,7 +87,7 @@ fn a_row_that_waits_keeps_its_own_overlap_or_none_whichever_change_carries_it_on
 #[test]
 #[should_panic(expected = "known issue: waiting-rows-displaced")]
 fn rows_that_wait_past_the_end_of_an_overlap_are_adopted_once_they_are_approved() {
-    let it = on_the_utilitys_word("--interval 1s --cutoff 1s --notice 12");
+    let it = on_the_utilitys_word(METERS, "--interval 1s --cutoff 1s --notice 12");
     it.write("enrol.csv", row(1, "Harbour", 101) + &row(2, "Hill", 2));
     it.run(1, "roster change --enrol enrol.csv --utility-key utility.key --wait 180");
     eventually("the end of the overlap", || it.history().len() == 2);
@@ -100,7 +100,7 @@ fn rows_that_wait_past_the_end_of_an_overlap_are_adopted_once_they_are_approved(
 #[test]
 fn a_stolen_key_passes_three_routine_changes_and_sync_keeps_the_next_one_that_must_wait() {
     const CHANGE: &str = "roster change --enrol enrol.csv --utility-key utility.key";
-    let it = on_the_utilitys_word("--interval 2s --cutoff 2s --notice 400");
+    let it = on_the_utilitys_word(100, "--interval 2s --cutoff 2s --notice 400");
     for (meter, option) in [(1, ""), (2, ""), (3, ""), (1, " --at-once")] {
         it.write("enrol.csv", row(meter, "Harbour", 100 + meter));
         it.run(0, &format!("{CHANGE} --wait 180{option}"));
@@ -109,7 +109,7 @@ fn a_stolen_key_passes_three_routine_changes_and_sync_keeps_the_next_one_that_mu
     assert!(it.run(3, &format!("{CHANGE} --wait 3 --at-once")).contains("not adopted yet"));
 
     let keys = |meter| if meter <= 3 { 100 + meter } else { meter };
-    it.write("wanted.csv", (1..=METERS).map(|meter| row(meter, "Harbour", keys(meter))).collect());
+    it.write("wanted.csv", (1..=100).map(|meter| row(meter, "Harbour", keys(meter))).collect());
     let said = it.run(3, "roster sync wanted.csv --utility-key utility.key --wait 3");
     assert!(said.contains("Applying for 1 row(s)") && said.contains("not adopted yet"), "{said}");
 }

@@ -90,17 +90,21 @@ fn a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens() {
     assert_eq!(status(&it, 0), 200);
     eventually("the lead's token", || status(&it, 1) == 200);
 
+    it.kill_node((1, 0));
+    assert_eq!(status(&it, 1), 200);
+    it.set(
+        1,
+        &format!("access.clients.new = {{ token_sha256 = '{}', may_upload = true }}", TokenHash::of(b"new")),
+    );
+    it.start_node_without_token((1, 0));
+    eventually("the end of a token that the lead has dropped", || status(&it, 1) == 403);
+
     // Each receipt of that slice now needs the worker with the old copy.
     it.kill_node((4, 1));
     let committee = it.committee("epoch0");
     let deliveries =
-        it.deliver(&committee, reports(&committee, it.next_interval() + 1, own_keys(1..=METERS)));
+        it.deliver_with("new", &committee, reports(&committee, it.next_interval() + 1, own_keys(1..=METERS)));
     assert!(deliveries.iter().all(|delivery| delivery.outcome == Some(Verdict::Saved)));
-
-    it.kill_node((1, 0));
-    assert_eq!(status(&it, 1), 200);
-    it.start_node_without_token((1, 0));
-    eventually("the end of a token that the lead has dropped", || status(&it, 1) == 401);
 }
 
 /// Every meter reports in the last interval of one committee and in the first of the next. Returns an old receipt.

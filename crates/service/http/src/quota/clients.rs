@@ -105,14 +105,11 @@ impl Clients {
             Self::WithTokens { by_token, utility, guests } => (by_token, utility, guests),
         };
         let token = token::shown_in(headers)?.ok_or(Refusal::NoToken)?;
+        let as_guest = || guests.as_ref().filter(|(is_guest, _)| is_guest(token)).map(|(_, quota)| quota);
         match by_token.get(&TokenHash::of(token)) {
-            Some(quota) => quota.as_ref().ok_or(Refusal::ReadOnly),
+            Some(quota) => quota.as_ref().or_else(as_guest).ok_or(Refusal::ReadOnly),
             None if is_utility(token) => Ok(utility),
-            None => guests
-                .as_ref()
-                .filter(|(is_guest, _)| is_guest(token))
-                .map(|(_, quota)| quota)
-                .ok_or(Refusal::BadToken),
+            None => as_guest().ok_or(Refusal::BadToken),
         }
     }
 }
