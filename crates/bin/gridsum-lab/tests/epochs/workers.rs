@@ -81,6 +81,9 @@ fn a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens() {
     let mut it =
         Deployment::found_with_workers(&[1, 2, 3, 4], 2, rows, "--interval 2s --cutoff 2s --notice 6");
     let places = Vec::from_iter((1..=4).flat_map(|operator| [(operator, 0), (operator, 1)]));
+    let new =
+        format!("access.clients.new = {{ token_sha256 = '{}', may_upload = true }}", TokenHash::of(b"new"));
+    (2..=4).for_each(|operator| it.set(operator, &new));
     for &place in &places {
         if place == (1, 1) { it.start_node_without_token(place) } else { it.start_node(place) }
     }
@@ -92,10 +95,7 @@ fn a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens() {
 
     it.kill_node((1, 0));
     assert_eq!(status(&it, 1), 200);
-    it.set(
-        1,
-        &format!("access.clients.new = {{ token_sha256 = '{}', may_upload = true }}", TokenHash::of(b"new")),
-    );
+    it.set(1, &new);
     it.start_node_without_token((1, 0));
     eventually("the end of a token that the lead has dropped", || status(&it, 1) == 403);
 
