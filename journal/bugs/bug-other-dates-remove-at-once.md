@@ -11,3 +11,5 @@
 **Test.** `a_date_to_come_in_another_column_stops_a_removal_however_it_is_written`.
 
 **Cost.** More files need an empty column `from`, such as one with a version `4.2.30`, or a past day `28/03/19`, beside a removal or a swap.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `where_lists_are_private_a_late_meter_is_told_so_after_a_change_of_the_roster_and_no_stranger_is` and `where_lists_are_private_a_late_upload_is_told_so_after_a_change_of_the_roster`.
 
 **Cost.** A new device can learn in which intervals of the epoch its own id has reported.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `a_swap_that_was_undone_is_made_again_at_its_new_date`. `no_old_file_makes_an_undone_swap_again_and_none_brings_back_a_key_that_was_ended_at_once` guards the refusals.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

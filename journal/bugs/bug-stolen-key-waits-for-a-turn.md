@@ -17,3 +17,5 @@
 **Test.** `a_stolen_key_gets_a_fourth_turn_and_no_fifth` and, with real nodes, `a_stolen_key_passes_three_routine_changes_and_sync_keeps_the_next_one_that_must_wait`. `a_stolen_key_does_not_take_the_turn_of_an_announced_handover` and `only_a_run_that_ends_former_keys_at_once_is_urgent` guard the bound.
 
 **Cost.** After a fourth change, routine rows wait until two have come to hold. The turn needs five upgraded nodes.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `a_stolen_key_passes_three_routine_changes_and_sync_keeps_the_next_one_that_must_wait`.
 
 **Cost.** Such a row may take the turn of a dated one, which is named if it is then late.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `test_the_guides_name_tokens_by_key`.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.
