@@ -10,7 +10,6 @@ Each mailbox is a folder that stands for three byte strings in a meter: `request
 import asyncio
 import struct
 import sys
-from contextlib import suppress
 from pathlib import Path
 
 import aiocoap
@@ -37,9 +36,13 @@ async def post(client: aiocoap.Context, gateway: str, request: bytes) -> bytes:
     tuning = aiocoap.Unreliable()
     for _ in range(PATIENCE_S // REPEAT_S):
         message = aiocoap.Message(code=aiocoap.POST, uri=gateway, payload=request, transport_tuning=tuning)
-        with suppress(TimeoutError):
+        try:
             answer = await asyncio.wait_for(client.request(message).response_raising, REPEAT_S)
             return bytes(answer.payload)
+        except TimeoutError:
+            pass
+        except aiocoap.error.NetworkError:
+            await asyncio.sleep(REPEAT_S)
     raise TimeoutError
 
 

@@ -13,6 +13,26 @@ Tests of the fixes found many more, of two kinds above all:
 - **A cost that an entry admitted was itself a bug.** [One look at a feed](bugs/bug-one-look-stales-feed.md) is an example. A cost that plain use meets needs a test like any other fault.
 - **A fix covered the input that had shown the bug, and not its kind:** a pipe but not [a socket](bugs/bug-json-feed-skips-on-socket.md), or one of [a broker's two limits](bugs/bug-part-outgrows-payload-limit.md).
 
+### What the fixes cost at two million meters
+
+They cost nothing that three runs can show. Each was a sharp burst through relays beside two liars, with seeds 6611 to 6613, in turn on one machine with 32 cores. All six passed the check, and counted every reading that was sent on time.
+
+    gridsum-lab scenario --out town --meters 2000000 --interval-s 900 --cutoff-s 60 --intervals 1 --burst sharp --seed 6611 \
+        --fault 'kind="lie", nodes=[2,5], strategy="all", at_s=0'
+    gridsum-lab run town --out record --relayed --threads 8 && gridsum-lab check town record
+
+| | 3acd3b40 | 1e636af4 |
+|---|--:|--:|
+| an honest node's CPU, s | 119, 123, 104 | 111, 106, 100 |
+| the largest honest node's memory, MB | 1,502, 1,516, 1,465 | 1,467, 1,488, 1,476 |
+| receipts' p99, s | 39, 29, 24 | 34, 24, 21 |
+| the slowest receipt, s | 81, 112, 99 | 104, 104, 104 |
+| cutoff to the last total, ms | 366, 574, 358 | 340, 397, 386 |
+| meters' datagrams, millions | 11.2, 10.4, 8.2 | 7.9, 7.7, 7.1 |
+| readings not listed, none of them owed a place | 279, 522, 304 | 500, 566, 447 |
+
+The last row was not traced.
+
 The whole promise check, the campaign, the fuzzers and the mutants have not run on this code.
 
 ## From 1bd5d95f to 3acd3b40

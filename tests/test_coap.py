@@ -177,6 +177,17 @@ def test_a_polling_head_end_carries_a_report_and_its_receipt_past_broken_meters(
     assert len(meter.assert_saved([good / "response"])) == 5
 
 
+def test_a_head_end_does_not_give_up_on_a_gateway_that_is_down(tmp_path):
+    (tmp_path / "request").write_bytes(bytes(400))
+    with socket.socket(type=socket.SOCK_DGRAM) as closed:
+        closed.bind(("127.0.0.1", 0))
+        # It is a closed port to all but itself.
+        closed.connect(closed.getsockname())
+        url = f"coap://127.0.0.1:{closed.getsockname()[1]}/r"
+        with pytest.raises(subprocess.TimeoutExpired):
+            subprocess.run([sys.executable, ROOT / "examples/head_end.py", url, tmp_path], timeout=5, check=False)
+
+
 def test_a_head_end_repeats_a_request_that_was_lost(committee, gateway, tmp_path):
     meter, target = Meter(committee, tmp_path), urlsplit(gateway)
     assert meter.run("request", "--wh", 420, "--out", tmp_path / "request").returncode == 0

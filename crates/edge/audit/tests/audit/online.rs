@@ -122,14 +122,24 @@ fn a_roster_that_no_amendment_made_is_a_finding() {
     }
 }
 
-#[test]
-fn an_audit_asks_again_where_a_crowded_mirror_has_cut_it_off() {
+fn findings_after_cuts(cuts: u8) -> Option<Vec<Finding>> {
     let runtime = Runtime::new().unwrap();
-    let conduct = [Crowded, Lacking, Lacking, Lacking, Lacking, Lacking, Lacking];
+    let conduct = [Crowded(cuts), Lacking, Lacking, Lacking, Lacking, Lacking, Lacking];
     let (world, reader) = runtime.block_on(serve(World::new(&[50]), conduct));
     let fetched =
         online::audit(runtime.handle(), &reader, &world.published.publication, Claims::default(), None);
-    assert_eq!(fetched.unwrap().audit.conclude().findings, []);
+    Some(fetched.ok()?.audit.conclude().findings)
+}
+
+#[test]
+fn an_audit_asks_again_where_a_crowded_mirror_has_cut_it_off() {
+    assert_eq!(findings_after_cuts(1).unwrap(), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue: besieged-audit-fails")]
+fn an_audit_outlasts_a_mirror_that_cuts_each_download_four_times() {
+    assert!(findings_after_cuts(4).is_some(), "known issue: besieged-audit-fails");
 }
 
 #[test]

@@ -34,8 +34,8 @@ pub enum Conduct {
     Dawdling,
     /// Is honest, but its second worker has nothing until a request waits for the totals.
     Lagging,
-    /// Is honest, but breaks off its first answer for each file, as a mirror does that needs the room.
-    Crowded,
+    /// Is honest, but breaks off so many answers for each file, as a mirror does that needs the room.
+    Crowded(u8),
     /// Answers without end.
     Flooding,
     /// Changes one thing in every answer.
@@ -91,11 +91,13 @@ async fn answer(
         Conduct::Lagging if slice == 1 && !seen.wait.load(Relaxed) => {
             return StatusCode::NOT_FOUND.into_response();
         }
-        Conduct::Crowded if seen.paths.lock().unwrap().insert((slice, path.clone())) => {
+        Conduct::Crowded(cuts)
+            if (0..cuts).any(|cut| seen.paths.lock().unwrap().insert((slice, format!("{path} {cut}")))) =>
+        {
             return Body::from_stream(futures::stream::iter([Ok(vec![0]), Err("cut")])).into_response();
         }
         Conduct::Pruned if path.ends_with("stubs") => return StatusCode::GONE.into_response(),
-        Conduct::Honest | Conduct::Pruned | Conduct::Dawdling | Conduct::Lagging | Conduct::Crowded => {}
+        Conduct::Honest | Conduct::Pruned | Conduct::Dawdling | Conduct::Lagging | Conduct::Crowded(_) => {}
         Conduct::Lacking => return StatusCode::NOT_FOUND.into_response(),
         Conduct::Hanging => std::future::pending().await,
         Conduct::Flooding => {
