@@ -32,6 +32,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
 - [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.
 - [bench-time-takes-share](bug-bench-time-takes-share.md): days on a test bench take a share of a new meter's first whole period.
+- [besieged-audit-fails](bug-besieged-audit-fails.md): an audit through a besieged mirror gives up.
 - [bill-lags-a-move](bug-bill-lags-a-move.md): a bill lags a move.
 - [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
 - [blank-last-stay](bug-blank-last-stay.md): a household's last stay is estimated for good if it is blank.
