@@ -48,6 +48,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
 - [busy-neighbour-delays-totals](bug-busy-neighbour-delays-totals.md): other programs on a node's cores delayed the totals by two minutes.
+- [busy-notice-shortens-lead](bug-busy-notice-shortens-lead.md): just after three changes, a swap's overlap begins too late for an early visit.
 - [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md): beside two faulty operators, `busy` kept a relayed meter from its receipt for over a minute.
 - [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
 - [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.
@@ -161,6 +162,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [first-reading-late](bug-first-reading-late.md): the README's first reading could be told `late`.
 - [first-sample-forgets-falls](bug-first-sample-forgets-falls.md): a new meter's wrong first sample has the old one's leap billed as exact.
 - [first-sign-ends-backlog](bug-first-sign-ends-backlog.md): a backlog that began at the meter's start was dated by its arrival.
+- [five-silent-hold-vetting](bug-five-silent-hold-vetting.md): a gateway held parcels past the cutoff while five operators were silent.
 - [fleet-slow-verdicts](bug-fleet-slow-verdicts.md): the lab's fleet waited where a meter would not.
 - [float-sensor-called-frozen](bug-float-sensor-called-frozen.md): a sensor that is a 32-bit float was taken for a frozen one.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md) (a limit): a stranger can put off the end of admission at a node that lacks pads.
@@ -292,6 +294,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [misdated-hours](bug-misdated-hours.md): a clock that stayed wrong gave wrong readings and unmarked bills.
 - [misleading-area-and-move](bug-misleading-area-and-move.md): two messages give the wrong reason.
 - [misread-lanes](bug-misread-lanes.md): meters with two reports kept a far operator from following the lanes.
+- [mistyped-zone-is-utc](bug-mistyped-zone-is-utc.md): a mistyped `TZ` was taken for UTC.
 - [mixed-authorities](bug-mixed-authorities.md): the file of authorities cut off public certificates.
 - [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
 - [move-waits](bug-move-waits.md): a node on a new machine serves nothing beside two absent operators.
@@ -309,6 +312,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
 - [newest-file-strands-calendar](bug-newest-file-strands-calendar.md): with the newest committee file, `calendar propose` left an earlier calendar unsigned, and billing stopped.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
+- [no-rejection-after-handover](bug-no-rejection-after-handover.md): with private lists, a reading from before a handover gets no rejection.
 - [noise-opens-breaker](bug-noise-opens-breaker.md): one flipped bit passed for an open breaker.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
@@ -333,6 +337,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [one-look-stales-feed](bug-one-look-stales-feed.md): one look at the topics made the feed stale for good.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
 - [open-overflows-stack](bug-open-overflows-stack.md): the Cortex-M4's firmware reset as it opened its meter.
+- [other-dates-remove-at-once](bug-other-dates-remove-at-once.md): a removal with its date in another spelling held at once.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
 - [other-receipt-fails-audit](bug-other-receipt-fails-audit.md): two sound receipts failed an audit.
 - [outage-alarm-miscounts](bug-outage-alarm-miscounts.md): the alarm of an outage miscounted.
@@ -361,13 +366,16 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [pending-without-report](bug-pending-without-report.md): an overloaded operator told a meter that it held a report that it lacked.
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-key-read-twice](bug-piped-key-read-twice.md): a second try of `roster change` read the utility's key again.
+- [piped-tokens-are-lost](bug-piped-tokens-are-lost.md): a gateway lost the tokens that came through a pipe.
 - [planned-enrolled-at-once](bug-planned-enrolled-at-once.md): `roster change` took a planned line, and passed over its date.
 - [pool-loses-synchronous-commit](bug-pool-loses-synchronous-commit.md): behind a pool of connections, a commit might not wait for the disk.
 - [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
 - [postponed-visit-goes-unnamed](bug-postponed-visit-goes-unnamed.md): a visit that was put off by some hours went unnamed.
 - [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
+- [private-lists-give-no-rejection](bug-private-lists-give-no-rejection.md): with private lists, a change of any row took the late rejection from every meter.
 - [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
+- [put-off-advice-stops-sync](bug-put-off-advice-stops-sync.md): following the advice for a postponed visit made `roster sync` refuse the whole file.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
 - [python-energy-drops-period](bug-python-energy-drops-period.md): Python's `energy` dropped a period.
@@ -445,6 +453,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [scattered-depot-meters](bug-scattered-depot-meters.md): a few disowned meters in each of many districts filled the pool.
 - [second-anchor-gives-two-totals](bug-second-anchor-gives-two-totals.md): an earlier anchor vouched for a node whose spare had served with another.
 - [second-route-never-starts](bug-second-route-never-starts.md): a silent gateway cost every reading where the cutoff is long.
+- [second-stolen-key-waits](bug-second-stolen-key-waits.md): a second stolen key in a busy notice waits for a turn.
 - [secrets-outlast-restore](bug-secrets-outlast-restore.md): secrets that a restore had moved aside outlasted every rotation.
 - [seen-leap-billed-as-exact](bug-seen-leap-billed-as-exact.md): a leap that cost a reading is billed as exact.
 - [send-time-shows-load](bug-send-time-shows-load.md): the moment at which a report left showed the home's load.
@@ -523,6 +532,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [step-before-answer-hurries-rival](bug-step-before-answer-hurries-rival.md): a step of the clock just before an answer went unnoticed.
 - [steps-found-late](bug-steps-found-late.md) (a limit): a coarse register with an odd offset is found out only as its load changes.
 - [steps-once-fine](bug-steps-once-fine.md): one fine movement passed a coarse register for good.
+- [stolen-key-waits-for-a-turn](bug-stolen-key-waits-for-a-turn.md): after three routine changes, a stolen key counted for well over a notice.
 - [stop-hangs](bug-stop-hangs.md): a mirror did not exit while a reader waited.
 - [stored-gaps-rot](bug-stored-gaps-rot.md): a flipped bit in the database could take an invoice's mark away.
 - [stored-rows-rot](bug-stored-rows-rot.md): one changed value beside the statements gave wrong invoices, and leaks.
@@ -537,6 +547,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
+- [sync-gives-up-at-once](bug-sync-gives-up-at-once.md): `roster sync` took back a waiting row that was to end a stolen key's overlap.
 - [sync-service-says-no-error](bug-sync-service-says-no-error.md): `roster sync --follow` kept its errors to itself.
 - [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.
 - [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
@@ -546,6 +557,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
 - [tokens-by-number-miss-newcomers](bug-tokens-by-number-miss-newcomers.md): by the guide, a new gateway bound newcomers' tokens to the operators that they had replaced.
+- [tokens-guides-unchanged](bug-tokens-guides-unchanged.md): the guides still named a gateway's tokens by number.
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
 - [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
