@@ -6,8 +6,8 @@
 
 **Cause.** The copy of `spent` in memory was named by the key, the boot and the path alone.
 
-**Fix.** The timetable is in its name too, and in that of the last sample's copy.
+**Fix.** The timetable is kept beside the copies, which are emptied when it changes.
 
 **Test.** `a_folder_that_is_emptied_for_a_new_deployment_has_spent_none_of_its_intervals` fails without the fix.
 
-**Cost.** An upgrade leaves the earlier program's copies unused, as a boot would.
+**Cost.** One more file in memory. Copies that only an earlier program has used lack it, so reboot first in that case.

@@ -33,7 +33,7 @@ impl Identity {
         store::create_folder(folder)?;
         if store::create(&folder.join(KEY_FILE), &self)? {
             let (mut records, config) =
-                (Records::new(folder, &self.secret, None), Config::new(self.meter, self.class, self.secret));
+                (Records::new(folder, &self.secret), Config::new(self.meter, self.class, self.secret));
             Meter::format(&mut records, &config, None).map_err(|error| records.explain(error))?;
         }
         let stored = Self::load(folder)?;

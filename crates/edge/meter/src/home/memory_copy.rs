@@ -7,8 +7,6 @@ use super::identity::KEY_FILE;
 use crate::MeterSecret;
 use gridsum_crypto::hash_secret;
 use gridsum_files::Draft;
-use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::wire;
 use std::fs;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
@@ -31,16 +29,13 @@ pub(super) struct MemoryCopy {
 }
 
 impl MemoryCopy {
-    /// Its name rests on the secret and the boot, so that no other user can guess it. Each timetable has its own.
-    pub fn new(what: &str, folder: &Path, secret: &MeterSecret, schedule: &Schedule) -> Option<Self> {
+    /// Its name rests on the secret and the boot, so that no other user can guess it.
+    pub fn new(what: &str, folder: &Path, secret: &MeterSecret) -> Option<Self> {
         let given = std::env::var_os("RUNTIME_DIRECTORY").unwrap_or_default();
         let memory = std::env::split_paths(&given).find(|path| !path.as_os_str().is_empty());
         let (folder, boot) = (folder.canonicalize().ok()?, fs::read(BOOT_ID).unwrap_or_default());
-        let timetable = wire::encode(&(schedule.first_close_ms, schedule.interval_ms));
-        let name = hash_secret(
-            "gridsum/1 spent copy",
-            &[secret.as_bytes(), &boot, &timetable, folder.as_os_str().as_bytes()],
-        );
+        let name =
+            hash_secret("gridsum/1 spent copy", &[secret.as_bytes(), &boot, folder.as_os_str().as_bytes()]);
         let name = format!("gridsum-{what}-{}", hex::encode(&name.0[..16]));
         let path = memory.unwrap_or_else(|| SHARED_MEMORY.into()).join(name);
         Some(Self { path, owner: folder.join(KEY_FILE).metadata().ok()?.uid() })

@@ -2,10 +2,11 @@
 //!
 //! [`Meter::open`] notices most other deployments without it, so a file that cannot be read or written is no error.
 
+use super::memory_copy::MemoryCopy;
 use super::{Records, store};
 use crate::{Error, Meter};
-use gridsum_protocol::UnixMs;
 use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{UnixMs, wire};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 
@@ -27,5 +28,18 @@ pub(super) fn check(folder: &Path, meter: &Meter<Records>) -> Result<(), Error> 
         Ok(Some(_)) if is_used => return Err(Error::OtherDeployment),
         _ => drop(store::replace(&path, &timetable)),
     }
+    empty_other_copies(folder, meter, &wire::encode(&(first_close_ms, interval_ms)));
     Ok(())
+}
+
+/// The copies in memory outlast a folder that is emptied for a new deployment.
+fn empty_other_copies(folder: &Path, meter: &Meter<Records>, timetable: &[u8]) {
+    let copy = |what| MemoryCopy::new(what, folder, &meter.config.secret);
+    let Some(own) = copy("timetable") else { return };
+    match own.read() {
+        Some(known) if known == timetable => return,
+        Some(_) => ["spent", "sample"].into_iter().filter_map(copy).for_each(|it| it.write(&[])),
+        None => {}
+    }
+    own.write(timetable);
 }
