@@ -371,7 +371,7 @@ fn a_probe_is_told_how_far_forwards_lag_and_a_padded_poll_is_not() {
 fn a_probe_whose_verdict_is_ready_is_told_to_wait_for_no_time() {
     play(async |mut rig| {
         let mut probe = rig.poll(&rig.report(METER, OPEN), 1);
-        probe.truncate(100);
+        probe.truncate(80);
         rig.send(METER, &probe, 1);
         assert!(rig.admission.take().0[0].answers.send(vec![(0, Answer::Verdict(Verdict::Saved))]));
         rig.wait(100).await;
