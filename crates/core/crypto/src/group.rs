@@ -67,7 +67,19 @@ pub(crate) fn to_factor(scalar: &Scalar) -> Factor {
 }
 
 pub(crate) fn to_scalar(factor: Factor) -> Scalar {
-    Scalar::from_bytes_mod_order(factor.to_bytes())
+    reduced_scalar(&factor.to_bytes())
+}
+
+/// Does what [`Scalar::from_bytes_mod_order`] does, whose own reduction would cost a meter 3 KB of flash.
+pub fn reduced_scalar(bytes: &[u8; 32]) -> Scalar {
+    let mut wide = zeroize::Zeroizing::new([0; 64]);
+    wide[..32].copy_from_slice(bytes);
+    Scalar::from_bytes_mod_order_wide(&wide)
+}
+
+/// The same for [`Scalar::from_canonical_bytes`]. Its time depends on the bytes, which must be public.
+pub fn canonical_scalar(bytes: &[u8; 32]) -> Option<Scalar> {
+    Some(reduced_scalar(bytes)).filter(|it| it.as_bytes() == bytes)
 }
 
 /// Maps a signed number into the scalar field, without branching on its sign.

@@ -9,7 +9,10 @@ use crate::{Hash, Operator, OperatorSet, Slice};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::fmt;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::Signer;
+use ed25519_dalek::{Digest, Sha512};
 use gridsum_crypto::pad::ExchangeSecret;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -33,11 +36,20 @@ use zeroize::Zeroizing;
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl PublicKey {
-    /// Whether this key signed `digest`.
+    /// Whether this key signed `digest`, by the rules of [`ed25519_dalek::VerifyingKey::verify_strict`]. To call that would cost
+    /// a meter 3 KB of flash.
     pub fn verify(&self, digest: &Hash, signature: &Signature) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        ed25519_dalek::VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+        let key = CompressedEdwardsY(self.0).decompress().filter(|it| !it.is_small_order());
+        let (Some(key), Some([s, k])) = (key, self.scalars(digest, signature)) else { return false };
+        let r = EdwardsPoint::vartime_double_scalar_mul_basepoint(&k, &-key, &s);
+        !r.is_small_order() && signature.0.starts_with(r.compress().as_bytes())
+    }
+
+    /// The `s` and `k` for which a good signature's `R` is `sB - kA`, unless `s` is out of range.
+    pub(crate) fn scalars(&self, digest: &Hash, signature: &Signature) -> Option<[Scalar; 2]> {
+        let (r, s) = signature.0.split_last_chunk()?;
+        let k = Sha512::new().chain_update(r).chain_update(self.0).chain_update(digest.0).finalize();
+        Some([gridsum_crypto::canonical_scalar(s)?, Scalar::from_bytes_mod_order_wide(&k.into())])
     }
 
     /// Whether any signature could verify under this key.

@@ -6,9 +6,7 @@
 
 use crate::Hash;
 use crate::keys::{PublicKey, Signature};
-use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
-use ed25519_dalek::{Digest, Sha512};
 use gridsum_crypto::{Engine, Multiples, Term};
 use std::fmt;
 use std::sync::LazyLock;
@@ -29,10 +27,7 @@ impl PreparedKey {
 
     /// `sB` and `kA`, unless the signature is bad whatever they are.
     fn terms(&self, digest: &Hash, signature: &Signature) -> Option<[Term<'_>; 2]> {
-        let (r, s) = signature.0.split_last_chunk()?;
-        let s = Scalar::from_canonical_bytes(*s).into_option()?;
-        let k = Sha512::new().chain_update(r).chain_update(self.key.0).chain_update(digest.0).finalize();
-        let k = Scalar::from_bytes_mod_order_wide(&k.into());
+        let [s, k] = self.key.scalars(digest, signature)?;
         Some([(BASE.as_ref()?, s.to_bytes()), (self.multiples.as_ref()?, k.to_bytes())])
     }
 }
@@ -61,8 +56,9 @@ impl fmt::Debug for PreparedKey {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use curve25519_dalek::EdwardsPoint;
     use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+    use ed25519_dalek::{Digest, Sha512, VerifyingKey};
     use gridsum_crypto::hash;
 
     /// Keys and commitments of small and of mixed order are where verifiers are known to differ.
@@ -84,7 +80,9 @@ mod tests {
                 let all = [signed(plus_the_order(s)), signed(s.to_bytes()), damaged];
                 let together = verify_each(&prepared, &all.each_ref().map(|it| (0, &digest, it)));
                 for (signature, together) in all.into_iter().zip(together) {
-                    let verdict = key.verify(&digest, &signature);
+                    let strict = VerifyingKey::from_bytes(&key.0).unwrap();
+                    let verdict = strict.verify_strict(&digest.0, &signature.0.into()).is_ok();
+                    assert_eq!(key.verify(&digest, &signature), verdict);
                     assert_eq!(
                         [verify_each(&prepared, &[(0, &digest, &signature)])[0], together],
                         [verdict; 2]

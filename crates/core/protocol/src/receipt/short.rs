@@ -14,7 +14,7 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::{Digest, Sha512};
-use gridsum_crypto::{hash, merkle, product};
+use gridsum_crypto::{canonical_scalar, hash, merkle, product, reduced_scalar};
 
 /// In the encoded set of signers, this bit says that each one's `members` follow. No operator has its number.
 const HAS_MEMBERS: u16 = 1 << 15;
@@ -102,7 +102,7 @@ impl ShortReceipt {
     /// The sum of `weight (R + k A)` over the signers, less `sum` times the base point.
     fn remainder(&self, signed: &[Signed]) -> Option<EdwardsPoint> {
         let mut terms = multiscalar::Sum::with_capacity(1 + 2 * signed.len());
-        terms.add(&Scalar::from_canonical_bytes(self.sum).into_option()?, &-ED25519_BASEPOINT_POINT);
+        terms.add(&canonical_scalar(&self.sum)?, &-ED25519_BASEPOINT_POINT);
         for (it @ [r, key, _], weight) in signed.iter().zip(weights(signed)) {
             let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest(it.as_flattened()).into());
             terms.add(&weight, &decompress(r)?);
@@ -134,7 +134,7 @@ fn weights(signed: &[Signed]) -> impl Iterator<Item = Scalar> {
     (0..signed.len() as u8).map(move |index| {
         let mut bytes = hash("gridsum/2 ack weight", &[&all.0, &[index]]).0;
         bytes[16..].fill(0);
-        Scalar::from_bytes_mod_order(bytes)
+        reduced_scalar(&bytes)
     })
 }
 
