@@ -35,3 +35,5 @@ The image had 448 bytes to spare under its limit of 253,952, and the meter's oth
 | no hoisting of loads or strength reduction, shorter merged tails, and C's own `memset` | 252,192 |
 
 libgcc's arithmetic made a report's branches depend on the secrets, which the test of constant time caught. Taking `inline(always)` off BLAKE3's rounds by an option of LLVM had no effect. A report takes the M0 about 83 million instructions.
+
+Later fixes brought the image to 256,160 bytes. `curve25519-dalek` has two reductions of scalars, and `verify_strict` needs the one that meters can do without. So `PublicKey::verify` now applies the same rules itself, and a test holds it to `verify_strict` on crafted signatures. With one more option of LLVM, that saves 4.5 KB. No other option saved over 400 bytes.

@@ -11,4 +11,6 @@ No partition was needed: acks that took 10 s lost 20 to 108 readings beside two 
 
 **Tests.** `a_partition_costs_a_mesh_no_reading` and `nor_does_a_backlog_beside_two_faulty_operators`, whose cases lost readings before the fix. The relay's side has `a_meter_whose_note_is_overdue_is_told_once_who_holds_its_report` and `a_relay_is_told_that_a_report_is_held_only_if_it_has_come_with_a_good_ticket`.
 
+**Rerun.** The promise check's new `mesh-stall` and `mesh-gateway-stall`, with two operators dead and one cut off, kept every rule on real nodes. `mesh-partition` listed as many readings, but was spoilt by busy cores.
+
 **Cost.** Peer protocol 8, and 15 bytes between operators for each reading from a thin link. On a full mesh a stalled report has three known holders, and not five. [Worse splits still lose readings.](bug-split-committee-overfills-mesh.md)

@@ -17,4 +17,6 @@ Operators' links that only just meet the sizing table lose up to 1.5% in such sp
 
 **Tried.** Meters send that copy while the link shows no queue, which saves a quarter of the liars' victims. Using more of the room saved more of them, but lost readings where nobody lied. `gridsum mesh` could ask for twice the room, but 2,000 meters would then miss the deadline on 150 kbit/s in every interval.
 
+Where all are apart, no timer can help. Three honest operators must each get a copy from the meter itself, and three reports take over 1,100 bytes, where the link has 1,031 up to the cutoff.
+
 **Tests.** `nor_does_a_partition_beside_two_liars` and `nor_do_five_operators_that_are_all_apart` are expected to fail.

@@ -146,6 +146,13 @@ fn a_thin_link_loses_no_reading_to_a_handover_or_to_requests_for_the_time_though
 }
 
 #[test]
+#[should_panic(expected = "known issue: untold-meters-fill-link")]
+fn nor_does_it_if_the_meters_are_not_told_of_it() {
+    let (lost, _) = play(SharedLink { kbit_s: 15, meters: 200 }, 10_000, false, 0);
+    assert_eq!(lost, 0, "known issue: untold-meters-fill-link");
+}
+
+#[test]
 #[ignore = "a benchmark"]
 fn the_same_at_full_size() {
     std::thread::scope(|scope| {

@@ -97,6 +97,21 @@ fn only_good_tags_of_three_holders_quieten_a_meter_in_a_stall() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: held-meter-asks-no-other-relay")]
+fn a_relay_that_shows_holders_and_withholds_the_note_is_passed_over_by_half_of_the_time() {
+    let world = World::new(7);
+    let mut tags = Note::new(world.committee.threshold());
+    for (operator, key) in world.committee.threshold().operators().zip(world.dealer.ticket_keys()) {
+        tags.set(operator, key.held_tag(&world.parcel.id()));
+    }
+    let holders = Response::Holders(tags);
+    let log = Link::GOOD.run(&mut meter(&world), CLOSE..(CLOSE + CUTOFF) / 2, |_, now, it| {
+        Some((now, respond(it, &holders)))
+    });
+    assert!(log.sent.len() > 1, "known issue: held-meter-asks-no-other-relay");
+}
+
+#[test]
 fn when_and_to_whom_a_meter_sends_does_not_depend_on_its_reading() {
     let mut world = World::new(7);
     let sends = |log: Log| -> Vec<(u64, Operator)> { log.sent.iter().map(|it| (it.at, it.to)).collect() };
