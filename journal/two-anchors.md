@@ -20,8 +20,13 @@ Our first design broke the cell as soon as five had answered. Two liars and one 
 
 ## A spare that the record does know
 
-A copy of the spare's files has both lives, so no peer names a stranger, and the first anchor names a life that the record has had. So the anchor must name the life of this boot or of the last.
-A node that boots twice without reaching its anchor in between is not vouched for.
+A copy of the spare's files has both lives, so no peer names a stranger, and the first anchor names a life that the record has had. So no boot since that life's may have used another anchor.
+
+| rule | why not, or why |
+|---|---|
+| The anchor names the life of this boot or of the last. | A node that [boots twice](bugs/bug-second-reboot-stalls.md) without writing to its anchor in between is not vouched for. |
+| It names any life since the last move or change of address. | A clone takes itself for a reboot, and one address can lead to two anchors. |
+| **A boot begins its life only once it has read its anchor. If that is as it was left, the life takes the upper half of the last one.** | Chosen. The anchor must name a life whose half all later boots share. No format changes. |
 
 ## One machine, two anchors
 

@@ -191,6 +191,23 @@ fn a_second_move_with_the_first_files_is_safe_whichever_anchor_the_spare_had() {
     });
 }
 
+#[test]
+fn an_anchor_that_has_missed_a_boot_in_which_another_served_vouches_for_nobody() {
+    hold(Plan::clone_restored_to_the_first_anchor);
+}
+
+#[test]
+fn beside_absent_operators_boots_that_never_reach_the_anchor_need_nobody() {
+    assert_eq!(broken_rule(Plan::boots_beside_absent(3_000, true), Anchors::Kept), None);
+}
+
+/// Some of these boots end between the writes to the record and to the anchor.
+#[test]
+fn beside_absent_operators_boots_that_are_cut_short_need_nobody() {
+    let broken = |up_ms| Some((up_ms, broken_rule(Plan::boots_beside_absent(up_ms, false), Anchors::Kept)?));
+    assert_eq!((1..=12).into_par_iter().filter_map(|step: u64| broken(50 * step)).collect::<Vec<_>>(), []);
+}
+
 /// It waits, since the anchor has never known this machine, and might be a spare's own.
 #[test]
 #[should_panic(expected = "known issue: move-waits")]

@@ -9,6 +9,7 @@ use gridsum_protocol::Hash;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::PublicKey;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::SeqCst;
 
 /// How many of its own lives a worker remembers. A peer that names an older one has not heard it for as many boots.
 const OWN_MAX: usize = 16;
@@ -18,6 +19,8 @@ const PEERS_MAX: usize = 64;
 const NOTED_MAX: usize = 4;
 
 /// Names one boot of one machine. The default stands for none, and every worker takes that for its own.
+///
+/// A boot that has found its anchor as the last one left it carries on that one's *line*, which is a life's upper half.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Life(u64);
 
@@ -25,6 +28,11 @@ impl Life {
     /// The form in which it is claimed at a peer that has known of a strange life. The peer so keeps that fact on disk.
     pub(crate) fn after_stranger(self) -> Self {
         Self(!self.0)
+    }
+
+    fn in_line_of(self, other: Self) -> Self {
+        const LINE: u64 = u64::MAX << 32;
+        Self(other.0 & LINE | self.0 & !LINE)
     }
 }
 
@@ -128,11 +136,17 @@ impl Participation {
         self.lives(|lives| lives.is_plainly_own(life))
     }
 
-    /// Whether this is the life of this boot or of the last one, so that no other can have used another anchor since.
+    /// Whether no boot between this life's and the present one can have used another anchor.
     pub(crate) fn is_latest(&self, life: Life) -> bool {
         let known = self.shared.known.lock();
-        let count = if known.assurance.needs_life { 1 } else { 2 };
-        known.record.lives.own.iter().rev().chain([&Life::default()]).take(count).any(|it| *it == life)
+        let mut own = known.record.lives.own.iter().rev().copied().chain([Life::default()]);
+        !known.assurance.needs_life && own.next() == Some(life)
+            || own.take_while(|it| *it == it.in_line_of(life)).any(|it| it == life)
+    }
+
+    /// Notes whether the anchor has run without a break since the latest life used it.
+    pub(crate) fn note_anchor_as_left(&self, is_as_left: bool) {
+        self.shared.is_anchor_as_left.store(is_as_left, SeqCst);
     }
 
     /// Whether the worker has come from another machine, and no committee has noted that yet.
@@ -170,7 +184,12 @@ impl Participation {
         self.change(|Knowledge { record, assurance }| {
             if std::mem::take(&mut assurance.needs_life) {
                 let own = &mut record.lives.own;
-                own.push(Life(u64::from_le_bytes(name)));
+                let (life, last) = (Life(u64::from_le_bytes(name)), own.last().copied().unwrap_or_default());
+                own.push(if self.shared.is_anchor_as_left.load(SeqCst) {
+                    life.in_line_of(last)
+                } else {
+                    life
+                });
                 own.drain(..own.len().saturating_sub(OWN_MAX));
             }
         })

@@ -151,20 +151,20 @@ impl<E: Runtime> LifeKeeper<E> {
         loop {
             let (claim, mut asker, mut newcomer) = (self.claim(), None, None);
             let is_tick = tokio::select! {
-                           biased;
-                           () = &mut tick => true,
-                           Some((from, said)) = messages.recv() => {
-                               if said.committee != self.membership.first_fingerprint() {
-                                   self.services.metrics().note_drop(DropReason::Misdirected);
-                                   continue;
-                               }
-                               let is_new = !self.peers.contains_key(&from);
-                               self.peers.entry(from).or_insert(PeerLives { said, next_note: (0, NOTE_MS.0) }).said = said;
-                               asker = said.asks.then_some(from);
-            newcomer = is_new.then_some(from);
-                               false
-                           }
-                       };
+                biased;
+                () = &mut tick => true,
+                Some((from, said)) = messages.recv() => {
+                    if said.committee != self.membership.first_fingerprint() {
+                        self.services.metrics().note_drop(DropReason::Misdirected);
+                        continue;
+                    }
+                    let is_new = !self.peers.contains_key(&from);
+                    self.peers.entry(from).or_insert(PeerLives { said, next_note: (0, NOTE_MS.0) }).said = said;
+                    asker = said.asks.then_some(from);
+                    newcomer = is_new.then_some(from);
+                    false
+                }
+            };
             // A write that fails is tried again. Rounds fail on the same disk, and raise the alarm.
             let _ = self.note_claims().await;
             let _ = self.review().await;
@@ -276,7 +276,8 @@ impl<E: Runtime> LifeKeeper<E> {
         if !committees.is_empty() && committees.iter().all(knows_no_other) {
             record.note_no_other_machine();
         }
-        if self.may_claim() && record.life().is_none() {
+        // A boot that never reaches its anchor says nothing, so it must not put the anchor's cell out of date.
+        if self.may_claim() && record.life().is_none() && !permit::is_pending(&services) {
             record.begin_life(services.monotonic_ms()).await?;
         }
         let claim = self.claim();

@@ -175,6 +175,47 @@ impl Plan {
         draft.plan
     }
 
+    /// `f` operators are gone for good. One more boots three times in an open interval, and runs for so long in between.
+    /// Its anchor stays up, but may be out of reach until the last boot.
+    pub fn boots_beside_absent(up_ms: u64, is_anchor_cut_off: bool) -> Self {
+        let mut draft = Self::draft(0);
+        (draft.plan.schedule.interval_ms, draft.plan.intervals) = (30_000, 2);
+        (0..2).for_each(|interval| draft.add_every_meter(interval));
+        let gone = draft.cast_all(Role::Unreliable);
+        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (host, first_ms) = (draft.split_honest(1).0, draft.plan.schedule.opening(1) + 500);
+        let period_ms = 200 + up_ms;
+        for boot in 0..3 {
+            draft.strike(host, Effect::Kill(Loss::Boot), Start::At(first_ms + boot * period_ms), Some(200));
+        }
+        if is_anchor_cut_off {
+            draft.strike(
+                host,
+                Effect::Anchor(AnchorFault::Pause),
+                Start::At(first_ms),
+                Some(2 * period_ms + 100),
+            );
+        }
+        draft.plan.owes_receipts = false;
+        draft.plan
+    }
+
+    /// A clone, which takes itself for the same machine, serves interval 0 with another anchor behind the same address. It
+    /// is then restored to a moment soon after its start, and the address leads to the first anchor, which has run on.
+    pub fn clone_restored_to_the_first_anchor(seed: u64) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
+        draft.plan.schedule.first_close_ms += 5_000;
+        let since_ms = draft.plan.schedule.close(0) - 500;
+        let (hosts, back_ms) = draft.two_sides(0, since_ms);
+        draft.strike(hosts, Effect::Kill(Loss::Boot), Start::At(500), Some(200));
+        let anchor = Effect::Anchor(AnchorFault::Replace { is_copy: false });
+        draft.strike(hosts, anchor, Start::At(500), Some(back_ms - 500));
+        let restore = Effect::Kill(Loss::Machine { since_ms, with_memory: false });
+        draft.strike(hosts, restore, Start::At(back_ms), Some(200));
+        draft.plan
+    }
+
     /// A spare that all peers note serves interval 0, with an anchor of its own if so asked. The operator then moves to a
     /// third machine, with the first one's files and its anchor, which has run on.
     pub fn second_move_with_the_first_files(seed: u64, has_own_anchor: bool) -> Self {

@@ -155,6 +155,7 @@ impl<E: Runtime> Voucher<E> {
         let own = own.filter(|it| self.services.participation.has_had(it.life));
         let unbroken = own.filter(|it| it.whole.has_answered(read.about.start(now)) && !is_broken);
         let unbroken = unbroken.filter(|it| self.services.participation.is_latest(it.life));
+        self.services.participation.note_anchor_as_left(unbroken.is_some());
         permit::review(&self.services, &self.membership, unbroken.is_some()).await.ok()?;
         let (start, clocks) = (read.about.start(asked), [now, read.about.now_ms]);
         let started_by = std::array::from_fn(|at| clocks[at].min(start[at] + START_SLACK_MS));
