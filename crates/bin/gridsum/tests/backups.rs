@@ -3,21 +3,21 @@
 #![allow(clippy::unwrap_used, reason = "a failure here fails the test")]
 
 use gridsum_ceremony::{KeyFolder, files};
+use gridsum_protocol::Threshold;
+use gridsum_protocol::committee::Committee;
 use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::{Hash, Threshold};
+use gridsum_protocol::roster::Roster;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-const KEPT: [&str; 8] = [
+const KEPT: [&str; 6] = [
     "etc/tls/certificate.pem",
     "etc/tls/key.pem",
     "etc/tls/ca-key.pem",
     "etc/authorities.pem",
-    "lib/roster.bin",
     "lib/keys/anchor.key",
-    "lib/keys/epoch-1-00.key",
     "lib/keys/calendars/96",
 ];
 const LEFT_OUT: [&str; 7] = [
@@ -29,27 +29,31 @@ const LEFT_OUT: [&str; 7] = [
     "lib/keys/calendars/not-restored",
     "etc/register.csv",
 ];
+/// These are kept too, but only if they are sound.
+const CHECKED: [&str; 2] = ["lib/roster.bin", "lib/keys/epoch-1-00.key"];
 const RECORD: &str = "lib/keys/worker-0-00.participation";
 const SETTINGS: &str = "inherit = '../lib/ceremony.toml'\ncommittee = '../lib/committee.toml'\nroster = '../lib/roster.bin'
 key_file = '../lib/keys/operator.key'\ndata_dir = '../lib/data'\nlisten = '127.0.0.1:0'\npeer_listen = '127.0.0.1:0'
 register = 'register.csv'\n[tls]\ncertificate = 'tls/certificate.pem'\nkey = 'tls/key.pem'";
 
 /// A node's files, and the backup `first` with its key.
-struct Machine(tempfile::TempDir);
+struct Machine(tempfile::TempDir, Rehearsal);
 
 impl Machine {
     fn new() -> Self {
-        let it = Self(tempfile::tempdir().unwrap());
+        let address =
+            |operator, _| (format!("127.0.0.1:{operator}"), format!("http://127.0.0.1:1{operator}"));
+        let roster = Roster::new([]).unwrap();
+        let rehearsal =
+            Rehearsal::new(Threshold::new(4).unwrap(), 1, roster.digest(), address, &mut rand::rng());
+        let it = Self(tempfile::tempdir().unwrap(), rehearsal);
         KEPT.iter()
             .chain(&LEFT_OUT)
             .chain([&RECORD])
             .for_each(|name| it.write(name, &format!("secret {name}")));
-        let address =
-            |operator, _| (format!("127.0.0.1:{operator}"), format!("http://127.0.0.1:1{operator}"));
-        let rehearsal =
-            Rehearsal::new(Threshold::new(4).unwrap(), 1, Hash::default(), address, &mut rand::rng());
-        files::write_secrets(&it.path("lib/keys/operator.key"), &rehearsal.operators[0]).unwrap();
-        it.write("lib/committee.toml", &rehearsal.sign().unwrap().to_toml());
+        ["operator", "epoch-1-00"].into_iter().for_each(|name| it.write_secrets(name));
+        fs::write(it.path("lib/roster.bin"), roster.encode()).unwrap();
+        it.write("lib/committee.toml", &it.1.sign().unwrap().to_toml());
         it.write("lib/ceremony.toml", "threads = 2");
         it.write("etc/node.toml", SETTINGS);
         fs::set_permissions(it.path("etc/tls/key.pem"), fs::Permissions::from_mode(0o640)).unwrap();
@@ -65,6 +69,21 @@ impl Machine {
     fn write(&self, name: &str, text: &str) {
         fs::create_dir_all(self.path(name).parent().unwrap()).unwrap();
         fs::write(self.path(name), text).unwrap();
+    }
+
+    fn write_secrets(&self, name: &str) {
+        files::write_secrets(&self.path(&format!("lib/keys/{name}.key")), &self.1.operators[0]).unwrap();
+    }
+
+    /// Approves a committee for the next epoch, and keeps its secrets.
+    fn approve_next(&mut self) -> (Committee, PathBuf) {
+        let _ = fs::remove_file(self.path("lib/keys/ceremony.key"));
+        self.1.terms.previous = self.1.terms.fingerprint();
+        self.1.terms.epoch += 1;
+        let next = self.1.sign().unwrap();
+        let secrets = self.keys().keep_secrets(next.terms(), &self.1.operators[0]).unwrap();
+        self.keys().approve(&next).unwrap();
+        (next, secrets)
     }
 
     fn read(&self, name: &str) -> Option<String> {
@@ -94,12 +113,15 @@ fn a_restore_brings_back_all_that_a_node_needs_in_doubt_and_nothing_that_must_no
     let it = Machine::new();
     let identity = it.keys().identity().unwrap().public();
     assert!(!fs::read(it.path("first")).unwrap().windows(6).any(|it| it == b"secret"));
+    let checked = || CHECKED.map(|name| fs::read(it.path(name)).unwrap());
+    let before = checked();
     it.lose();
     it.write("etc/node.toml", "the package's");
     it.write(RECORD, "newer");
     it.run(0, "restore first --key key", "Put today's register at");
 
     KEPT.iter().for_each(|name| assert_eq!(it.read(name), Some(format!("secret {name}"))));
+    assert_eq!(checked(), before);
     LEFT_OUT.iter().for_each(|name| assert_eq!(it.read(name), None));
     for (name, text) in [
         ("etc/node.toml", SETTINGS),
@@ -145,9 +167,9 @@ fn nothing_is_written_from_a_damaged_backup_with_a_wrong_key_or_over_a_node() {
 #[test]
 fn a_backup_is_outdated_when_secrets_come_and_again_when_old_ones_are_erased() {
     let it = Machine::new();
-    it.write("lib/keys/epoch-2-rotation.key", "");
+    it.write_secrets("epoch-2-rotation");
     assert!(it.keys().is_backed_up());
-    it.write("lib/keys/epoch-2-00.key", "");
+    it.write_secrets("epoch-2-00");
     assert!(!it.keys().is_backed_up());
     it.run(0, "backup second", "");
     assert!(it.keys().is_backed_up());
@@ -192,4 +214,73 @@ fn a_restore_that_is_run_again_leaves_no_draft_of_a_folder_or_of_a_key() {
     it.write("lib/keys/operator.key.AbC123.draft", "a whole copy");
     it.run(0, "restore first --key key", "");
     assert!(!it.path("etc.draft").exists() && it.read("lib/keys/operator.key.AbC123.draft").is_none());
+}
+
+#[test]
+fn no_backup_is_made_of_a_damaged_key_or_committee_file() {
+    let mut it = Machine::new();
+    let (next, secrets) = it.approve_next();
+    it.keys().note_adopted(&next).unwrap();
+    let (adopted, approved) = (secrets.with_extension("adopted"), secrets.with_extension("toml"));
+    for file in
+        [it.path("lib/keys/operator.key"), it.path("lib/keys/adopted.toml"), secrets, adopted, approved]
+    {
+        let sound = fs::read(&file).unwrap();
+        let is_key = |text: &[u8]| text[0].is_ascii_digit() && text.iter().all(u8::is_ascii_hexdigit);
+        for at in [sound.windows(32).position(is_key), sound.windows(32).rposition(is_key)] {
+            let mut flipped = sound.clone();
+            flipped[at.unwrap()] ^= 1;
+            fs::write(&file, flipped).unwrap();
+            it.run(3, "backup second", "keep the older backups");
+            assert!(!it.path("second").exists());
+        }
+        fs::write(&file, sound).unwrap();
+    }
+    it.write("lib/keys/calendars/96.calendar", "damaged");
+    it.run(3, "backup second", "96.calendar");
+    fs::remove_file(it.path("lib/keys/calendars/96.calendar")).unwrap();
+    it.run(0, "backup second", "destroy older backups");
+}
+
+#[test]
+fn a_backup_takes_the_public_roster_if_the_operators_own_is_damaged() {
+    let it = Machine::new();
+    let sound = fs::read(it.path("lib/roster.bin")).unwrap();
+    it.write("lib/roster.bin", "damaged");
+    it.run(3, "backup second", "keep the older backups");
+
+    let public = it.path("lib/data/public/rosters");
+    fs::create_dir_all(&public).unwrap();
+    fs::write(public.join(it.1.terms.first_roster.to_string()), &sound).unwrap();
+    it.run(0, "backup second", "");
+    it.lose();
+    it.run(0, "restore second --key key", "");
+    assert_eq!(fs::read(it.path("lib/roster.bin")).unwrap(), sound);
+}
+
+#[test]
+fn a_restore_puts_no_approval_in_use_that_may_have_been_taken_back() {
+    let mut it = Machine::new();
+    let (adopted, _) = it.approve_next();
+    it.keys().note_adopted(&adopted).unwrap();
+    let (next, _) = it.approve_next();
+    it.write("lib/keys/calendar.toml", "withdrawn");
+    it.run(0, "backup second", "");
+    it.lose();
+    it.run(0, "restore second --key key", "gridsum epoch approve");
+
+    assert!(!it.keys().standing_file().exists());
+    assert_eq!(it.read("lib/keys/calendar.toml.old").unwrap(), "withdrawn");
+    let backed = || Vec::from_iter(it.keys().backed(1).iter().map(Committee::fingerprint));
+    assert_eq!((backed(), it.keys().approved(1).len()), (vec![adopted.fingerprint()], 2));
+    it.keys().approve(&next).unwrap();
+    assert!(backed().contains(&next.fingerprint()));
+}
+
+#[test]
+fn a_trial_restore_makes_its_folder_however_that_is_spelled() {
+    let it = Machine::new();
+    for root in ["first-trial/.", "./second-trial/", "third/./trial"] {
+        it.run(0, &format!("restore first --key key --root {root}"), "now holds your keys");
+    }
 }

@@ -7,7 +7,7 @@ use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_ceremony::{KeyFolder, files};
 use gridsum_files::folder_of;
-use gridsum_node::{Config, Participation};
+use gridsum_node::{Config, Participation, check_keys, sound_roster};
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
@@ -15,6 +15,8 @@ use zeroize::Zeroize;
 
 /// In the key folder.
 pub const APPROVALS: &str = "approved-rows";
+const UNSOUND: &str = "no node could serve from these files, so keep the older backups. To get a sound file from one, run \
+                       `gridsum restore` with --root FOLDER";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Entry {
@@ -62,7 +64,7 @@ pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Ve
     found.extend(config.anchor.iter().filter_map(|anchor| anchor.key_file.clone()));
     found.extend(config.spot_prices.clone().filter(|file| file.exists()));
 
-    let first = files::read_committee(&config.committee)?;
+    let first = files::read_committee(&config.committee).context(UNSOUND)?;
     let own = Participation::path(&config.key_file, &first, config.worker);
     let records = files_in(folder_of(&own), |name| name.ends_with(".participation"))?;
     let register = config.register.iter().map(PathBuf::from).filter(|file| file.exists());
@@ -96,6 +98,11 @@ pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Ve
     let cannot_read = |path: &Path| format!("cannot read {}; run this as root", path.display());
     let entries = all.iter().map(|(path, kind)| read(path, *kind).with_context(|| cannot_read(path)));
     let mut entries = entries.collect::<anyhow::Result<Vec<_>>>()?;
+    check_keys(config, &first).context(UNSOUND)?;
+    let roster = from_the_root(&config.roster)?;
+    for entry in entries.iter_mut().filter(|it| Path::new(&it.path) == roster) {
+        entry.bytes = sound_roster(config, &first, std::mem::take(&mut entry.bytes)).context(UNSOUND)?;
+    }
     entries.sort_by_key(|entry| entry.kind);
     Ok(entries)
 }
@@ -104,7 +111,9 @@ pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Ve
 /// ceremony, which would forget the plan that it had answered, or what an earlier restore has moved aside.
 fn is_passing(name: &str) -> bool {
     ["not-restored", "ceremony.key"].contains(&name)
-        || [".draft", ".opener", "-rotation.key", ".before-restore"].iter().any(|end| name.ends_with(end))
+        || [".draft", ".opener", "-rotation.key", ".before-restore", ".toml.old"]
+            .iter()
+            .any(|end| name.ends_with(end))
 }
 
 fn files_in(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> anyhow::Result<Vec<PathBuf>> {

@@ -3,6 +3,7 @@
 use crate::contents::{APPROVALS, Entry, Kind};
 use crate::sealing;
 use anyhow::{Context, ensure};
+use gridsum_ceremony::KeyFolder;
 use gridsum_files::{Draft, create_folder, folder_of};
 use std::fs::{self, File, Permissions};
 use std::io;
@@ -22,6 +23,10 @@ pub struct Restored {
     pub old_register: Option<PathBuf>,
     /// The folder of the old approvals of rows. They may have been taken back since, and are not in use.
     pub old_approvals: Option<PathBuf>,
+    /// The old standing file, likewise.
+    pub old_standing_file: Option<PathBuf>,
+    /// The files of coming committees, for which the node signs only once they are approved again.
+    pub old_committees: Vec<PathBuf>,
 }
 
 /// Restores a backup to where its files were, or to the same places below `root`.
@@ -30,7 +35,7 @@ pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result
     let entries = open().with_context(|| format!("cannot use {}", backup.display()))?;
     let place = |entry: &Entry| {
         let names = Path::new(&entry.path).components().filter(|it| matches!(it, Component::Normal(_)));
-        root.unwrap_or(Path::new("/")).join(PathBuf::from_iter(names))
+        PathBuf::from_iter(root.unwrap_or(Path::new("/")).components().chain(names))
     };
     let identity = entries.last().filter(|it| it.kind == Kind::Identity).context("the backup has no key")?;
     let key_file = place(identity);
@@ -49,12 +54,16 @@ pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result
         key_file.display()
     );
     let mut restored = Restored::default();
-    let approvals = key_file.with_file_name(APPROVALS);
+    let (approvals, keys) = (key_file.with_file_name(APPROVALS), KeyFolder::around(&key_file));
     for entry in &entries {
         let mut path = place(entry);
         if let Ok(name) = path.strip_prefix(&approvals) {
             let aside = restored.old_approvals.insert(approvals.with_extension("old"));
             path = aside.iter().chain(name).collect();
+        } else if path == keys.standing_file() {
+            path = restored.old_standing_file.insert(path.with_added_extension("old")).clone();
+        } else if entry.kind == Kind::Identity {
+            restored.old_committees = keys.suspend_approvals()?;
         }
         restored
             .put(entry, path.clone(), node)

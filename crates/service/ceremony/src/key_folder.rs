@@ -19,6 +19,7 @@ const OUTGOING: &str = "outgoing.toml";
 /// - `epoch-N-FINGERPRINT.key`, the secrets for one committee;
 /// - `epoch-N-KEY.opener`, empty, while the ceremony key that it names can open those secrets again;
 /// - `epoch-N-FINGERPRINT.toml`, a committee file that this operator has approved;
+/// - `epoch-N-FINGERPRINT.restored`, empty, from the restore of that approval until it is given again;
 /// - `epoch-N-rotation.key`, while a rotation lasts, and `epoch-N-*.public`, the files that it gives the others;
 /// - `epoch-N-FINGERPRINT.adopted`, each committee after the first that the operator's node has seen adopted;
 /// - `adopted.toml`, the last committee that the operator's node has seen adopted, once there has been a handover;
@@ -62,6 +63,25 @@ impl KeyFolder {
         let slices = slices.ok_or(CommitteeError::Stranger).with_context(unusable)?;
         ensure!(slice < slices, "the committee file lists no worker with this number ({slice})");
         Ok(own.signing)
+    }
+
+    /// The same, and that every committee file and every epoch's secrets are undamaged.
+    pub fn check_whole(&self, first: &Committee, slice: Slice) -> anyhow::Result<()> {
+        let mut committees = vec![first.clone()];
+        committees.extend(self.adopted()?.into_iter().chain(self.outgoing()?));
+        for (_, path) in self.list("toml").chain(self.list("adopted")) {
+            committees.push(files::read_committee(&path)?);
+        }
+        let identity = self.check(first, slice)?.public();
+        for committee in committees.iter().filter(|it| self.path(it.terms(), "key").exists()) {
+            self.secrets(committee)?;
+        }
+        // Those of an unfinished ceremony have no committee file yet.
+        for (_, path) in self.list("key").filter(|(epoch, path)| *path != self.rotation_key(*epoch)) {
+            let is_own = files::read_secrets(&path)?.signing.public() == identity;
+            ensure!(is_own, "{} is damaged, or another operator's", path.display());
+        }
+        Ok(())
     }
 
     /// Starts a ceremony, or goes on with the one that is under way. A new operator gets its identity here.
@@ -164,7 +184,20 @@ impl KeyFolder {
         {
             std::fs::remove_file(&rival).with_context(|| format!("cannot remove {}", rival.display()))?;
         }
+        let mark = self.path(committee.terms(), "restored");
+        if mark.exists() {
+            std::fs::remove_file(&mark).with_context(|| format!("cannot remove {}", mark.display()))?;
+        }
         Ok(path)
+    }
+
+    /// Keeps the node from signing for any coming committee until it is approved again. Returns their files.
+    pub fn suspend_approvals(&self) -> anyhow::Result<Vec<PathBuf>> {
+        let adopted = self.adopted_epoch();
+        let coming = self.list("toml").filter(|(epoch, _)| *epoch > adopted);
+        coming
+            .map(|(_, path)| files::write_public(&path.with_extension("restored"), &[]).map(|()| path))
+            .collect()
     }
 
     /// Where a committee file is, once it is approved.
@@ -180,6 +213,7 @@ impl KeyFolder {
     }
 
     /// Those of [`Self::approved`] that this operator's node may sign for. A rotation's is not, while a ceremony is open.
+    /// Nor is one that a restore has brought back.
     ///
     /// Two liars could otherwise hold a rotation back that three operators have finished, and complete its certificate
     /// just in time to void the ceremony that replaces them.
@@ -191,6 +225,9 @@ impl KeyFolder {
         };
         let mut approved = self.approved(from_epoch);
         approved.retain(|committee| !(self.ceremony_file().exists() && is_rotations(committee)));
+        approved.retain(|it| {
+            !self.path(it.terms(), "restored").exists() || it.terms().epoch <= self.adopted_epoch()
+        });
         approved
     }
 
@@ -220,8 +257,7 @@ impl KeyFolder {
         if !path.exists() {
             files::write_public(&path, committee.to_toml().as_bytes())?;
         }
-        let noted = self.adopted().ok().flatten().map_or(0, |noted| noted.terms().epoch);
-        if committee.terms().epoch <= noted {
+        if committee.terms().epoch <= self.adopted_epoch() {
             return Ok(());
         }
         files::write_public(&self.folder().join(ADOPTED), committee.to_toml().as_bytes())
@@ -293,7 +329,7 @@ impl KeyFolder {
         // A folder that cannot be listed must not pass for one with nothing left to erase.
         self.folder().read_dir().with_context(|| format!("cannot read {}", self.folder().display()))?;
         let secret_files =
-            ["key", "draft", "public", "before-restore"].into_iter().flat_map(|it| self.list(it));
+            ["key", "draft", "public", "restored", "before-restore"].into_iter().flat_map(|it| self.list(it));
         let over: Vec<_> = secret_files.filter(|(epoch, _)| *epoch <= committee.terms().epoch).collect();
         over.iter().try_for_each(|(_, path)| files::erase(path))?;
         let own = files::read_secrets(&self.key_file)?;
@@ -308,6 +344,10 @@ impl KeyFolder {
             }
         }
         Ok(in_key_file || !over.is_empty())
+    }
+
+    fn adopted_epoch(&self) -> u32 {
+        self.adopted().ok().flatten().map_or(0, |noted| noted.terms().epoch)
     }
 
     fn read_if_present(&self, name: &str) -> anyhow::Result<Option<Committee>> {

@@ -72,6 +72,13 @@ pub fn check(config: &Config) -> anyhow::Result<Vec<CheckResult>> {
     Ok(findings.0)
 }
 
+/// Checks that no file of the key folder is damaged without which the node could not start or sign. It calls nobody.
+pub fn check_keys(config: &Config, first: &Committee) -> anyhow::Result<()> {
+    let keys = KeyFolder::around(&config.key_file);
+    keys.check_whole(first, config.worker)?;
+    Ok(crate::calendars::read_notes(&keys).map(drop)?)
+}
+
 #[derive(Default)]
 struct CheckResults(Vec<CheckResult>);
 

@@ -27,8 +27,10 @@ pub(crate) fn note_place(folder: &Path) -> io::Result<()> {
 pub(crate) fn check(data_dir: &Path) -> anyhow::Result<()> {
     let is_copy = |folder: &PathBuf| {
         folder.file_name() != data_dir.file_name()
-            && fs::read(folder.join(PLACE_FILE)).is_ok_and(|noted| place(folder).is_ok_and(|it| it != noted))
+            && fs::read(folder.join(PLACE_FILE)).is_ok_and(|noted| is_sound(&noted) && place(folder).is_ok_and(|it| it != noted))
             && folder.join("pads").is_dir()
+            // A worker that runs there has the lock.
+            && fs::File::open(folder).is_ok_and(|it| it.try_lock_shared().is_ok())
     };
     // The node need not be allowed to read the folder above its own.
     if let Some(copy) = list(folder_of(data_dir)).unwrap_or_default().into_iter().find(is_copy) {
@@ -44,5 +46,11 @@ pub(crate) fn check(data_dir: &Path) -> anyhow::Result<()> {
 fn place(folder: &Path) -> io::Result<Vec<u8>> {
     let about = folder.metadata()?;
     let born = about.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-    Ok(format!("{} {}\n", about.ino(), born.as_nanos()).into())
+    Ok(format!("{} {}\n", about.ino(), born.as_nanos()).repeat(2).into())
+}
+
+/// The place is written twice, so that damage does not pass for another place.
+fn is_sound(noted: &[u8]) -> bool {
+    let (first, second) = noted.split_at(noted.len() / 2);
+    first == second && first.ends_with(b"\n")
 }

@@ -56,20 +56,29 @@ impl FirstRoster {
         self.is_lost.store(is_lost, Relaxed);
     }
 
-    /// Replaces the operator's own file with a sound copy, if the public one is a link to it. Any other file may be there by
-    /// a mistake in the settings, and be of value.
-    pub fn mend_own(&self, sound: &Path) {
+    /// Replaces the operator's own file with a sound copy, and returns whether it has. Unless the public one is a link to it,
+    /// it may be there by a mistake in the settings. So it is then kept aside, or left alone if it has another length.
+    pub fn mend_own(&self, sound: &Path) -> bool {
         let mend = || {
             let (own, public) = (self.path.metadata()?, self.public.metadata()?);
             if (own.dev(), own.ino()) != (public.dev(), public.ino()) {
-                return Ok(());
+                if own.len() != sound.metadata()?.len() {
+                    return Ok(false);
+                }
+                let file = self.path.canonicalize()?;
+                let aside = file.with_added_extension(format!("{}.damaged", own.ino()));
+                if !aside.exists() {
+                    std::fs::hard_link(&file, aside)?;
+                }
             }
             let mut draft = gridsum_files::Draft::new(&self.path.canonicalize()?, 0o600)?;
             std::io::copy(&mut File::open(sound)?, &mut draft)?;
             draft.file().set_permissions(own.permissions())?;
-            draft.replace()
+            draft.replace().map(|()| true)
         };
-        mend().unwrap_or_else(|error| tracing::warn!(%error, "cannot replace {}", self.path.display()));
+        mend()
+            .inspect_err(|error| tracing::warn!(%error, "cannot replace {}", self.path.display()))
+            .unwrap_or(false)
     }
 
     pub fn count_meters(&self) -> anyhow::Result<u64> {
@@ -118,6 +127,15 @@ impl FirstRoster {
         }
         outcome
     }
+}
+
+/// The first roster: these bytes of the operator's own file, or the public folder's if those are damaged.
+pub fn sound_roster(config: &Config, first: &Committee, own: Vec<u8>) -> anyhow::Result<Vec<u8>> {
+    let FirstRoster { path, public, digest, .. } = FirstRoster::new(config, first);
+    let checked = |bytes: Vec<u8>| slice_roster::check_file(&bytes[..], digest).map(|()| bytes);
+    let sound =
+        checked(own).or_else(|error| std::fs::read(public).ok().and_then(|it| checked(it).ok()).ok_or(error));
+    sound.with_context(|| format!("cannot use {}", path.display()))
 }
 
 fn read_file<T>(path: &Path, read: impl Fn(File) -> Result<T, ScanError>) -> anyhow::Result<T> {

@@ -2,7 +2,7 @@
 
 use crate::Config;
 use crate::anchor::Anchor;
-use crate::calendars::{Anchored, Calendars, Signer};
+use crate::calendars::{Anchored, Calendars, Recovery, Signer};
 use crate::epochs::Epochs;
 use crate::first_roster::FirstRoster;
 use crate::http::Listeners;
@@ -31,6 +31,7 @@ pub(crate) struct Node {
     pub anchor: Anchor,
     pub first_roster: Arc<FirstRoster>,
     pub calendars: Calendars,
+    pub recovery: Recovery,
     pub calendar_turn: Arc<tokio::sync::Mutex<()>>,
     pub keys: KeyFolder,
     pub pads_ready: Arc<AtomicBool>,
@@ -73,6 +74,7 @@ impl Node {
             anchor,
             first_roster,
             calendars: anyhow::Context::context(calendars, "cannot read the calendars in data_dir")?,
+            recovery: Recovery::default(),
             calendar_turn: Arc::default(),
             keys,
             pads_ready: epochs.pads_ready.clone(),
@@ -98,7 +100,9 @@ impl Node {
         let unanchored = unanchored.then(|| "its anchor does not answer; see the log".into());
         status.trouble = expired.or(mismatch).or(unanchored).or(status.trouble);
         if !self.has_caught_up.load(Ordering::Relaxed) {
-            status.trouble.get_or_insert("catching up with the totals that its peers have".into());
+            status
+                .trouble
+                .get_or_insert("catching up with the totals and calendars that its peers have".into());
         }
         if !self.pads_ready.load(Ordering::Relaxed) {
             status.trouble.get_or_insert("deriving the meters' pads".into());

@@ -291,6 +291,60 @@ fn the_only_copies_of_the_roster_and_of_stubs_come_back_from_peers() {
 }
 
 #[test]
+fn stubs_that_vanish_while_a_node_is_down_come_back_from_peers() {
+    let mut site = Site::prepare("http");
+    site.nodes.iter().for_each(|node| node.configure("[retention]\nreports = 120"));
+    site.start_all();
+    let (burst, data) = (site.burst(), site.nodes[0].folder.data());
+    let stubs = |node: &Node| Folder::at(node.folder.data().join("public")).path(Item::Stubs(burst.interval));
+    until("all have the stubs", || site.nodes.iter().all(|it| stubs(it).exists()).then_some(()));
+    until("the reports are gone", || {
+        (!data.join(format!("store/spool-{}", burst.interval)).exists()).then_some(())
+    });
+    site.nodes[0].kill();
+    fs::remove_file(stubs(&site.nodes[0])).unwrap();
+    site.start_all();
+    until("they are back", || stubs(&site.nodes[0]).exists().then_some(()));
+}
+
+#[test]
+fn an_operators_own_roster_is_mended_from_a_public_copy() {
+    let site = Site::running();
+    let own = gridsum_node::Config::load(&site.nodes[0].folder.config()).unwrap().roster;
+    let public = |node: &Node| {
+        Folder::at(node.folder.data().join("public")).path(Item::Roster(site.committee.terms().first_roster))
+    };
+    until("the roster is public", || site.nodes.iter().all(|it| public(it).exists()).then_some(()));
+    let sound = fs::read(&own).unwrap();
+    let mut rotten = sound.clone();
+    rotten[sound.len() - 40] ^= 1;
+    fs::write(own.with_extension("rotten"), &rotten).unwrap();
+    fs::rename(own.with_extension("rotten"), &own).unwrap();
+    until("it is mended", || fs::read(&own).ok().filter(|now| *now == sound));
+}
+
+#[test]
+fn a_flipped_bit_makes_a_data_folder_neither_a_copy_nor_a_newer_programs() {
+    let mut site = Site::prepare("http");
+    site.nodes[0].start();
+    until("it is up", || site.admin(0, "/healthz"));
+    site.nodes[0].kill();
+    let data = site.nodes[0].folder.data();
+    for file in ["FORMAT", "place"].map(|name| data.join(name)) {
+        let mut bytes = fs::read(&file).unwrap();
+        *bytes.iter_mut().find(|it| it.is_ascii_digit()).unwrap() ^= 1;
+        fs::write(file, bytes).unwrap();
+    }
+    let fails = |node: &Node, claim: &str| {
+        let said = gridsum("node --check --config").arg(node.folder.config()).output().unwrap();
+        String::from_utf8_lossy(&said.stdout).contains(&format!("FAILED  {claim}"))
+    };
+    let is_refused = fails(&site.nodes[0], "the data folder");
+    fs::rename(&data, site.nodes[1].folder.data().with_file_name("other")).unwrap();
+    assert_eq!([is_refused, fails(&site.nodes[1], "no other worker's data")], [false; 2]);
+}
+
+#[test]
 fn the_check_fails_beside_a_copy_of_another_data_folder_but_not_beside_the_folder_itself() {
     let mut site = Site::prepare("http");
     site.nodes[0].start();

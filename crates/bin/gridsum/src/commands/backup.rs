@@ -64,10 +64,20 @@ pub fn run(Args { out, config, new_key, json }: Args) -> anyhow::Result<ExitCode
 }
 
 pub fn restore(RestoreArgs { backup, key, root, json }: RestoreArgs) -> anyhow::Result<ExitCode> {
-    let Restored { settings, files, moved_aside, old_register, old_approvals } =
-        gridsum_backup::restore(&backup, &key, root.as_deref())?;
+    let Restored {
+        settings,
+        files,
+        moved_aside,
+        old_register,
+        old_approvals,
+        old_standing_file,
+        old_committees,
+    } = gridsum_backup::restore(&backup, &key, root.as_deref())?;
     if json {
-        let restored = json!({ "settings": settings, "files": files, "moved_aside": moved_aside, "old_register": old_register, "old_approvals": old_approvals });
+        let restored = json!({
+            "settings": settings, "files": files, "moved_aside": moved_aside, "old_register": old_register,
+            "old_approvals": old_approvals, "old_standing_file": old_standing_file, "old_committees": old_committees,
+        });
         println!("{restored}");
         return Ok(ExitCode::SUCCESS);
     }
@@ -88,6 +98,18 @@ pub fn restore(RestoreArgs { backup, key, root, json }: RestoreArgs) -> anyhow::
     if let Some(old) = old_approvals {
         println!(
             "The backup's approvals of rows are in {}, and are not in use. Approve again what you still want.",
+            old.display()
+        );
+    }
+    if let Some(old) = old_standing_file {
+        println!(
+            "The backup's standing file is {}, and is not in use. Run `gridsum calendar approve` on today's.",
+            old.display()
+        );
+    }
+    for old in old_committees {
+        println!(
+            "If the committee of {} is yet to be adopted, and you still want it, run `gridsum epoch approve` on that file.",
             old.display()
         );
     }

@@ -20,6 +20,8 @@ use tokio::time::{Instant, MissedTickBehavior};
 const REMINDER_PERIOD: Duration = Duration::from_secs(10);
 /// How often they are told of a published one during a handover's notice, which is all the time that newcomers have.
 const LEGACY_PERIOD: Duration = Duration::from_secs(1);
+/// How often peers are asked for calendars, from a start until enough have answered.
+const WANT_PERIODS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 
 /// Takes a billing calendar that the utility has signed. A 202 means that it lacks a quorum, and a 204 that it has one.
 ///
@@ -61,6 +63,7 @@ pub(super) async fn exchange(node: Arc<Node>) -> ! {
     let (mut legacies, mut legacy_turn) = (tokio::time::interval(LEGACY_PERIOD), 0usize);
     legacies.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let (start, mut next_question) = (Instant::now(), Instant::now());
+    let mut next_want = start;
     loop {
         tokio::select! {
             received = node.worker.calendars.receive() => if let Some((from, message)) = received
@@ -72,6 +75,11 @@ pub(super) async fn exchange(node: Arc<Node>) -> ! {
                 node.calendars.question(&newest(&node)).into_iter().for_each(|it| node.worker.calendars.ask(it));
                 // Links take a moment to form, and a peer may be away for long.
                 next_question = Instant::now() + (start.elapsed() / 2).clamp(LEGACY_PERIOD, REMINDER_PERIOD);
+            }
+            () = tokio::time::sleep_until(next_want) => {
+                node.worker.membership.peer_keys().into_iter().for_each(|peer| want(&node, peer));
+                let period = (start.elapsed() / 4).clamp(WANT_PERIODS.0, WANT_PERIODS.1);
+                next_want = Instant::now() + if node.recovery.is_complete() { REMINDER_PERIOD } else { period };
             }
             _ = reminders.tick() => {
                 let node = node.clone();
@@ -120,6 +128,40 @@ fn receive(node: &Node, from: PublicKey, message: CalendarMessage) -> Result<(),
             }
         }
         CalendarMessage::Reach(reach) => node.calendars.hear(&reach, &newest(node)),
+        CalendarMessage::Want(interval) => {
+            let offer =
+                CalendarMessage::Offer(interval, node.calendars.published_from(interval).map(Box::new));
+            node.worker.calendars.send([from], &offer);
+        }
+        CalendarMessage::Offer(interval, signed) => take_offer(node, from, interval, signed.as_deref())?,
+    }
+    Ok(())
+}
+
+fn want(node: &Node, peer: PublicKey) {
+    node.worker.calendars.send([peer], &CalendarMessage::Want(node.recovery.want(peer, &node.calendars)));
+}
+
+fn take_offer(
+    node: &Node,
+    peer: PublicKey,
+    from: Interval,
+    signed: Option<&SignedCalendar>,
+) -> Result<(), Refusal> {
+    let Node { worker, recovery, calendars, .. } = node;
+    let counterparts = worker.calendars.counterparts(worker.archive().front());
+    let Some(counterparts) = counterparts.filter(|_| recovery.awaits(peer, from)) else { return Ok(()) };
+    match signed {
+        None => recovery.take_end(peer, &counterparts),
+        // A worker that is behind may take a retired committee for the newest.
+        Some(_) if worker.level_with_peers().is_none() => {}
+        Some(signed) => {
+            let history = worker.membership.configuration().history;
+            recovery.take(peer, signed, calendars, history.committee_chain(), &counterparts)?;
+            if !recovery.awaits(peer, from) {
+                want(node, peer);
+            }
+        }
     }
     Ok(())
 }

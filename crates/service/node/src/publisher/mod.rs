@@ -11,6 +11,7 @@ mod documents;
 mod mender;
 mod scrub;
 mod shelved_stubs;
+mod stubs_note;
 mod totals;
 
 use crate::node::Node;
@@ -49,7 +50,7 @@ struct Written {
     /// The totals that may not be links to the archive's present files.
     unlinked: BTreeSet<Interval>,
     stubs: BTreeSet<Interval>,
-    /// Those of them that a peer is to supply.
+    /// Those that a peer is to supply.
     damaged_stubs: BTreeSet<Interval>,
     adoptions: u32,
     lists: BTreeSet<Interval>,
@@ -57,6 +58,12 @@ struct Written {
     documents: Vec<Item>,
     has_damaged_document: bool,
     has_roster: bool,
+}
+
+impl Written {
+    fn stubs_owed(&self) -> BTreeSet<Interval> {
+        &self.stubs | &self.damaged_stubs
+    }
 }
 
 struct Publisher {
@@ -137,7 +144,8 @@ impl Publisher {
         }
         // This comes first because it makes room, which the rest may need.
         let pruned = self.remove_old_lists();
-        let to_catch_up_with = shared.node.worker.level_with_peers();
+        let to_catch_up_with =
+            shared.node.worker.level_with_peers().filter(|_| shared.node.recovery.is_complete());
         let totals = totals::write(&shared).await;
         let committee_chain = self.write_committee_chain();
         let first_index = self.write_index();

@@ -6,6 +6,7 @@ use gridsum_public::Item;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 /// How many files of totals are checked in one pass after a start. A year of 400 districts takes nine minutes.
@@ -21,6 +22,8 @@ pub(super) struct Scrub {
     /// The other files that are, and when the next may be.
     others: Vec<Item>,
     next_other: Instant,
+    /// Whether the operator has been told to replace its own roster.
+    is_own_roster_given_up: bool,
 }
 
 impl Scrub {
@@ -32,6 +35,7 @@ impl Scrub {
             next_totals: Instant::now(),
             others: Vec::new(),
             next_other: Instant::now(),
+            is_own_roster_given_up: false,
         }
     }
 
@@ -111,6 +115,7 @@ impl Scrub {
     fn needs_roster(&mut self, shared: &Shared, digest: Hash) -> bool {
         let file = File::open(shared.folder.path(Item::Roster(digest)));
         if file.is_ok_and(|file| slice_roster::check_file(file, digest).is_ok()) {
+            self.check_own_roster(shared, &shared.folder.path(Item::Roster(digest)));
             return false;
         }
         let own_size = shared.node.first_roster.path().metadata().map_or(0, |about| about.len());
@@ -118,6 +123,19 @@ impl Scrub {
         let has_own = is_own_roster_sound(shared);
         shared.node.first_roster.set_lost(!has_own);
         has_own
+    }
+
+    /// Mends the operator's own file from the public one, which is sound.
+    fn check_own_roster(&mut self, shared: &Shared, public: &Path) {
+        let roster = &shared.node.first_roster;
+        let (Ok(own), Ok(copy)) = (roster.path().metadata(), public.metadata()) else { return };
+        if (own.dev(), own.ino()) != (copy.dev(), copy.ino()) && !self.is_own_roster_given_up {
+            self.next_other += Duration::from_millis(own.len() / BYTES_PER_MS);
+            if roster.check().is_err() {
+                tracing::warn!("{} is damaged", roster.path().display());
+                self.is_own_roster_given_up = !roster.mend_own(public) && !is_own_roster_sound(shared);
+            }
+        }
     }
 }
 

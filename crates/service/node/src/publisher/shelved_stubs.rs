@@ -1,6 +1,6 @@
 //! Keeps an interval's stubs on the anchor's shelf if its list is there, and takes back those that the folder has lost.
 //!
-//! No peer supplies stubs, and without them totals that have come back from the anchors could not be audited.
+//! Peers may have none, and without them totals that have come back from the anchors could not be audited.
 
 use super::{PERIOD, Shared};
 use crate::runtime::Context;
@@ -62,6 +62,7 @@ async fn take_back(shared: &Shared, client: &Client, interval: Interval) -> io::
     if client.fetch_into(Shelved::Stubs(interval), &mut draft).await? {
         draft.replace()?;
         shared.written.lock().stubs.insert(interval);
+        shared.written.lock().damaged_stubs.remove(&interval);
         tracing::info!(interval, "took the stubs back from the anchor");
     }
     Ok(())

@@ -1,13 +1,13 @@
 //! Carries billing calendars between a worker and its peers. What is done with them is in [`crate::calendars`].
 
-use super::Membership;
-use crate::calendars::Reach;
+use super::{Membership, neighbours};
+use crate::calendars::{Counterparts, Reach};
 use crate::net::{Envelope, Outbox};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, SignedCalendar};
 use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::{Hash, wire};
+use gridsum_protocol::{Hash, Interval, wire};
 use tokio::sync::{Mutex, mpsc};
 
 /// How many peers' messages may wait. Each peer sends three or four for a calendar.
@@ -21,10 +21,14 @@ pub(crate) enum CalendarMessage {
     /// The sender has started, and asks how far its peers' calendars reach.
     Question(Hash),
     Reach(Reach),
+    /// Asks for the earliest published calendar that ends after the start of this interval.
+    Want(Interval),
+    /// The answer to that.
+    Offer(Interval, Option<Box<SignedCalendar>>),
 }
 
 impl CalendarMessage {
-    pub const BYTES_MAX: usize = CALENDAR_BYTES_MAX + 1;
+    pub const BYTES_MAX: usize = CALENDAR_BYTES_MAX + 2 + size_of::<Interval>();
 }
 
 pub(crate) struct CalendarLink {
@@ -46,6 +50,16 @@ impl CalendarLink {
 
     pub fn ask(&self, question: Hash) {
         self.send(self.membership.peer_keys(), &CalendarMessage::Question(question));
+    }
+
+    /// Those in the committee that the worker serves in at an interval, or else in the next that it will.
+    pub fn counterparts(&self, interval: Interval) -> Option<Counterparts> {
+        let (committee, me) = self.membership.current_or_next_committee(interval)?;
+        let others = neighbours(&committee, me).filter(|(peer, _)| peer.operator != me.operator);
+        Some(Counterparts {
+            keys: others.map(|(_, it)| it.link_key).collect(),
+            threshold: committee.threshold(),
+        })
     }
 
     pub fn send(&self, to: impl IntoIterator<Item = PublicKey>, message: &CalendarMessage) {
