@@ -1,7 +1,7 @@
 # reboot-holds-calendars: after reboots beside absent operators, calendars wait
 
 **A limit.** A machine that reboots used to sign no new calendar until each other operator had answered it. Its anchor now stands in for them. The wait is left where the anchor has restarted too, as in a wide blackout, where there is none,
-and where the node has ever moved or first started late. The operator can end it by creating `keys/calendars/not-restored`, if the key folder was not restored. Totals go on, and meters keep some 68 days.
+and where the node may have used another anchor since all its peers last answered it. The operator can end it by creating `keys/calendars/not-restored`, if the key folder was not restored. Totals go on, and meters keep some 68 days.
 
 **How it showed.** It is the price of the fixes of [restored-signer](bug-restored-signer.md) and [two-signers-restored](bug-two-signers-restored.md). No calendar was published if one node rebooted beside two absent operators, or two beside one.
 
@@ -13,7 +13,7 @@ The voucher has the anchor's start by both machines' clocks, and is void once ei
 **Tried.**
 
 - *An anchor that has been up since the period could first be proposed,* as for intervals. That is 35 days, and a spare's own anchor can be up that long and know nothing.
-- *Trusting the voucher after a move.* A spare may have approved a calendar through another anchor, and the record does not say whether its last move came before the voucher or after. So a node that may ever have had a spare waits as before.
+- *Trusting the voucher after a move.* A spare may have approved a calendar through another anchor. So a node that has moved needs [more than the voucher](bug-moved-node-holds-calendars.md).
 
 One case is worse than without an anchor. The operator takes the anchor out of the settings but leaves it running, approves a calendar, and then restores the node to its old settings. So the guide says to stop an anchor that is no longer used.
 

@@ -4,6 +4,7 @@
 //! is sure of its calendars leaves a [`Voucher`], which holds for as long as the anchor's process runs on.
 
 use super::Refusal;
+use crate::Participation;
 use crate::anchor::Link;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_anchor::{About, Read, Stamp, Start, Topic};
@@ -21,7 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How much later an anchor may seem to have started than it once did, for delays and for clocks that drift.
 const SLACK_MS: u64 = 2_000;
 /// Stays the same when other formats change, since the cell is kept for good.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// It lacks the last field of [`Notes`].
+const FIRST_FORMAT: u8 = 1;
 
 /// Its methods block.
 pub(crate) struct Anchored {
@@ -37,6 +40,7 @@ pub(crate) struct Anchored {
 struct Seen {
     version: u64,
     whole_from: Option<Interval>,
+    sole_since: Option<UnixMs>,
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -45,6 +49,8 @@ struct Notes {
     floor: Interval,
     notes: BTreeSet<Note>,
     voucher: Option<Voucher>,
+    /// Since when the node that gave the voucher had used no other anchor.
+    sole_since: Option<UnixMs>,
 }
 
 /// A node's word that each calendar which its operator approves for an interval from `from` on is noted here.
@@ -79,6 +85,7 @@ impl Anchored {
         calendar: Option<&Calendar>,
         own: &[Calendar],
         approved_end: Option<Interval>,
+        sole_since: Option<UnixMs>,
     ) -> Result<(), Refusal> {
         let (mut seen, asked_ms) = (self.seen.lock(), (self.wall_ms)());
         let (stamp, held, about) = self.read(&mut seen)?;
@@ -87,9 +94,11 @@ impl Anchored {
         }
         let mut notes = held.clone();
         own.iter().chain(calendar).for_each(|calendar| notes.add(calendar));
+        let is_due = seen.whole_from.is_none() || sole_since.is_some() && sole_since != held.sole_since;
         // An anchor that is any younger could restart, and seem to be the same.
-        if let Some(from) = approved_end.filter(|_| seen.whole_from.is_none() && about.up_ms > 2 * SLACK_MS) {
+        if let Some(from) = approved_end.filter(|_| is_due && about.up_ms > 2 * SLACK_MS) {
             notes.voucher = Some(Voucher { from, started_ms: about.start(asked_ms) });
+            notes.sole_since = sole_since;
         }
         // A read may be a replay. But a note that was ever in the cell has kept out every rival since.
         if notes != held {
@@ -100,8 +109,12 @@ impl Anchored {
     }
 
     /// Whether the anchor, when it was last read, would have known of any rival that the operator has approved.
-    pub(super) fn is_whole_for(&self, calendar: &Calendar) -> bool {
-        self.seen.lock().whole_from.is_some_and(|from| from <= calendar.first)
+    pub(super) fn is_whole_for(&self, calendar: &Calendar, record: &Participation) -> bool {
+        let seen = self.seen.lock();
+        // A spare may have had another anchor.
+        let is_sole = record.has_had_no_spare()
+            || seen.sole_since.is_some() && seen.sole_since == record.sole_anchor_since();
+        is_sole && seen.whole_from.is_some_and(|from| from <= calendar.first)
     }
 
     fn read(&self, seen: &mut Seen) -> Result<(Stamp, Notes, About), Refusal> {
@@ -112,12 +125,18 @@ impl Anchored {
         let notes = match cell.content.split_first() {
             None => Notes::default(),
             Some((&FORMAT, notes)) => wire::decode(notes).map_err(|_| Refusal::Unanchored)?,
+            Some((&FIRST_FORMAT, notes)) => wire::decode(&[notes, &wire::encode(&None::<UnixMs>)].concat())
+                .map_err(|_| Refusal::Unanchored)?,
             Some(_) => return Err(Refusal::Unanchored),
         };
         let now = about.start((self.wall_ms)());
         let holds =
             |it: &Voucher| it.started_ms.iter().zip(now).all(|(then, now)| then.abs_diff(now) <= SLACK_MS);
-        *seen = Seen { version: cell.version, whole_from: notes.voucher.filter(holds).map(|it| it.from) };
+        *seen = Seen {
+            version: cell.version,
+            whole_from: notes.voucher.filter(holds).map(|it| it.from),
+            sole_since: notes.sole_since,
+        };
         Ok((cell.stamp(), notes, about))
     }
 

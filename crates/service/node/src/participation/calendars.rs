@@ -4,7 +4,7 @@
 
 use super::Participation;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_protocol::{Hash, Interval};
+use gridsum_protocol::{Hash, Interval, UnixMs};
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -32,6 +32,23 @@ impl Participation {
     /// Whether peers confirm that the worker has never served from another machine.
     pub(crate) fn has_had_no_spare(&self) -> bool {
         self.shared.is_only_machine.load(SeqCst) && self.is_first_machine()
+    }
+
+    pub(crate) fn note_sole_anchor(&self, since: Option<UnixMs>) {
+        *self.shared.sole_anchor_since.lock() = since;
+    }
+
+    pub(crate) fn sole_anchor_since(&self) -> Option<UnixMs> {
+        *self.shared.sole_anchor_since.lock()
+    }
+
+    pub(crate) fn note_claim_held_back(&self, is_held_back: bool) {
+        self.shared.is_claim_held_back.store(is_held_back, SeqCst);
+    }
+
+    /// Meanwhile peers could tell no other machine of this one, so it must approve nothing.
+    pub(crate) fn is_claim_held_back(&self) -> bool {
+        self.shared.is_claim_held_back.load(SeqCst)
     }
 
     /// Where the calendars end that were approved before this boot, if that is known.

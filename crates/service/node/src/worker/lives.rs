@@ -277,7 +277,10 @@ impl<E: Runtime> LifeKeeper<E> {
             record.note_no_other_machine();
         }
         // A boot that never reaches its anchor says nothing, so it must not put the anchor's cell out of date.
-        if self.may_claim() && record.life().is_none() && !permit::is_pending(&services) {
+        let (is_due, is_pending) =
+            (self.may_claim() && record.life().is_none(), permit::is_pending(&services));
+        record.note_claim_held_back(is_due && is_pending);
+        if is_due && !is_pending {
             record.begin_life(services.monotonic_ms()).await?;
         }
         let claim = self.claim();

@@ -86,9 +86,20 @@ impl<E: Runtime> Voucher<E> {
                 last = Some((machine, now));
                 recovering = self.recover(recovering).await;
             }
+            self.services.participation.note_sole_anchor(self.sole_since());
             self.look_for_silences(&client).await;
             context.sleep(PERIOD).await;
         }
+    }
+
+    /// Since when the cell has had no break, if `2f` peers know of no machine that could have had another anchor meanwhile.
+    fn sole_since(&self) -> Option<UnixMs> {
+        let Services { anchor, lives, participation, .. } = &*self.services;
+        let committees = committees(&self.membership, participation);
+        let is_sole = !committees.is_empty()
+            && committees.iter().all(|(_, it)| lives.lacks_one_note_at_most(it))
+            && (!lives.has_rival() || anchor.is_broken_off());
+        anchor.whole.lock().filter(|_| is_sole).map(|it| it.since)
     }
 
     /// A machine that seems rebuilt sits out the open intervals, in case its record has forgotten them. If three do, those
