@@ -11,6 +11,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
 - [anchor-clock-stalls-reboot](bug-anchor-clock-stalls-reboot.md): a step of an anchor's clock makes a reboot wait.
 - [anchor-key-open-to-group](bug-anchor-key-open-to-group.md): an anchor's key was accepted although its group could open it.
+- [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
 - [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [apostrophe-empties-panel](bug-apostrophe-empties-panel.md): an apostrophe empties a panel.
@@ -24,6 +25,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [backlog-goes-to-nobody](bug-backlog-goes-to-nobody.md): the feed sent its backlog to nobody.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
+- [bad-digit-takes-neighbour](bug-bad-digit-takes-neighbour.md): a damaged digit without a checksum costs a sound telegram too.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
 - [band-of-one-evening](bug-band-of-one-evening.md): with five-minute intervals, a bill could show a single evening.
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
@@ -53,8 +55,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
 - [check-passes-without-secrets](bug-check-passes-without-secrets.md): the check passes a node that lacks its epoch's secrets.
-- [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
+- [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
 - [clock-steps-hurry-rival](bug-clock-steps-hurry-rival.md): steps of the clock let a gateway outrun the operators.
 - [clock-wrong-from-boot](bug-clock-wrong-from-boot.md): a clock that is wrong from a boot on is believed if the meter has never heard the operators.
@@ -143,8 +145,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (a limit): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
 - [far-lone-holder](bug-far-lone-holder.md) (a limit): hundreds of readings that only a very far operator holds are left out.
-- [far-operator-only-probed](bug-far-operator-only-probed.md): a counted meter could wait for its receipt for ever.
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
+- [far-operator-only-probed](bug-far-operator-only-probed.md): a counted meter could wait for its receipt for ever.
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
@@ -156,6 +158,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [firmware-reset](bug-firmware-reset.md): two liars ran the firmware out of memory.
 - [first-reading-late](bug-first-reading-late.md): the README's first reading could be told `late`.
 - [first-sample-forgets-falls](bug-first-sample-forgets-falls.md): a new meter's wrong first sample has the old one's leap billed as exact.
+- [first-sign-ends-backlog](bug-first-sign-ends-backlog.md): a backlog that began at the meter's start was dated by its arrival.
 - [fleet-slow-verdicts](bug-fleet-slow-verdicts.md): the lab's fleet waited where a meter would not.
 - [float-sensor-called-frozen](bug-float-sensor-called-frozen.md): a sensor that is a 32-bit float was taken for a frozen one.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md) (a limit): a stranger can put off the end of admission at a node that lacks pads.
@@ -190,6 +193,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gaps-fill-profile](bug-gaps-fill-profile.md) (a limit): with short intervals, frequent gaps shorten what a meter remembers.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
+- [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
 - [gateway-wait-passes-cutoff](bug-gateway-wait-passes-cutoff.md): a meter obeyed its gateway's wait until after the cutoff.
 - [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
 - [grind](bug-grind.md): one liar took all of a round's thread.
@@ -207,6 +211,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [history-goes-back](bug-history-goes-back.md): a later history showed less than an earlier one.
+- [home-assistant-without-life](bug-home-assistant-without-life.md): with Home Assistant and no sign of life, a sound meter stops for good.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
 - [hung-operator-drains-python](bug-hung-operator-drains-python.md): a hung operator drains Python of files.
@@ -263,6 +268,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
 - [lost-dip-returns-as-reading](bug-lost-dip-returns-as-reading.md): after a lost outbox, a dip's return was sent as a reading.
 - [lost-outbox-forgets-dip](bug-lost-outbox-forgets-dip.md): a meter that lost its outbox billed a dip's return as exact.
+- [lost-page-hides-points](bug-lost-page-hides-points.md): after a lost page, a meter's statement came up to a day late.
 - [lost-records-forget-dip](bug-lost-records-forget-dip.md) (a limit): a meter that has lost both its records bills a dip's return as exact.
 - [margin-on-readers-word](bug-margin-on-readers-word.md): the margin rested on the reader's word in the API and on the page.
 - [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
@@ -271,6 +277,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [mended-clock-drops-readings](bug-mended-clock-drops-readings.md): a jump of the clocks for four seconds lost all readings for 15 minutes.
 - [mesh-stays-full](bug-mesh-stays-full.md): a mesh that was owed two intervals' receipts stayed full for ten minutes.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
+- [meter-resends-other-deployment](bug-meter-resends-other-deployment.md): a meter signed one deployment's reading into another's total.
 - [metered-elsewhen-exact](bug-metered-elsewhen-exact.md): an invoice was exact if two counts happened to agree.
 - [meters-taken-away](bug-meters-taken-away.md): meters that the utility had taken away still counted as cover.
 - [minutes-call-after-96-minutes](bug-minutes-call-after-96-minutes.md): with one-minute intervals, statements were called for after 96 minutes.
@@ -294,6 +301,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
 - [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
+- [noise-opens-breaker](bug-noise-opens-breaker.md): one flipped bit passed for an open breaker.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
@@ -315,6 +323,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [older-rows-as-last](bug-older-rows-as-last.md): a worker that was behind gave older rows as the last before a time.
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
+- [open-overflows-stack](bug-open-overflows-stack.md): the Cortex-M4's firmware reset as it opened its meter.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
 - [outage-alarm-miscounts](bug-outage-alarm-miscounts.md): the alarm of an outage miscounted.
 - [outage-audit](bug-outage-audit.md): what a stall held up was pruned as it was published.
@@ -353,6 +362,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [python-follow-skips](bug-python-follow-skips.md): Python's `follow` skipped its backlog for a blip.
 - [ran-elsewhere](bug-ran-elsewhere.md): a machine does not know that its node has served from another.
 - [ready-too-soon](bug-ready-too-soon.md): a node that had restarted said that it was ready before it could save a reading.
+- [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
 - [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
 - [reboot-holds-calendars](bug-reboot-holds-calendars.md) (a limit): after reboots beside absent operators, calendars wait.
 - [reboot-waits](bug-reboot-waits.md): after a reboot beside two absent operators, the open intervals wait.
@@ -366,8 +376,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
 - [refused-folder-is-relabelled](bug-refused-folder-is-relabelled.md): a node relabelled a data folder that it then refused.
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
-- [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
+- [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [rejoin-claims-success](bug-rejoin-claims-success.md): `gridsum rejoin` reported a success that never happened.
 - [release-cannot-be-packed](bug-release-cannot-be-packed.md): the lab's completions panicked.
 - [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
@@ -399,10 +409,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [resumed-anchor-vouches](bug-resumed-anchor-vouches.md): an anchor that had gone back could still vouch.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
 - [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.
+- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rival-handover-in-history](bug-rival-handover-in-history.md): a history took a handover on one operator's word.
 - [rival-handover-on-the-only-route](bug-rival-handover-on-the-only-route.md) (a limit): a meter that hears only a liar takes its handover.
 - [rival-handover-takes-meters](bug-rival-handover-takes-meters.md): meters and gateways followed the first handover that verified.
-- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rolled-back-records](bug-rolled-back-records.md): a meter whose folder was restored could sign twice.
 - [roster-holds-lookups](bug-roster-holds-lookups.md): two requests with homes_only held up every reader.
 - [roster-never-repaired](bug-roster-never-repaired.md): damage to the public roster stayed.
@@ -451,6 +461,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slightly-early-reading](bug-slightly-early-reading.md) (a limit): a reading can be shifted by a tenth of an interval.
 - [slow-after-catching-up](bug-slow-after-catching-up.md) (a limit): beside two liars, the decision takes over 10 s from an operator's catching up.
 - [slow-audit](bug-slow-audit.md): on a slow link two liars could hold an audit until the stubs were pruned.
+- [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md): with a dongle at 30 s, one bad telegram or a restart cost two intervals.
 - [slow-holder-answers-too-late](bug-slow-holder-answers-too-late.md): a holder with slow jobs only answered requests that had been given up.
 - [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
 - [slow-liar-blinds-follower](bug-slow-liar-blinds-follower.md): one liar kept totals from a reader who waited.
@@ -463,6 +474,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.
 - [slower-lone-holder](bug-slower-lone-holder.md): a reading that only a much slower operator holds is left out.
 - [slowest-links-audit](bug-slowest-links-audit.md) (a limit): on a link under 2 Mbit/s two liars can still outlast the stubs.
+- [slowest-receipt](bug-slowest-receipt.md): after a backlog, two liars can hold a receipt up for a further minute.
 - [small-district-fails-job](bug-small-district-fails-job.md): one district that was too small failed every monthly job.
 - [small-falls-push-out-large](bug-small-falls-push-out-large.md): four small falls make a meter forget a large one.
 - [small-jobs-starve-rounds](bug-small-jobs-starve-rounds.md): a stream of small applications could take the cores from the rounds.
@@ -487,6 +499,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [starved-pads](bug-starved-pads.md): a few meters' pads waited for an idle machine.
 - [starved-uploads](bug-starved-uploads.md): an upload that was still unread 3 s after the cutoff was late.
 - [steady-load-passes-for-pulses](bug-steady-load-passes-for-pulses.md): a sound meter under a perfectly steady load is taken for a coarse one.
+- [steady-load-taken-for-coarse](bug-steady-load-taken-for-coarse.md): a register that moved by the same each minute was taken for coarse.
 - [steady-tens-pass-for-pulses](bug-steady-tens-pass-for-pulses.md): a sound register that counts in tens was taken for a coarse one.
 - [steady-wrong-clock-prunes](bug-steady-wrong-clock-prunes.md): a clock that stayed a week ahead removed every receipt.
 - [step-back-drops-energy](bug-step-back-drops-energy.md): a clock that was put back left energy between two saved readings.
@@ -511,6 +524,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [tiles-claim-too-much](bug-tiles-claim-too-much.md): the settlement view's tiles claim too much.
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
+- [tokens-by-number-miss-newcomers](bug-tokens-by-number-miss-newcomers.md): by the guide, a new gateway bound newcomers' tokens to the operators that they had replaced.
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
 - [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
