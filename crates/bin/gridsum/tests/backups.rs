@@ -78,6 +78,8 @@ impl Machine {
     /// Approves a committee for the next epoch, and keeps its secrets.
     fn approve_next(&mut self) -> (Committee, PathBuf) {
         let _ = fs::remove_file(self.path("lib/keys/ceremony.key"));
+        // The next has the same coalition keys, so the key file must no longer hold them.
+        self.keys().erase_through(&self.1.sign().unwrap()).unwrap();
         self.1.terms.previous = self.1.terms.fingerprint();
         self.1.terms.epoch += 1;
         let next = self.1.sign().unwrap();

@@ -208,6 +208,16 @@ fn beside_absent_operators_boots_that_are_cut_short_need_nobody() {
     assert_eq!((1..=12).into_par_iter().filter_map(|step: u64| broken(50 * step)).collect::<Vec<_>>(), []);
 }
 
+#[test]
+fn two_blank_machines_help_to_no_second_total_whichever_anchors_they_have() {
+    let kinds = [(false, false), (true, false), (false, true), (true, true)];
+    let broken = kinds.map(|(is_late, has_own_anchor)| {
+        let plans = (0..3).into_par_iter().map(|seed| Plan::two_first_starts(seed, is_late, has_own_anchor));
+        plans.map(|plan| broken_rule(plan, Anchors::Kept)).collect::<Vec<_>>()
+    });
+    assert_eq!(broken, [[None; 3]; 4]);
+}
+
 /// It waits, since the anchor has never known this machine, and might be a spare's own.
 #[test]
 #[should_panic(expected = "known issue: move-waits")]

@@ -216,6 +216,25 @@ impl Plan {
         draft.plan
     }
 
+    /// A blank machine starts just before or after interval 0 opens, and hears one side. Another blank one then hears the
+    /// other. The first may have had an anchor of its own behind the same address, which has been up all along too.
+    pub fn two_first_starts(seed: u64, is_first_late: bool, has_own_anchor: bool) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
+        draft.plan.schedule.first_close_ms += 3_000;
+        let opening_ms = draft.plan.schedule.opening(0);
+        let start_ms = if is_first_late { opening_ms + 500 } else { opening_ms - 1_500 };
+        let (hosts, back_ms) = draft.two_sides(0, 0);
+        draft.strike(hosts, Effect::Kill(Loss::Boot), Start::At(0), Some(start_ms));
+        if has_own_anchor {
+            let anchor = Effect::Anchor(AnchorFault::Replace { is_copy: false });
+            draft.strike(hosts, anchor, Start::At(0), Some(back_ms));
+        }
+        let blank = Loss::Machine { since_ms: 0, with_memory: false };
+        draft.strike(hosts, Effect::Kill(blank), Start::At(back_ms), Some(200));
+        draft.plan.without_blame_for_returns()
+    }
+
     /// A spare that all peers note serves interval 0, with an anchor of its own if so asked. The operator then moves to a
     /// third machine, with the first one's files and its anchor, which has run on.
     pub fn second_move_with_the_first_files(seed: u64, has_own_anchor: bool) -> Self {
