@@ -77,6 +77,6 @@ the next `propose` has the calendar signed again, also if an earlier standing fi
 
 A node cannot see whether its key folder has gone back in time. So it notes each calendar at [its anchor](../docs/operating.md#the-anchor), which refuses a rival.
 
-After a reboot it also waits until each of its six peers has shown that it knows of no rival. An anchor that has stayed up does as well, unless the node may have used another meanwhile, or first started late.
+After a reboot it also waits until each of its six peers has shown that it knows of no rival. An anchor that has stayed up does as well, unless the node may have used another meanwhile.
 [Otherwise](bugs/bug-reboot-holds-calendars.md) it signs no new calendar while an operator is absent. No totals wait for that, and meters keep some 68 days.
 If calendars wait, `GridsumCalendarWaits` fires. If your key folder has not been restored since the last calendar was proposed, create the empty file `keys/calendars/not-restored`. The node then signs within a minute. It removes the file at its next start.
