@@ -25,7 +25,7 @@ A copy of the spare's files has both lives, so no peer names a stranger, and the
 | rule | why not, or why |
 |---|---|
 | The anchor names the life of this boot or of the last. | A node that [boots twice](bugs/bug-second-reboot-stalls.md) without writing to its anchor in between is not vouched for. |
-| It names any life since the last move or change of address. | A clone takes itself for a reboot, and one address can lead to two anchors. |
+| It names any life since the last move or change of address. | A clone takes itself for a reboot, and one address can lead to two anchors. With any own life accepted, such a clone contradicted itself in 4 plans of 4. |
 | **A boot begins its life only once it has read its anchor. If that is as it was left, the life takes the upper half of the last one.** | Chosen. The anchor must name a life whose half all later boots share. No format changes. |
 
 ## One machine, two anchors

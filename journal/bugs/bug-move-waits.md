@@ -4,9 +4,18 @@
 
 A move no longer waits: an anchor that has run without a break stands in for the fifth peer, 5 s after the start. The wait also remains where the anchor has restarted since the old machine last used it.
 
-**A cure that was designed, and not built.** The ceremony's own anchor could vouch that the node has never started. But a ceremony makes the anchor's key, so the anchor is not yet running, and can be given no cell.
-Going by the address that the ceremony noted is unsafe as it stands. A blank spare that starts before the first interval, with another anchor, serves with four witnesses and no five notes. The late machine's four peers may then share only the liars with those.
-So early starts must first be tied to that anchor too.
+**A cure that was built, and is unsafe.** In [this patch](../../experiments/untouched-anchor.patch), an anchor that no machine has used vouches for a blank one, back to its own start. That ends the wait in the simulator.
+`two_blank_machines_help_to_no_second_total_whichever_anchors_they_have` then has two blank machines of one operator start in turn, on two sides of a partition, beside two liars:
+
+| the first machine starts | its anchor | plans with two totals, of 3 | with the patch |
+|---|---|--:|--:|
+| on time, or late | the second's | 0 | 0 |
+| on time | another, at the same address | 0 | 3 |
+| late | another, at the same address | 0 | 3 |
+
+So it is no help to go by the address that the ceremony noted: a standby site's anchor can have that address and key, and have been up all along.
+
+**What is left to try.** The key folder must name one anchor's store before it can be copied, and a start on time with any other must count as a move. A ceremony makes the anchor's key, so the anchor is not yet running. It would have to be set up first. That was not built.
 
 **As it was.** If a node starts on another machine, after a reboot with a new host name, or for the first time after its first interval has opened, while two other operators are absent or silent, no interval gets totals until one of those returns, or until its operator, who is paged, runs `gridsum rejoin` once. One that has ever done so waits likewise if the members change before five of the new ones have heard it. Move or rename a machine only while at most one other operator is away.
 

@@ -213,9 +213,13 @@ fn two_blank_machines_help_to_no_second_total_whichever_anchors_they_have() {
     let kinds = [(false, false), (true, false), (false, true), (true, true)];
     let broken = kinds.map(|(is_late, has_own_anchor)| {
         let plans = (0..3).into_par_iter().map(|seed| Plan::two_first_starts(seed, is_late, has_own_anchor));
-        plans.map(|plan| broken_rule(plan, Anchors::Kept)).collect::<Vec<_>>()
+        // Of three honest holders of the reports, one has lost its disk. That is a third fault.
+        plans
+            .filter_map(|plan| run(&plan, false).violation)
+            .filter(|it| !it.detail.contains("too few honest operators serve the reports"))
+            .collect::<Vec<_>>()
     });
-    assert_eq!(broken, [[None; 3]; 4]);
+    assert!(broken.iter().all(Vec::is_empty), "{broken:#?}");
 }
 
 /// It waits, since the anchor has never known this machine, and might be a spare's own.
