@@ -320,3 +320,39 @@ fn invoices_after_a_forgotten_fall_are_marked_until_the_display_is_read(database
     record(&town, 0, "", "1,2025-10-27,0,0,2025-11-10,1344,0");
     assert_eq!(are_marked(1), [false, true, false]);
 }
+
+/// Each register is 20 kWh too low from the first week until the third. In the second, meter 1 loses both its records.
+#[test]
+fn a_dips_return_is_not_billed_as_exact_though_the_meter_has_forgotten_the_dip() {
+    use crate::devices::{Device, Fault, TICKS, hold_sessions};
+    use gridsum_meter::{Record, Storage};
+    let town = town(None, &[("Harbour", 1..3)]);
+    let (weeks, committee) = (weeks(&town), std::sync::Arc::new(town.committee.clone()));
+    let (office, loss, end) = (town.open_office(), weeks[1].midnight(5), weeks[2].period().end + 300);
+    let mut devices = [1, 2].map(|meter| Device::new(&committee, meter, meter, 0..end + 1));
+    for device in &mut devices {
+        device.faults.push((loss * TICKS..loss * TICKS + 1, Fault::Blackout));
+        device
+            .faults
+            .push((weeks[0].midnight(2) * TICKS..weeks[2].midnight(3) * TICKS, Fault::Offset(0, -20_000)));
+    }
+    for at in 0..=end {
+        for record in [Record::Outbox, Record::Spent].into_iter().filter(|_| at == loss) {
+            devices[0].meter.storage().write(record, b"rot").unwrap();
+        }
+        devices.iter_mut().for_each(|device| device.pass(at, [1000 * at as i64, 0]));
+        if at == loss - 1 || at + 3 > end {
+            hold_sessions(&town, &office, devices.iter_mut().collect(), at);
+        }
+    }
+    assert_eq!(
+        [1, 2].map(|meter| billed(&town, meter, 2).starts_with("spread")),
+        [true; 2],
+        "{}",
+        billed(&town, 1, 2)
+    );
+    let bills = town.json(0, &format!("invoices --tariff tariff.toml --period {}", DAYS[2].0));
+    assert!(bills[0]["forgotten_fall"] == true && bills[1]["forgotten_fall"].is_null());
+    let last = devices[0].meter.answers().unwrap().pop().unwrap().statement;
+    assert_eq!(doubt(&town, DAYS[2].0, (&last, &weeks[2]), |_| ()), Some(Doubt::Marked));
+}
