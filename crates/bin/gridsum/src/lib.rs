@@ -13,6 +13,8 @@ mod flapping;
 mod home;
 mod mesh;
 mod remote;
+mod stray_password;
 
 pub use allocator::tune_allocator;
 pub use commands::Command;
+pub use stray_password::without_password;

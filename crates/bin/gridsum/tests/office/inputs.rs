@@ -125,3 +125,31 @@ fn each_form_of_a_connection_string_connects_unless_it_asks_for_more_than_there_
         assert_eq!(output.status.code(), Some(code), "{text} {variable}: {output:?}");
     }
 }
+
+#[test]
+fn a_password_in_the_wrong_place_is_not_repeated_and_other_slips_are_named() {
+    let town = town(None, &[("Harbour", 1..2)]);
+    for arguments in [
+        "status postgres://u:hunter2@localhost/x",
+        "postgres://u:hunter2@localhost/x status",
+        "status postgres:///x?password=hunter2",
+        "status --databse=postgres://u:hunter2@localhost/x",
+        "status --database password= hunter2",
+        "give-up --database user=u password=hunter2",
+        "give-up --database password= hunter2",
+        "export --period postgres://u:hunter2@localhost/x",
+        "export --green-button=postgres://u:hunter2@localhost/x",
+        "moves password=hunter2",
+        "displays postgres://u:hunter2@localhost/x",
+        "losses password=hunter2",
+        "new-journal password=hunter2",
+    ] {
+        let said = town.run(2, arguments).1;
+        assert!(!said.contains("hunter2"), "{arguments}: {said}");
+    }
+    for (arguments, slip) in [("--tarif t.toml", "'--tarif'"), ("--tariff t.toml --period soon", "'soon'")] {
+        let said =
+            town.run(2, &format!("invoices --database postgres://u:hunter2@localhost/x {arguments}")).1;
+        assert!(said.contains(slip) && !said.contains("hunter2"), "{said}");
+    }
+}

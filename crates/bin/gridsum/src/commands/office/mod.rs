@@ -8,7 +8,9 @@ mod silent;
 mod table;
 mod view;
 
+use crate::stray_password::file_name;
 use anstream::println;
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use gridsum_office::settlement::ALLOWANCE_DEFAULT;
 use gridsum_office::{BadRow, Days, Location, Settlement, Store};
 use jiff::civil::Date;
@@ -45,6 +47,7 @@ enum Command {
     /// Record the days on which homes changed hands.
     Moves {
         /// CSV with the columns meter and day, which is the new household's first
+        #[arg(value_parser = PathBufValueParser::new().try_map(file_name))]
         file: PathBuf,
         /// Forget these moves, which were recorded by mistake
         #[arg(long)]
@@ -53,6 +56,7 @@ enum Command {
     /// Record what displays showed when a household or a device came and went. That settles its estimates.
     Displays {
         /// CSV with the columns meter, opened, opening_import, opening_export, closed, closing_import and closing_export
+        #[arg(value_parser = PathBufValueParser::new().try_map(file_name))]
         file: PathBuf,
         /// Forget these figures, which were recorded by mistake
         #[arg(long)]
@@ -61,6 +65,7 @@ enum Command {
     /// Write a journal from the database, in place of one that is lost or damaged.
     NewJournal {
         /// Where to. It must not exist
+        #[arg(value_parser = PathBufValueParser::new().try_map(file_name))]
         file: PathBuf,
     },
     /// Let meters pass days that will never have a calendar. Those days can then never be billed.
@@ -94,6 +99,7 @@ enum Command {
     /// Compare what feeders delivered to each district with what is billed there. Exits with 1 if too few have stated.
     Losses {
         /// CSV with the columns district, feeder, start, end and kwh
+        #[arg(value_parser = PathBufValueParser::new().try_map(file_name))]
         feeders: PathBuf,
         #[command(flatten)]
         period: Which,
