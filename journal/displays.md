@@ -38,17 +38,28 @@ Each period works that out from all of the meter's rows, so periods that are run
 `each_household_pays_for_what_its_display_moved_at_each_length_of_interval` plays real meters through moves, swaps and vacancies, at seven lengths of interval. The earlier program fails all seven of its towns.
 The first new design failed too, where only some displays were read. A household that came with a new device paid its display and an estimate for the old device's last morning, 2,875 kWh for 2,743. Either row now covers those hours.
 
+## Carried energy
+
+A statement that carries blank stays has parts in several periods. One test's households took 72 and 384 kWh of such a statement.
+
+| option | billed |
+|---|---|
+| Each period's share is a statement of its own | 273 and 183, and [the row is refused](bugs/bug-display-ignored-after-carry.md) |
+| **All shares are one statement** | 72 and 384, from either household's row or from both |
+
+What rows leave of it is shared over its other parts, in whichever period, by their metered intervals. A stay that is lost or not believed counts as time that was cut.
+
 ## Forgotten falls
 
 A meter that has lost all its records [takes a register's return for use](bugs/bug-lost-records-forget-dip.md). Its statements say whether a fall is open, and whether it knows that the last one said so. If those disagree, that invoice and all later ones are marked, under any key, since a lost folder means a new key on the same register.
-To mark for good would mark each home whose faulty device was replaced. So the mark ends at the first reading of the display after that stay. A return that comes later still is not noticed.
+The mark never ends. To end it at a reading of the display [missed a later return](bugs/bug-display-ends-mark-too-soon.md). So would ending it at a later change of key, since the office cannot tell whether the register went with that.
 A partial index finds the few statements with an open fall. A table of them would need a new schema, and would lack those that an earlier office had stored.
 
 ## Reference
 
 These details hold for version 0.3. [The manual](../docs/billing.md#settle-by-the-display) has what a user needs of them.
 
-What the display moved beyond the household's whole statements is shared evenly over its other intervals: those that no statement covers, those for which one was cut down, and its part of one that covers a move. The invoices then add up to the display, and stay marked. The reconciliation,
+What the display moved beyond the household's whole statements is shared evenly over its other intervals: those that no statement covers, those for which one was cut down, and its part of one that covers a move or carries a blank stay. The invoices then add up to the display, and stay marked. The reconciliation,
 the series, the losses and other homes' estimates make no use of it. In JSON, an invoice's `display` is `settled`, or says why the figures were not used. It is absent if they agree with a statement that needs none.
 
 | `display` | the figures |

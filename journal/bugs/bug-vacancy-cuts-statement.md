@@ -10,7 +10,7 @@
 
 **Fix.** As above, within the meter's class.
 
-**Not done.** A meter that runs on while it is out of the roster is still cut in proportion, and marked, until its display is read. Nothing says when its energy was used, and never to cut would bill time in which the key was not enrolled.
+**Not done.** A meter that runs on while it is out of the roster [is still cut](bug-running-meter-cut-in-vacancy.md).
 
 **Test.** `a_vacancy_takes_no_share_of_a_statement_if_the_home_was_off_or_the_display_says_so` fails on the earlier program. Its script passes, with `GRIDSUM_ACCEPT_ONE_DISK` set, since it has one disk.
 

@@ -82,13 +82,12 @@ impl Grounds {
                 Discrepancy::Energy { billed, stated, .. } => billed < stated,
                 other => matches!(other, Discrepancy::NoLine { .. }),
             };
+            // A display also decides how much of the statement is that of the blank stays before.
+            let is_carrier = statement.carried > 0 && self.shared_by == Some(SharedBy::Display);
+            let most = if is_carrier { statement.clone() } else { own_part(statement, calendar) };
             // A household that had the key for the whole statement owes all of it.
-            let is_part = invoice.stay != statement.stay || unmetered > statement.unmetered;
-            let found = invoice.check_with(
-                &Statement { unmetered, ..own_part(statement, calendar) },
-                calendar,
-                |it| it.kwh,
-            );
+            let is_part = is_carrier || invoice.stay != statement.stay || unmetered > statement.unmetered;
+            let found = invoice.check_with(&Statement { unmetered, ..most }, calendar, |it| it.kwh);
             return (is_part && found.iter().all(is_smaller)).then_some(Doubt::Shared);
         }
         let own = place(statement, calendar);

@@ -145,6 +145,14 @@ impl Device {
         }
     }
 
+    /// Damages every record that holds its falls. It is then formatted, without which it would not boot.
+    pub fn lose_history(&mut self, now: Interval) {
+        for record in [Record::Outbox, Record::Spent, Record::Statements, Record::StatementsCopy] {
+            self.meter.storage().write(record, b"rot").unwrap();
+        }
+        Meter::format(self.meter.storage(), &self.config, Some(now)).unwrap();
+    }
+
     fn boot(&mut self, true_ms: u64) {
         (self.config.boot, self.booted_ms) = (Some(true_ms), true_ms);
         let flash = self.meter.storage().clone();

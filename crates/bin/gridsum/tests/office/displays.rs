@@ -10,7 +10,7 @@ use gridsum_protocol::billing::{Calendar, Statement};
 
 on_both!(
     the_energy_of_a_households_last_stay_is_billed_though_little_of_it_was_timed,
-    invoices_after_a_forgotten_fall_are_marked_until_the_display_is_read
+    invoices_after_a_forgotten_fall_stay_marked_though_the_display_is_read
 );
 
 pub const HEADER: &str = "meter,opened,opening_import,opening_export,closed,closing_import,closing_export";
@@ -303,7 +303,7 @@ fn a_homes_invoice_has_nothing_of_the_household_before_or_after() {
 }
 
 /// Each meter states a fall in the first week. Meter 1 has forgotten it by the second, and meter 2 sees it return.
-fn invoices_after_a_forgotten_fall_are_marked_until_the_display_is_read(database: Option<String>) {
+fn invoices_after_a_forgotten_fall_stay_marked_though_the_display_is_read(database: Option<String>) {
     use gridsum_protocol::billing::OpenFalls;
     let town = town(database, &[("Harbour", 1..3)]);
     let [a, b, c] = weeks(&town);
@@ -318,14 +318,13 @@ fn invoices_after_a_forgotten_fall_are_marked_until_the_display_is_read(database
     assert_eq!([1, 2].map(are_marked), [[false, true, true], [false; 3]]);
     assert_eq!(doubt(&town, DAYS[2].0, (&stated(&c, 1), &c), |_| ()), Some(Doubt::Marked));
     record(&town, 0, "", "1,2025-10-27,0,0,2025-11-10,1344,0");
-    assert_eq!(are_marked(1), [false, true, false]);
+    assert_eq!(are_marked(1), [false, true, true]);
 }
 
-/// Each register is 20 kWh too low from the first week until the third. In the second, meter 1 loses both its records.
+/// Each register is 20 kWh too low from the first week until the third. In the second, meter 1 loses its records of that.
 #[test]
 fn a_dips_return_is_not_billed_as_exact_though_the_meter_has_forgotten_the_dip() {
     use crate::devices::{Device, Fault, TICKS, hold_sessions};
-    use gridsum_meter::{Record, Storage};
     let town = town(None, &[("Harbour", 1..3)]);
     let (weeks, committee) = (weeks(&town), std::sync::Arc::new(town.committee.clone()));
     let (office, loss, end) = (town.open_office(), weeks[1].midnight(5), weeks[2].period().end + 300);
@@ -337,8 +336,8 @@ fn a_dips_return_is_not_billed_as_exact_though_the_meter_has_forgotten_the_dip()
             .push((weeks[0].midnight(2) * TICKS..weeks[2].midnight(3) * TICKS, Fault::Offset(0, -20_000)));
     }
     for at in 0..=end {
-        for record in [Record::Outbox, Record::Spent].into_iter().filter(|_| at == loss) {
-            devices[0].meter.storage().write(record, b"rot").unwrap();
+        if at == loss {
+            devices[0].lose_history(at);
         }
         devices.iter_mut().for_each(|device| device.pass(at, [1000 * at as i64, 0]));
         if at == loss - 1 || at + 3 > end {
@@ -355,4 +354,105 @@ fn a_dips_return_is_not_billed_as_exact_though_the_meter_has_forgotten_the_dip()
     assert!(bills[0]["forgotten_fall"] == true && bills[1]["forgotten_fall"].is_null());
     let last = devices[0].meter.answers().unwrap().pop().unwrap().statement;
     assert_eq!(doubt(&town, DAYS[2].0, (&last, &weeks[2]), |_| ()), Some(Doubt::Marked));
+
+    // The display is read while the register is still too low.
+    record(&town, 0, "", "1,2025-10-27,0,0,2025-11-10,1344,0");
+    assert!(billed(&town, 1, 2).starts_with("spread"), "{}", billed(&town, 1, 2));
+}
+
+/// The home is out of the roster from the first Friday to the second Wednesday. One household has only days between.
+#[test]
+fn a_household_of_a_vacancy_is_given_no_invoice_of_another() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, b, _] = weeks(&town);
+    town.amend(a.midnight(4), &[1], &[]);
+    town.amend(b.midnight(2) + 40, &[], &[(1, 1)]);
+    town.send(&town.open_office(), [stated(&a, 1), stated(&b, 1)]);
+    town.write("moves.csv", "meter,day\n1,2025-11-01\n1,2025-11-05\n");
+    town.run(0, "moves moves.csv");
+    let command = |day| format!("invoices --tariff tariff.toml --meter 1 --period {day}");
+    for day in ["2025-11-02", "2025-11-03"] {
+        let (out, said) = town.run(3, &command(day));
+        assert!(out.is_empty() && said.contains("not enrolled for the household"), "{said}");
+    }
+    for (first, last) in [("2025-10-27", "2025-10-31"), ("2025-11-05", "2025-11-09")] {
+        let bill = town.json(0, &command(last)).remove(0);
+        assert_eq!([&bill["first_day"], &bill["last_day"]], [first, last]);
+    }
+}
+
+/// Each device comes on the first Friday, so its first stay is carried. On the second Thursday, a household that takes
+/// 12 kWh a day makes way for one that takes 96. In the second home it is the other way round.
+#[test]
+fn a_display_decides_each_part_of_a_statement_that_carries_a_blank_stay() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, b, c] = weeks(&town);
+    town.amend(a.midnight(4), &[], &[(1, 101), (2, 102)]);
+    let office = town.open_office();
+    let first = |meter| Statement { unmetered: 384, ..blank(&a, meter) };
+    let second = |meter, old: i64, new| Statement {
+        carried: 288,
+        ..statement(&b, meter, WEEK, |at| if at < b.midnight(3) { 2 * old } else { new })
+    };
+    for (meter, old, new) in [(1, 125, 1000), (2, 1000, 125)] {
+        for it in [first(meter), second(meter, old, new), statement(&c, meter, WEEK, |_| new)] {
+            send_as(&town, &office, 100 + meter, it);
+        }
+    }
+    town.write("moves.csv", "meter,day\n1,2025-11-06\n2,2025-11-06\n");
+    town.run(0, "moves moves.csv");
+    let old = "1,2025-10-31,0,0,2025-11-06,72,0\n2,2025-10-31,0,0,2025-11-06,576,0";
+    let new = "1,2025-11-06,0,0,2025-11-17,1056,0\n2,2025-11-06,0,0,2025-11-17,133,0";
+    for rows in [old, new, &format!("{old}\n{new}")] {
+        record(&town, 0, "", rows);
+        // The first week's four days without a statement are estimated from that household's own three.
+        assert_eq!(
+            [1, 2].map(|meter| [0, 1].map(|week| billed(&town, meter, week).replace(" settled", ""))),
+            [
+                ["partial 84 0", "apportioned 36 0, apportioned 384 0"],
+                ["partial 672 0", "apportioned 288 0, apportioned 48 0"]
+            ]
+        );
+        assert_eq!(doubt(&town, "2025-11-06", (&second(1, 125, 1000), &b), |_| ()), Some(Doubt::Shared));
+        record(&town, 0, "--undo", rows);
+    }
+}
+
+/// A household comes on the second Tuesday, and the key changes at noon. The first display is read in the night
+/// before, and the second at noon.
+#[test]
+fn a_row_may_open_at_the_move_or_at_the_change_of_key_on_its_day() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [_, b, _] = weeks(&town);
+    let swap = b.midnight(1) + 48;
+    town.amend(swap, &[], &[(1, 101), (2, 102)]);
+    let office = town.open_office();
+    for meter in [1, 2] {
+        let since_noon = statement(&b, meter, WEEK, |at| if at < swap { 0 } else { 1000 });
+        send_as(&town, &office, 100 + meter, Statement { unmetered: 144, ..since_noon });
+    }
+    town.write("moves.csv", "meter,day\n1,2025-11-04\n2,2025-11-04\n");
+    town.run(0, "moves moves.csv");
+    record(&town, 0, "", "1,2025-11-04,0,0,2025-11-10,576,0\n2,2025-11-04,0,0,2025-11-10,528,0");
+    assert_eq!(
+        [1, 2].map(|meter| billed(&town, meter, 1)),
+        ["unknown 0 0, apportioned 576 0 settled", "unknown 0 0, apportioned 528 0"]
+    );
+}
+
+/// The home takes nothing, and is out of the roster, from Wednesday to Friday.
+#[test]
+#[should_panic(expected = "known issue: running-meter-cut-in-vacancy")]
+fn a_meter_that_runs_on_through_a_vacancy_is_billed_all_that_it_took_while_enrolled() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, ..] = weeks(&town);
+    let vacancy = a.midnight(2)..a.midnight(5);
+    town.amend(vacancy.start, &[1], &[]);
+    town.amend(vacancy.end, &[], &[(1, 1)]);
+    town.send(
+        &town.open_office(),
+        [statement(&a, 1, WEEK, |at| if vacancy.contains(&at) { 0 } else { 1000 })],
+    );
+    let bill = billed(&town, 1, 0);
+    assert!(bill.ends_with(" 384 0"), "known issue: running-meter-cut-in-vacancy: {bill}");
 }

@@ -25,6 +25,14 @@ fn date(day: u64) -> Date {
 /// By the interval from which they hold: the meters that are removed, and those that get keys.
 type Amendments = BTreeMap<Interval, (Vec<MeterId>, Vec<(MeterId, MeterId)>)>;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Moves {
+    /// They are recorded in time, and the home is in the roster.
+    Orderly,
+    /// Some lie inside vacancies. Most are recorded late, so that blank stays are carried past them.
+    Awkward,
+}
+
 struct Home {
     meter: MeterId,
     /// Import and export until each boundary.
@@ -48,6 +56,7 @@ impl Home {
         town: &Town,
         midnights: &[Interval],
         amendments: &mut Amendments,
+        kind: Moves,
         rng: &mut StdRng,
     ) -> Self {
         let (committee, last_day) = (Arc::new(town.committee.clone()), midnights.len() as u64 - 2);
@@ -58,15 +67,17 @@ impl Home {
             let (opened, device) = (readings.last().unwrap().day, devices.last_mut().unwrap());
             let day =
                 Some(opened + rng.random_range(6..22)).filter(|day| day + 6 <= last_day).unwrap_or(last_day);
-            if rng.random_bool(0.3) {
-                let from = rng.random_range(midnight(opened + 1)..midnight(day - 2));
-                let until = rng.random_range(from + 2..midnight(day - 1));
+            let mut vacate = |from: Interval, until: Interval, rng: &mut StdRng| {
                 amendments.entry(from).or_default().0.push(meter);
                 amendments.entry(until).or_default().1.push((meter, device.keys));
                 device.faults.extend(
                     rng.random_bool(0.5).then_some(((from + 1) * TICKS..until * TICKS, Fault::Blackout)),
                 );
                 vacancies.push(from..until);
+            };
+            if kind == Moves::Orderly && rng.random_bool(0.3) {
+                let from = rng.random_range(midnight(opened + 1)..midnight(day - 2));
+                vacate(from, rng.random_range(from + 2..midnight(day - 1)), rng);
             }
             let (is_move, is_swap) = [(true, false), (false, true), (true, true)][rng.random_range(0..3)];
             if day == last_day {
@@ -74,6 +85,10 @@ impl Home {
                 break;
             }
             let at = if is_swap { rng.random_range(midnight(day)..midnight(day + 1)) } else { midnight(day) };
+            if kind == Moves::Awkward && !is_swap && rng.random_bool(0.6) {
+                let from = rng.random_range(midnight(day - 2)..at);
+                vacate(from, rng.random_range(at + 1..midnight(day + 3)), rng);
+            }
             if is_swap {
                 let keys = device.keys + 1000;
                 device.fitted.end = at + 1;
@@ -111,6 +126,15 @@ impl Home {
     }
 }
 
+fn record_moves(town: &Town, homes: &[Home]) {
+    let mut moves = String::from("meter,day\n");
+    for home in homes {
+        moves.extend(home.households()[1..].iter().map(|it| format!("{},{}\n", home.meter, date(it[0].day))));
+    }
+    town.write("moves.csv", &moves);
+    town.run(0, "moves moves.csv");
+}
+
 struct Life {
     town: Town,
     homes: Vec<Home>,
@@ -120,7 +144,7 @@ struct Life {
 }
 
 impl Life {
-    fn new(seed: u64, minutes: u64) -> Self {
+    fn new(seed: u64, minutes: u64, kind: Moves) -> Self {
         let (rng, count) = (&mut StdRng::seed_from_u64(seed), (6 * minutes).min(40));
         let meters = Vec::from_iter((0..count).map(|meter| ("Harbour", meter)));
         let town = Town::with_interval(minutes * 60_000, &std::env::temp_dir(), None, &meters);
@@ -131,16 +155,11 @@ impl Life {
             Vec::from_iter((0..=bounds[4] + 1).map(|day| (second(day) - second(0)) / 60 / minutes));
         let mut amendments = Amendments::new();
         let mut homes =
-            Vec::from_iter((0..count).map(|it| Home::new(it, &town, &midnights, &mut amendments, rng)));
+            Vec::from_iter((0..count).map(|it| Home::new(it, &town, &midnights, &mut amendments, kind, rng)));
 
-        let (office, mut moves, mut lived) = (town.open_office(), String::from("meter,day\n"), 0);
-        for home in &homes {
-            moves.extend(
-                home.households()[1..].iter().map(|it| format!("{},{}\n", home.meter, date(it[0].day))),
-            );
-        }
-        town.write("moves.csv", &moves);
-        town.run(0, "moves moves.csv");
+        let (office, mut lived) = (town.open_office(), 0);
+        let in_time = if kind == Moves::Orderly { homes.len() } else { homes.len() / 3 };
+        record_moves(&town, &homes[..in_time]);
         for days in bounds.windows(2) {
             let bands = if rng.random_bool(0.5) { FLAT } else { NIGHT_AND_DAY };
             town.calendar(&date(days[0]).to_string(), &date(days[1] - 1).to_string(), bands);
@@ -157,6 +176,7 @@ impl Life {
             hold_sessions(&town, &office, fitted.collect(), call);
             lived = call + 1;
         }
+        record_moves(&town, &homes[in_time..]);
         town.write("tariff.toml", "currency = 'EUR'\nimport = { '*' = 0.3 }\nexport = { '*' = 0.05 }");
         Self { town, homes, bounds, midnights }
     }
@@ -178,6 +198,8 @@ impl Life {
         seen.extend(
             all.iter().map(|(_, it)| format!("{} {}", it["basis"], it["shared_by"]).replace('"', "")),
         );
+        let carrying = all.iter().filter(|(_, it)| !it["carried_intervals"].is_null());
+        seen.extend(carrying.map(|(_, it)| format!("carried {}", it["shared_by"]).replace('"', "")));
         for home in &self.homes {
             let own = || all.iter().filter(|(it, _)| it.meter == home.meter);
             let mut demand =
@@ -202,6 +224,12 @@ impl Life {
                 let is_vacant = home.vacancies.iter().any(|it| it.start <= from && until <= it.end);
                 let count = own().filter(|(it, _)| (it.first_day..=it.last_day).contains(&date(day))).count();
                 demand(count == 1 || (count == 0 && is_vacant), format!("day {day} is on {count} invoices"));
+            }
+            for Reading { day, at, .. } in home.readings.iter().filter(|it| it.is_move) {
+                let is_cut = own().all(|(it, _)| date(*day) <= it.first_day || it.last_day < date(*day));
+                demand(is_cut, format!("an invoice spans the move of day {day}"));
+                let vacancy = home.vacancies.iter().find(|it| it.contains(at));
+                seen.extend(vacancy.map(|_| "move in a vacancy".into()));
             }
             for (invoice, _) in own().filter(|(it, _)| !it.estimated) {
                 let at = |day: Date| home.kwh(self.midnights[(day - date(0)).get_days() as usize]);
@@ -238,10 +266,10 @@ fn kwh(invoice: &Invoice) -> [i64; 2] {
 }
 
 /// Returns each basis that was seen, with what the statement was shared by.
-fn play(seeds: Range<u64>) -> BTreeSet<String> {
+pub fn play(seeds: Range<u64>, kind: Moves) -> BTreeSet<String> {
     let (mut seen, mut failed) = (BTreeSet::new(), BTreeSet::new());
     for seed in seeds {
-        let life = Life::new(seed, [1, 3, 5, 10, 15, 30, 60][seed as usize % 7]);
+        let life = Life::new(seed, [1, 3, 5, 10, 15, 30, 60][seed as usize % 7], kind);
         let rounds: [fn(usize) -> bool; 3] = [|_| false, |household| household % 2 == 1, |_| true];
         for (round, is_read) in rounds.into_iter().enumerate() {
             for fault in life.audit(is_read, &mut seen).iter().take(3) {
@@ -256,7 +284,7 @@ fn play(seeds: Range<u64>) -> BTreeSet<String> {
 
 #[test]
 fn each_household_pays_for_what_its_display_moved_at_each_length_of_interval() {
-    let seen = play(0..7);
+    let seen = play(0..7, Moves::Orderly);
     for kind in
         ["statement null", "partial null", "display null", "apportioned enrolment", "apportioned display"]
     {
@@ -269,5 +297,7 @@ fn each_household_pays_for_what_its_display_moved_at_each_length_of_interval() {
 fn the_same_for_many_more_households() {
     let seeds = std::env::var("GRIDSUM_SEEDS").unwrap_or("100..200".into());
     let (from, until) = seeds.split_once("..").unwrap();
-    play(from.parse().unwrap()..until.parse().unwrap());
+    for kind in [Moves::Awkward, Moves::Orderly] {
+        play(from.parse().unwrap()..until.parse().unwrap(), kind);
+    }
 }

@@ -1,6 +1,7 @@
 //! Honest towns in which everything happens at once, billed against their true energy.
 
 use crate::homes::{reading, statement};
+use crate::random_households::{self, Moves};
 use crate::town;
 use crate::town::NIGHT_AND_DAY;
 use gridsum_billing::invoice::Invoice;
@@ -27,6 +28,14 @@ enum Fate {
 #[test]
 fn each_figure_of_a_random_town_is_right_or_marked_and_nobody_is_accused() {
     (0..4).for_each(play);
+}
+
+#[test]
+fn each_household_pays_for_its_own_though_moves_lie_in_vacancies_and_blank_stays_are_carried() {
+    let seen = random_households::play(0..7, Moves::Awkward);
+    for kind in ["move in a vacancy", "carried null", "carried display"] {
+        assert!(seen.contains(kind), "no town has the kind {kind}");
+    }
 }
 
 fn play(seed: u64) {

@@ -4,23 +4,49 @@
 //! and on the days on which it was used.
 
 use super::Settlement;
-use crate::store::list;
+use super::parts::{Figures, figures, total};
+use crate::store::{Period, list};
 use anyhow::Context;
 use gridsum_billing::carried::{fill, place};
 use gridsum_protocol::MeterId;
-use gridsum_protocol::billing::Statement;
+use gridsum_protocol::billing::{Statement, Stay};
 use sqlx::AssertSqlSafe;
 use std::collections::BTreeMap;
 
+/// What a stay's share is taken from.
+pub(super) struct Share {
+    pub stay: Stay,
+    /// The key of the period whose first statement has the energy.
+    pub carrier: i64,
+    /// All of that statement, in this period's bands.
+    pub whole: Figures,
+    /// How many figures its meter gave.
+    pub figures: u64,
+    /// All the intervals that share it.
+    pub intervals: u64,
+}
+
 impl Settlement {
-    /// Fills those of these blank statements that a later one carries. Each comes with its believed intervals, and
-    /// all the intervals that share the later one.
+    /// That of one of this period's statements in the `carrier`, which is of the same or a later `period`.
+    pub(super) fn share(&self, statement: &Statement, carrier: &Statement, period: &Period) -> Share {
+        let in_own_bands =
+            |it: Vec<_>| if period.key() == self.period.key() { it } else { self.in_one_figure(total(&it)) };
+        Share {
+            stay: statement.stay,
+            carrier: period.key(),
+            whole: figures(carrier).map(in_own_bands),
+            figures: (carrier.import.len() + carrier.export.len()) as u64,
+            intervals: place(carrier, &period.calendar).end,
+        }
+    }
+
+    /// Fills those of these blank statements that a later one carries. Each comes with its believed intervals.
     ///
     /// Only a period's last stay can be carried, and only into the next one's first, since all others border on a move.
     pub(super) async fn fill_blanks(
         &self,
         blanks: Vec<Statement>,
-    ) -> anyhow::Result<Vec<(Statement, u64, u64)>> {
+    ) -> anyhow::Result<Vec<(Statement, u64, Share)>> {
         let (calendar, mut filled) = (&self.period.calendar, Vec::new());
         // Each blank, and how many intervals the next statement must say that it carries.
         let mut open: BTreeMap<MeterId, (Statement, u64)> = (blanks.into_iter())
@@ -58,8 +84,8 @@ impl Settlement {
                 } else if let Some(rows) = rows.get(&next.meter).filter(|_| !next.is_blank()) {
                     let statement = fill((&blank, calendar), (&next, &period.calendar));
                     let believed = rows.believes_filled(&self.period, &statement, period, &next);
-                    let all = place(&next, &period.calendar).end;
-                    filled.extend((believed > 0).then_some((statement, believed, all)));
+                    let share = self.share(&blank, &next, period);
+                    filled.extend((believed > 0).then_some((statement, believed, share)));
                 }
             }
         }

@@ -90,20 +90,27 @@ impl Settlement {
 impl Estimator {
     /// `share` is the part of the stay's intervals that is to be estimated, from 0 to 1.
     pub fn estimate(&self, settlement: &Settlement, account: &Account, stay: Stay, share: f64) -> Estimate {
-        let peers = [0, 1].map(|flow| self.0.usage(account, flow));
-        // The invoice would show a former household's statement to the new one.
-        // A move does not cut a stay if the meter was enrolled only then.
-        let enrolled_from = account.enrolled.first().map_or(0, |(_, intervals)| intervals.start);
-        let is_own = |until: u8| {
-            stay.from_day < until && enrolled_from < settlement.period.calendar.midnight(until.into())
-        };
-        let mut own_past = (0..LOOK_BACK).filter(|&age| is_own(account.past_until[age]));
-        let last = own_past.find_map(|age| Some((age, account.past[age]?)));
         let own = account
             .statements
             .iter()
             .find(|it| (it.stay.from_day..it.stay.until_day).contains(&stay.from_day))
             .filter(|_| account.keyed_in(&settlement.period.calendar.intervals(stay)) > 0);
+        self.estimate_beside(own.map(|it| settlement.rates(it)), settlement, account, stay, share)
+    }
+
+    /// The same, given the household's `own` import and export in the rest of the stay, in kWh an interval.
+    pub fn estimate_beside(
+        &self,
+        own: Option<[f64; 2]>,
+        settlement: &Settlement,
+        account: &Account,
+        stay: Stay,
+        share: f64,
+    ) -> Estimate {
+        let peers = [0, 1].map(|flow| self.0.usage(account, flow));
+        // The invoice would show a former household's statement to the new one.
+        let mut own_past = (0..LOOK_BACK).filter(|&age| stay.from_day < account.past_until[age]);
+        let last = own_past.find_map(|age| Some((age, account.past[age]?)));
         let (basis, rates) = match (last, peers[IMPORT].and_then(Ratios::mean), own) {
             (Some((age, rates)), ..) => (
                 Basis::History,
@@ -113,7 +120,7 @@ impl Estimator {
             ),
             // Nothing shows that this home feeds in, so it gets no credit.
             (None, Some(mean), _) => (Basis::Peers, [mean, 0.0]),
-            (None, None, Some(own)) => (Basis::Partial, settlement.rates(own)),
+            (None, None, Some(own)) => (Basis::Partial, own),
             (None, None, None) => (Basis::Unknown, [0.0; 2]),
         };
         let shapes = [peers[IMPORT].map(Ratios::shape), peers[EXPORT].map(Ratios::shape_of_many)];

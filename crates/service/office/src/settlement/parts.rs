@@ -16,6 +16,13 @@ pub(super) struct Part {
     pub unstated: u64,
 }
 
+impl Part {
+    /// How many of its intervals the figures cover, but at least one.
+    pub fn metered(&self) -> u64 {
+        self.keyed.saturating_sub(self.unmetered).max(1)
+    }
+}
+
 /// Import and export.
 pub(super) type Figures = [Vec<Figure>; 2];
 
@@ -72,28 +79,26 @@ impl Settlement {
         shared
     }
 
-    /// Each part's figures, where displays have `settled` the kWh of some. The others share the rest.
+    /// Each part's figures, where displays have `settled` their kWh.
     pub(super) fn share_by_display(
         &self,
         account: &Account,
         statement: &Statement,
         parts: &[Part],
-        settled: &[Option<[u64; 2]>],
+        settled: &[[u64; 2]],
     ) -> Vec<Figures> {
-        let ((uncut, cut), mut shared) =
-            (account.uncut(statement), self.share_by_time(account, statement, parts));
-        for (flow, mut left) in figures(uncut).into_iter().enumerate() {
-            let rest = total(&left).saturating_sub(settled.iter().flatten().map(|it| it[flow]).sum());
-            let weights =
-                parts.iter().zip(settled).map(|(part, kwh)| if kwh.is_none() { part.keyed } else { 0 });
-            let rest = by_weight(rest, weights.chain([cut]));
-            for ((own, settled), rest) in shared.iter_mut().map(|it| &mut it[flow]).zip(settled).zip(rest) {
+        let mut shared = self.share_by_time(account, statement, parts);
+        let whole = account
+            .share(statement)
+            .map_or_else(|| figures(account.uncut(statement).0), |it| it.whole.clone());
+        for (flow, mut left) in whole.into_iter().enumerate() {
+            for (own, settled) in shared.iter_mut().map(|it| &mut it[flow]).zip(settled) {
                 // A band of which it has next to nothing is used last.
                 let claim = |(own, left): (&Figure, &Figure)| Claim {
                     weight: own.kwh * 1_000_000 + 1,
                     room: left.kwh,
                 };
-                let kwh = apportion(settled.map_or(rest, |it| it[flow]), own.iter().zip(&left).map(claim));
+                let kwh = apportion(settled[flow], own.iter().zip(&left).map(claim));
                 for ((own, left), kwh) in own.iter_mut().zip(&mut left).zip(kwh) {
                     (own.kwh, left.kwh) = (kwh, left.kwh - kwh);
                 }

@@ -109,7 +109,7 @@ impl fmt::Display for Summary {
         if *settled > 0 {
             write!(
                 f,
-                "\n{settled} invoice(s) are settled by display figures. Run the other periods that those span again."
+                "\n{settled} invoice(s) are settled by display figures. Run again the other periods that those span, or that share their statements."
             )?;
         }
         if *unused > 0 {
@@ -122,7 +122,7 @@ impl fmt::Display for Summary {
             write!(
                 f,
                 "\n{forgetful} invoice(s) have `forgotten_fall` with --json, and may be too high. \
-                 See that those meters read what their displays show, and then record the displays."
+                 Compare them with the displays."
             )?;
         }
         if !over_class.is_empty() {

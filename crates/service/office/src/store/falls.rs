@@ -9,7 +9,6 @@ use gridsum_billing::civil;
 use gridsum_protocol::MeterId;
 use jiff::civil::Date;
 use sqlx::AssertSqlSafe;
-use std::ops::RangeInclusive;
 
 impl Engine {
     /// Whether a stored statement says that a fall is open. That is bit 6 of the byte before its signature.
@@ -32,13 +31,13 @@ impl Engine {
 }
 
 impl Store {
-    /// Each stay in these periods that one of a range of meters stated when it had just forgotten a fall.
+    /// The first day of each stay in these periods for which one of a range of meters had just forgotten a fall, in order.
     pub(crate) async fn forgotten_falls(
         &self,
         periods: &[Period],
         first: i64,
         last: i64,
-    ) -> anyhow::Result<Vec<(MeterId, RangeInclusive<Date>)>> {
+    ) -> anyhow::Result<Vec<(MeterId, Date)>> {
         let sql = format!(
             "SELECT DISTINCT meter FROM statements WHERE {} AND meter BETWEEN $1 AND $2",
             self.engine.has_open_fall()
@@ -63,7 +62,7 @@ impl Store {
                 format!("the stored statement of meter {meter} for {day} is damaged; restore a backup, or delete its row")
             })?;
             if watching == Some(meter) && !statement.falls.at_last_statement {
-                forgotten.push((statement.meter, civil::dates(&period.calendar, statement.stay)?));
+                forgotten.push((statement.meter, *civil::dates(&period.calendar, statement.stay)?.start()));
             }
             watching = statement.falls.now.then_some(meter);
         }

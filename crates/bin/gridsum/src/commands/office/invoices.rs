@@ -3,8 +3,10 @@
 use super::Which;
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
+use gridsum_billing::civil::whole;
 use gridsum_office::Location;
 use gridsum_office::settlement::{Bill, Summary, Tariffs};
+use gridsum_protocol::billing::Stay;
 use gridsum_protocol::label::Label;
 use rayon::prelude::*;
 use std::io::{self, Write};
@@ -55,7 +57,11 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
             let mut bills = settlement.invoices_of(meter.0, &tariff).await?;
             ensure!(!bills.is_empty(), "meter {meter} was not enrolled during this period");
             if !args.every_household {
-                keep_one_household(&mut bills, args.period.period.and_then(|date| period.day(date)))?;
+                keep_one_household(
+                    &mut bills,
+                    whole(&period.calendar),
+                    args.period.period.and_then(|date| period.day(date)),
+                )?;
             }
             print(bills)?;
         }
@@ -66,11 +72,12 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
 }
 
 /// Keeps those of one meter's invoices that are for the household of this day.
-fn keep_one_household(bills: &mut Vec<Bill>, day: Option<u8>) -> anyhow::Result<()> {
+fn keep_one_household(bills: &mut Vec<Bill>, period: Stay, day: Option<u8>) -> anyhow::Result<()> {
     let days =
         |own: &[Bill]| format!("{} to {}", own[0].invoice.first_day, own[own.len() - 1].invoice.last_day);
     let stays = Vec::from_iter(bills.chunk_by(|one, next| one.household == next.household).map(days));
-    if stays.len() > 1 {
+    // A household for which the meter was not enrolled has no invoice, but counts all the same.
+    if bills.iter().any(|it| it.household != period) {
         let stays = stays.join(", ");
         let day = day.with_context(|| {
             format!(

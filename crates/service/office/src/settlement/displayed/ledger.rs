@@ -4,12 +4,17 @@ use super::{Displayed, Row, Unstated};
 use crate::displays::Display;
 use crate::settlement::Settlement;
 use crate::settlement::accounts::Account;
-use crate::settlement::parts::{figures, total};
+use crate::settlement::carried::Share;
+use crate::settlement::parts::total;
 use crate::store::Period;
 use gridsum_protocol::Interval;
 use gridsum_protocol::billing::{Statement, Stay};
 use jiff::civil::Date;
+use std::collections::BTreeMap;
 use std::ops::Range;
+
+/// A stay, by its period's key and its first day.
+pub(super) type StayKey = (i64, u8);
 
 #[derive(Default)]
 pub(super) struct Ledger {
@@ -18,21 +23,23 @@ pub(super) struct Ledger {
 }
 
 /// A statement, some of whose parts lie between the readings. Pairs are of import and export.
+///
+/// One that carries blank stays has parts in their periods too.
+#[derive(Default)]
 pub(super) struct Stated {
-    /// The period's key.
-    pub period: i64,
+    key: StayKey,
     /// Before it was cut down.
     pub kwh: [u64; 2],
-    /// By how many intervals it was.
+    /// How many of its intervals are in no part, and may have energy.
     pub cut: u64,
     /// Each was rounded by up to half a kWh.
     pub figures: u64,
-    /// The first day of each of those parts, and its intervals.
-    pub inside: Vec<(u8, u64)>,
+    /// Each of those parts, and its metered intervals.
+    pub inside: Vec<(StayKey, u64)>,
     /// What they are billed without a display.
     pub billed: [u64; 2],
-    /// The first days of its other parts.
-    pub outside: Vec<u8>,
+    /// Its other parts, likewise.
+    pub outside: Vec<(StayKey, u64)>,
 }
 
 /// The time between the readings.
@@ -89,6 +96,11 @@ impl Reach {
         let from = if is_move(days.start) { first.start } else { start };
         Some(Self { covered: from..if is_followed { billed.end } else { end }, billed, days })
     }
+
+    /// Those of these intervals that lie between the opening move and a change of key on its day.
+    fn spare(&self, intervals: &Range<Interval>) -> Range<Interval> {
+        common(&(self.covered.start..self.billed.start), intervals)
+    }
 }
 
 impl Settlement {
@@ -110,21 +122,31 @@ impl Settlement {
 
     /// `None` if the readings cut through one household's part of a statement.
     async fn ledger(&self, account: &Account, reach: &Reach) -> anyhow::Result<Option<Ledger>> {
+        let mut wanted =
+            Vec::from_iter((0..self.periods.len()).filter(|&at| reaches(&reach.days, &self.periods[at])));
+        // This period's own entry is `None`.
+        let mut others = BTreeMap::new();
+        while let Some(at) = wanted.pop() {
+            let Some(period) = self.periods.get(at).filter(|_| !others.contains_key(&at)) else { continue };
+            let mut other = None;
+            if period.key() != self.period.key() {
+                let settlement = self.other(period).await?;
+                let Some(account) = settlement.account(account.meter).await? else { continue };
+                other = Some((settlement, account));
+            }
+            let Account { shares, statements, .. } = other.as_ref().map_or(account, |it| &it.1);
+            wanted.extend(shares.iter().any(|it| it.carrier > period.key()).then_some(at + 1));
+            wanted.extend(at.checked_sub(1).filter(|_| statements.iter().any(|it| it.carried > 0)));
+            others.insert(at, other);
+        }
         let mut ledger = Ledger::default();
-        for period in self.periods.iter().filter(|it| reaches(&reach.days, it)) {
-            let fits = if period.key() == self.period.key() {
-                self.enter_period(&mut ledger, account, reach)
-            } else {
-                let other = self.other(period).await?;
-                other
-                    .account(account.meter)
-                    .await?
-                    .is_none_or(|it| other.enter_period(&mut ledger, &it, reach))
-            };
-            if !fits {
+        for other in others.values() {
+            let (settlement, account) = other.as_ref().map_or((self, account), |it| (&it.0, &it.1));
+            if !settlement.enter_period(&mut ledger, account, reach) {
                 return Ok(None);
             }
         }
+        ledger.stated.retain(|it| !it.inside.is_empty());
         Ok(Some(ledger))
     }
 
@@ -147,6 +169,7 @@ impl Settlement {
                     billed_on,
                     intervals,
                     weight,
+                    spare: account.enrolled_in(&reach.spare(&today)),
                     kwh: [0; 2],
                 });
             }
@@ -162,33 +185,58 @@ impl Settlement {
         statement: &Statement,
         reach: &Reach,
     ) -> bool {
-        let (period, parts, (uncut, cut)) =
-            (self.period.key(), self.parts(account, statement), account.uncut(statement));
-        let (mut inside, mut billed, mut outside) = (Vec::new(), [0; 2], Vec::new());
+        let (period, parts) = (self.period.key(), self.parts(account, statement));
+        let stated = self.entry_of(&mut ledger.stated, account, statement);
         for (part, own) in parts.iter().zip(self.share_by_time(account, statement, &parts)) {
             let (all, day) = (self.period.calendar.intervals(part.stay), part.stay.from_day);
             let unmetered = match account.keyed_in(&common(&all, &reach.billed)) {
                 0 => {
-                    outside.push(day);
+                    stated.outside.push(((period, day), part.metered()));
                     0
                 }
                 keyed if keyed == part.keyed => {
-                    inside.push((day, keyed));
-                    billed = [0, 1].map(|flow| billed[flow] + total(&own[flow]));
+                    stated.inside.push(((period, day), part.metered()));
+                    stated.billed = [0, 1].map(|flow| stated.billed[flow] + total(&own[flow]));
                     part.unmetered
                 }
                 _ => return false,
             };
             let [intervals, weight] = ([&reach.covered, &reach.billed].map(|it| common(it, &all)))
                 .map(|it| account.enrolled_in(&it) - account.keyed_in(&it) + unmetered);
-            ledger.unstated.push(Unstated { period, day, billed_on: day, intervals, weight, kwh: [0; 2] });
-        }
-        if !inside.is_empty() {
-            let (kwh, figures) =
-                (figures(uncut).map(|it| total(&it)), (uncut.import.len() + uncut.export.len()) as u64);
-            ledger.stated.push(Stated { period, kwh, cut, figures, inside, billed, outside });
+            let spare = account.enrolled_in(&reach.spare(&all)) - account.keyed_in(&reach.spare(&all));
+            ledger.unstated.push(Unstated {
+                period,
+                day,
+                billed_on: day,
+                intervals,
+                weight,
+                spare,
+                kwh: [0; 2],
+            });
         }
         true
+    }
+
+    /// Finds or makes the entry of a statement. All shares of one that carries energy have the same.
+    fn entry_of<'a>(
+        &self,
+        all: &'a mut Vec<Stated>,
+        account: &Account,
+        statement: &Statement,
+    ) -> &'a mut Stated {
+        let (uncut, cut) = account.uncut(statement);
+        let own = self.share(uncut, uncut, &self.period);
+        let (key, Share { whole, figures, intervals, .. }) = match account.share(statement) {
+            Some(share) => ((share.carrier, 0), share),
+            None => ((self.period.key(), statement.stay.from_day), &own),
+        };
+        let at = all.iter().position(|it| it.key == key).unwrap_or_else(|| {
+            let kwh = whole.each_ref().map(|it| total(it));
+            all.push(Stated { key, kwh, cut: *intervals, figures: *figures, ..Stated::default() });
+            all.len() - 1
+        });
+        all[at].cut = (all[at].cut + cut).saturating_sub(self.period.metered_intervals(uncut));
+        &mut all[at]
     }
 }
 

@@ -48,6 +48,8 @@ pub(super) struct Unstated {
     pub intervals: u64,
     /// How many of them share the display's energy. Those of the next household do not.
     pub weight: u64,
+    /// How many others lie between the row's opening move and a change of key. A display may be read at either.
+    spare: u64,
     /// Import and export, once they are settled.
     pub kwh: [u64; 2],
 }
@@ -59,6 +61,8 @@ pub(super) struct Settled {
     pub rows: Vec<(Stay, Displayed)>,
     /// The import and export of [parts](super::parts::Part) of statements, by their first days.
     pub parts: BTreeMap<u8, [u64; 2]>,
+    /// What that leaves for the other parts of those statements.
+    pub rests: BTreeMap<u8, [u64; 2]>,
     pub unstated: Vec<Unstated>,
 }
 
@@ -66,7 +70,9 @@ impl Settlement {
     pub(super) async fn settle_displays(&self, account: &Account) -> anyhow::Result<Settled> {
         let mut near = Vec::new();
         for display in &account.displays {
-            near.extend(ledger::reaches(&display.days()?, &self.period).then_some(display));
+            // A row of other periods may take a part of a statement that this one shares.
+            let may_bear = !account.shares.is_empty() || ledger::reaches(&display.days()?, &self.period);
+            near.extend(may_bear.then_some(display));
         }
         let mut rows = self.ledgers(account, near).await?;
         // Rows that share a statement bear on each other, and every period must come to the same result.
@@ -81,6 +87,8 @@ impl Settlement {
         }
         let own = outcome.parts.into_iter().filter(|((period, _), _)| *period == self.period.key());
         settled.parts.extend(own.map(|((_, day), it)| (day, it.kwh)));
+        let own = outcome.rests.into_iter().filter(|((period, _), _)| *period == self.period.key());
+        settled.rests.extend(own.map(|((_, day), kwh)| (day, kwh)));
         settled.unstated.extend(outcome.unstated.into_iter().filter(|it| it.period == self.period.key()));
         Ok(settled)
     }

@@ -1,6 +1,6 @@
 //! Shares what each display moved over its ledger.
 
-use super::ledger::{Ledger, Stated};
+use super::ledger::{Ledger, Stated, StayKey};
 use super::{Displayed, Row, Unstated};
 use crate::settlement::accounts::kwh_max;
 use crate::settlement::apportion::{Claim, apportion, by_weight};
@@ -11,8 +11,9 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(super) struct Outcome {
     pub rows: Vec<Displayed>,
-    /// By the period's key and the part's first day.
-    pub parts: BTreeMap<(i64, u8), Taken>,
+    pub parts: BTreeMap<StayKey, Taken>,
+    /// The import and export that are left for the other parts of the same statements.
+    pub rests: BTreeMap<StayKey, [u64; 2]>,
     pub unstated: Vec<Unstated>,
 }
 
@@ -46,10 +47,28 @@ pub(super) fn all(rows: &[Row], class: Class) -> Outcome {
         outcome.rows[at] = outcome.settle(kwh, ledger, class).err().unwrap_or(Displayed::Settled);
         open.remove(&at);
     }
+    let ledgers = rows.iter().flat_map(|(_, ledger)| ledger);
+    ledgers.flat_map(|it| &it.stated).for_each(|it| outcome.share_rest(it));
     outcome
 }
 
 impl Outcome {
+    /// If rows have taken some parts of a statement, the others share what is left.
+    fn share_rest(&mut self, stated: &Stated) {
+        let (taken, open): (Vec<_>, Vec<(StayKey, u64)>) =
+            stated.inside.iter().chain(&stated.outside).partition(|(key, _)| self.parts.contains_key(key));
+        if taken.is_empty() {
+            return;
+        }
+        // Their order decides the rounding, and must not depend on whose ledger this is.
+        let open = BTreeMap::from_iter(open);
+        let [import, export] = [0, 1].map(|flow| {
+            let taken = taken.iter().map(|(key, _)| self.parts[key].kwh[flow]).sum();
+            by_weight(stated.kwh[flow].saturating_sub(taken), open.values().copied().chain([stated.cut]))
+        });
+        self.rests.extend(open.into_keys().zip(import.into_iter().zip(export).map(<[u64; 2]>::from)));
+    }
+
     /// Among how many estimates a row would have to choose. All unstated intervals count as one.
     fn estimates(&self, ledger: &Ledger, class: Class) -> usize {
         let is_open = |it: &&Stated| {
@@ -60,8 +79,7 @@ impl Outcome {
     }
 
     fn bounds(&self, stated: &Stated, flow: usize, class: Class) -> Bounds {
-        let taken =
-            Vec::from_iter(stated.outside.iter().filter_map(|&day| self.parts.get(&(stated.period, day))));
+        let taken = Vec::from_iter(stated.outside.iter().filter_map(|(key, _)| self.parts.get(key)));
         let most = stated.kwh[flow].saturating_sub(taken.iter().map(|it| it.kwh[flow]).sum());
         let own = stated.inside.iter().map(|(_, intervals)| intervals).sum();
         if taken.len() < stated.outside.len() {
@@ -86,9 +104,8 @@ impl Outcome {
         for (stated, kwh) in ledger.stated.iter().zip(&mut shares) {
             if stated.cut > 0 || !stated.outside.is_empty() {
                 let parts = kwh.map(|kwh| by_weight(kwh, stated.inside.iter().map(|it| it.1)));
-                for (at, &(day, _)) in stated.inside.iter().enumerate() {
-                    self.parts
-                        .insert((stated.period, day), Taken { kwh: [parts[0][at], parts[1][at]], rounding });
+                for (at, &(key, _)) in stated.inside.iter().enumerate() {
+                    self.parts.insert(key, Taken { kwh: [parts[0][at], parts[1][at]], rounding });
                 }
             }
         }
@@ -122,6 +139,13 @@ impl Outcome {
         for claim in steps {
             let more = apportion(moved.saturating_sub(shares.iter().sum()), bounds.iter().map(claim));
             shares.iter_mut().zip(more).for_each(|(share, more)| *share += more);
+        }
+        // What is still left shows that the display was read at the move, before the key changed.
+        let left = moved.saturating_sub(shares.iter().sum());
+        if left > rounding {
+            let claim = |it: &Unstated| Claim { weight: it.spare, room: kwh_max(it.spare, class) };
+            let more = apportion(left, ledger.unstated.iter().map(claim));
+            shares[ledger.stated.len()..].iter_mut().zip(more).for_each(|(share, more)| *share += more);
         }
         match shares.iter().sum::<u64>() {
             billed if billed.abs_diff(moved) <= rounding => Ok(shares),
