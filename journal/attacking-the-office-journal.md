@@ -41,7 +41,7 @@ After every round, each statement with a receipt was there: 490 on SQLite and 44
 - An office whose journal is damaged before its position is not ready, but goes on giving receipts. The manual said that meters wait, and is corrected.
 - Setting a statement aside is not in the journal. Until a restored office has fetched the amendment again, a replaced key's statement is billed, as it was before the amendment came.
 
-No power was cut, and no network file system or real systemd was used.
+No power was cut, and no network file system or real systemd was used. A trace of one append showed its frame synced, then its head, and only then the confirmation. An office was restored from each of 12 files that a power cut could leave of that append, and lacked nothing that had been confirmed.
 
 ## The changed tests
 
