@@ -3,10 +3,8 @@
 use super::Which;
 use anyhow::{Context, ensure};
 use futures::TryStreamExt;
-use gridsum_billing::civil::whole;
 use gridsum_office::Location;
 use gridsum_office::settlement::{Bill, Summary, Tariffs};
-use gridsum_protocol::billing::Stay;
 use gridsum_protocol::label::Label;
 use rayon::prelude::*;
 use std::io::{self, Write};
@@ -57,11 +55,7 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
             let mut bills = settlement.invoices_of(meter.0, &tariff).await?;
             ensure!(!bills.is_empty(), "meter {meter} was not enrolled during this period");
             if !args.every_household {
-                keep_one_household(
-                    &mut bills,
-                    whole(&period.calendar),
-                    args.period.period.and_then(|date| period.day(date)),
-                )?;
+                keep_one_household(&mut bills, args.period.period.and_then(|date| period.day(date)))?;
             }
             print(bills)?;
         }
@@ -72,19 +66,20 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
 }
 
 /// Keeps those of one meter's invoices that are for the household of this day.
-fn keep_one_household(bills: &mut Vec<Bill>, period: Stay, day: Option<u8>) -> anyhow::Result<()> {
+fn keep_one_household(bills: &mut Vec<Bill>, day: Option<u8>) -> anyhow::Result<()> {
     let days =
         |own: &[Bill]| format!("{} to {}", own[0].invoice.first_day, own[own.len() - 1].invoice.last_day);
     let stays = Vec::from_iter(bills.chunk_by(|one, next| one.household == next.household).map(days));
-    // A household for which the meter was not enrolled has no invoice, but counts all the same.
-    if bills.iter().any(|it| it.household != period) {
+    let is_for = |bill: &Bill, day| (bill.household.from_day..bill.household.until_day).contains(&day);
+    // The household of the day has no invoice if the meter was not enrolled for it.
+    if stays.len() > 1 || day.is_some_and(|day| bills.iter().any(|it| !is_for(it, day))) {
         let stays = stays.join(", ");
         let day = day.with_context(|| {
             format!(
                 "several households had this meter: {stays}. Give a day of the one that is meant as --period"
             )
         })?;
-        bills.retain(|it| (it.household.from_day..it.household.until_day).contains(&day));
+        bills.retain(|it| is_for(it, day));
         ensure!(
             !bills.is_empty(),
             "the meter was not enrolled for the household of that day, but for {stays}"
