@@ -10,6 +10,6 @@
 
 **Fix.** As above.
 
-**Test.** `no_loss_rests_on_a_doubtful_number_or_lacks_a_row_that_was_left_out` fails without it.
+**Test.** `no_loss_rests_on_a_doubtful_number_or_lacks_a_row_that_was_left_out` has the case. It expected the wrong figure before.
 
 **Cost.** Feeders of districts that have no meter in the period must be taken out of the file.

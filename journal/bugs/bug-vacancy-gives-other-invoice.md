@@ -10,6 +10,6 @@
 
 **Fix.** As above.
 
-**Test.** `a_household_of_a_vacancy_is_given_no_invoice_of_another` and `each_household_pays_for_its_own_though_moves_lie_in_vacancies_and_blank_stays_are_carried` fail on the earlier program.
+**Test.** `a_household_of_a_vacancy_is_given_no_invoice_of_another` and `each_household_pays_for_its_own_though_moves_lie_in_vacancies_and_blank_stays_are_carried` fail on the earlier program. On real nodes, the command of the first case now refuses.
 
 **Cost.** An invoice that is cut at such a move is `apportioned`, and the home's check may exit with 3, since the meter does not know when it was enrolled.
