@@ -11,3 +11,5 @@
 **Test.** `near_the_cutoff_a_reading_does_not_wait_for_five_silent_operators`.
 
 **Cost.** Near a cutoff, liars can have junk uploaded if no honest operator answers within that wait. A parcel still waits out the last 200 ms if five operators have just fallen silent.
+
+**Rerun.** The case that first showed it passes, with all 12,000 counted.
