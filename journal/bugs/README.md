@@ -11,9 +11,11 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
 - [anchor-clock-stalls-reboot](bug-anchor-clock-stalls-reboot.md): a step of an anchor's clock makes a reboot wait.
 - [anchor-key-open-to-group](bug-anchor-key-open-to-group.md): an anchor's key was accepted although its group could open it.
+- [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
 - [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
 - [apostrophe-empties-panel](bug-apostrophe-empties-panel.md): an apostrophe empties a panel.
+- [application-stuck-at-liars](bug-application-stuck-at-liars.md): one operator could stop `roster sync` for good.
 - [application-takes-memory](bug-application-takes-memory.md): one application took a small node to 1.5 GB.
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
@@ -24,11 +26,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [backlog-goes-to-nobody](bug-backlog-goes-to-nobody.md): the feed sent its backlog to nobody.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
+- [bad-digit-takes-neighbour](bug-bad-digit-takes-neighbour.md): a damaged digit without a checksum costs a sound telegram too.
 - [bait](bug-bait.md): honest leaders proposed seals that only they could resolve.
 - [band-of-one-evening](bug-band-of-one-evening.md): with five-minute intervals, a bill could show a single evening.
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
 - [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.
 - [bench-time-takes-share](bug-bench-time-takes-share.md): days on a test bench take a share of a new meter's first whole period.
+- [besieged-audit-fails](bug-besieged-audit-fails.md): an audit through a besieged mirror gives up.
 - [bill-lags-a-move](bug-bill-lags-a-move.md): a bill lags a move.
 - [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
 - [blank-last-stay](bug-blank-last-stay.md): a household's last stay is estimated for good if it is blank.
@@ -44,6 +48,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
 - [busy-neighbour-delays-totals](bug-busy-neighbour-delays-totals.md): other programs on a node's cores delayed the totals by two minutes.
+- [busy-notice-shortens-lead](bug-busy-notice-shortens-lead.md): just after three changes, a swap's overlap begins too late for an early visit.
 - [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md): beside two faulty operators, `busy` kept a relayed meter from its receipt for over a minute.
 - [calendar-rot](bug-calendar-rot.md): a damaged calendar kept the true one out.
 - [calendar-stuck](bug-calendar-stuck.md): a corrected calendar could never be published.
@@ -53,8 +58,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
 - [check-passes-without-secrets](bug-check-passes-without-secrets.md): the check passes a node that lacks its epoch's secrets.
-- [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
+- [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
 - [clock-steps-hurry-rival](bug-clock-steps-hurry-rival.md): steps of the clock let a gateway outrun the operators.
 - [clock-wrong-from-boot](bug-clock-wrong-from-boot.md): a clock that is wrong from a boot on is believed if the meter has never heard the operators.
@@ -143,8 +148,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (a limit): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
 - [far-lone-holder](bug-far-lone-holder.md) (a limit): hundreds of readings that only a very far operator holds are left out.
-- [far-operator-only-probed](bug-far-operator-only-probed.md): a counted meter could wait for its receipt for ever.
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
+- [far-operator-only-probed](bug-far-operator-only-probed.md): a counted meter could wait for its receipt for ever.
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
@@ -156,6 +161,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [firmware-reset](bug-firmware-reset.md): two liars ran the firmware out of memory.
 - [first-reading-late](bug-first-reading-late.md): the README's first reading could be told `late`.
 - [first-sample-forgets-falls](bug-first-sample-forgets-falls.md): a new meter's wrong first sample has the old one's leap billed as exact.
+- [first-sign-ends-backlog](bug-first-sign-ends-backlog.md): a backlog that began at the meter's start was dated by its arrival.
+- [five-silent-hold-vetting](bug-five-silent-hold-vetting.md): a gateway held parcels past the cutoff while five operators were silent.
 - [fleet-slow-verdicts](bug-fleet-slow-verdicts.md): the lab's fleet waited where a meter would not.
 - [float-sensor-called-frozen](bug-float-sensor-called-frozen.md): a sensor that is a 32-bit float was taken for a frozen one.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md) (a limit): a stranger can put off the end of admission at a node that lacks pads.
@@ -169,6 +176,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [forged-refusal](bug-forged-refusal.md): unsigned hints gave a meter a final refusal.
 - [forged-time-hurries-rival](bug-forged-time-hurries-rival.md): on a slow link, times that do not verify let a gateway outrun the operators.
 - [forged-time-keeps-off-http](bug-forged-time-keeps-off-http.md): a forged answer about the time kept a meter from HTTP.
+- [forgetful-anchor-waits](bug-forgetful-anchor-waits.md): a node waits if its anchor has restarted too.
 - [forgetful-log](bug-forgetful-log.md): a log that loses its end loses a saved reading.
 - [forgetful-node](bug-forgetful-node.md): a restored machine helps two liars to a second total.
 - [forgotten-former-key](bug-forgotten-former-key.md): one start without the old key gave up its periods.
@@ -190,6 +198,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gaps-fill-profile](bug-gaps-fill-profile.md) (a limit): with short intervals, frequent gaps shorten what a meter remembers.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
+- [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
 - [gateway-wait-passes-cutoff](bug-gateway-wait-passes-cutoff.md): a meter obeyed its gateway's wait until after the cutoff.
 - [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
 - [grind](bug-grind.md): one liar took all of a round's thread.
@@ -203,10 +212,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [handshake-flood](bug-handshake-flood.md): a flood kept gateways from a node that had just restarted.
 - [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
 - [head-end-misses-handover](bug-head-end-misses-handover.md): meters behind a head-end were never counted after a rotation.
+- [head-end-never-resends](bug-head-end-never-resends.md): the example of a head-end lost a reading with each lost datagram.
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [history-goes-back](bug-history-goes-back.md): a later history showed less than an earlier one.
+- [home-assistant-without-life](bug-home-assistant-without-life.md): with Home Assistant and no sign of life, a sound meter stops for good.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
 - [hung-operator-drains-python](bug-hung-operator-drains-python.md): a hung operator drains Python of files.
@@ -221,6 +232,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [invoice-of-other-household](bug-invoice-of-other-household.md): after a move, the manual's steps gave each household the other's invoice.
 - [journal-beside-database](bug-journal-beside-database.md): by default, the office's journal was lost with its database.
 - [json-feed-skips](bug-json-feed-skips.md): `feed --json` lost the lines in its pipe.
+- [json-feed-skips-on-socket](bug-json-feed-skips-on-socket.md): `feed --json` loses lines on a socket.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
 - [keyless-statement-pushed-out](bug-keyless-statement-pushed-out.md): meters were called on while they held the only statement for a key that was left out.
@@ -262,7 +274,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
 - [lost-dip-returns-as-reading](bug-lost-dip-returns-as-reading.md): after a lost outbox, a dip's return was sent as a reading.
+- [lost-disk-makes-mass](bug-lost-disk-makes-mass.md): after a lost disk, old disownings were a new mass.
 - [lost-outbox-forgets-dip](bug-lost-outbox-forgets-dip.md): a meter that lost its outbox billed a dip's return as exact.
+- [lost-page-hides-points](bug-lost-page-hides-points.md): after a lost page, a meter's statement came up to a day late.
 - [lost-records-forget-dip](bug-lost-records-forget-dip.md) (a limit): a meter that has lost both its records bills a dip's return as exact.
 - [margin-on-readers-word](bug-margin-on-readers-word.md): the margin rested on the reader's word in the API and on the page.
 - [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
@@ -271,6 +285,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [mended-clock-drops-readings](bug-mended-clock-drops-readings.md): a jump of the clocks for four seconds lost all readings for 15 minutes.
 - [mesh-stays-full](bug-mesh-stays-full.md): a mesh that was owed two intervals' receipts stayed full for ten minutes.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
+- [meter-resends-other-deployment](bug-meter-resends-other-deployment.md): a meter signed one deployment's reading into another's total.
 - [metered-elsewhen-exact](bug-metered-elsewhen-exact.md): an invoice was exact if two counts happened to agree.
 - [meters-taken-away](bug-meters-taken-away.md): meters that the utility had taken away still counted as cover.
 - [minutes-call-after-96-minutes](bug-minutes-call-after-96-minutes.md): with one-minute intervals, statements were called for after 96 minutes.
@@ -279,6 +294,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [misdated-hours](bug-misdated-hours.md): a clock that stayed wrong gave wrong readings and unmarked bills.
 - [misleading-area-and-move](bug-misleading-area-and-move.md): two messages give the wrong reason.
 - [misread-lanes](bug-misread-lanes.md): meters with two reports kept a far operator from following the lanes.
+- [mistyped-zone-is-utc](bug-mistyped-zone-is-utc.md): a mistyped `TZ` was taken for UTC.
 - [mixed-authorities](bug-mixed-authorities.md): the file of authorities cut off public certificates.
 - [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
 - [move-waits](bug-move-waits.md): a node on a new machine serves nothing beside two absent operators.
@@ -289,11 +305,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
 - [new-authorities-hide-old-totals](bug-new-authorities-hide-old-totals.md): new authorities hide old totals.
+- [new-authorities-stop-sync](bug-new-authorities-stop-sync.md): running readers never learnt an operator's new authority.
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
 - [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
+- [newest-file-strands-calendar](bug-newest-file-strands-calendar.md): with the newest committee file, `calendar propose` left an earlier calendar unsigned, and billing stopped.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
+- [no-rejection-after-handover](bug-no-rejection-after-handover.md): with private lists, a reading from before a handover gets no rejection.
+- [noise-opens-breaker](bug-noise-opens-breaker.md): one flipped bit passed for an open breaker.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
@@ -314,8 +334,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
 - [older-rows-as-last](bug-older-rows-as-last.md): a worker that was behind gave older rows as the last before a time.
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
+- [one-look-stales-feed](bug-one-look-stales-feed.md): one look at the topics made the feed stale for good.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
+- [open-overflows-stack](bug-open-overflows-stack.md): the Cortex-M4's firmware reset as it opened its meter.
+- [other-dates-remove-at-once](bug-other-dates-remove-at-once.md): a removal with its date in another spelling held at once.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
+- [other-receipt-fails-audit](bug-other-receipt-fails-audit.md): two sound receipts failed an audit.
 - [outage-alarm-miscounts](bug-outage-alarm-miscounts.md): the alarm of an outage miscounted.
 - [outage-audit](bug-outage-audit.md): what a stall held up was pruned as it was published.
 - [outage-clock-wait](bug-outage-clock-wait.md): after an outage, healthy nodes lose an interval while they doubt their clocks.
@@ -333,6 +357,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
 - [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
+- [part-outgrows-payload-limit](bug-part-outgrows-payload-limit.md): parts outgrew a limit that the broker does not name.
 - [partition-fills-mesh](bug-partition-fills-mesh.md): a partition between operators cost a mesh a tenth of its readings.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
 - [password-still-repeated](bug-password-still-repeated.md): an error repeated a password that was given as a name, or as an argument.
@@ -341,18 +366,27 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [pending-without-report](bug-pending-without-report.md): an overloaded operator told a meter that it held a report that it lacked.
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-key-read-twice](bug-piped-key-read-twice.md): a second try of `roster change` read the utility's key again.
+- [piped-tokens-are-lost](bug-piped-tokens-are-lost.md): a gateway lost the tokens that came through a pipe.
 - [planned-enrolled-at-once](bug-planned-enrolled-at-once.md): `roster change` took a planned line, and passed over its date.
 - [pool-loses-synchronous-commit](bug-pool-loses-synchronous-commit.md): behind a pool of connections, a commit might not wait for the disk.
 - [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
+- [postponed-visit-goes-unnamed](bug-postponed-visit-goes-unnamed.md): a visit that was put off by some hours went unnamed.
 - [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
+- [private-lists-give-no-rejection](bug-private-lists-give-no-rejection.md): with private lists, a change of any row took the late rejection from every meter.
 - [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
+- [put-off-advice-stops-sync](bug-put-off-advice-stops-sync.md): following the advice for a postponed visit made `roster sync` refuse the whole file.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
 - [python-energy-drops-period](bug-python-energy-drops-period.md): Python's `energy` dropped a period.
 - [python-follow-skips](bug-python-follow-skips.md): Python's `follow` skipped its backlog for a blip.
+- [python-follow-trusts-proxy-404](bug-python-follow-trusts-proxy-404.md): Python's `follow` took a proxy's 404 for the operators' word.
+- [python-later-file-drops-totals](bug-python-later-file-drops-totals.md): with a later committee file, Python dropped sound totals and called a receipt invalid.
 - [ran-elsewhere](bug-ran-elsewhere.md): a machine does not know that its node has served from another.
+- [range-ends-misread](bug-range-ends-misread.md): the ends of a range were misread.
 - [ready-too-soon](bug-ready-too-soon.md): a node that had restarted said that it was ready before it could save a reading.
+- [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
+- [ready-without-calendars](bug-ready-without-calendars.md): a node that has lost its disk is ready before it has the calendars.
 - [reboot-drops-rotation](bug-reboot-drops-rotation.md): a reboot ended that month's rotation.
 - [reboot-holds-calendars](bug-reboot-holds-calendars.md) (a limit): after reboots beside absent operators, calendars wait.
 - [reboot-waits](bug-reboot-waits.md): after a reboot beside two absent operators, the open intervals wait.
@@ -366,8 +400,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
 - [refused-folder-is-relabelled](bug-refused-folder-is-relabelled.md): a node relabelled a data folder that it then refused.
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
-- [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
+- [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [rejoin-claims-success](bug-rejoin-claims-success.md): `gridsum rejoin` reported a success that never happened.
 - [release-cannot-be-packed](bug-release-cannot-be-packed.md): the lab's completions panicked.
 - [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
@@ -399,10 +433,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [resumed-anchor-vouches](bug-resumed-anchor-vouches.md): an anchor that had gone back could still vouch.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
 - [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.
+- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rival-handover-in-history](bug-rival-handover-in-history.md): a history took a handover on one operator's word.
 - [rival-handover-on-the-only-route](bug-rival-handover-on-the-only-route.md) (a limit): a meter that hears only a liar takes its handover.
 - [rival-handover-takes-meters](bug-rival-handover-takes-meters.md): meters and gateways followed the first handover that verified.
-- [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rolled-back-records](bug-rolled-back-records.md): a meter whose folder was restored could sign twice.
 - [roster-holds-lookups](bug-roster-holds-lookups.md): two requests with homes_only held up every reader.
 - [roster-never-repaired](bug-roster-never-repaired.md): damage to the public roster stayed.
@@ -419,6 +453,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [scattered-depot-meters](bug-scattered-depot-meters.md): a few disowned meters in each of many districts filled the pool.
 - [second-anchor-gives-two-totals](bug-second-anchor-gives-two-totals.md): an earlier anchor vouched for a node whose spare had served with another.
 - [second-route-never-starts](bug-second-route-never-starts.md): a silent gateway cost every reading where the cutoff is long.
+- [second-stolen-key-waits](bug-second-stolen-key-waits.md): a second stolen key in a busy notice waits for a turn.
 - [secrets-outlast-restore](bug-secrets-outlast-restore.md): secrets that a restore had moved aside outlasted every rotation.
 - [seen-leap-billed-as-exact](bug-seen-leap-billed-as-exact.md): a leap that cost a reading is billed as exact.
 - [send-time-shows-load](bug-send-time-shows-load.md): the moment at which a report left showed the home's load.
@@ -451,6 +486,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slightly-early-reading](bug-slightly-early-reading.md) (a limit): a reading can be shifted by a tenth of an interval.
 - [slow-after-catching-up](bug-slow-after-catching-up.md) (a limit): beside two liars, the decision takes over 10 s from an operator's catching up.
 - [slow-audit](bug-slow-audit.md): on a slow link two liars could hold an audit until the stubs were pruned.
+- [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md): with a dongle at 30 s, one bad telegram or a restart cost two intervals.
 - [slow-holder-answers-too-late](bug-slow-holder-answers-too-late.md): a holder with slow jobs only answered requests that had been given up.
 - [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
 - [slow-liar-blinds-follower](bug-slow-liar-blinds-follower.md): one liar kept totals from a reader who waited.
@@ -463,10 +499,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.
 - [slower-lone-holder](bug-slower-lone-holder.md): a reading that only a much slower operator holds is left out.
 - [slowest-links-audit](bug-slowest-links-audit.md) (a limit): on a link under 2 Mbit/s two liars can still outlast the stubs.
+- [slowest-receipt](bug-slowest-receipt.md): after a backlog, two liars can hold a receipt up for a further minute.
 - [small-district-fails-job](bug-small-district-fails-job.md): one district that was too small failed every monthly job.
 - [small-falls-push-out-large](bug-small-falls-push-out-large.md): four small falls make a meter forget a large one.
 - [small-jobs-starve-rounds](bug-small-jobs-starve-rounds.md): a stream of small applications could take the cores from the rounds.
 - [small-page-faults](bug-small-page-faults.md): small faults of the pages.
+- [small-town-does-not-wait](bug-small-town-does-not-wait.md): a small town does not wait for its operators.
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
 - [spare-hides-calendar](bug-spare-hides-calendar.md): a machine that came back after its spare approved a second calendar.
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
@@ -487,12 +525,14 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [starved-pads](bug-starved-pads.md): a few meters' pads waited for an idle machine.
 - [starved-uploads](bug-starved-uploads.md): an upload that was still unread 3 s after the cutoff was late.
 - [steady-load-passes-for-pulses](bug-steady-load-passes-for-pulses.md): a sound meter under a perfectly steady load is taken for a coarse one.
+- [steady-load-taken-for-coarse](bug-steady-load-taken-for-coarse.md): a register that moved by the same each minute was taken for coarse.
 - [steady-tens-pass-for-pulses](bug-steady-tens-pass-for-pulses.md): a sound register that counts in tens was taken for a coarse one.
 - [steady-wrong-clock-prunes](bug-steady-wrong-clock-prunes.md): a clock that stayed a week ahead removed every receipt.
 - [step-back-drops-energy](bug-step-back-drops-energy.md): a clock that was put back left energy between two saved readings.
 - [step-before-answer-hurries-rival](bug-step-before-answer-hurries-rival.md): a step of the clock just before an answer went unnoticed.
 - [steps-found-late](bug-steps-found-late.md) (a limit): a coarse register with an odd offset is found out only as its load changes.
 - [steps-once-fine](bug-steps-once-fine.md): one fine movement passed a coarse register for good.
+- [stolen-key-waits-for-a-turn](bug-stolen-key-waits-for-a-turn.md): after three routine changes, a stolen key counted for well over a notice.
 - [stop-hangs](bug-stop-hangs.md): a mirror did not exit while a reader waited.
 - [stored-gaps-rot](bug-stored-gaps-rot.md): a flipped bit in the database could take an invoice's mark away.
 - [stored-rows-rot](bug-stored-rows-rot.md): one changed value beside the statements gave wrong invoices, and leaks.
@@ -500,10 +540,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
+- [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
+- [submit-retry-still-misdated](bug-submit-retry-still-misdated.md): three kinds of exit code 3 still let a retry pass for a later reading.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
+- [sync-gives-up-at-once](bug-sync-gives-up-at-once.md): `roster sync` took back a waiting row that was to end a stolen key's overlap.
+- [sync-service-says-no-error](bug-sync-service-says-no-error.md): `roster sync --follow` kept its errors to itself.
 - [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.
 - [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
 - [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
@@ -511,6 +556,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [tiles-claim-too-much](bug-tiles-claim-too-much.md): the settlement view's tiles claim too much.
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.
+- [tokens-by-number-miss-newcomers](bug-tokens-by-number-miss-newcomers.md): by the guide, a new gateway bound newcomers' tokens to the operators that they had replaced.
+- [tokens-guides-unchanged](bug-tokens-guides-unchanged.md): the guides still named a gateway's tokens by number.
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
 - [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
@@ -576,3 +623,4 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
 - [wrong-clock-empties-outbox](bug-wrong-clock-empties-outbox.md): two readings under a wrong clock removed all true ones.
 - [wrong-key-told-late](bug-wrong-key-told-late.md): a meter with another signing key was told that it was late.
+- [zones-differ-in-python](bug-zones-differ-in-python.md): Python and the programs gave different days in some zones.

@@ -14,6 +14,7 @@ mod home;
 mod mesh;
 mod remote;
 mod stray_password;
+mod zone;
 
 pub use allocator::tune_allocator;
 pub use commands::Command;
