@@ -104,7 +104,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [demo-csv-times](bug-demo-csv-times.md): the demo's CSV has made-up times.
 - [digit-hides-header](bug-digit-hides-header.md): a roster whose first heading had a digit was refused.
+- [display-ends-mark-too-soon](bug-display-ends-mark-too-soon.md): a display that was read during a forgotten dip let its return be billed as exact.
+- [display-ignored-after-carry](bug-display-ignored-after-carry.md): true displays were refused where a statement carried a blank stay past a move.
 - [display-ignored-at-a-move](bug-display-ignored-at-a-move.md): a display settled nothing where a statement covered a move.
+- [display-read-before-new-key](bug-display-read-before-new-key.md): a true display was refused if it was read at a move, hours before the key changed.
 - [display-wrong-at-a-swap](bug-display-wrong-at-a-swap.md): a swap on a period's last or first day billed some hours twice, or not at all.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
@@ -270,6 +273,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [losses-hide-cut-down](bug-losses-hide-cut-down.md): a share of a statement passed for exact in the losses.
 - [losses-hide-gaps](bug-losses-hide-gaps.md): energy that was spread into another period was a loss.
 - [losses-hide-metered-elsewhen](bug-losses-hide-metered-elsewhen.md): a statement of other intervals than were enrolled passed for exact in the losses.
+- [losses-lack-misnamed-feeder](bug-losses-lack-misnamed-feeder.md): a district had a figure for its losses, though a row under another name was left out.
 - [losses-misread-feeders](bug-losses-misread-feeders.md): a district's losses rested on a misread number, or lacked a feeder that was left out.
 - [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
@@ -359,6 +363,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
 - [part-outgrows-payload-limit](bug-part-outgrows-payload-limit.md): parts outgrew a limit that the broker does not name.
 - [partition-fills-mesh](bug-partition-fills-mesh.md): a partition between operators cost a mesh a tenth of its readings.
+- [password-in-stray-url](bug-password-in-stray-url.md): an error repeated a password that was given in the wrong place.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
 - [password-still-repeated](bug-password-still-repeated.md): an error repeated a password that was given as a name, or as an argument.
 - [pause-signs-stale-row](bug-pause-signs-stale-row.md): after a pause, a meter signed a reading from a row that had waited in the pipe.
@@ -449,6 +454,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [rotten-log-stalls](bug-rotten-log-stalls.md): a node that had recovered its log never settled a meter with two reports.
 - [rotten-marker-hides-log](bug-rotten-marker-hides-log.md): one flipped bit in a round's marker hid its sound log.
 - [route-grows-long](bug-route-grows-long.md): an operator that had once been near was never taken to be far.
+- [running-meter-cut-in-vacancy](bug-running-meter-cut-in-vacancy.md): a meter that runs on through a vacancy is billed too little.
 - [samples-pace-reports](bug-samples-pace-reports.md): samples that came at each change showed the load in a report's timing.
 - [scattered-depot-meters](bug-scattered-depot-meters.md): a few disowned meters in each of many districts filled the pool.
 - [second-anchor-gives-two-totals](bug-second-anchor-gives-two-totals.md): an earlier anchor vouched for a node whose spare had served with another.
@@ -601,6 +607,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
 - [vacancy-cuts-statement](bug-vacancy-cuts-statement.md): a statement was cut down for a week in which the home was switched off.
+- [vacancy-gives-other-invoice](bug-vacancy-gives-other-invoice.md): a household of a vacancy was given another's invoice.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
 - [very-late-calendar-skipped](bug-very-late-calendar-skipped.md): a calendar that came a whole period too late was never stated.
 - [vetting-waits-past-cutoff](bug-vetting-waits-past-cutoff.md): a gateway held each parcel for 10 s while three operators were silent.
