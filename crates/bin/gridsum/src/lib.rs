@@ -13,7 +13,9 @@ mod flapping;
 mod home;
 mod mesh;
 mod remote;
+mod stray_password;
 mod zone;
 
 pub use allocator::tune_allocator;
 pub use commands::Command;
+pub use stray_password::without_password;

@@ -70,14 +70,16 @@ fn keep_one_household(bills: &mut Vec<Bill>, day: Option<u8>) -> anyhow::Result<
     let days =
         |own: &[Bill]| format!("{} to {}", own[0].invoice.first_day, own[own.len() - 1].invoice.last_day);
     let stays = Vec::from_iter(bills.chunk_by(|one, next| one.household == next.household).map(days));
-    if stays.len() > 1 {
+    let is_for = |bill: &Bill, day| (bill.household.from_day..bill.household.until_day).contains(&day);
+    // The household of the day has no invoice if the meter was not enrolled for it.
+    if stays.len() > 1 || day.is_some_and(|day| bills.iter().any(|it| !is_for(it, day))) {
         let stays = stays.join(", ");
         let day = day.with_context(|| {
             format!(
                 "several households had this meter: {stays}. Give a day of the one that is meant as --period"
             )
         })?;
-        bills.retain(|it| (it.household.from_day..it.household.until_day).contains(&day));
+        bills.retain(|it| is_for(it, day));
         ensure!(
             !bills.is_empty(),
             "the meter was not enrolled for the household of that day, but for {stays}"
