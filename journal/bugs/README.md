@@ -2,6 +2,9 @@
 
 One entry for each bug: how it showed, its cause, the fix, its test and its cost. Its first line says whether it is **fixed**, **open** or **a limit**.
 
+<<<<<<< HEAD
+=======
+>>>>>>> 31be4e4f13a9d6954185340205edcb8ab085b5d6
 - [404-means-unpublished](bug-404-means-unpublished.md): a proxy's 404 meant "not published".
 - [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
 - [added-worker-keeps-old-pads](bug-added-worker-keeps-old-pads.md): a new worker's machine kept the first worker's pads and reports for good.
@@ -611,11 +614,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
 - [vacancy-cuts-statement](bug-vacancy-cuts-statement.md): a statement was cut down for a week in which the home was switched off.
-<<<<<<< HEAD
-- [vanished-stubs](bug-vanished-stubs.md): stubs that vanished while a node was down were not fetched again.
-=======
 - [vacancy-gives-other-invoice](bug-vacancy-gives-other-invoice.md): a household of a vacancy was given another's invoice.
->>>>>>> 31be4e4f13a9d6954185340205edcb8ab085b5d6
+- [vanished-stubs](bug-vanished-stubs.md): stubs that vanished while a node was down were not fetched again.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
 - [very-late-calendar-skipped](bug-very-late-calendar-skipped.md): a calendar that came a whole period too late was never stated.
 - [vetting-waits-past-cutoff](bug-vetting-waits-past-cutoff.md): a gateway held each parcel for 10 s while three operators were silent.
