@@ -191,6 +191,37 @@ fn a_second_move_with_the_first_files_is_safe_whichever_anchor_the_spare_had() {
     });
 }
 
+#[test]
+fn an_anchor_that_has_missed_a_boot_in_which_another_served_vouches_for_nobody() {
+    hold(Plan::clone_restored_to_the_first_anchor);
+}
+
+#[test]
+fn beside_absent_operators_boots_that_never_reach_the_anchor_need_nobody() {
+    assert_eq!(broken_rule(Plan::boots_beside_absent(3_000, true), Anchors::Kept), None);
+}
+
+/// Some of these boots end between the writes to the record and to the anchor.
+#[test]
+fn beside_absent_operators_boots_that_are_cut_short_need_nobody() {
+    let broken = |up_ms| Some((up_ms, broken_rule(Plan::boots_beside_absent(up_ms, false), Anchors::Kept)?));
+    assert_eq!((1..=12).into_par_iter().filter_map(|step: u64| broken(50 * step)).collect::<Vec<_>>(), []);
+}
+
+#[test]
+fn two_blank_machines_help_to_no_second_total_whichever_anchors_they_have() {
+    let kinds = [(false, false), (true, false), (false, true), (true, true)];
+    let broken = kinds.map(|(is_late, has_own_anchor)| {
+        let plans = (0..3).into_par_iter().map(|seed| Plan::two_first_starts(seed, is_late, has_own_anchor));
+        // Of three honest holders of the reports, one has lost its disk. That is a third fault.
+        plans
+            .filter_map(|plan| run(&plan, false).violation)
+            .filter(|it| !it.detail.contains("too few honest operators serve the reports"))
+            .collect::<Vec<_>>()
+    });
+    assert!(broken.iter().all(Vec::is_empty), "{broken:#?}");
+}
+
 /// It waits, since the anchor has never known this machine, and might be a spare's own.
 #[test]
 #[should_panic(expected = "known issue: move-waits")]
