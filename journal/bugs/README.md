@@ -2,6 +2,9 @@
 
 One entry for each bug: how it showed, its cause, the fix, its test and its cost. Its first line says whether it is **fixed**, **open** or **a limit**.
 
+<<<<<<< HEAD
+=======
+>>>>>>> 31be4e4f13a9d6954185340205edcb8ab085b5d6
 - [404-means-unpublished](bug-404-means-unpublished.md): a proxy's 404 meant "not published".
 - [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
 - [added-worker-keeps-old-pads](bug-added-worker-keeps-old-pads.md): a new worker's machine kept the first worker's pads and reports for good.
@@ -24,6 +27,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [at-once-ends-no-overlap](bug-at-once-ends-no-overlap.md): `roster change --at-once` did nothing if the row had been adopted already.
 - [at-once-is-forgotten](bug-at-once-is-forgotten.md): a stolen key's row got an overlap when a later change carried it on.
 - [backlog-goes-to-nobody](bug-backlog-goes-to-nobody.md): the feed sent its backlog to nobody.
+- [backup-keeps-rot](bug-backup-keeps-rot.md): a backup took damaged keys, and said to destroy the sound ones.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [backup-sealed-to-former-key](bug-backup-sealed-to-former-key.md): after a failed change of key, a backup was sealed to the former one.
 - [bad-digit-takes-neighbour](bug-bad-digit-takes-neighbour.md): a damaged digit without a checksum costs a sound telegram too.
@@ -104,7 +108,10 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [demo-csv-times](bug-demo-csv-times.md): the demo's CSV has made-up times.
 - [digit-hides-header](bug-digit-hides-header.md): a roster whose first heading had a digit was refused.
+- [display-ends-mark-too-soon](bug-display-ends-mark-too-soon.md): a display that was read during a forgotten dip let its return be billed as exact.
+- [display-ignored-after-carry](bug-display-ignored-after-carry.md): true displays were refused where a statement carried a blank stay past a move.
 - [display-ignored-at-a-move](bug-display-ignored-at-a-move.md): a display settled nothing where a statement covered a move.
+- [display-read-before-new-key](bug-display-read-before-new-key.md): a true display was refused if it was read at a move, hours before the key changed.
 - [display-wrong-at-a-swap](bug-display-wrong-at-a-swap.md): a swap on a period's last or first day billed some hours twice, or not at all.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
@@ -215,6 +222,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [head-end-never-resends](bug-head-end-never-resends.md): the example of a head-end lost a reading with each lost datagram.
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
+- [held-meter-asks-no-other-relay](bug-held-meter-asks-no-other-relay.md): a lying relay that shows who holds a report keeps its meter until the cutoff.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [history-goes-back](bug-history-goes-back.md): a later history showed less than an earlier one.
 - [home-assistant-without-life](bug-home-assistant-without-life.md): with Home Assistant and no sign of life, a sound meter stops for good.
@@ -270,6 +278,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [losses-hide-cut-down](bug-losses-hide-cut-down.md): a share of a statement passed for exact in the losses.
 - [losses-hide-gaps](bug-losses-hide-gaps.md): energy that was spread into another period was a loss.
 - [losses-hide-metered-elsewhen](bug-losses-hide-metered-elsewhen.md): a statement of other intervals than were enrolled passed for exact in the losses.
+- [losses-lack-misnamed-feeder](bug-losses-lack-misnamed-feeder.md): a district had a figure for its losses, though a row under another name was left out.
 - [losses-misread-feeders](bug-losses-misread-feeders.md): a district's losses rested on a misread number, or lacked a feeder that was left out.
 - [losses-without-statements](bug-losses-without-statements.md): a period without statements had a loss of 100%.
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
@@ -359,6 +368,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
 - [part-outgrows-payload-limit](bug-part-outgrows-payload-limit.md): parts outgrew a limit that the broker does not name.
 - [partition-fills-mesh](bug-partition-fills-mesh.md): a partition between operators cost a mesh a tenth of its readings.
+- [password-in-stray-url](bug-password-in-stray-url.md): an error repeated a password that was given in the wrong place.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
 - [password-still-repeated](bug-password-still-repeated.md): an error repeated a password that was given as a name, or as an argument.
 - [pause-signs-stale-row](bug-pause-signs-stale-row.md): after a pause, a meter signed a reading from a row that had waited in the pipe.
@@ -446,12 +456,15 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [rotation-blames-honest](bug-rotation-blames-honest.md): a liar made a rotation fail, and an honest operator was named.
 - [rotation-cuts-swap-short](bug-rotation-cuts-swap-short.md): a rotation's handover ended a planned swap's overlap.
 - [rotten-evidence-is-lost](bug-rotten-evidence-is-lost.md): one flipped bit hid an operator's evidence for good.
+- [rotten-labels](bug-rotten-labels.md): one bit made a data folder a newer program's, or a copy.
 - [rotten-log-stalls](bug-rotten-log-stalls.md): a node that had recovered its log never settled a meter with two reports.
 - [rotten-marker-hides-log](bug-rotten-marker-hides-log.md): one flipped bit in a round's marker hid its sound log.
 - [route-grows-long](bug-route-grows-long.md): an operator that had once been near was never taken to be far.
+- [running-meter-cut-in-vacancy](bug-running-meter-cut-in-vacancy.md): a meter that runs on through a vacancy is billed too little.
 - [samples-pace-reports](bug-samples-pace-reports.md): samples that came at each change showed the load in a report's timing.
 - [scattered-depot-meters](bug-scattered-depot-meters.md): a few disowned meters in each of many districts filled the pool.
 - [second-anchor-gives-two-totals](bug-second-anchor-gives-two-totals.md): an earlier anchor vouched for a node whose spare had served with another.
+- [second-reboot-stalls](bug-second-reboot-stalls.md): a second reboot stalled an interval, though the anchor had stayed up.
 - [second-route-never-starts](bug-second-route-never-starts.md): a silent gateway cost every reading where the cutoff is long.
 - [second-stolen-key-waits](bug-second-stolen-key-waits.md): a second stolen key in a busy notice waits for a turn.
 - [secrets-outlast-restore](bug-secrets-outlast-restore.md): secrets that a restore had moved aside outlasted every rotation.
@@ -561,6 +574,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
 - [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
+- [trial-restore-needs-folder](bug-trial-restore-needs-folder.md): a trial restore failed if its folder's name ended in a dot.
 - [two-devices-split-passes](bug-two-devices-split-passes.md): a device and its replacement split the honest operators.
 - [two-signers-restored](bug-two-signers-restored.md): two restored key folders vouched for each other's calendars.
 - [unbounded-rounds](bug-unbounded-rounds.md): a long notice opens rounds until no thread is left.
@@ -591,6 +605,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unseen-outage](bug-unseen-outage.md) (a limit): a meter that is not told of an outage still signs 0 Wh.
 - [unsent-end-blocks-recovery](bug-unsent-end-blocks-recovery.md): a node that lost its disk just at a cutoff could not recover.
 - [unset-date-swaps-at-once](bug-unset-date-swaps-at-once.md): a database's empty date made `roster sync` swap a meter at once.
+- [untold-meters-fill-link](bug-untold-meters-fill-link.md): meters that are not told of their thin link can fill it for good.
 - [untold-pace-shows-load](bug-untold-pace-shows-load.md) (a limit): samples at each change show the load, unless the meter is told of them.
 - [untold-workers-refuse-district](bug-untold-workers-refuse-district.md): with several workers, silent disowned meters could cost a district its total.
 - [unusable-copy-of-keys](bug-unusable-copy-of-keys.md): a worker vouched for keys that it could not use.
@@ -601,6 +616,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
 - [vacancy-cuts-statement](bug-vacancy-cuts-statement.md): a statement was cut down for a week in which the home was switched off.
+- [vacancy-gives-other-invoice](bug-vacancy-gives-other-invoice.md): a household of a vacancy was given another's invoice.
+- [vanished-stubs](bug-vanished-stubs.md): stubs that vanished while a node was down were not fetched again.
 - [vector-lacks-observe](bug-vector-lacks-observe.md): three vectors ended an observation that the specification keeps open.
 - [very-late-calendar-skipped](bug-very-late-calendar-skipped.md): a calendar that came a whole period too late was never stated.
 - [vetting-waits-past-cutoff](bug-vetting-waits-past-cutoff.md): a gateway held each parcel for 10 s while three operators were silent.
