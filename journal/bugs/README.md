@@ -252,6 +252,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [late-first-start](bug-late-first-start.md): a committee that first starts late needs all seven.
 - [late-ids-miss-the-seal](bug-late-ids-miss-the-seal.md): a dozen readings that only a far operator held were left out.
 - [late-lane-forgets-discount](bug-late-lane-forgets-discount.md): a node that was down while a removal took effect counted the removed meters as cover.
+- [later-try-takes-note](bug-later-try-takes-note.md): a later reading took a retry's note.
 - [leap-across-period-end](bug-leap-across-period-end.md): a leap that was undone after the period was billed as exact.
 - [leap-before-swap](bug-leap-before-swap.md): a leap stayed in the statement if its meter was replaced just after.
 - [leap-in-parts](bug-leap-in-parts.md): a leap that came in several steps was billed as exact.
@@ -315,9 +316,11 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
 - [new-authorities-hide-old-totals](bug-new-authorities-hide-old-totals.md): new authorities hide old totals.
 - [new-authorities-stop-sync](bug-new-authorities-stop-sync.md): running readers never learnt an operator's new authority.
+- [new-folder-keeps-old-spent](bug-new-folder-keeps-old-spent.md): an emptied folder kept the old deployment's spent intervals.
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
 - [newcomers-refuse-old-calendar](bug-newcomers-refuse-old-calendar.md): newcomers did not sign an earlier standing file's calendar.
+- [newest-committee-too-early](bug-newest-committee-too-early.md): a meter with the newest committee file lost its readings until the handover.
 - [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
 - [newest-file-strands-calendar](bug-newest-file-strands-calendar.md): with the newest committee file, `calendar propose` left an earlier calendar unsigned, and billing stopped.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
@@ -338,6 +341,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [old-evidence-called-false](bug-old-evidence-called-false.md): a true proof from before a rotation was called false.
 - [old-key-wedges-node](bug-old-key-wedges-node.md): a copy of rows with the utility's old key wedged a node.
 - [old-office-skips-journal](bug-old-office-skips-journal.md): an office of 1bd5d95f gave receipts after the upgrade.
+- [old-receipt-is-not-verified](bug-old-receipt-is-not-verified.md): after two handovers, `submit` cannot verify its own receipt.
 - [old-register-on-a-worker](bug-old-register-on-a-worker.md): a further worker's old register undid its lead's discount.
 - [old-will-follows-new-status](bug-old-will-follows-new-status.md): an old last will followed the new status.
 - [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
