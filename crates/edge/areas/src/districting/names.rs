@@ -2,6 +2,7 @@
 
 use super::Plan;
 use crate::tree::{NAME_BYTES_MAX, folded};
+use crate::{Level, Tree};
 use foldhash::{HashMap, HashSet};
 use std::collections::BTreeMap;
 
@@ -50,12 +51,15 @@ pub(super) fn paths(plan @ Plan { network, places, .. }: &Plan<'_>) -> Vec<[Stri
         (vec![<[String; 3]>::default(); places.leaders.len()], Names::new(NAME_BYTES_MAX, &[]));
     let mut kept =
         BTreeMap::from_iter(last_names(plan).map(|(leader, name)| (leader, names.claim(name, &[]))));
+    let former = substations_of_feeders(&plan.last_tree);
     for &transformer in &places.order {
         let (leader, [_, feeder, substation, region]) =
             (places.feeder_of[transformer], network.path(transformer));
         if paths[leader][0].is_empty() {
             // All of a name's bearers get their substation's, so that none passes for the only one.
-            let parent = (bearers[feeder] > 1).then_some(substation);
+            let was_anothers =
+                former.get(&*joined(feeder, members[&leader])).is_some_and(|it| *it != substation);
+            let parent = (bearers[feeder] > 1 || was_anothers).then_some(substation);
             let name = qualified(&joined(feeder, members[&leader]), parent.as_slice());
             let name = kept.remove(&leader).unwrap_or_else(|| names.claim(&name, &[]));
             paths[leader] = [name, substation.into(), region.into()];
@@ -68,6 +72,7 @@ pub(super) fn paths(plan @ Plan { network, places, .. }: &Plan<'_>) -> Vec<[Stri
 fn last_names<'a>(
     Plan { network, places, names, last_tree, .. }: &'a Plan<'_>,
 ) -> impl Iterator<Item = (usize, &'a str)> {
+    let substations = substations_of_feeders(last_tree);
     let mut found = BTreeMap::new();
     for (&at, district) in &places.districts {
         let Some(name) = last_tree.parent_of(&names[at]).map(String::as_str) else { continue };
@@ -76,6 +81,7 @@ fn last_names<'a>(
             let [_, feeder, substation, _] = network.path(transformer);
             let leader = network.feeders.names[district.feeder].as_str();
             !places.is_misplaced(at, transformer)
+                && substations.get(name) == Some(&substation)
                 && [feeder, leader].iter().any(|it| is_made_from(name, it, substation))
         };
         if district.transformers.keys().any(is_own) {
@@ -84,6 +90,11 @@ fn last_names<'a>(
         }
     }
     found.into_iter().filter_map(|(leader, name)| Some((leader, name?)))
+}
+
+fn substations_of_feeders(tree: &Tree) -> BTreeMap<&str, &str> {
+    let feeders = tree.areas().iter().filter(|it| it.level == Level::Feeder);
+    feeders.filter_map(|it| Some((&*it.name, &*it.parent.as_ref()?.1))).collect()
 }
 
 /// Whether [`joined`] and [`qualified`] make this name of a feeder's own.
