@@ -117,6 +117,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [district-taken-away](bug-district-taken-away.md): nine tenths of a district in a depot still count as cover.
 - [districts-enrol-removed-meters](bug-districts-enrol-removed-meters.md): a plan of districts counts removed meters.
 - [districts-share-numbers](bug-districts-share-numbers.md): a register took two districts for one, if it had over 65,536.
+- [districts-unlike-status](bug-districts-unlike-status.md): a plan of districts passes over an unlike column of states.
 - [done-on-a-lost-pass](bug-done-on-a-lost-pass.md): a holder was done thanks to a pass that only it had heard.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
 - [dot-splits-topic](bug-dot-splits-topic.md): a dot splits a topic.
@@ -160,6 +161,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
+- [feeder-name-goes-to-namesake](bug-feeder-name-goes-to-namesake.md): a feeder's name went to its namesake.
 - [fetch-waits-for-disk](bug-fetch-waits-for-disk.md): each round trip for reports waited for the syncs of a slow disk.
 - [few-copies-on-bad-path](bug-few-copies-on-bad-path.md) (a limit): a very lossy path and two dead operators can cost a reading.
 - [few-witnesses-strand-meters](bug-few-witnesses-strand-meters.md): a meter never followed a handover that only one or two operators still served.
@@ -349,6 +351,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
 - [one-look-stales-feed](bug-one-look-stales-feed.md): one look at the topics made the feed stale for good.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
+- [one-other-receipt-fails-audit](bug-one-other-receipt-fails-audit.md): a sound receipt of another interval fails an audit.
 - [open-overflows-stack](bug-open-overflows-stack.md): the Cortex-M4's firmware reset as it opened its meter.
 - [other-dates-remove-at-once](bug-other-dates-remove-at-once.md): a removal with its date in another spelling held at once.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
