@@ -2,9 +2,6 @@
 
 One entry for each bug: how it showed, its cause, the fix, its test and its cost. Its first line says whether it is **fixed**, **open** or **a limit**.
 
-<<<<<<< HEAD
-=======
->>>>>>> 31be4e4f13a9d6954185340205edcb8ab085b5d6
 - [404-means-unpublished](bug-404-means-unpublished.md): a proxy's 404 meant "not published".
 - [abandoned-jobs-pile-up](bug-abandoned-jobs-pile-up.md): jobs that nobody awaited stayed in a mirror's queues.
 - [added-worker-keeps-old-pads](bug-added-worker-keeps-old-pads.md): a new worker's machine kept the first worker's pads and reports for good.
