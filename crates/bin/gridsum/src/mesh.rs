@@ -5,6 +5,8 @@ use gridsum_protocol::schedule::Schedule;
 
 /// From the window's end to the cutoff. The last meter to send can get past two faulty relays in it.
 const MARGIN_MS: u64 = 14_000;
+/// What a mesh needs in an interval leaves room for a handover to reach every meter within so many.
+const HANDOVER_INTERVALS: u64 = 12;
 
 /// The fullest link of a deployment, and the route that its meters take.
 #[derive(Clone, Copy)]
@@ -41,6 +43,20 @@ impl Mesh {
             "with intervals of {} s, a link of {kbit_s} kbit/s has room for {most} meters, not {meters}; split the mesh{}",
             interval_ms / 1000,
             if self.has_gateway { "" } else { ", or give it a gateway" }
+        );
+        Ok(())
+    }
+
+    /// Fails if the link could not carry a handover to every meter before it holds.
+    pub fn check_notice(self, interval_ms: u64, notice: u64) -> anyhow::Result<()> {
+        let bits = u64::from(self.meters) * u64::from(self.interval_bytes()) * HANDOVER_INTERVALS * 8;
+        let least = bits.div_ceil(self.kbit_s.into()).div_ceil(interval_ms.max(1));
+        ensure!(
+            notice >= least,
+            "{} meters on {} kbit/s need a notice of {least} intervals to fetch a handover, and it is {notice}; \
+             give the first epoch a longer --notice, or split the mesh",
+            self.meters,
+            self.kbit_s
         );
         Ok(())
     }

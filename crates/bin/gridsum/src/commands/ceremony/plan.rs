@@ -103,7 +103,7 @@ impl Terms {
         let mut draft = self.after.as_deref().map_or_else(|| self.first(), Draft::after)?;
         let plan = &mut draft.plan;
         plan.utility = self.utility()?.unwrap_or(plan.utility);
-        plan.schedule = self.retime(plan.schedule)?;
+        plan.schedule = self.retime(plan.schedule, plan.notice_intervals)?;
         plan.meters_min = self.meters_min.unwrap_or(plan.meters_min);
         plan.coverage_min_percent = self.coverage_min.unwrap_or(plan.coverage_min_percent);
         ensure!(
@@ -146,14 +146,16 @@ impl Terms {
         Ok(Draft { plan, roster, earlier: Vec::new(), spent: Vec::new() })
     }
 
-    fn retime(&self, mut schedule: Schedule) -> anyhow::Result<Schedule> {
+    fn retime(&self, mut schedule: Schedule, notice: Interval) -> anyhow::Result<Schedule> {
         if let Some(cutoff) = self.cutoff {
             schedule = Schedule::new(schedule.first_close_ms, schedule.interval_ms, ms(cutoff)?);
         }
         schedule.window_ms = self.window.map_or(Ok(schedule.window_ms), ms)?;
         let Some((kbit_s, meters)) = self.link_kbit_s.zip(self.link_meters) else { return Ok(schedule) };
         let mesh = Mesh { kbit_s, meters, has_gateway: self.link_gateway };
-        mesh.fit(schedule, self.window.is_some(), self.cutoff.is_some())
+        let schedule = mesh.fit(schedule, self.window.is_some(), self.cutoff.is_some())?;
+        mesh.check_notice(schedule.interval_ms, notice)?;
+        Ok(schedule)
     }
 }
 
