@@ -758,3 +758,14 @@ Someone who wrote none of it has read the changes of 3a1e9e3c, ff82b87f and d443
 | The auditor that was away | As strict. Its played operators now serve lists, and no assertion changed. |
 | `a_removed_operator_and_its_epochs_reports_are_refused` | As strict. With an empty shelf, any totals must have come from the committee, and no assertion changed. It does not play a removed operator that keeps its shelf. |
 | The stall in which an operator loses a report with its disk | Stricter. The faults and limits are the same, and one `rejoin` must now end all sitting out, as `rejoin` in the worker does. Nobody has seen it pass with two intervals sat out. |
+
+## The fixes since 3acd3b40
+
+Checkers who wrote none of these fixes read their changes to existing tests. They found no limit, timing, workload or seed loosened, but for the first row. The others cover less than they did.
+
+| test | verdict |
+|---|---|
+| A told meter's datagrams in an outage (57bceec6) | **Weaker.** The bound rose from 10 to 30, and the test of nine requests is gone. That bound was a target, and [cost readings](bugs/bug-few-copies-on-bad-path.md). |
+| The tests of cover in a mass disowning (16d65e0d) | They no longer demand that a nearly whole district is spared, which was [the bug](bugs/bug-district-taken-away.md). |
+| A subscriber of events that resumes | Its client now reads the bare `id`. One that leaves just before it is not covered, and still misses the gap. |
+| `lab_keys.rs` of the meter | It gives `--interval`, and so no longer covers a plain `submit`. |

@@ -7,6 +7,6 @@
 **Cause.** A meter without a timely receipt asks all operators for the time at once, and soon asks again. On a full link all meters do, so no receipt is timely.
 
 **Tried.** [A meter whose answers each take many requests presumes the fullest link that its timetable allows.](../../experiments/presumed-link.patch) Of 200 meters, 75 to 200 still lost their reading in each of 14 intervals, and five tests of handovers on slow or flooded links failed.
-Another sign was two readings in a row that are told `late` although servers were heard in time. With it, 182 to 200 were lost in each interval, and three quarters of the readings got no verdict at all.
+[Another sign](../../experiments/presumed-link-after-late.patch) was two readings in a row that are told `late` although servers were heard in time. With it, 182 to 200 were lost in each interval, and three quarters of the readings got no verdict at all.
 
 **Test.** `nor_does_it_if_the_meters_are_not_told_of_it` is expected to fail.

@@ -152,6 +152,22 @@ fn nor_does_it_if_the_meters_are_not_told_of_it() {
     assert_eq!(lost, 0, "known issue: untold-meters-fill-link");
 }
 
+/// Each start asks for handovers. The link is too empty to be thin, and its queue has made all operators look silent.
+#[test]
+#[should_panic(expected = "known issue: handover-questions-fill-roomy-link")]
+fn meters_that_start_in_the_window_ask_no_more_than_their_link_carries() {
+    let (world, link) = (World::with_window(CUTOFF_MS, 96_000), SharedLink { kbit_s: 30, meters: 200 });
+    let mut home = Home::new(&world, Some(link), &mut StdRng::seed_from_u64(0));
+    assert!(!link.is_thin(home.device.meter().schedule()));
+    let mut bytes = 0;
+    for now in (close(1)..close(1) + CUTOFF_MS).step_by(100) {
+        while let Some(it) = home.device.poll_transmit(now).unwrap() {
+            bytes += it.datagram.len() as u64;
+        }
+    }
+    assert!(bytes * 200 * 8 / 30 < CUTOFF_MS, "known issue: handover-questions-fill-roomy-link");
+}
+
 #[test]
 #[ignore = "a benchmark"]
 fn the_same_at_full_size() {

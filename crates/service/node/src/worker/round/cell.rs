@@ -22,7 +22,7 @@ pub(in crate::worker) enum Refused {
 }
 
 /// On what ground a round first writes its cell.
-pub(super) enum Ground {
+pub(in crate::worker) enum Ground {
     /// Its disk accounts for what the cell holds.
     Disk,
     /// Its operator has accepted the risk of whatever it has forgotten.
@@ -31,7 +31,7 @@ pub(super) enum Ground {
     Followed(Stamp, oneshot::Receiver<()>),
 }
 
-pub(super) struct CellWriter<E: Runtime> {
+pub(in crate::worker) struct CellWriter<E: Runtime> {
     pub services: Arc<Services<E>>,
     pub client: Client,
     pub interval: Interval,

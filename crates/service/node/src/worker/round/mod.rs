@@ -1,7 +1,7 @@
 //! One open interval. The `driver` feeds the state machine its events, and starts its `jobs`. The `writer` carries out
 //! its actions once the writes before them are synced and in its `cell` at the anchor, and sends its answers to the open `requests`.
 
-mod cell;
+pub(super) mod cell;
 mod chunk_cache;
 mod driver;
 mod jobs;

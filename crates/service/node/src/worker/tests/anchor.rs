@@ -1,6 +1,8 @@
 //! A worker whose anchor knows more than it does.
 
 use super::*;
+use crate::gate::Gate;
+use crate::worker::round::cell::{CellWriter, Ground};
 use gridsum_anchor::{Client, InMemory, Key, Owner, Stamp, Topic};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -16,18 +18,23 @@ impl Transport for Listener {
     }
 }
 
+fn anchored() -> (Arc<Seat>, Arc<InMemory>, Client) {
+    let mut rng = rand::rngs::StdRng::seed_from_u64(1);
+    let (roster, threshold) = (Roster::new([] as [(&str, _); 0]).unwrap(), Threshold::new(4).unwrap());
+    let mut all = Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
+    all.terms.schedule = Schedule::new(0, 900_000, 60_000);
+    let seat = Arc::new(Seat::new(all.sign().unwrap(), &roster, all.operators[0].clone(), 0).unwrap());
+    let key = Key::from_bytes([7; 32]);
+    let owner = Owner { deployment: Hash::default(), operator: PublicKey([1; 32]), slice: 0 };
+    let anchor = InMemory::new(key.clone());
+    (seat, anchor.clone(), Client::new(anchor, key, owner, 0))
+}
+
 /// If all who had an interval's totals are restored, the anchors' floors have passed it, and it holds up all later ones.
 #[test]
 fn an_interval_below_the_anchors_floor_is_sat_out_until_its_operator_accepts_the_risk() {
     Runner::default().start(async |context| {
-        let mut rng = rand::rngs::StdRng::seed_from_u64(1);
-        let (roster, threshold) = (Roster::new([] as [(&str, _); 0]).unwrap(), Threshold::new(4).unwrap());
-        let mut all = Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
-        all.terms.schedule = Schedule::new(0, 900_000, 60_000);
-        let seat = Arc::new(Seat::new(all.sign().unwrap(), &roster, all.operators[0].clone(), 0).unwrap());
-        let key = Key::from_bytes([7; 32]);
-        let owner = Owner { deployment: Hash::default(), operator: PublicKey([1; 32]), slice: 0 };
-        let client = Client::new(InMemory::new(key.clone()), key, owner, 0);
+        let (seat, _, client) = anchored();
         client.write(Topic::Interval(1), Stamp::NONE, Vec::new(), 1).await.unwrap();
 
         let listener = Arc::new(Listener::default());
@@ -39,5 +46,33 @@ fn an_interval_below_the_anchors_floor_is_sat_out_until_its_operator_accepts_the
         worker.rejoin(0).await.unwrap();
         context.sleep(Duration::from_secs(3)).await;
         assert_eq!(state(), (vec![], true));
+    });
+}
+
+/// The anchor starts with the test. Its first answer is read 3 s after it was made, and all later ones at once.
+#[test]
+#[should_panic(expected = "known issue: slow-answer-voids-voucher")]
+fn one_slow_answer_does_not_make_a_round_take_its_anchor_for_a_resumed_one() {
+    Runner::default().start(async |context| {
+        let (seat, anchor, client) = anchored();
+        let parts = parts(seat.into(), Arc::new(Listener::default()));
+        let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
+        let (services, gate) = (worker.services.clone(), Gate::new(Default::default()));
+        let began = services.now();
+        gate.note_log(|_| ());
+        let cell =
+            CellWriter { services, client, interval: 0, gate, start: Arc::default(), has_history: false };
+        let start = cell.start.clone();
+        anchor.set_paused(true);
+        let _writer = commonware_runtime::Spawner::spawn(context.child("cell"), |context| {
+            cell.run(context, Ground::Disk)
+        });
+        context.sleep(Duration::from_secs(3)).await;
+        anchor.set_paused(false);
+        for second in 4..30 {
+            context.sleep(Duration::from_secs(1)).await;
+            anchor.set_up_ms(second * 1000);
+        }
+        assert!(start.get().unwrap()[0] < began + 2_000, "known issue: slow-answer-voids-voucher");
     });
 }
