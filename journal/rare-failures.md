@@ -116,3 +116,8 @@ A node's syncs wait for whatever else is being written to its disk.
 `scripts/test` therefore flushes the build first. The tests of epochs give a change 12 to 15 s of notice, and fail if the committee
 stalls for longer. Their times were left as they are. Five of the last six failures came in one spell of three minutes in which
 the machine's disk was saturated; one of them was a total 2 s past its deadline. In the sixth a paused node ran, most likely woken by our own freezing.
+
+## A start that missed its timetable
+
+At fd8a817a, `test_an_interval_can_be_audited_after_a_stall` failed in its set-up: its seven nodes had not saved their readings within 11 s of their start. It had begun beside the longest jobs, and the load soon after was 190 on 32 cores. We did not time that start more closely.
+The test is unchanged. The runner now plays the scripts that keep to a timetable before the other committees.

@@ -11,3 +11,5 @@
 **Test.** `a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens`.
 
 **Cost.** One request every 2 s from each further worker. Tokens that its copy lacks share 32 MiB beyond `upload_memory_mib`. A worker that starts while it cannot reach its lead's port for uploads lacks them until it can.
+
+**What a review found, by reading.** A worker that cannot reach its lead's `upload_url` still has the bug, and says nothing. A revoked token lasts there as long as that does. Without TLS, whoever is on the path can replay an older list. None of this has been played.
