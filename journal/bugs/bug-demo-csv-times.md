@@ -11,3 +11,5 @@
 **Test.** `test_the_demos_history_is_saved_with_the_times_of_the_api`, which was expected to fail.
 
 **Cost.** None.
+
+**What the fix missed.** The page wrote `26.460Z` where the API writes `26.46Z`, which failed that test in one run. It now drops such zeros.

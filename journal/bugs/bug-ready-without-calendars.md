@@ -22,3 +22,5 @@ A calendar that only a retired committee has signed proves nothing, since those 
 **Test.** `a_node_that_has_lost_its_disk_is_ready_only_once_it_has_every_calendar` was an expected failure. `a_lost_calendar_of_a_retired_committee_comes_back_on_the_word_of_three_peers` has the counts.
 
 **Cost.** Two more messages in peer protocol 8. Readiness takes one more round trip, and one for each calendar that is lacking.
+
+**What the fix broke.** The lab's liars that drop all their messages about calendars dropped their own questions too, so they were never ready, and two tests waited in vain. They now ask, and still answer nothing. No test changed.

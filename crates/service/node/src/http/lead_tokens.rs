@@ -1,7 +1,7 @@
 //! Has a further worker take every token that its lead takes, though its own copy of the settings may be old.
 //!
 //! The lead lists a *tag* for each token, which is keyed with the operator's secret. So even without TLS nobody else can
-//! add a token to the list, or try guesses against it. Nothing is stored: a worker learns the list anew at each start.
+//! invent a token for the list, or try guesses against it. Nothing is stored: a worker learns the list anew at each start.
 
 use crate::Config;
 use crate::node::Node;

@@ -37,6 +37,14 @@ pub(crate) struct CalendarLink {
     received: Mutex<mpsc::Receiver<(PublicKey, Bytes)>>,
 }
 
+impl Envelope {
+    /// Whether it asks a peer for a published calendar.
+    pub fn asks_for_calendar(&self) -> bool {
+        let Self::Calendar(bytes) = self else { return false };
+        matches!(wire::decode_versioned(bytes), Ok(CalendarMessage::Want(_)))
+    }
+}
+
 impl CalendarLink {
     /// Returns the link, and the queue on which the router hands it peers' messages.
     pub(super) fn new(outbox: Outbox, membership: Membership) -> (Self, mpsc::Sender<(PublicKey, Bytes)>) {

@@ -73,4 +73,4 @@ export function csv(rows) {
   return [Object.keys(rows[0]), ...rows.map(Object.values)].map((cells) => `${cells.map(cell).join()}\n`).join("");
 }
 
-const utc = (ms) => new Date(ms).toISOString().replace(".000", "");
+const utc = (ms) => new Date(ms).toISOString().replace(/\.?0*Z$/, "Z");
