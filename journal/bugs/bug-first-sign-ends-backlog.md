@@ -12,4 +12,4 @@
 
 **Cost.** The first two empty lines after a start give no sample. Lines with a time are not affected.
 
-**Rerun.** 2,100 seeded lives of 40 intervals pass.
+**Rerun.** 2,100 seeded lives of 40 intervals pass, and so do 30 of a billed week.

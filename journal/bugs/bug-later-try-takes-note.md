@@ -11,3 +11,5 @@
 **Test.** `a_later_reading_that_names_its_interval_leaves_a_retry_its_own` fails without the fix.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `a_folder_that_is_emptied_for_a_new_deployment_has_spent_none_of_its_intervals` fails without the fix.
 
 **Cost.** One more file in memory. Copies that only an earlier program has used lack it, so reboot first in that case.
+
+**Rerun.** The case that first showed it passes.

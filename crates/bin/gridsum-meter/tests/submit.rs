@@ -15,7 +15,8 @@ use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response, Wanted};
 use gridsum_protocol::{Interval, coap, wire};
 use std::fs;
-use std::net::UdpSocket;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
@@ -333,4 +334,39 @@ fn a_saved_reading_is_still_called_saved_after_two_handovers() {
         .output(&format!("submit --gateway {} --no-direct --timeout 4 --interval 5 --wh 420", site.gateway));
     assert!(matches!(again.status.code(), Some(0 | 3)), "{again:?}");
     assert!(again.status.success(), "known issue: old-receipt-is-not-verified");
+}
+
+/// Answers as a gateway does that refuses a report for its epoch. Returns the request's first line.
+fn refuse_by_http(mut socket: &TcpStream) -> Option<String> {
+    let mut reader = BufReader::new(socket);
+    let head = Vec::from_iter((&mut reader).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+    let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+    reader.read_exact(&mut vec![0; length.unwrap_or(0)]).ok()?;
+    let status = if head.first()?.contains("/v1/relay") { 422 } else { 404 };
+    let body = serde_json::json!({ "detail": Notice::WrongEpoch.to_string() });
+    write!(socket, "HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}").ok()?;
+    head.into_iter().next()
+}
+
+#[test]
+#[should_panic(expected = "known issue: early-file-fails-by-http")]
+fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
+    let mut world = World::new();
+    world.hand_over(10);
+    let (site, listener) = (Site::new(world), TcpListener::bind("127.0.0.1:0").unwrap());
+    fs::write(site.path("committee.toml"), site.world.committee_chain.newest().to_toml()).unwrap();
+    let (address, (tell, told)) = (listener.local_addr().unwrap(), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        listener.incoming().flatten().filter_map(|it| refuse_by_http(&it)).try_for_each(|it| tell.send(it))
+    });
+    site.run(
+        3,
+        &format!("submit --gateway http://{address} --transport http --timeout 10 --interval 21 --wh 420"),
+    );
+    let asked = String::from_iter(told.try_iter());
+    assert!(asked.contains("/v1/relay"), "{asked}");
+    assert!(
+        asked.contains(&format!("/v1/epochs/{} ", 1 + Wanted::PREDECESSOR)),
+        "known issue: early-file-fails-by-http"
+    );
 }

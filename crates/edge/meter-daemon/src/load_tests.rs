@@ -374,8 +374,9 @@ fn telegrams_that_are_held_up_under_a_steady_load_do_not_stop_the_meter() {
 fn undeclared_rows_at_each_step_do_not_show_a_steady_load() {
     let [quiet, busy] = [300, 3600].map(|watts| {
         let shown = steady(watts, 1);
-        undeclared(&shown, &|second| has_moved(&shown, second)).unwrap_or_default().sent
+        undeclared(&shown, &|second| has_moved(&shown, second)).unwrap().sent
     });
+    assert!(quiet.len() == 8 && busy.len() == 8, "{quiet:?}, {busy:?}");
     assert_eq!(quiet, busy, "known issue: untold-pace-shows-load");
 }
 
@@ -439,6 +440,7 @@ fn one_that_is_updated_every_five_minutes_does_not_show_its_load() {
         let shown = |second: u64| (7_654_321 + (second + 300) / 300 * 300 * watts / 3600, watts as i64);
         play(Source::Telegrams, &shown).readings.len()
     });
+    assert!(read[0] == read[1] || read == [8, 0], "{read:?}");
     assert_eq!(read[0], read[1], "known issue: slow-register-shows-load");
 }
 
