@@ -84,6 +84,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [csv-quote-silences-meter](bug-csv-quote-silences-meter.md): one quotation mark in a CSV silenced a meter for days.
 - [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
 - [cut-off-node-denies-totals](bug-cut-off-node-denies-totals.md): a node that is cut off denies totals.
+- [cut-telegram-stales-next-by-tcp](bug-cut-telegram-stales-next-by-tcp.md): from a slow socket, half a telegram costs the next one too.
 - [cutoff-outlasts-notice](bug-cutoff-outlasts-notice.md): with a cutoff longer than the notice no node is ever ready.
 - [daily-figures-by-clock](bug-daily-figures-by-clock.md): whoever set the clock got a figure for each day.
 - [damaged-key-signs-again](bug-damaged-key-signs-again.md): one flipped bit between two tries gave a meter's signing key away.
@@ -118,10 +119,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [done-on-a-lost-pass](bug-done-on-a-lost-pass.md): a holder was done thanks to a pass that only it had heard.
 - [doomed-reports](bug-doomed-reports.md): a slow meter that had been held up made one late report after another.
 - [dot-splits-topic](bug-dot-splits-topic.md): a dot splits a topic.
+- [doubled-sign-silences-meter](bug-doubled-sign-silences-meter.md): two empty lines for each sign of life silenced a meter.
 - [dribbled-handover](bug-dribbled-handover.md): liars held up a meter's search for a handover.
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
 - [dropout-makes-reading-late](bug-dropout-makes-reading-late.md): a source that dropped out at a close made its reading late.
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
+- [early-file-fails-by-http](bug-early-file-fails-by-http.md): by HTTP, a meter does not find its committee's predecessor.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
 - [early-reports-wait-longest](bug-early-reports-wait-longest.md): in a backlog, a report whose checker was its relay, or was absent, went to the back.
 - [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
@@ -214,6 +217,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [handover-leaves-newcomer](bug-handover-leaves-newcomer.md): a handover did not wait for its newcomer.
 - [handover-leaves-workers](bug-handover-leaves-workers.md): a rotation was adopted before remote workers had its keys.
 - [handover-length](bug-handover-length.md): a ceremony could make a handover that firmware cannot follow.
+- [handover-questions-fill-roomy-link](bug-handover-questions-fill-roomy-link.md): questions for handovers fill a link that is not thin.
 - [handover-signatures-uncounted](bug-handover-signatures-uncounted.md): a handover could be longer than the ceremony had reckoned.
 - [handshake-flood](bug-handshake-flood.md): a flood kept gateways from a node that had just restarted.
 - [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
@@ -432,6 +436,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [reset-hides-leap-in-parts](bug-reset-hides-leap-in-parts.md): a leap in parts is billed as exact if the register is reset after its fall.
 - [reset-taken-for-death](bug-reset-taken-for-death.md): a live peer whose connection was cut was not waited for.
 - [reset-taken-for-leap](bug-reset-taken-for-leap.md): a young register that is reset loses the energy before.
+- [rest-outlasts-promise](bug-rest-outlasts-promise.md): on a lossy mesh the last receipts are late.
 - [restart-drops-doubtful-reports](bug-restart-drops-doubtful-reports.md): a restart in a stall lost the reports of meters whose enrolment the node had missed.
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
 - [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.
@@ -488,6 +493,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [short-hole-is-never-billed](bug-short-hole-is-never-billed.md): up to six days between two calendars were on no bill, and nothing said so.
 - [short-next-stay-drops-carry](bug-short-next-stay-drops-carry.md): energy that was carried and stated was not billed.
 - [short-notice](bug-short-notice.md): a stall that outlasts a change's notice loses readings.
+- [short-notice-fills-mesh](bug-short-notice-fills-mesh.md): a notice too short for a mesh let a handover take the room of readings.
 - [short-unmetered-exact](bug-short-unmetered-exact.md): an invoice that left out some hours was marked exact.
 - [shuttle](bug-shuttle.md): tiny forks cost a far operator three round trips each.
 - [signed-on-others-consent](bug-signed-on-others-consent.md) (a limit): a node signs a calendar that its own files do not make.
@@ -502,7 +508,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slight-fall-silences](bug-slight-fall-silences.md): a fall of 1 Wh in an idle register cost a day of readings.
 - [slightly-early-reading](bug-slightly-early-reading.md) (a limit): a reading can be shifted by a tenth of an interval.
 - [slow-after-catching-up](bug-slow-after-catching-up.md) (a limit): beside two liars, the decision takes over 10 s from an operator's catching up.
+- [slow-answer-voids-voucher](bug-slow-answer-voids-voucher.md): one slow answer from an anchor stops totals after a reboot.
 - [slow-audit](bug-slow-audit.md): on a slow link two liars could hold an audit until the stubs were pruned.
+- [slow-backlog-at-start](bug-slow-backlog-at-start.md): a backlog that drains slowly at the start is dated by its arrival.
 - [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md): with a dongle at 30 s, one bad telegram or a restart cost two intervals.
 - [slow-holder-answers-too-late](bug-slow-holder-answers-too-late.md): a holder with slow jobs only answered requests that had been given up.
 - [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
