@@ -9,14 +9,14 @@ mod flash;
 #[path = "../../../edge/meter/tests/core/world.rs"]
 mod world;
 
+use axum::http::{StatusCode, Uri};
 use gridsum_client::now_ms;
 use gridsum_meter::home::Home;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response, Wanted};
 use gridsum_protocol::{Interval, coap, wire};
 use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Mutex};
@@ -336,18 +336,6 @@ fn a_saved_reading_is_still_called_saved_after_two_handovers() {
     assert!(again.status.success(), "known issue: old-receipt-is-not-verified");
 }
 
-/// Answers as a gateway does that refuses a report for its epoch. Returns the request's first line.
-fn refuse_by_http(mut socket: &TcpStream) -> Option<String> {
-    let mut reader = BufReader::new(socket);
-    let head = Vec::from_iter((&mut reader).lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
-    let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
-    reader.read_exact(&mut vec![0; length.unwrap_or(0)]).ok()?;
-    let status = if head.first()?.contains("/v1/relay") { 422 } else { 404 };
-    let body = serde_json::json!({ "detail": Notice::WrongEpoch.to_string() });
-    write!(socket, "HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}").ok()?;
-    head.into_iter().next()
-}
-
 #[test]
 #[should_panic(expected = "known issue: early-file-fails-by-http")]
 fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
@@ -356,8 +344,21 @@ fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
     let (site, listener) = (Site::new(world), TcpListener::bind("127.0.0.1:0").unwrap());
     fs::write(site.path("committee.toml"), site.world.committee_chain.newest().to_toml()).unwrap();
     let (address, (tell, told)) = (listener.local_addr().unwrap(), std::sync::mpsc::channel());
-    std::thread::spawn(move || {
-        listener.incoming().flatten().filter_map(|it| refuse_by_http(&it)).try_for_each(|it| tell.send(it))
+    // It answers as a gateway does that refuses a report for its epoch.
+    let refuse = async move |uri: Uri| {
+        tell.send(format!("{} ", uri.path())).unwrap();
+        let status =
+            if uri.path() == "/v1/relay" { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::NOT_FOUND };
+        (status, serde_json::json!({ "detail": Notice::WrongEpoch.to_string() }).to_string())
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    listener.set_nonblocking(true).unwrap();
+    runtime.spawn(async {
+        axum::serve(
+            tokio::net::TcpListener::from_std(listener).unwrap(),
+            axum::Router::new().fallback(refuse),
+        )
+        .await
     });
     site.run(
         3,
