@@ -43,6 +43,7 @@ const PENDING_BYTES_MAX: usize = 26;
 /// The kinds of an envelope that asks for a receipt, and for a note.
 const ENVELOPE: u8 = 11;
 const ENVELOPE_FOR_NOTE: u8 = 12;
+const SHORT_PROBE: u8 = 13;
 
 pub(crate) fn envelope_kind(wants_note: bool) -> u8 {
     if wants_note { ENVELOPE_FOR_NOTE } else { ENVELOPE }
@@ -53,7 +54,7 @@ pub(crate) fn envelope_kind(wants_note: bool) -> u8 {
 pub enum Request {
     /// To an operator: `counter || ticket || report`.
     Report(Credential, Report),
-    /// To an operator: `counter || ticket || interval || meter || id || padding`.
+    /// To an operator: `counter || ticket || interval || meter || id || padding`. A *short probe* ends after the meter.
     Poll(Credential, Subject),
     /// To a gateway: a parcel.
     Parcel(Parcel),
@@ -88,6 +89,14 @@ impl Request {
     /// Writes a [`Self::Poll`] with no padding, which asks only whether the report has come and when its verdict is due.
     pub fn probe(credential: Credential, subject: Subject) -> Vec<u8> {
         wire::encode_datagram(&(1u8, credential, subject))
+    }
+
+    /// Writes a probe about a subject [without its id](Subject::without_id), which asks whether any report has come.
+    pub fn short_probe(credential: Credential, subject: Subject) -> Vec<u8> {
+        let mut bytes = Self::probe(credential, subject);
+        bytes[1] = SHORT_PROBE;
+        bytes.truncate(bytes.len() - size_of::<ReportId>());
+        bytes
     }
 
     /// Writes a [`Self::Parcel`].
@@ -197,6 +206,10 @@ impl Request {
             kind @ (ENVELOPE | ENVELOPE_FOR_NOTE) => {
                 Relay::open(bytes, kind == ENVELOPE_FOR_NOTE, wire::take(rest)?, rest).map(Self::Relay)
             }
+            SHORT_PROBE => {
+                let (credential, interval, meter) = wire::take(rest)?;
+                Ok(Self::Poll(credential, Subject { interval, meter, id: ReportId::default() }.without_id()))
+            }
             _ => Err(DecodeError::Malformed("no request is of this kind".into())),
         }
     }
@@ -298,6 +311,15 @@ pub struct Subject {
     pub meter: MeterId,
     /// Its id.
     pub id: ReportId,
+}
+
+impl Subject {
+    /// What a short probe is about. The interval stands in for the id, so that no other interval's notice passes for its answer.
+    pub fn without_id(mut self) -> Self {
+        self.id = ReportId::default();
+        self.id.0[..size_of::<Interval>()].copy_from_slice(&self.interval.to_le_bytes());
+        self
+    }
 }
 
 impl From<&Report> for Subject {

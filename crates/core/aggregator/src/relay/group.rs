@@ -123,6 +123,11 @@ impl<A: Copy> RelayedGroup<A> {
         self.unreceived.len() > self.committee.threshold().faults() && self.has_reports()
     }
 
+    /// Whether a member that brought its meter's first report no longer waits.
+    pub fn has_answered_a_first(&self) -> bool {
+        self.firsts & (!self.waiting | self.notes.sent) != 0
+    }
+
     /// Has only questions forwarded from now on, or if the group `is_stale`, nothing.
     pub fn drop_reports(&mut self, is_stale: bool) {
         self.cargo.take_if(|_| is_stale);

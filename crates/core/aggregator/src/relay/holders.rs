@@ -2,6 +2,8 @@
 //!
 //! In a stall or a backlog no note comes, and nothing else would tell an honest relay from one that has dropped the report. Each
 //! meter would have to ask the others itself, for which a thin link has no room.
+//!
+//! A peer gives its word only while it is [behind](super::Relay::is_behind) itself. Otherwise a liar could quieten a meter with it.
 
 use super::message::Holding;
 use super::positions;

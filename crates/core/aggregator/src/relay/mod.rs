@@ -54,6 +54,8 @@ const SWEEP_MS: u64 = 500;
 /// to catch up with the totals, and would otherwise get half a minute of the whole fleet's questions. Those meters will
 /// ask again.
 const STALE_MS: u64 = 5_000;
+/// Beside two liars, a committee that is well answers within this.
+const BEHIND_MS: u64 = 3_000;
 /// The most forwards that one peer is sent in a period. They grow with its window, so these hold more than any window lets out.
 const FORWARDS_PER_PERIOD_MAX: usize = 16;
 /// Beyond this many open requests, some 150 MB, the oldest are given up early. Their meters have gone on to other
@@ -88,6 +90,8 @@ pub struct Relay<A> {
     next_notice: u64,
     /// The same for the first whose reports may not have reached a quorum.
     next_unspread: u64,
+    /// The same for the first after the newest in which a new report has had its answer.
+    next_unanswered: u64,
     /// The groups that may have something to send: they have had a verdict in this period, or a note waits.
     stirred: BTreeSet<u64>,
     /// How many requests are being gathered or are in a group.
@@ -173,6 +177,7 @@ impl<A: Copy> Relay<A> {
             next_serial: 0,
             next_notice: 0,
             next_unspread: 0,
+            next_unanswered: 0,
             stirred: BTreeSet::new(),
             requests: 0,
             windows: BTreeMap::new(),
@@ -252,6 +257,13 @@ impl<A: Copy> Relay<A> {
         oldest.map_or(0, |(_, group)| now_ms.saturating_sub(group.since_ms))
     }
 
+    /// Whether this relay's own meters wait for their answers, so that another's would gain nothing by turning to it. A report
+    /// that is never answered, such as a hacked meter's, counts only until a later one is.
+    pub fn is_behind(&self, now_ms: u64) -> bool {
+        let oldest = self.groups.range(self.next_unanswered..).next();
+        oldest.is_some_and(|(_, group)| now_ms >= group.since_ms + BEHIND_MS)
+    }
+
     /// Forms the groups that are due, and returns the forwards to send now.
     pub fn forward(&mut self, host: &impl Host, now_ms: u64) -> Vec<(Recipient, Forward)> {
         let passed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.forwarded_ms, now_ms));
@@ -271,7 +283,12 @@ impl<A: Copy> Relay<A> {
     /// Returns the datagrams that are ready for meters. The time of day is only compared with cutoffs.
     pub fn respond(&mut self, host: &impl Host, now_ms: u64, time_of_day: UnixMs) -> Vec<(A, Vec<u8>)> {
         self.stirred.retain(|serial| {
-            self.groups.get_mut(serial).is_some_and(|group| group.respond(now_ms, &mut self.responses))
+            let Some(group) = self.groups.get_mut(serial) else { return false };
+            let has_note_due = group.respond(now_ms, &mut self.responses);
+            if group.has_answered_a_first() {
+                self.next_unanswered = self.next_unanswered.max(serial + 1);
+            }
+            has_note_due
         });
         self.send_notices(host, now_ms);
         if std::mem::replace(&mut self.responded_ms, now_ms) / SWEEP_MS != now_ms / SWEEP_MS {

@@ -286,6 +286,18 @@ fn a_meter_whose_note_is_overdue_is_told_once_who_holds_its_report() {
 }
 
 #[test]
+fn a_relay_is_behind_while_none_of_its_meters_has_an_answer() {
+    let town = Town::new(7);
+    for wants_note in [false, true] {
+        let relay = &mut town.relay_with_group(wants_note);
+        assert_eq!([2_999, 3_000].map(|ms| relay.is_behind(GATHER_MS + ms)), [false, true]);
+        (1..=7).for_each(|operator| town.ack(relay, operator, operator, 0b10));
+        town.turn(relay, 4_000);
+        assert!(!relay.is_behind(20_000), "the other members may be hacked meters");
+    }
+}
+
+#[test]
 fn a_member_that_is_never_answered_holds_up_its_group_for_half_a_second_at_most() {
     let (mut open, at) = (OpenForwards::default(), |ms| UNIX_EPOCH + Duration::from_millis(ms));
     let framer = Framer::new(Hash::default(), [Group::new(1, &[Hash::default(); 2])].into_iter(), at(0));

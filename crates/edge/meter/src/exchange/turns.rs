@@ -15,7 +15,7 @@ const AMPLE_TIME_MS: u64 = 58_000;
 /// The wait once `f + 1` operators in a row are silent, so that the link or the whole committee is at fault. It then doubles.
 const BACKOFF_MS: u64 = 8_000;
 /// The longest that the first relay's word alone keeps the meter waiting.
-const FIRST_TURN_MS_MAX: u64 = 5_500;
+pub(super) const FIRST_TURN_MS_MAX: u64 = 5_500;
 /// The same for a later relay, beyond a round trip. The meter has then met one fault, and must expect more.
 const TURN_MS: u64 = 1_500;
 /// The same for an operator that was only probed.
@@ -32,6 +32,8 @@ pub(super) const BUSY_TURN_MS_MAX: u64 = 9_000;
 /// rest is for the meters whose relays have failed.
 const HELD_EIGHTHS: u64 = 5;
 const DOUBTFUL_EIGHTHS: u64 = 6;
+/// A round trip under this shows that a shared link's answers are not stuck in its queue.
+const SHORT_QUEUE_MS: u32 = 2_000;
 /// The time left is shared among at most so many turns that wait for a link's queue.
 const QUEUED_TURNS_MAX: u32 = 6;
 /// The last resort begins between this long and twice this long before the cutoff, unless that is over half of the meter's time.
@@ -71,6 +73,10 @@ impl Turns {
         self.round_trip_ms = Some(self.round_trip_ms.map_or(took_ms, |it| it.min(took_ms)));
     }
 
+    pub fn has_short_queue(&self) -> bool {
+        self.round_trip_ms.is_some_and(|it| it < SHORT_QUEUE_MS)
+    }
+
     pub fn is_link_thin(&self) -> bool {
         self.times.link.is_some_and(|link| link.is_thin(&self.schedule))
     }
@@ -87,6 +93,8 @@ impl Turns {
         let left_ms = self.left_ms(asked);
         let (mut least_ms, mut spread_ms) = (self.queue_ms(asked), 0);
         match self.times.link {
+            // A longer wait would leave the link idle now, and crowd it before the cutoff.
+            _ if self.has_short_queue() => least_ms = 0,
             // Some second tries come early, or a shallow queue that has dropped most of a burst would leave the link idle.
             Some(link) if is_first => {
                 spread_ms = link.respread_ms(&self.schedule, left_ms);
@@ -173,7 +181,14 @@ impl Turns {
 
     /// The time between the requests of the sweep, of which so many may still follow.
     pub fn sweep_ms(&self, now: UnixMs, requests: u8) -> u64 {
-        self.last_resort_ms(now, requests).unwrap_or(TURN_MS).min(TURN_MS + self.round_trip_ms(now))
+        // On a thin link, each request may bring the tags that make the next needless.
+        let turn_ms = if self.is_link_thin() { FIRST_TIMEOUT_MS } else { TURN_MS };
+        self.last_resort_ms(now, requests).unwrap_or(TURN_MS).min(turn_ms + self.round_trip_ms(now))
+    }
+
+    /// When a report that only liars may be holding is sent once more, if the link has had no room. First copies are across by then.
+    pub fn last_chance(&self) -> UnixMs {
+        self.times.cutoff.saturating_sub(LAST_COPY_MS + jitter(TRANSIT_MS, self.seed(3)))
     }
 
     /// How many turns the last resort has.

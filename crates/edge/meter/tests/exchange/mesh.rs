@@ -25,6 +25,8 @@ pub enum Fault {
     Withhold,
     /// They answer each probe so as to be made the relay, and then say nothing and pass nothing on.
     Lure,
+    /// They behave as two operators that are cut off from the rest, and drop all that they hold.
+    FeignCut,
     /// They bring notes whose quorum needs their own tags. At this time they tell all those meters that they lack the report.
     Recant(u64),
 }

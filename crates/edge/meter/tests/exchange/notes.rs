@@ -3,6 +3,7 @@
 use crate::network::{Link, Log};
 use crate::servers::{CLOSE, CUTOFF, World, respond, respond_at_length};
 use gridsum_meter::exchange::{Relayed, SharedLink};
+use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::Response;
 use gridsum_protocol::note::Note;
 use gridsum_protocol::{Operator, ReportId};
@@ -97,18 +98,21 @@ fn only_good_tags_of_three_holders_quieten_a_meter_in_a_stall() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: held-meter-asks-no-other-relay")]
-fn a_relay_that_shows_holders_and_withholds_the_note_is_passed_over_by_half_of_the_time() {
+fn a_relay_that_shows_only_liars_as_holders_is_passed_over_by_half_of_the_time() {
     let world = World::new(7);
-    let mut tags = Note::new(world.committee.threshold());
-    for (operator, key) in world.committee.threshold().operators().zip(world.dealer.ticket_keys()) {
-        tags.set(operator, key.held_tag(&world.parcel.id()));
+    for delay_ms in [20, 700, 3_000] {
+        let (mut liars, mut tags) = (Vec::new(), Note::new(world.committee.threshold()));
+        let link = Link { delay_ms, ..Link::GOOD };
+        let log = link.run(&mut meter(&world), CLOSE..(CLOSE + CUTOFF) / 2, |to, now, it| {
+            if liars.len() < 2 && !liars.contains(&to) {
+                liars.push(to);
+                tags.set(to, world.dealer.ticket_keys()[to.index()].held_tag(&world.parcel.id()));
+            }
+            let holders = respond_at_length(it, &Response::Holders(tags.clone()));
+            [(now + 900, world.notice(to, it, Notice::Pending, u16::MAX)), (now + 2_000, holders)]
+        });
+        assert!(log.sent.iter().any(|it| !liars.contains(&it.to)), "{delay_ms} ms each way");
     }
-    let holders = Response::Holders(tags);
-    let log = Link::GOOD.run(&mut meter(&world), CLOSE..(CLOSE + CUTOFF) / 2, |_, now, it| {
-        Some((now, respond(it, &holders)))
-    });
-    assert!(log.sent.len() > 1, "known issue: held-meter-asks-no-other-relay");
 }
 
 #[test]

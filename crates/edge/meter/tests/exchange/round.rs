@@ -16,6 +16,9 @@ const LISTING_MS: u64 = 2_000;
 const STALLED_WAIT_MS: u64 = 500;
 /// A relay that has no note by then says who holds the report.
 const OVERDUE_MS: u64 = 2_000;
+/// Its peers tell it that only once their own meters have waited this long, or their forwards lag.
+const BEHIND_MS: u64 = 3_000;
+const LAG_MS_MIN: u64 = 1_000;
 /// No round stays for longer after its totals.
 const STAY_MS_MAX: u64 = 600_000;
 
@@ -25,11 +28,12 @@ pub struct Reading {
     /// When it first came to each side, and who has had it from the meter.
     arrivals_ms: [Option<u64>; 7],
     reached: OperatorSet,
+    is_with_liars: bool,
 }
 
 impl Reading {
     pub fn new(keys: Vec<TicketKey>) -> Self {
-        Self { keys, arrivals_ms: [None; 7], reached: OperatorSet::default() }
+        Self { keys, arrivals_ms: [None; 7], reached: OperatorSet::default(), is_with_liars: false }
     }
 
     pub fn arrived_ms(&self) -> Option<u64> {
@@ -89,6 +93,7 @@ impl<'a> Round<'a> {
             return Vec::new();
         }
         let ((mut caller, request), id) = (coap::read_request(datagram).unwrap(), world.parcel.id());
+        let id = if let Request::Poll(_, subject) = request { subject.id } else { id };
         let (counter, has_report, wants_note) = match &request {
             Request::Relay(it) => (it.credential.counter, it.report.is_some(), it.wants_note),
             Request::Report(it, _) => (it.counter, true, false),
@@ -98,7 +103,8 @@ impl<'a> Round<'a> {
         if has_report && fault == Fault::Lure {
             return Vec::new();
         }
-        if has_report && now_ms <= cutoff_ms && fault != Fault::Swallow {
+        reading.is_with_liars |= has_report && fault == Fault::FeignCut;
+        if has_report && now_ms <= cutoff_ms && !matches!(fault, Fault::Swallow | Fault::FeignCut) {
             reading.arrivals_ms[mesh.sides[operator.index()]].get_or_insert(now_ms);
             reading.reached.insert(operator);
         }
@@ -119,19 +125,28 @@ impl<'a> Round<'a> {
             .map_or(listed_ms, |it| mesh.ack_ms + if self.is_stalled(it) { mesh.stall_ms } else { it });
         let is_retired =
             now_ms > listed_ms.max(mesh.outage_ms) + if mesh.is_retired { 0 } else { STAY_MS_MAX };
+        let is_cut = is_stalled && mesh.sides != [0; 7];
+        let lag_ms = if is_cut { now_ms - self.close_ms.max(mesh.stall_from_ms) } else { mesh.forward_ms };
         let outcome = usize::from(reading.arrived_ms().is_none());
         let verdict = &self.verdicts[outcome][operator.index()];
         let answer = match (fault, request) {
             (Fault::Withhold | Fault::Lure, _) if !has_report && now_ms <= cutoff_ms => {
                 return only(now_ms, notice(Notice::Missing, 0));
             }
-            (Fault::Swallow | Fault::Withhold, _) => {
+            (Fault::FeignCut, _) if !reading.is_with_liars && now_ms <= cutoff_ms => {
+                return only(now_ms, notice(Notice::Missing, u64::MAX));
+            }
+            (Fault::FeignCut, _) if wants_note => {
+                let (mut tags, other) = (Note::new(world.committee.threshold()), Operator(3 - operator.0));
+                tags.set(other, reading.keys[other.index()].held_tag(&id));
+                let words =
+                    [(HOLD_MS, notice(Notice::Pending, u64::MAX)), (OVERDUE_MS, Response::Holders(tags))];
+                return words.map(|(ms, it)| (now_ms + ms, caller.respond_for_now(&it).unwrap())).into();
+            }
+            (Fault::Swallow | Fault::Withhold | Fault::FeignCut, _) => {
                 return only(now_ms + HOLD_MS, notice(Notice::Pending, u64::MAX));
             }
             _ if !self.holds(operator, reading, now_ms) && now_ms <= cutoff_ms => {
-                let is_cut = is_stalled && mesh.sides != [0; 7];
-                let lag_ms =
-                    if is_cut { now_ms - self.close_ms.max(mesh.stall_from_ms) } else { mesh.forward_ms };
                 return only(now_ms, notice(Notice::Missing, lag_ms));
             }
             (_, Request::Poll(..)) if now_ms < ready_ms || caller.respond(verdict).is_none() => {
@@ -150,10 +165,17 @@ impl<'a> Round<'a> {
         };
         let (at_ms, mut responses) = (ready_ms.max(now_ms + 300), Vec::new());
         if at_ms > now_ms + HOLD_MS {
-            let pending = notice(Notice::Pending, 2 * mesh.ack_ms + 3_000);
+            let pending = notice(
+                Notice::Pending,
+                2 * mesh.ack_ms.max(if now_ms <= cutoff_ms { lag_ms } else { 0 }) + 3_000,
+            );
             responses.push((now_ms + HOLD_MS, caller.respond_for_now(&pending).unwrap()));
         }
-        if wants_note && at_ms > now_ms + OVERDUE_MS {
+        let waited_ms = match is_stalled {
+            true => now_ms - self.close_ms.max(mesh.stall_from_ms),
+            false => mesh.ack_ms.min(now_ms - self.close_ms),
+        };
+        if wants_note && at_ms > now_ms + OVERDUE_MS && (waited_ms >= BEHIND_MS || lag_ms >= LAG_MS_MIN) {
             let holds = |it: &Operator| {
                 *it != operator
                     && self.fault(*it) == Fault::None

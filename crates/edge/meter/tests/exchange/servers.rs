@@ -150,8 +150,11 @@ impl World {
 
     /// An operator's notice in answer to a request, whose ticket must be good.
     pub fn notice(&self, operator: Operator, request: &[u8], notice: Notice, wait_ms: u16) -> Vec<u8> {
-        let (key, id) = (self.dealer.ticket_keys()[operator.index()], self.parcel.id());
-        let (credential, ticket) = match coap::read_request(request).unwrap().1 {
+        let (key, read) =
+            (self.dealer.ticket_keys()[operator.index()], coap::read_request(request).unwrap().1);
+        let id = if let Request::Poll(_, subject) = read { subject.id } else { self.parcel.id() };
+        assert!([self.parcel.id(), self.subject().without_id().id].contains(&id));
+        let (credential, ticket) = match read {
             Request::Report(it, _) => (it, key.ticket(&id, it.counter)),
             Request::Poll(it, subject) => (it, key.ticket(&poll_digest(subject.interval, &id), it.counter)),
             Request::Relay(Relay { credential: it, subject, tickets, report: None, .. }) => {

@@ -6,6 +6,7 @@ use crate::servers::World;
 const TOGETHER: [usize; 7] = [0; 7];
 const THREE_CUT_OFF: [usize; 7] = [0, 0, 0, 0, 1, 1, 1];
 const ONE_CUT_OFF: [usize; 7] = [0, 0, 0, 0, 0, 0, 1];
+const IN_PAIRS: [usize; 7] = [0, 0, 1, 1, 2, 2, 3];
 const ALL_APART: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 
 fn on_seeds(seeds: std::ops::Range<u64>, mesh: Mesh, worlds: &[World]) -> Vec<Figures> {
@@ -45,17 +46,43 @@ fn a_partition_costs_a_mesh_no_reading() {
 #[test]
 fn nor_does_a_backlog_beside_two_faulty_operators() {
     for meters in [2_000, 1_300, 1_000] {
-        for fault in [Fault::None, Fault::Dead, Fault::Swallow, Fault::Withhold, Fault::Lure] {
+        for fault in [Fault::None, Fault::Dead, Fault::Swallow, Fault::Withhold, Fault::Lure, Fault::FeignCut]
+        {
             assert_eq!(lost_on_a_mesh(meters, fault, TOGETHER), [0; 4], "of {meters} beside {fault:?}");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: split-committee-overfills-mesh")]
 fn nor_does_a_partition_beside_two_liars() {
-    let lost = lost_on_a_mesh(2_000, Fault::Swallow, THREE_CUT_OFF);
-    assert_eq!(lost, [0; 4], "known issue: split-committee-overfills-mesh");
+    for fault in [Fault::Swallow, Fault::Lure] {
+        for sides in [THREE_CUT_OFF, ONE_CUT_OFF] {
+            assert_eq!(lost_on_a_mesh(2_000, fault, sides), [0; 4], "{fault:?}, {sides:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_any_split_with_room_for_three_copies() {
+    for meters in [1_300, 1_200] {
+        for fault in [Fault::Dead, Fault::Swallow, Fault::Lure, Fault::FeignCut] {
+            for sides in [THREE_CUT_OFF, IN_PAIRS, ALL_APART] {
+                assert_eq!(lost_on_a_mesh(meters, fault, sides), [0; 4], "of {meters}: {fault:?}, {sides:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn liars_that_only_say_that_they_are_cut_off_gain_nothing_by_a_burst_or_a_lossy_link() {
+    let mesh = Mesh { fault: Fault::FeignCut, ..Mesh::COLLECTOR };
+    for mesh in [
+        Mesh { burst_ms: 8_000, ..mesh },
+        Mesh { kbit_s: 240, first_ms: 35_000, burst_ms: 12_000, ..mesh },
+        Mesh { delay_ms: 700, loss: 0.05, ..mesh },
+    ] {
+        assert_eq!(lost(mesh, World::on_timetable(110_000, 96_000)), [0; 4], "{mesh:?}");
+    }
 }
 
 #[test]
@@ -155,8 +182,14 @@ fn stall_figures() {
         );
     };
     let (mesh, town) = ([World::on_timetable(110_000, 96_000)], [World::new(7)]);
-    let cuts = [("stall", TOGETHER), ("3|4", THREE_CUT_OFF), ("1|6", ONE_CUT_OFF), ("apart", ALL_APART)];
-    for fault in [Fault::None, Fault::Dead, Fault::Swallow, Fault::Lure] {
+    let cuts = [
+        ("stall", TOGETHER),
+        ("3|4", THREE_CUT_OFF),
+        ("1|6", ONE_CUT_OFF),
+        ("pairs", IN_PAIRS),
+        ("apart", ALL_APART),
+    ];
+    for fault in [Fault::None, Fault::Dead, Fault::Swallow, Fault::Lure, Fault::FeignCut] {
         for (name, sides) in cuts {
             let it = Mesh { fault, sides, stall_ms: 150_000, ..Mesh::COLLECTOR };
             show(&format!("mesh, {name}"), &mesh, it);

@@ -20,7 +20,7 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::PublicKey;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::mpsc;
@@ -53,9 +53,15 @@ pub(super) struct RelayHandle {
     /// By the link key of each committee member that has forwarded anything.
     answerers: Mutex<BTreeMap<PublicKey, Arc<Answerer>>>,
     lag_ms: AtomicU64,
+    is_behind: AtomicBool,
 }
 
 impl RelayHandle {
+    /// Whether this relay could bring a meter no note just now.
+    fn is_stalled(&self) -> bool {
+        self.is_behind.load(Relaxed) || self.lag_ms() > 0
+    }
+
     /// How far the relay's forwards are behind. Its peers' are likely to be too, so a report that has not come may be on its way.
     pub fn lag_ms(&self) -> u64 {
         Some(self.lag_ms.load(Relaxed)).filter(|&lag_ms| lag_ms >= LAG_MS_MIN).unwrap_or(0)
@@ -132,6 +138,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
         while self.check_signatures(context).await {}
         let responses = self.relay.respond(&*self.ingress, now_ms, self.ingress.services.now());
         self.ingress.relay.lag_ms.store(self.relay.lag_ms(now_ms), Relaxed);
+        self.ingress.relay.is_behind.store(self.relay.is_behind(now_ms), Relaxed);
         responses
     }
 

@@ -7,7 +7,7 @@ use gridsum_aggregator::{Phase, Progress, Relaying};
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::{Answer, Group, Notice, Verdict};
-use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject};
+use gridsum_protocol::datagram::{Credential, HOLD_MS, Request, Response, Subject, poll_digest};
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, Operator, coap};
@@ -326,8 +326,8 @@ fn a_tag_leaves_only_with_an_ack_of_a_member_that_wants_a_note() {
 }
 
 #[test]
-fn a_relay_is_told_that_a_report_is_held_only_if_it_has_come_with_a_good_ticket() {
-    play(async |rig| {
+fn a_relay_is_told_that_a_report_is_held_only_in_a_stall_and_if_it_has_come_with_a_good_ticket() {
+    play(async |mut rig| {
         let [wanted, asked_about, forged, unwanted] =
             [0, 1, 2, 3].map(|meter| (rig.meters[meter].ticket_keys()[0], rig.report(meter, OPEN)));
         let members = [
@@ -339,6 +339,13 @@ fn a_relay_is_told_that_a_report_is_held_only_if_it_has_come_with_a_good_ticket(
         let groups = vec![ForwardedGroup { notes: 0b111, ..ForwardedGroup::new(Some(9), members) }];
         let peer = rig.admission.seat.committee.worker(PEER, 0).unwrap().link_key;
         let forward = RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
+        rig.ingress.receive_relayed(peer, forward.clone()).await.unwrap();
+        rig.wait(100).await;
+        assert!(matches!(rig.relay_messages()[..], [RelayMessage::Received(_)]), "it is not stalled");
+
+        rig.send(METER, &rig.relay(OPEN, 1), 1);
+        rig.wait(3_500).await;
+        assert!(rig.forwarded() > 0);
         rig.ingress.receive_relayed(peer, forward).await.unwrap();
         rig.wait(100).await;
         let [RelayMessage::Held(held), _] = &rig.relay_messages()[..] else { panic!("two messages") };
@@ -364,6 +371,21 @@ fn a_probe_is_told_how_far_forwards_lag_and_a_padded_poll_is_not() {
             waits.push((wait_ms + 500) / 1000);
         }
         assert_eq!(waits, [5, 0]);
+    });
+}
+
+#[test]
+fn a_short_probe_gets_a_notice_that_is_good_only_for_its_interval() {
+    play(async |mut rig| {
+        let [subject, other] = [OPEN, PAST].map(|it| Subject::from(&rig.report(METER, it)).without_id());
+        let key = rig.meters[METER].ticket_keys()[0];
+        let credential = Credential { counter: 1, ticket: key.ticket(&poll_digest(OPEN, &subject.id), 1) };
+        rig.send(METER, &coap::observe(1, b"token", Request::short_probe(credential, subject)), 1);
+        assert!(rig.admission.take().0[0].answers.send(vec![(0, Answer::Notice(Notice::Missing))]));
+        rig.wait(100).await;
+        let [Response::Notice { tag, .. }] = rig.responses(METER)[..] else { panic!("one notice") };
+        let is_good = [subject, other].map(|it| tag == key.notice_tag(&it.id, 1, Notice::Missing, 0));
+        assert_eq!(is_good, [true, false]);
     });
 }
 
