@@ -61,5 +61,5 @@ The last row was chosen by a search over a dozen constants, and the link is then
 ## What failed
 
 - **Up to twelve last copies on a thin link with room.** With a quarter lost, it lost 36 to 49 beside two dead operators, where three copies lost 8 to 21.
-- **Sweeping whenever a round trip was under 800 ms.** That kept the link full to the end, and lost readings that nothing else threatened. It is now 300 ms, only for reports with under three holders, and not in the last 25 s.
+- **Sweeping whenever a round trip was under 800 ms.** That kept the link full to the end, and lost readings that nothing else threatened. Such room is now [only for reports with under three holders](second-copies.md).
 - **Giving way once three operators had acked.** A liar that brought four verdicts then put the receipt off. A committee that acks is not stalled, so the meter goes on.

@@ -1,12 +1,17 @@
-# A lying relay that shows who holds a report keeps its meter until the cutoff
+# A lying relay that showed who holds a report kept its meter until the cutoff
 
-**Open.** On a thin link, a lying relay that forwards a report and withholds its note can keep the meter from asking an honest operator until after the cutoff. The reading is counted, and its receipt comes in the time promised.
+**Fixed.** On a thin link, a lying relay that forwarded a report and withheld its note could keep the meter from asking an honest operator until after the cutoff.
 
-**Found by** the promise check's `mesh-liars`, where 428 of 2,662 meters broke M2. B1, B8, B9 and M3 were kept.
+**Found by** the promise check's `mesh-liars`, where 428 of 2,662 meters broke M2.
 
-**Cause.** It came with the fix of [partition-fills-mesh](bug-partition-fills-mesh.md). A relay whose note is overdue passes on its peers' word that they hold the report, and a meter that has verified those tags [gives way](../waiting-meters.md#the-rule).
-The simulator's traces and the test below show that. The 428 were not traced one by one, so some may have another cause.
+**Cause.** It came with the fix of [partition-fills-mesh](bug-partition-fills-mesh.md). Every peer gave a relay its tag for holding a report, and a meter with three holders [gives way](../waiting-meters.md#the-rule), as in a stall.
+On fa67e018, 431 meters broke M2 in `mesh-liars`, 424 in `mesh-censor` and none in `mesh-kills`. All 855 were traced in the records. Each had a liar's `pending` and two peers' tags as its last answers, and sent nothing more before the cutoff. So the judge was right, and its rule is unchanged.
 
-**Why it stays.** To the meter this looks like a stall, in which two more probes from each meter overfill the link and lose readings. The check could count such tags as getting through, but only if it verified them, which it does not yet do.
+**Fix.** A peer gives that tag only while it could do no better as the relay: its own meters have had no answer for 3 s, or its forwards lag. So three holders include an honest operator that vouches for the stall. While the committee is well, a liar has only liars' tags, and the meter goes on.
+The other way was for every held meter to ask two more operators. That is 324 bytes more in each stall, for which a full link has no room beside two dead operators.
+In a real stall a meter still rests on tags that a liar brought. An honest relay would have brought the same, though the rule M2 would count that time.
 
-**Test.** `a_relay_that_shows_holders_and_withholds_the_note_is_passed_over_by_half_of_the_time` is expected to fail.
+**Test.** `a_relay_is_told_that_a_report_is_held_only_in_a_stall_and_if_it_has_come_with_a_good_ticket` and `a_relay_is_behind_while_none_of_its_meters_has_an_answer`.
+The expected failure gave the liar all seven tags, which it can no longer get, and contradicted `only_good_tags_of_three_holders_quieten_a_meter_in_a_stall`. It became `a_relay_that_shows_only_liars_as_holders_is_passed_over_by_half_of_the_time`, which demands a third operator.
+
+**Cost.** Meters that send in the first 3 s of a stall get no tags, and probe two operators each.

@@ -1,22 +1,25 @@
 # A partition beside two faulty operators can cost a full link readings
 
-**Open.** If operators are cut apart over a cutoff while two also lie, or while two are dead and no three of the rest can talk, a full mesh loses up to a quarter of that interval's readings. Their meters are told `late`, and the total is exact. Half as many meters on the link lose under 2%.
+**Open.** If two operators are faulty and no three of the rest can talk over a cutoff, a full mesh loses up to a fifth of that interval's readings. If three can, liars can still cost it 4%, or a quarter where a round trip takes over a second. Their meters are told `late`, and the total is exact. With 1,400 bytes a meter in the window and quick round trips, it loses under 1%.
 
-**Found by** the model of the exchange, while [partition-fills-mesh](bug-partition-fills-mesh.md) was fixed. It was not played on real nodes.
+**Found by** the model of the exchange, while [partition-fills-mesh](bug-partition-fills-mesh.md) was fixed.
 
-| lost of 2,000 on 150 kbit/s, four seeds | before that fix | now | of 1,000 on that link |
-|---|--:|--:|--:|
-| three cut off, and two swallow reports | 617 to 629 | 383 to 438 | 0 to 3 |
-| three cut off, and two ask for reports and drop them | 458 to 495 | 92 to 139 | 0 to 1 |
-| two dead, and the rest split two from three | 333 to 382 | 0 to 11 | 0 |
-| two dead, and the rest all apart | 324 to 365 | 230 to 249 | 0 |
+| lost of 2,000 on 150 kbit/s, four seeds | at first | on fa67e018 | now | of 1,300 on that link |
+|---|--:|--:|--:|--:|
+| three cut off, and two swallow reports | 617 to 629 | 383 to 438 | 0 | 0 |
+| three cut off, and two ask for reports and drop them | 458 to 495 | 92 to 139 | 31 to 78 | 0 |
+| two dead, and the rest split two from three | 333 to 382 | 0 to 11 | 0 | 0 |
+| two dead, and the rest all apart | 324 to 365 | 230 to 249 | 58 to 106 | 0 |
+| two swallow, and the rest all apart | | | 289 to 343 | 0 |
 
-Operators' links that only just meet the sizing table lose up to 1.5% in such splits.
+**Cause.** A relay that is cut off and one that has swallowed the report look alike. The only cure is another copy, and the link has 1,031 bytes for each meter up to the cutoff.
 
-**Cause.** A relay that is cut off and one that has swallowed the report look alike. The only cure is a second copy, which brings a meter to about 1,400 bytes. The link has 900 for each in the window.
+**Fixed in part.** Meters now [spend that room on second copies](../second-copies.md), which mends a partition in two beside dead or swallowing operators.
 
-**Tried.** Meters send that copy while the link shows no queue, which saves a quarter of the liars' victims. Using more of the room saved more of them, but lost readings where nobody lied. `gridsum mesh` could ask for twice the room, but 2,000 meters would then miss the deadline on 150 kbit/s in every interval.
+**Why the rest stays.** Where all are apart beside two liars, a meter is sure of an honest operator only after three copies. Those take over 1,200 bytes, so no timer can help.
+Beside two dead operators one can, but [each way that we tried](../second-copies.md#what-failed) lost readings beside two liars with no partition at all.
 
-Where all are apart, no timer can help. Three honest operators must each get a copy from the meter itself, and three reports take over 1,100 bytes, where the link has 1,031 up to the cutoff.
+**A fix to try.** Have `gridsum mesh` plan 1,400 bytes for each meter. 2,000 meters would then need 234 kbit/s to meet the deadline. A gateway at the collector needs no second copies.
 
-**Tests.** `nor_does_a_partition_beside_two_liars` and `nor_do_five_operators_that_are_all_apart` are expected to fail.
+**Tests.** `nor_does_a_partition_beside_two_liars` and `nor_does_any_split_with_room_for_three_copies` pass.
+`nor_do_five_operators_that_are_all_apart` and `nor_does_one_beside_liars_that_ask_for_reports_and_drop_them` are expected to fail.

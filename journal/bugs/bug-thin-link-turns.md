@@ -11,4 +11,4 @@ A link that cannot even carry every first copy, which `gridsum mesh` refuses, ha
 
 **Test.** `two_silent_relays_cost_half_of_the_time_at_most_on_a_thin_link_too`, which was expected to fail.
 
-**Rerun.** `mesh-liars` [still breaks M2](bug-held-meter-asks-no-other-relay.md), it seems for another reason.
+**Rerun.** `mesh-liars` still broke M2, [for another reason](bug-held-meter-asks-no-other-relay.md).

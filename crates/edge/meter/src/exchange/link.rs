@@ -17,8 +17,8 @@ const TURN_BYTES: u32 = 50;
 const SPARE_TURNS_MAX: u32 = 16;
 /// The most eighths of the time left by which a later turn is stretched.
 const STRETCH_EIGHTHS_MAX: u32 = 6;
-/// An envelope and its receipt beside two faulty relays, on a link that is two thirds full.
-const RECEIPTED_READING_BYTES: u32 = 1_500;
+/// What a meter that takes no notes needs beside two faulty relays and a partition.
+const RECEIPTED_READING_BYTES: u32 = 1_800;
 /// An envelope and its note beside two faulty relays, on a link that can idle for a fifth of the time.
 const RESPREAD_READING_BYTES: u32 = 900;
 /// A poll and its receipt, with a quarter to spare.
