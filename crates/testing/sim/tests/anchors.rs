@@ -101,6 +101,18 @@ fn a_resumed_anchor_vouches_for_nobody_although_an_answer_was_held_back() {
 }
 
 #[test]
+fn a_resumed_anchor_vouches_for_nobody_although_a_slow_answer_is_asked_for_again() {
+    hold(|step| Plan::resumed_anchor_with_a_slow_answer(100 * step));
+}
+
+/// One of these strikes the answer to the round's first write.
+#[test]
+fn beside_absent_operators_a_reboot_needs_nobody_whichever_answer_is_slow() {
+    let broken = |ms| Some((ms, broken_rule(Plan::boot_with_a_slow_answer(ms), Anchors::Kept)?));
+    assert_eq!((0..8).into_par_iter().filter_map(|step: u64| broken(100 * step)).collect::<Vec<_>>(), []);
+}
+
+#[test]
 fn a_resumed_anchor_vouches_for_nobody_although_it_was_whole_a_moment_ago() {
     hold(Plan::told_to_recover_from_a_resumed_anchor);
 }

@@ -130,15 +130,10 @@ impl Plan {
     /// anchor's answers were late or its clock was ahead, by more than the time that it then loses.
     pub fn resumed_anchor_that_seemed_younger(seed: u64, was_clock_ahead: bool) -> Self {
         let mut draft = Self::draft(seed);
-        (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
-        let (restored, restore_ms) = draft.two_sides(1, 0);
+        let (restored, _) = draft.resume_anchor_with_its_site();
         let (since_ms, ms) = (draft.plan.schedule.opening(1) - 500, 35_000);
         let fault = if was_clock_ahead { AnchorFault::Ahead { ms } } else { AnchorFault::Late { ms } };
         draft.strike(restored, Effect::Anchor(fault), Start::At(15_000), Some(since_ms - 15_000));
-        let machine = Effect::Kill(Loss::Machine { since_ms, with_memory: false });
-        let anchor = Effect::Anchor(AnchorFault::Restore { since_ms, with_memory: true });
-        draft.strike(restored, machine, Start::At(restore_ms), Some(200));
-        draft.strike(restored, anchor, Start::At(restore_ms), Some(0));
         draft.plan
     }
 
@@ -158,12 +153,7 @@ impl Plan {
 
     /// `f` operators are gone for good. One more reboots in an open interval, in which its anchor's clock has stepped.
     pub fn boot_after_the_anchors_clock_stepped(ahead_ms: u64) -> Self {
-        let mut draft = Self::draft(0);
-        (draft.plan.schedule.interval_ms, draft.plan.intervals) = (30_000, 2);
-        (0..2).for_each(|interval| draft.add_every_meter(interval));
-        let gone = draft.cast_all(Role::Unreliable);
-        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
-        let (host, opening_ms) = (draft.split_honest(1).0, draft.plan.schedule.opening(1));
+        let (mut draft, host, opening_ms) = Draft::one_beside_absent();
         draft.strike(
             host,
             Effect::Anchor(AnchorFault::Ahead { ms: ahead_ms }),
@@ -175,16 +165,28 @@ impl Plan {
         draft.plan
     }
 
+    /// `f` operators are gone for good, and one more reboots in an open interval. Its anchor's answers take 100 ms, but
+    /// those that it makes so long after the boot take 3 s.
+    pub fn boot_with_a_slow_answer(after_ms: u64) -> Self {
+        let (mut draft, host, opening_ms) = Draft::one_beside_absent();
+        draft.strike(host, Effect::Kill(Loss::Boot), Start::At(opening_ms + 500), Some(200));
+        draft.hold_answers_back(host, opening_ms + 700 + after_ms);
+        draft.plan
+    }
+
+    /// A machine serves interval 1 and is restored, and its anchor is resumed with its memory. Then the same happens.
+    pub fn resumed_anchor_with_a_slow_answer(after_ms: u64) -> Self {
+        let mut draft = Self::draft(0);
+        let (restored, restore_ms) = draft.resume_anchor_with_its_site();
+        draft.hold_answers_back(restored, restore_ms + 200 + after_ms);
+        draft.plan
+    }
+
     /// `f` operators are gone for good. One more boots three times in an open interval, and runs for so long in between.
     /// Its anchor stays up, but may be out of reach until the last boot.
     pub fn boots_beside_absent(up_ms: u64, is_anchor_cut_off: bool) -> Self {
-        let mut draft = Self::draft(0);
-        (draft.plan.schedule.interval_ms, draft.plan.intervals) = (30_000, 2);
-        (0..2).for_each(|interval| draft.add_every_meter(interval));
-        let gone = draft.cast_all(Role::Unreliable);
-        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
-        let (host, first_ms) = (draft.split_honest(1).0, draft.plan.schedule.opening(1) + 500);
-        let period_ms = 200 + up_ms;
+        let (mut draft, host, opening_ms) = Draft::one_beside_absent();
+        let (first_ms, period_ms) = (opening_ms + 500, 200 + up_ms);
         for boot in 0..3 {
             draft.strike(host, Effect::Kill(Loss::Boot), Start::At(first_ms + boot * period_ms), Some(200));
         }
@@ -254,6 +256,36 @@ impl Plan {
 }
 
 impl Draft {
+    /// `f` operators are gone for good. Returns one more, and when interval 1 opens.
+    fn one_beside_absent() -> (Self, Hosts, u64) {
+        let mut draft = Plan::draft(0);
+        (draft.plan.schedule.interval_ms, draft.plan.intervals) = (30_000, 2);
+        (0..2).for_each(|interval| draft.add_every_meter(interval));
+        let gone = draft.cast_all(Role::Unreliable);
+        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (host, opening_ms) = (draft.split_honest(1).0, draft.plan.schedule.opening(1));
+        (draft, host, opening_ms)
+    }
+
+    /// A machine serves interval 1 on one side. It then goes back to just before that opened, and so does its anchor, with its
+    /// memory. Returns the machine, and when.
+    fn resume_anchor_with_its_site(&mut self) -> (Hosts, u64) {
+        (self.plan.anchors, self.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
+        let (restored, restore_ms) = self.two_sides(1, 0);
+        let since_ms = self.plan.schedule.opening(1) - 500;
+        let machine = Effect::Kill(Loss::Machine { since_ms, with_memory: false });
+        let anchor = Effect::Anchor(AnchorFault::Restore { since_ms, with_memory: true });
+        self.strike(restored, machine, Start::At(restore_ms), Some(200));
+        self.strike(restored, anchor, Start::At(restore_ms), Some(0));
+        (restored, restore_ms)
+    }
+
+    /// Has all answers take 100 ms, and those that these hosts' anchors make in as long from `at_ms` take 3 s more.
+    fn hold_answers_back(&mut self, hosts: Hosts, at_ms: u64) {
+        self.plan.anchor_ms = 100;
+        self.strike(hosts, Effect::Anchor(AnchorFault::Late { ms: 3_000 }), Start::At(at_ms), Some(100));
+    }
+
     /// Any other theme, and meanwhile any number of anchors die, hang, crawl or lose their disks.
     fn failing_anchors(&mut self) {
         let themes = weighted(&mut self.rng, &[(attacks::THEMES, 3), (&restores::THEMES[1..2], 1)]);

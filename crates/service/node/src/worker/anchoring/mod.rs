@@ -6,6 +6,7 @@
 pub(super) mod permit;
 mod shelver;
 mod voucher;
+mod whole;
 
 pub(super) use shelver::Shelver;
 pub(super) use voucher::Voucher;
@@ -14,13 +15,13 @@ use super::{Membership, Services};
 use crate::Runtime;
 use crate::store::StoreError;
 use gridsum_aggregator::Anchored;
-use gridsum_anchor::{Client, Item, Stamp, Start, Topic};
+use gridsum_anchor::{Client, Item, Read, Stamp, Start, Topic};
 use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Interval, UnixMs, wire};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use voucher::Whole;
+use whole::{READS_MAX, Sighting, Whole};
 
 /// How long after a start the anchor may stand in for a peer. Peers that are there have answered by then, and their word
 /// does not rest on one machine.
@@ -139,6 +140,22 @@ pub(super) fn may_stand_in<E: Runtime>(
         && services.lives.lacks_one_note_at_most(&membership.committee_at(interval))
 }
 
+/// An interval's cell, unless the anchor may have missed something since its `opening`.
+async fn read_vouched<E: Runtime>(
+    services: &Services<E>,
+    client: &Client,
+    interval: Interval,
+    opening: UnixMs,
+) -> Option<Read> {
+    for _ in 0..READS_MAX {
+        let (read, seen) = Sighting::read(client, Topic::Interval(interval), || services.now()).await;
+        if !services.anchor.whole.lock().is_some_and(|it| it.is_unclear(seen)) {
+            return services.anchor.vouches(opening, seen.start()).then_some(read);
+        }
+    }
+    None
+}
+
 /// Has a round opened for an interval that is sat out, to fetch from peers all that the cell says was followed.
 ///
 /// Every ack rested on those batches, and the own lane is among them. So the round cannot contradict itself, unless it has
@@ -153,9 +170,8 @@ pub(super) async fn follow<E: Runtime>(
     if matches!(anchor.lapse(interval), Some(Lapse::Following(..))) {
         return Ok(());
     }
-    let read = client.read(Topic::Interval(interval)).await;
-    let is_vouched = anchor.vouches(opening, read.about.start(services.now()));
-    let cell = wire::decode_versioned::<Anchored>(&read.cell.content).ok().filter(|_| is_vouched);
+    let read = read_vouched(services, client, interval, opening).await;
+    let cell = read.and_then(|read| wire::decode_versioned::<Anchored>(&read.cell.content).ok());
     let Anchored { heads, votes, .. } = cell.ok_or(Unfollowable::Unvouched(interval))?;
     if !votes.is_empty() {
         return Err(Unfollowable::Voted(interval));

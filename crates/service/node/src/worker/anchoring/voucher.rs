@@ -4,14 +4,15 @@
 //! copied or restored with its site knows only the past. So the worker keeps a cell that names its life and the anchor's
 //! start. Only a machine that peers have cleared begins that cell, and any break begins it anew.
 
-use super::{follow, permit};
+use super::whole::{READS_MAX, Sighting, Whole};
+use super::{follow, permit, read_vouched};
 use crate::worker::clock::MonotonicMs;
 use crate::worker::lives::{Clearance, committees};
 use crate::worker::supervisor::Withheld;
 use crate::worker::{Membership, Services};
 use crate::{Life, Runtime};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_anchor::{Client, Start, Topic};
+use gridsum_anchor::{Client, Read, Topic};
 use gridsum_protocol::{Interval, UnixMs, wire};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,9 +22,6 @@ use tokio::sync::watch;
 const PERIOD: Duration = Duration::from_millis(100);
 /// How often the cell is renewed while nothing changes.
 const RENEW_MS: u64 = 10_000;
-/// The anchor's start is worked out from its uptime, and so seems to move by a round trip and by the clocks' differences.
-/// One that was resumed from a snapshot seems to have started later by all the time that it has lost.
-const START_SLACK_MS: u64 = 2_000;
 
 /// The content of the cell.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -31,20 +29,6 @@ struct Acquaintance {
     /// The last machine to have used this anchor without a break.
     life: Life,
     whole: Whole,
-}
-
-/// One run of an anchor, which has seen all that the worker has said since some time, on any machine.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Whole {
-    pub since: UnixMs,
-    started_by: Start,
-}
-
-impl Whole {
-    /// Whether an answer came from that run. An anchor that seems to have started later has restarted or been resumed.
-    pub fn has_answered(&self, start: Start) -> bool {
-        start.iter().zip(self.started_by).all(|(start, limit)| *start <= limit)
-    }
 }
 
 /// What the worker knows of its own machine.
@@ -108,13 +92,11 @@ impl<E: Runtime> Voucher<E> {
         let (anchor, sat_out) = (&self.services.anchor, self.withheld.borrow().sitting_out.clone());
         for interval in sat_out {
             let opening = self.membership.opening(interval);
-            if anchor.has_missed_nothing_since(opening) && !anchor.silences.lock().contains_key(&interval) {
-                let read = client.read(Topic::Interval(interval)).await;
-                let is_vouched = anchor.vouches(opening, read.about.start(self.services.now()));
-                anchor
-                    .silences
-                    .lock()
-                    .insert(interval, is_vouched && read.cell.version == 0 && read.floor <= interval);
+            if anchor.has_missed_nothing_since(opening)
+                && !anchor.silences.lock().contains_key(&interval)
+                && let Some(read) = read_vouched(&self.services, client, interval, opening).await
+            {
+                anchor.silences.lock().insert(interval, read.cell.version == 0 && read.floor <= interval);
             }
         }
     }
@@ -147,30 +129,38 @@ impl<E: Runtime> Voucher<E> {
         }
     }
 
-    /// Writes the cell again, and returns since when it has had no break.
-    async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
-        // A slow answer cannot show when the anchor started, and a limit that came from it would hide as much lost time.
-        let mut was_slow = false;
-        let (asked, read, now) = loop {
-            let (asked, read, now) =
-                (self.services.now(), client.read(Topic::Machine).await, self.services.now());
-            if now.abs_diff(asked) <= START_SLACK_MS {
-                break (asked, read, now);
-            }
-            // One that is always slow must not keep the worker from being cleared.
-            if std::mem::replace(&mut was_slow, true) {
+    /// What the cell holds, if it names one of this record's lives.
+    fn own(&self, read: &Read) -> Option<Acquaintance> {
+        let held = wire::decode_versioned::<Acquaintance>(&read.cell.content).ok();
+        held.filter(|it| self.services.participation.has_had(it.life))
+    }
+
+    /// Reads the cell until an answer shows when the anchor started.
+    async fn read(&self, client: &Client) -> Option<(Read, Sighting)> {
+        let (mut was_slow, mut prompt) = (false, 0);
+        loop {
+            let (read, seen) = Sighting::read(client, Topic::Machine, || self.services.now()).await;
+            if seen.is_prompt() {
+                prompt += 1;
+                if prompt == READS_MAX || !self.own(&read).is_some_and(|it| it.whole.is_unclear(seen)) {
+                    return Some((read, seen));
+                }
+            } else if std::mem::replace(&mut was_slow, true) {
+                // One that is always slow must not keep the worker from being cleared.
                 permit::review(&self.services, &self.membership, false).await.ok()?;
             }
-        };
-        let own = wire::decode_versioned::<Acquaintance>(&read.cell.content).ok();
-        let own = own.filter(|it| self.services.participation.has_had(it.life));
-        let unbroken = own.filter(|it| it.whole.has_answered(read.about.start(now)) && !is_broken);
+        }
+    }
+
+    /// Writes the cell again, and returns since when it has had no break.
+    async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
+        let (read, seen) = self.read(client).await?;
+        let (own, now) = (self.own(&read), seen.answered);
+        let unbroken = own.filter(|it| it.whole.has_answered(seen.start()) && !is_broken);
         let unbroken = unbroken.filter(|it| self.services.participation.is_latest(it.life));
         self.services.participation.note_anchor_as_left(unbroken.is_some());
         permit::review(&self.services, &self.membership, unbroken.is_some()).await.ok()?;
-        let (start, clocks) = (read.about.start(asked), [now, read.about.now_ms]);
-        let started_by = std::array::from_fn(|at| clocks[at].min(start[at] + START_SLACK_MS));
-        let acquaintance = |life, since| Some(Acquaintance { life, whole: Whole { since, started_by } });
+        let acquaintance = |life, since| Some(Acquaintance { life, whole: Whole::new(since, seen) });
         let next = match (unbroken, machine.life) {
             (Some(known), life) => acquaintance(life.unwrap_or(known.life), known.whole.since),
             (None, Some(life)) if machine.is_cleared && read.cell.version > 0 => acquaintance(life, now),

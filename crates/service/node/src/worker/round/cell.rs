@@ -5,12 +5,21 @@ use crate::gate::Gate;
 use crate::worker::Services;
 use gridsum_anchor::{Client, Refusal, Stamp, Start, Topic};
 use gridsum_protocol::{Interval, wire};
-use std::sync::{Arc, OnceLock};
+use parking_lot::Mutex;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::oneshot;
 
 /// How often a cell that has not changed is written again, so that an anchor that has lost it is filled.
 const IDLE: Duration = Duration::from_secs(10);
+/// A first write that takes longer is repeated at once, since its answer may not show when the anchor started.
+const PROMPT_MS: u64 = 1_000;
+
+/// When the anchor seems to have started, by its first answer to a round's writes and by its latest.
+///
+/// An answer that is read late looks like a resumed anchor's. But each write names the one before, so an anchor that is
+/// whole at any of them was whole at the first, when it found nothing forgotten.
+pub(in crate::worker) type Starts = Mutex<Option<[Start; 2]>>;
 
 /// The error with which a round ends if its anchor says no.
 #[derive(Debug, thiserror::Error)]
@@ -36,8 +45,7 @@ pub(in crate::worker) struct CellWriter<E: Runtime> {
     pub client: Client,
     pub interval: Interval,
     pub gate: Arc<Gate>,
-    /// The start of the anchor that took the first write, and so found nothing forgotten.
-    pub start: Arc<OnceLock<Start>>,
+    pub starts: Arc<Starts>,
     /// Whether the worker has written enough before this round that an anchor cannot be blank.
     pub has_history: bool,
 }
@@ -55,18 +63,28 @@ impl<E: Runtime> CellWriter<E> {
                 Err(_) => return Ok(()),
             },
         };
+        let (mut store, mut is_chained, mut idle) = (None, true, IDLE);
         loop {
             tokio::select! {
                 biased;
                 () = self.gate.changed() => {}
-                () = context.sleep(IDLE) => {}
+                () = context.sleep(std::mem::replace(&mut idle, IDLE)) => {}
             }
             let ((mark, cell), began_ms) = (self.gate.cell(), services.monotonic_ms());
             let content = wire::encode_versioned(&cell);
             from = match self.client.write(topic, from, content, services.participation.floor()).await {
                 Ok(written) => {
-                    services.outbox.disk.note_anchor(services.monotonic_ms().saturating_sub(began_ms));
-                    self.start.get_or_init(|| written.about.start(services.now()));
+                    let took_ms = services.monotonic_ms().saturating_sub(began_ms);
+                    services.outbox.disk.note_anchor(took_ms);
+                    if store.is_none() && took_ms > PROMPT_MS {
+                        idle = Duration::ZERO;
+                    }
+                    is_chained &= *store.get_or_insert(written.about.store) == written.about.store
+                        && !written.was_behind;
+                    if is_chained {
+                        let start = written.about.start(services.now());
+                        self.starts.lock().get_or_insert([start; 2])[1] = start;
+                    }
                     self.gate.open_to(mark);
                     written.stamp
                 }

@@ -51,7 +51,6 @@ fn an_interval_below_the_anchors_floor_is_sat_out_until_its_operator_accepts_the
 
 /// The anchor starts with the test. Its first answer is read 3 s after it was made, and all later ones at once.
 #[test]
-#[should_panic(expected = "known issue: slow-answer-voids-voucher")]
 fn one_slow_answer_does_not_make_a_round_take_its_anchor_for_a_resumed_one() {
     Runner::default().start(async |context| {
         let (seat, anchor, client) = anchored();
@@ -61,8 +60,8 @@ fn one_slow_answer_does_not_make_a_round_take_its_anchor_for_a_resumed_one() {
         let began = services.now();
         gate.note_log(|_| ());
         let cell =
-            CellWriter { services, client, interval: 0, gate, start: Arc::default(), has_history: false };
-        let start = cell.start.clone();
+            CellWriter { services, client, interval: 0, gate, starts: Arc::default(), has_history: false };
+        let starts = cell.starts.clone();
         anchor.set_paused(true);
         let _writer = commonware_runtime::Spawner::spawn(context.child("cell"), |context| {
             cell.run(context, Ground::Disk)
@@ -73,6 +72,6 @@ fn one_slow_answer_does_not_make_a_round_take_its_anchor_for_a_resumed_one() {
             context.sleep(Duration::from_secs(1)).await;
             anchor.set_up_ms(second * 1000);
         }
-        assert!(start.get().unwrap()[0] < began + 2_000, "known issue: slow-answer-voids-voucher");
+        assert_eq!(starts.lock().unwrap().map(|start| start[0] < began + 2_000), [false, true]);
     });
 }
