@@ -25,6 +25,7 @@ const OUTGOING: &str = "outgoing.toml";
 /// - `adopted.toml`, the last committee that the operator's node has seen adopted, once there has been a handover;
 /// - `outgoing.toml`, the committee that the last ceremony claimed to follow;
 /// - `anchor.toml` and `anchor.key`, the operator's anchor and the key that it shares with it;
+/// - `anchor.first`, that anchor's run, if it answered before the operator's key was made;
 /// - `calendar.toml`, the standing file that the operator has approved;
 /// - `calendars/`, every billing calendar that its node has signed;
 /// - `backup.recipient` and `backed-up`, what backups are sealed to, and which secrets the last one has;

@@ -1,5 +1,6 @@
 //! A node's link to its operator's anchor: the settings, and whether the anchor answers.
 
+use crate::worker::FirstAnchor;
 use anyhow::{Context, anyhow, bail};
 use gridsum_anchor::{About, Client, Key, Owner, Tcp, Topic};
 use gridsum_ceremony::Address;
@@ -14,6 +15,8 @@ use std::time::Duration;
 const PROBE_PERIOD: Duration = Duration::from_secs(1);
 /// An anchor that takes longer than this holds up every receipt as if it were gone.
 const PROBE_PATIENCE: Duration = Duration::from_secs(3);
+/// Has no cells. It is for asking an anchor how it is.
+const NOBODY: Owner = Owner { deployment: Hash([0; 32]), operator: PublicKey([0; 32]), slice: 0 };
 const ADVICE: &str = "see \"The anchor\" in docs/operating.md";
 
 /// The table `[anchor]`: either an address and a key, or `declined = true`.
@@ -49,6 +52,18 @@ impl AnchorSettings {
             key_file: settings.key_file.map(|name| gridsum_files::folder_of(&file).join(name)),
             ..settings
         }))
+    }
+}
+
+impl FirstAnchor {
+    /// Calls the anchor that the key folder names, if it names one.
+    pub async fn meet(operator_key: &Path) -> anyhow::Result<Option<Self>> {
+        let Anchor::Linked(link) = Anchor::new(AnchorSettings::beside(operator_key)?.as_ref(), NOBODY)?
+        else {
+            return Ok(None);
+        };
+        let met = link.wait_for(Self::ask(&link.client)).await;
+        met.map(Some).map_err(|why| anyhow!("at {}: {why}", link.address))
     }
 }
 
@@ -113,8 +128,7 @@ impl Anchor {
 
     /// Calls the anchor that these settings name, if they name one, and writes nothing.
     pub async fn check(settings: Option<&AnchorSettings>) -> Option<anyhow::Result<()>> {
-        let nobody = Owner { deployment: Hash::default(), operator: PublicKey([0; 32]), slice: 0 };
-        let link = match Self::new(settings, nobody) {
+        let link = match Self::new(settings, NOBODY) {
             Ok(Self::Linked(link)) => link,
             Ok(none) => {
                 none.watch().await;
@@ -139,8 +153,11 @@ impl Link {
 
     /// Asks the anchor how it is.
     async fn probe(&self) -> Result<About, String> {
-        let read = tokio::time::timeout(PROBE_PATIENCE, self.client.read(Topic::Calendars)).await;
-        read.map(|read| read.about).map_err(|_| {
+        self.wait_for(self.client.read(Topic::Calendars)).await.map(|read| read.about)
+    }
+
+    async fn wait_for<T>(&self, call: impl Future<Output = T>) -> Result<T, String> {
+        tokio::time::timeout(PROBE_PATIENCE, call).await.map_err(|_| {
             self.client.trouble().unwrap_or(format!("it does not answer in {} s", PROBE_PATIENCE.as_secs()))
         })
     }

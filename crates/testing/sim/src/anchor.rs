@@ -2,11 +2,12 @@
 
 use crate::machine::{Machine, ORIGIN_MS, elapsed_ms};
 use crate::network::{Event, Network};
-use crate::plan::{AnchorFault, Anchors, Effect};
+use crate::plan::{AnchorFault, Anchors, Effect, Fault, Loss, Plan, Start};
 use crate::{Rng, log};
 use commonware_runtime::Clock;
 use futures::future::BoxFuture;
-use gridsum_anchor::{Cells, Client, Key, Owner, Transport};
+use gridsum_anchor::{About, Cells, Client, Key, Owner, StoreId, Transport};
+use gridsum_node::worker::FirstAnchor;
 use rand::RngExt;
 use std::collections::BTreeMap;
 use std::io;
@@ -19,6 +20,7 @@ const DELAY_MS: u64 = 1;
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a node waits for an answer before it asks again.
 const PATIENCE: Duration = Duration::from_secs(5);
+const FIRST_STORE: StoreId = [0; 16];
 
 /// A request on its way. It arrives even if its sender has died meanwhile.
 pub(crate) struct Call {
@@ -53,7 +55,7 @@ impl Server {
 impl Default for Anchor {
     fn default() -> Self {
         Self {
-            server: Server { cells: Cells::new([0; 16]), started: 0 },
+            server: Server { cells: Cells::new(FIRST_STORE), started: 0 },
             unread: Vec::new(),
             kept: BTreeMap::new(),
         }
@@ -117,6 +119,17 @@ impl Anchor {
         }
         &self.server.cells
     }
+}
+
+/// What a host's key folder has from its ceremony, just before the run. Other hosts have been up since long before.
+pub(crate) fn first(plan: &Plan, host: usize) -> Option<FirstAnchor> {
+    let is_first_boot = |it: &Fault| {
+        matches!((it.effect, it.start), (Effect::Kill(Loss::Boot), Start::At(0))) && it.hosts.contains(host)
+    };
+    let is_new = plan.is_newcomer(host) || plan.faults.iter().any(is_first_boot);
+    let now_ms = ORIGIN_MS - 60_000;
+    let about = About { store: FIRST_STORE, up_ms: now_ms, now_ms, was_damaged: false };
+    (is_new && plan.anchors == Anchors::Kept).then(|| FirstAnchor::of(about))
 }
 
 /// A process's way to its anchor.

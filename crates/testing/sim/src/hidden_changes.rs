@@ -408,6 +408,7 @@ impl Run {
         let link_key = key.link_key(0).public();
         let parts = Parts {
             anchor: None,
+            first_anchor: None,
             identity: WorkerIdentity {
                 first: stage.epochs[0].0.clone(),
                 outgoing: None,

@@ -321,6 +321,7 @@ impl Host {
             .then(|| anchor::client(machine.child("anchor"), self.network.clone(), self.index, owner));
         let parts = Parts {
             anchor,
+            first_anchor: anchor::first(&self.plan, self.index),
             identity,
             transport: Arc::new(Port { network: self.network.clone(), host: self.index, links: transport }),
             cores: Cores::inline(),

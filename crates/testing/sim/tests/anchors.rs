@@ -222,30 +222,38 @@ fn beside_absent_operators_boots_that_are_cut_short_need_nobody() {
 
 #[test]
 fn two_blank_machines_help_to_no_second_total_whichever_anchors_they_have() {
-    let kinds = [(false, false), (true, false), (false, true), (true, true)];
-    let broken = kinds.map(|(is_late, has_own_anchor)| {
-        let plans = (0..3).into_par_iter().map(|seed| Plan::two_first_starts(seed, is_late, has_own_anchor));
-        // Of three honest holders of the reports, one has lost its disk. That is a third fault.
-        plans
-            .filter_map(|plan| run(&plan, false).violation)
-            .filter(|it| !it.detail.contains("too few honest operators serve the reports"))
-            .collect::<Vec<_>>()
-    });
-    assert!(broken.iter().all(Vec::is_empty), "{broken:#?}");
+    let plans = (0..3).flat_map(|seed| [false, true].map(|is_late| Plan::two_first_starts(seed, is_late)));
+    Vec::from_iter(plans.flatten())
+        .into_par_iter()
+        .for_each(|plan| assert_eq!(run(&plan, false).violation, None, "{plan}"));
 }
 
-/// It waits, since the anchor has never known this machine, and might be a spare's own.
 #[test]
-#[should_panic(expected = "known issue: move-waits")]
 fn beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals() {
     let broken = |late, absent, anchors| broken_rule(Plan::late_first_start_beside(late, absent), anchors);
     for anchors in [Anchors::Kept, Anchors::Declined] {
         assert_eq!([broken(0, 2, anchors), broken(1, 1, anchors)], [None; 2]);
     }
     assert_eq!(broken(1, 2, Anchors::Declined), Some(Rule::Liveness), "it might be a blank spare");
-    let late = broken(1, 2, Anchors::Kept);
-    assert_ne!(late, Some(Rule::Liveness), "known issue: move-waits");
-    assert_eq!(late, None);
+    assert_eq!([1, 3, 5].map(|late| broken(late, 2, Anchors::Kept)), [None; 3]);
+}
+
+#[test]
+fn a_first_start_on_time_needs_no_fifth_peer_and_with_one_needs_no_unbroken_anchor() {
+    assert_eq!(broken_rule(Plan::timely_first_starts_beside(2), Anchors::Kept), None);
+    assert_eq!(
+        broken_rule(Plan::timely_first_starts_beside(1).with_restarted_anchors(), Anchors::Kept),
+        None
+    );
+}
+
+/// The anchor might be a copy of the first, which would then vouch for another blank machine.
+#[test]
+#[should_panic(expected = "known issue: forgetful-anchor-waits")]
+fn beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_restarted() {
+    let broken = broken_rule(Plan::timely_first_starts_beside(2).with_restarted_anchors(), Anchors::Kept);
+    assert!(matches!(broken, None | Some(Rule::Liveness)), "{broken:?}");
+    assert_eq!(broken, None, "known issue: forgetful-anchor-waits");
 }
 
 #[test]

@@ -92,6 +92,26 @@ fn an_anchor_that_is_away_or_damaged_shows_in_the_check_the_log_and_the_metrics_
 }
 
 #[test]
+fn a_ceremony_notes_an_anchor_as_the_first_only_before_the_operator_has_a_key() {
+    let site = Site::prepare("http");
+    let anchor = Anchor::install(&site);
+    let note = |operator: &str| {
+        let folder = site.folder.path().join(operator);
+        fs::create_dir_all(folder.join("keys")).unwrap();
+        fs::copy(anchor.folder.join("key"), folder.join("keys/anchor.key")).unwrap();
+        let details = format!("--name Any --url http://any.example:7100 --anchor {}", anchor.port.address());
+        expect(0, gridsum(&format!("ceremony card --dir . --exchange post {details}")).current_dir(&folder));
+        fs::read(folder.join("keys/anchor.first")).ok()
+    };
+    assert_eq!(note("early"), None);
+    let _running = anchor.start();
+    assert_eq!(note("early"), None);
+    let noted = note("later");
+    assert!(noted.is_some());
+    assert_eq!(note("later"), noted);
+}
+
+#[test]
 fn settings_that_say_nothing_of_an_anchor_serve_and_raise_an_alert_until_one_is_declined() {
     let mut site = Site::prepare("http");
     let (code, said) = check(&site);

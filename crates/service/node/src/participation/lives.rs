@@ -149,6 +149,10 @@ impl Participation {
         self.shared.is_anchor_as_left.store(is_as_left, SeqCst);
     }
 
+    pub(crate) fn is_anchor_as_left(&self) -> bool {
+        self.shared.is_anchor_as_left.load(SeqCst)
+    }
+
     /// Whether the worker has come from another machine, and no committee has noted that yet.
     pub(crate) fn is_moving(&self) -> bool {
         self.lives(|lives| lives.origin == Origin::Spare(Vec::new()))

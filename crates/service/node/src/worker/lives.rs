@@ -7,7 +7,8 @@
 //!   So does one that is in doubt, for the intervals that it doubts.
 //! - Any other first only asks, and waits until `2f` peers name a life that it has had. Those include an honest one of any
 //!   `2f + 1`. It claims nothing until then, since that would wipe out what they know.
-//! - If `f + 1` name another, it has moved. One that starts late with no record must be noted too.
+//! - If `f + 1` name another, it has moved. One that starts late with no record must be noted too, and so must
+//!   one on time while the [first anchor](super::FirstAnchor) could vouch for another.
 //!
 //! The anchor may stand in for the last of the `2f + 1`. But a machine that this record does not know may have had another
 //! anchor, and only one honest peer of the `2f` need have heard of it. So a worker asks each peer before it claims, and
@@ -246,8 +247,16 @@ impl<E: Runtime> LifeKeeper<E> {
         let (record, lives) = (&services.participation, &services.lives);
         permit::end_if_declined(&services, &self.membership).await?;
         if !lives.is_waived() && (record.is_blank() || record.is_first_machine()) && self.has_never_served() {
-            record.begin_on_time().await?;
-            lives.waive();
+            let first_anchor = self.start().and_then(|start| services.anchor.first_at(start));
+            if !record.is_blank() || first_anchor.is_none() {
+                record.begin_on_time().await?;
+                lives.waive();
+            } else if permit::is_pending(&services) {
+                return Ok(());
+            } else if record.is_anchor_as_left() {
+                // The voucher writes it to the cell, and so uses the first anchor up.
+                return record.begin_life(services.monotonic_ms()).await;
+            }
         }
         let committees = committees(&self.membership, record);
         if !self.has_moved && !lives.is_waived() {

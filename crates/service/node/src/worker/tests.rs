@@ -57,6 +57,7 @@ async fn start_on(
 fn parts(identity: WorkerIdentity, transport: Arc<dyn Transport>) -> Parts {
     Parts {
         anchor: None,
+        first_anchor: None,
         disk: Arc::new(Unmeasured),
         identity,
         transport,

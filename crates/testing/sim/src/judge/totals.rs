@@ -103,7 +103,7 @@ impl Judge {
         let keepers = |part: &(_, _)| totals.keepers.get(part).map_or(0, |keepers| keepers.len());
         let (interval, slice) = (0..self.plan.intervals)
             .flat_map(|interval| (0..self.plan.workers).map(move |slice| (interval, slice)))
-            .find(|part| keepers(part) < self.plan.threshold.witnesses())
+            .find(|part| keepers(part) + self.plan.lost_keepers < self.plan.threshold.witnesses())
             .filter(|_| self.plan.reports_kept == REPORTS_KEPT_FOR_GOOD)?;
         Some(format!("too few honest operators serve the reports of slice {slice} of interval {interval}"))
     }

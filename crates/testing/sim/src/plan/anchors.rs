@@ -219,8 +219,9 @@ impl Plan {
     }
 
     /// A blank machine starts just before or after interval 0 opens, and hears one side. Another blank one then hears the
-    /// other. The first may have had an anchor of its own behind the same address, which has been up all along too.
-    pub fn two_first_starts(seed: u64, is_first_late: bool, has_own_anchor: bool) -> Self {
+    /// other. They have one anchor, which runs on, or goes back between them, without or with its memory. Or the first has
+    /// its own behind the same address: a copy, or a blank one that has been up all along too.
+    pub fn two_first_starts(seed: u64, is_first_late: bool) -> [Self; 5] {
         let mut draft = Self::draft(seed);
         (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
         draft.plan.schedule.first_close_ms += 3_000;
@@ -228,13 +229,49 @@ impl Plan {
         let start_ms = if is_first_late { opening_ms + 500 } else { opening_ms - 1_500 };
         let (hosts, back_ms) = draft.two_sides(0, 0);
         draft.strike(hosts, Effect::Kill(Loss::Boot), Start::At(0), Some(start_ms));
-        if has_own_anchor {
-            let anchor = Effect::Anchor(AnchorFault::Replace { is_copy: false });
-            draft.strike(hosts, anchor, Start::At(0), Some(back_ms));
-        }
         let blank = Loss::Machine { since_ms: 0, with_memory: false };
         draft.strike(hosts, Effect::Kill(blank), Start::At(back_ms), Some(200));
-        draft.plan.without_blame_for_returns()
+        draft.plan.lost_keepers = 1;
+        let restored = |with_memory| Some((AnchorFault::Restore { since_ms: 1, with_memory }, back_ms, 0));
+        let own = |is_copy| Some((AnchorFault::Replace { is_copy }, 0, back_ms));
+        [None, restored(false), restored(true), own(true), own(false)].map(|fault| {
+            let plan = draft.plan.clone().without_blame_for_returns();
+            fault.into_iter().fold(plan, |plan, (fault, at_ms, lasts_ms)| {
+                plan.with_anchor_fault(hosts, fault, at_ms, lasts_ms)
+            })
+        })
+    }
+
+    /// The same plan, in which every anchor has restarted since the ceremony.
+    pub fn with_restarted_anchors(self) -> Self {
+        let hosts = self.everyone();
+        self.with_anchor_fault(hosts, AnchorFault::Kill, 0, 1)
+    }
+
+    fn with_anchor_fault(mut self, hosts: Hosts, fault: AnchorFault, at_ms: u64, lasts_ms: u64) -> Self {
+        self.faults.push(Fault {
+            hosts,
+            effect: Effect::Anchor(fault),
+            start: Start::At(at_ms),
+            lasts_ms: Some(lasts_ms),
+        });
+        self
+    }
+
+    /// So many operators never start. The others first do before interval 0 opens, and one is rebuilt before that too.
+    pub fn timely_first_starts_beside(absent: usize) -> Self {
+        let mut draft =
+            (0..).map(Self::draft).find(|it| it.plan.threshold.size() == 7).expect("the seeds do not end");
+        draft.plan.intervals = 1;
+        draft.plan.schedule.first_close_ms += 3_000;
+        draft.add_every_meter(0);
+        let gone = (0..absent).map(|_| draft.cast(Role::Unreliable)).collect();
+        let (gone, rebuilt) = (draft.plan.hosts_of(gone), draft.split_honest(1).0);
+        draft.strike(gone, Effect::Kill(Loss::Memory), Start::At(0), None);
+        draft.strike(draft.plan.everyone().without(gone), Effect::Kill(Loss::Boot), Start::At(0), Some(100));
+        let blank = Loss::Machine { since_ms: 0, with_memory: false };
+        draft.strike(rebuilt, Effect::Kill(blank), Start::At(1_500), Some(200));
+        draft.plan
     }
 
     /// A spare that all peers note serves interval 0, with an anchor of its own if so asked. The operator then moves to a

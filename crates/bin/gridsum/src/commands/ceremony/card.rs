@@ -1,5 +1,6 @@
 //! `gridsum ceremony card`, and what an operator says of itself.
 
+use super::anchor::AnchorChoice;
 use super::settings;
 use crate::commands::certificate;
 use anyhow::{Context, bail, ensure};
@@ -20,6 +21,8 @@ pub struct Args {
     #[command(flatten)]
     details: Details,
     #[command(flatten)]
+    anchor: AnchorChoice,
+    #[command(flatten)]
     step: super::Step,
 }
 
@@ -27,6 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::files::refuse_root_in(&args.folder.dir)?;
     let keys = args.folder.keys();
     let (name, addresses, authority) = args.details.resolve(&keys)?;
+    args.anchor.note_any(&args.folder)?;
     let participant = keys.begin_ceremony(&mut rand::rng())?;
     args.details.note_certificate(&args.folder)?;
     let card = participant.naming_authority(participant.card(name, addresses), authority);

@@ -3,11 +3,13 @@
 //! An anchor's *no* always holds. Its *yes* counts only while it is known to have missed nothing, which `voucher` finds
 //! out. Then it can stand in for a fifth peer, and give a worker that has lost its log the heads to follow again.
 
+mod first;
 pub(super) mod permit;
 mod shelver;
 mod voucher;
 mod whole;
 
+pub use first::FirstAnchor;
 pub(super) use shelver::Shelver;
 pub(super) use voucher::Voucher;
 
@@ -31,6 +33,8 @@ pub(super) const STAND_IN_MS: u64 = 5_000;
 pub(super) struct Anchoring {
     /// `None` if the operator has no anchor.
     pub client: Option<Client>,
+    /// What the key folder says of the first anchor, until this process has seen that a machine has used that up.
+    first: Mutex<Option<FirstAnchor>>,
     /// What the anchor was last found to be. It may have gone back since.
     whole: Mutex<Option<Whole>>,
     /// When the process started, by the monotonic clock.
@@ -78,8 +82,13 @@ pub enum Unfollowable {
 }
 
 impl Anchoring {
-    pub fn new(client: Option<Client>, started_ms: u64) -> Self {
-        Self { client, started_ms, ..Self::default() }
+    pub fn new(client: Option<Client>, first: Option<FirstAnchor>, started_ms: u64) -> Self {
+        Self { client, first: first.into(), started_ms, ..Self::default() }
+    }
+
+    /// The first anchor, if it may vouch for a blank machine at this time.
+    pub fn first_at(&self, time: UnixMs) -> Option<FirstAnchor> {
+        self.first.lock().filter(|it| it.holds_at(time))
     }
 
     pub fn is_broken_off(&self) -> bool {
@@ -170,8 +179,9 @@ pub(super) async fn follow<E: Runtime>(
     if matches!(anchor.lapse(interval), Some(Lapse::Following(..))) {
         return Ok(());
     }
-    let read = read_vouched(services, client, interval, opening).await;
-    let cell = read.and_then(|read| wire::decode_versioned::<Anchored>(&read.cell.content).ok());
+    let read =
+        read_vouched(services, client, interval, opening).await.ok_or(Unfollowable::Unvouched(interval))?;
+    let cell = wire::decode_versioned::<Anchored>(&read.cell.content).ok();
     let Anchored { heads, votes, .. } = cell.ok_or(Unfollowable::Unvouched(interval))?;
     if !votes.is_empty() {
         return Err(Unfollowable::Voted(interval));

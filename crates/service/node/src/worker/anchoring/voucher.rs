@@ -2,7 +2,7 @@
 //!
 //! That it has been up is not enough. A spare's own anchor can have been up all along and know nothing, and one that was
 //! copied or restored with its site knows only the past. So the worker keeps a cell that names its life and the anchor's
-//! start. Only a machine that peers have cleared begins that cell, and any break begins it anew.
+//! start. Only a machine that peers have cleared begins that cell, or a blank one at the first anchor. Any break begins it anew.
 
 use super::whole::{READS_MAX, Sighting, Whole};
 use super::{follow, permit, read_vouched};
@@ -12,7 +12,7 @@ use crate::worker::supervisor::Withheld;
 use crate::worker::{Membership, Services};
 use crate::{Life, Runtime};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_anchor::{Client, Read, Topic};
+use gridsum_anchor::{About, Client, Read, Topic};
 use gridsum_protocol::{Interval, UnixMs, wire};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -29,6 +29,12 @@ struct Acquaintance {
     /// The last machine to have used this anchor without a break.
     life: Life,
     whole: Whole,
+}
+
+impl Acquaintance {
+    fn of(read: &Read) -> Option<Self> {
+        wire::decode_versioned(&read.cell.content).ok()
+    }
 }
 
 /// What the worker knows of its own machine.
@@ -129,10 +135,20 @@ impl<E: Runtime> Voucher<E> {
         }
     }
 
-    /// What the cell holds, if it names one of this record's lives.
+    /// What the cell holds, if it names one of this record's lives. The first anchor's begins with none.
     fn own(&self, read: &Read) -> Option<Acquaintance> {
-        let held = wire::decode_versioned::<Acquaintance>(&read.cell.content).ok();
-        held.filter(|it| self.services.participation.has_had(it.life))
+        let Services { anchor, participation: record, .. } = &*self.services;
+        let first = anchor.first_at(self.services.now()).filter(|_| record.is_blank());
+        let unused =
+            first.and_then(|it| it.unused(read)).map(|whole| Acquaintance { life: Life::default(), whole });
+        Acquaintance::of(read).or(unused).filter(|it| record.has_had(it.life))
+    }
+
+    /// Once the first anchor's cell names a machine, it can vouch for no other blank one.
+    fn note_use(&self, about: About, held: Option<Acquaintance>) {
+        if let Some(held) = held.filter(|it| it.life != Life::default()) {
+            self.services.anchor.first.lock().take_if(|first| first.has_led_to(about, held.whole));
+        }
     }
 
     /// Reads the cell until an answer shows when the anchor started.
@@ -155,6 +171,7 @@ impl<E: Runtime> Voucher<E> {
     /// Writes the cell again, and returns since when it has had no break.
     async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
         let (read, seen) = self.read(client).await?;
+        self.note_use(read.about, Acquaintance::of(&read));
         let (own, now) = (self.own(&read), seen.answered);
         let unbroken = own.filter(|it| it.whole.has_answered(seen.start()) && !is_broken);
         let unbroken = unbroken.filter(|it| self.services.participation.is_latest(it.life));
@@ -175,6 +192,7 @@ impl<E: Runtime> Voucher<E> {
         }
         let content = next.as_ref().map(wire::encode_versioned).unwrap_or_default();
         let written = client.write(Topic::Machine, read.cell.stamp(), content, 0).await.ok()?;
+        self.note_use(written.about, next.filter(|_| !written.was_behind));
         // Until the cell names this machine, an earlier one would take it for its own.
         let next = next.filter(|_| machine.life.is_some());
         next.filter(|_| written.about.store == read.about.store && !written.was_behind).map(|it| it.whole)

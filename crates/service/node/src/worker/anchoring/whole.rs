@@ -26,6 +26,9 @@ pub(super) struct Sighting {
 }
 
 impl Whole {
+    /// No answer comes from it.
+    pub const NONE: Self = Self { since: UnixMs::MAX, started_by: [0; 2] };
+
     /// The run that gave a [prompt](Sighting::is_prompt) answer.
     pub fn new(since: UnixMs, Sighting { asked, about, answered }: Sighting) -> Self {
         let (start, clocks) = (about.start(asked), [answered, about.now_ms]);

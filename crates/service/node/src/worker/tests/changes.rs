@@ -1,6 +1,7 @@
 //! What one worker makes of changes, with the test in the place of the utility and of the other operators.
 
 mod skipping;
+mod sole_anchor;
 mod spares;
 
 use super::{parts, unsigned_totals};

@@ -77,7 +77,7 @@ async fn noted_spare(context: Context) -> (Scene, Participation) {
 
 impl Scene {
     /// The member with this index says which life of the worker it has noted.
-    fn name(&mut self, member: usize, yours: Life) {
+    pub(super) fn name(&mut self, member: usize, yours: Life) {
         let said = LivesMessage { claim: None, yours, asks: false, committee: self.committee.fingerprint() };
         let from = self.all.terms.members[member].workers[0].link_key;
         self.inbox.deliver(from, Envelope::Archive(ArchiveMessage::Lives(said)).encode());

@@ -1,0 +1,119 @@
+//! What a worker tells the signer of calendars about its anchor. There are three peers, so two are `2f`.
+
+use super::{Scene, rehearsal};
+use crate::worker::Parts;
+use crate::{Life, Participation};
+use commonware_runtime::deterministic::{Context, Runner};
+use commonware_runtime::{Runner as _, Supervisor};
+use gridsum_anchor::{Client, InMemory, Key, Owner};
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::{Hash, UnixMs};
+use std::ops::Range;
+use std::sync::Arc;
+
+#[test]
+fn after_a_reboot_the_anchor_is_the_sole_one_again_once_two_peers_knew_of_no_stranger() {
+    Runner::default().start(async |context| {
+        let (it, since) = Spare::noted(context).await;
+        let earlier = it.life();
+        let mut it = it.restart(true).await;
+        assert_eq!(it.hears(1..3, earlier).await, None);
+        assert_eq!(it.hears(1..2, it.life()).await, None);
+        assert_eq!(it.hears(2..3, it.life().after_stranger()).await, None);
+        assert_eq!(it.hears(2..3, it.life()).await, Some(since));
+    });
+}
+
+#[test]
+fn an_anchor_that_has_restarted_is_the_sole_one_only_from_then() {
+    Runner::default().start(async |context| {
+        let (it, _) = Spare::noted(context).await;
+        it.scene.wait(5_000).await;
+        let restarted = it.scene.worker.now();
+        it.anchor.restore(it.anchor.snapshot());
+        it.scene.wait(10_000).await;
+        assert!(it.record.sole_anchor_since() >= Some(restarted));
+    });
+}
+
+#[test]
+fn once_peers_tell_of_a_rival_the_anchor_is_the_sole_one_only_from_its_next_cell() {
+    Runner::default().start(async |context| {
+        let mut it = Spare::noted(context).await.0.restart(false).await;
+        it.anchor.set_paused(true);
+        it.hears(1..3, borsh::from_slice(&[7; 8]).unwrap()).await;
+        assert_eq!(it.hears(1..4, it.life()).await, None);
+        let reached = it.scene.worker.now();
+        it.anchor.set_paused(false);
+        assert!(it.hears(1..4, it.life()).await >= Some(reached));
+    });
+}
+
+#[test]
+fn a_boot_holds_its_claim_back_from_when_peers_clear_it_until_it_reaches_its_anchor() {
+    Runner::default().start(async |context| {
+        let (it, _) = Spare::noted(context).await;
+        let earlier = it.life();
+        it.anchor.set_paused(true);
+        let mut it = it.restart(true).await;
+        let state = |it: &Spare| (it.record.is_claim_held_back(), it.record.life().is_some());
+        assert_eq!(state(&it), (false, false));
+        it.hears(1..3, earlier).await;
+        assert_eq!(state(&it), (true, false));
+        it.anchor.set_paused(false);
+        it.scene.wait(500).await;
+        assert_eq!(state(&it), (false, true));
+    });
+}
+
+struct Spare {
+    scene: Scene,
+    record: Participation,
+    anchor: Arc<InMemory>,
+}
+
+impl Spare {
+    /// One that has just moved and that all its peers have noted, and since when its anchor is the sole one.
+    async fn noted(context: Context) -> (Self, UnixMs) {
+        let anchor = InMemory::new(key());
+        anchor.set_up_ms(u64::MAX);
+        let mut it = Self::start(context, Participation::default().moved(0), anchor).await;
+        assert_eq!(it.hears(1..3, it.life()).await, None);
+        let noted = it.scene.worker.now();
+        let since = it.hears(1..4, it.life()).await.unwrap();
+        assert!((noted..it.scene.worker.now()).contains(&since));
+        (it, since)
+    }
+
+    async fn start(context: Context, record: Participation, anchor: Arc<InMemory>) -> Self {
+        let owner = Owner { deployment: Hash::default(), operator: PublicKey([1; 32]), slice: 0 };
+        let (client, participation) = (Client::new(anchor.clone(), key(), owner, 0), record.clone());
+        let change = |parts| Parts { participation, anchor: Some(client), ..parts };
+        let scene = Scene::start_with(context, rehearsal(1), change).await;
+        scene.wait(500).await;
+        Self { scene, record, anchor }
+    }
+
+    async fn restart(self, has_booted: bool) -> Self {
+        let Self { scene, record, anchor } = self;
+        scene.tasks.abort();
+        let (context, now) = (scene.context.child("again"), scene.worker.services.monotonic_ms());
+        drop(scene);
+        Self::start(context, if has_booted { record.rebooted(now) } else { record.snapshot() }, anchor).await
+    }
+
+    fn life(&self) -> Life {
+        self.record.life().unwrap()
+    }
+
+    /// Has these members name a life. Returns since when the anchor is then the sole one.
+    async fn hears(&mut self, members: Range<usize>, life: Life) -> Option<UnixMs> {
+        members.for_each(|member| self.scene.name(member, life));
+        self.scene.wait(500).await;
+        self.record.sole_anchor_since()
+    }
+}
+
+fn key() -> Key {
+    Key::from_bytes([7; 32])
+}
