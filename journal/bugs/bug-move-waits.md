@@ -1,10 +1,10 @@
 # A late first start serves nothing beside two absent operators
 
-**Open.** A node that first starts after its first interval has opened, while two other operators are absent, gives no totals until one of them returns. Start new nodes before their first interval, or run `gridsum rejoin --accept-risk` if you know that no other machine has served.
+**Fixed.** A node that first started after its first interval had opened, while two other operators were absent, gave no totals until one of them returned. Now [the anchor that its ceremony has met](../first-anchor.md) stands in for the fifth peer. That entry has the tests and the cost. Without such an anchor the wait remains, by the proof below.
 
 A move no longer waits: an anchor that has run without a break stands in for the fifth peer, 5 s after the start. The wait also remains where the anchor has restarted since the old machine last used it.
 
-**A cure that was built, and is unsafe.** In [this patch](../../experiments/untouched-anchor.patch), an anchor that no machine has used vouches for a blank one, back to its own start. That ends the wait in the simulator.
+**An earlier cure, which was unsafe.** In [this patch](../../experiments/untouched-anchor.patch), an anchor that no machine has used vouches for a blank one, back to its own start. That ends the wait in the simulator.
 `two_blank_machines_help_to_no_second_total_whichever_anchors_they_have` then has two blank machines of one operator start in turn, on two sides of a partition, beside two liars:
 
 | the first machine starts | its anchor | plans with two totals, of 3 | with the patch |
@@ -14,8 +14,6 @@ A move no longer waits: an anchor that has run without a break stands in for the
 | late | another, at the same address | 0 | 3 |
 
 So it is no help to go by the address that the ceremony noted: a standby site's anchor can have that address and key, and have been up all along.
-
-**What is left to try.** The key folder must name one anchor's store before it can be copied, and a start on time with any other must count as a move. A ceremony makes the anchor's key, so the anchor is not yet running. It would have to be set up first. That was not built.
 
 **As it was.** If a node starts on another machine, after a reboot with a new host name, or for the first time after its first interval has opened, while two other operators are absent or silent, no interval gets totals until one of those returns, or until its operator, who is paged, runs `gridsum rejoin` once. One that has ever done so waits likewise if the members change before five of the new ones have heard it. Move or rename a machine only while at most one other operator is away.
 
@@ -34,7 +32,7 @@ The fix stays, since two totals are worse than a wait.
 
 **Fix.** Four notes and [the anchor](../anchor.md) clear a moved machine, one interval at a time, until five peers have noted it. The anchor must name a life that is in the record, so a spare's own anchor, or a copy, clears nobody.
 
-**Test.** `beside_absent_operators_a_reboot_or_a_move_needs_nobody_unless_the_anchor_has_forgotten`. `beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals` is expected to fail.
+**Test.** `beside_absent_operators_a_reboot_or_a_move_needs_nobody_unless_the_anchor_has_forgotten`. `beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals` has the first start.
 
 **The fix's own fault.** At first the proof above held again once the anchor forgot. If it lost its disk after it had vouched for a spare, and the first machine's process started again, two liars and a partition got two totals. Waiting had survived that.
 Now that machine knows that it has given [a permit](../anchor.md#the-permit), and its start counts as a boot. `a_return_from_a_spare_that_the_anchor_vouched_for_is_safe_whatever_becomes_of_the_anchor` plays 20 plans.

@@ -12,7 +12,7 @@ from machines import HOSTS, at_once, commands, filled_in, network
 from release import VERSION, compatibility, release
 
 (INSTALL,) = commands("docs/start.md", "Install")
-CERTIFY, JOIN, START_ANCHOR, START, TRUST = commands("docs/start.md", "Set up each node")
+CERTIFY, MAKE_ANCHOR_KEY, START_ANCHOR, JOIN, START, TRUST = commands("docs/start.md", "Set up each node")
 (UPGRADE,) = commands("docs/operating.md", "Upgrades and formats")
 READY = "curl --fail --silent --retry 200 --retry-delay 1 --retry-all-errors http://127.0.0.1:7390/readyz"
 METERS = 52
@@ -61,14 +61,16 @@ def test_the_guides_lead_from_the_packages_to_a_verified_total(machines):
         (operator.home / "register.csv").write_text((utility.home / "meters.csv").read_text())
         operator.run("install -m 644 register.csv /etc/gridsum/")
     at_once(lambda it, host: it.run(filled_in(CERTIFY, {HOSTS[1]: host})), operators, HOSTS[1:])
+    # Each operator's second machine is played by its neighbour's first.
+    for operator, second in zip(operators, [*operators[1:], operators[0]], strict=True):
+        operator.run(MAKE_ANCHOR_KEY)
+        (second.home / "anchor.key").write_text(operator.run("cat /var/lib/gridsum/keys/anchor.key"))
+        second.run(START_ANCHOR)
     first_close = hold_the_ceremony(utility, operators)
+    at_once(lambda it: it.run("test -s /var/lib/gridsum/keys/anchor.first"), operators)
     assert 'is it "Harbour"?' in (utility.home / "host.log").read_text()
     for as_root in (JOIN, "gridsum node --check --config /etc/gridsum/node.toml"):
         assert "as the node's user" in operators[0].run(as_root.replace("runuser -u gridsum -- ", ""), code=3)
-    # Each operator's second machine is played by its neighbour's first.
-    for operator, second in zip(operators, [*operators[1:], operators[0]], strict=True):
-        (second.home / "anchor.key").write_text(operator.run("cat /var/lib/gridsum/keys/anchor.key"))
-        second.run(START_ANCHOR)
     at_once(lambda it: it.run(START + READY), operators)
 
     authorities = [(operator.files / "etc/gridsum/tls/ca.pem").read_text() for operator in operators]

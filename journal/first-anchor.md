@@ -1,0 +1,38 @@
+# The first anchor
+
+**Current.** [A late first start waited](bugs/bug-move-waits.md) beside two absent operators. Four peers cannot show that no other blank machine has served, and an unused anchor may be a spare's own.
+
+| option | why not, or why |
+|---|---|
+| Any unused anchor vouches. | [Built](../experiments/untouched-anchor.patch). With an anchor for each machine, 6 plans of 6 had two totals. |
+| Only the one at the ceremony's address. | A standby site's can have that address and key. |
+| The key folder names the anchor's store. | A copy or a restore of the anchor has the same name. |
+| A command names the anchor after the ceremony, or `finish` does. | Two copies of a key folder can each name their own. |
+| The ceremony writes a cell at the anchor. | Cells are named by the deployment, which is known only at `finish`. And an unwritten cell says as much. |
+| **The key folder names one run of one store, before the operator has a key.** | Chosen. Every copy that can serve has the same note. |
+
+Only the first and the last were built.
+
+## The rules
+
+1. `ceremony join` or `card` asks the anchor how it is, if its key was there already and the operator's is not. It keeps the store's name and the limits on its start in `anchor.first`.
+2. A blank worker whose own cell was never written, in that store, takes the note for the cell's content. All rules of [the anchor](anchor.md) then apply. So a restart, a copy or a resumption is a break, and the cell must name this machine's life before anything is vouched for.
+3. A blank machine that starts on time used to be cleared at once. With the note, it must first see that the cell has gone on from it and names some life. Otherwise five peers must note it.
+
+The third rule is what the earlier cure lacked. A machine that has served has either used the first anchor up, or is known to five peers. Then any four include an honest one that names a stranger, whose note [does not count](two-anchors.md).
+
+The note lapses after 30 days. Otherwise a worker that is added years later would need five peers, for an anchor that restarted long ago. A damaged note vouches for nobody, and never lapses.
+
+## Cost
+
+- **A first start on time now waits beside two absent operators, if the anchor has restarted since the ceremony.** It looks like a machine with a copy of the anchor, so either this start or the late one must wait. Now [one rule](bugs/bug-forgetful-anchor-waits.md) covers every start: it needs nobody while the anchor stays up. With five peers it serves, and counts as a machine that has moved.
+- A first start takes two reads and two writes at the anchor before it is cleared.
+- The guide starts the anchor before the ceremony. In the old order there is no note, and all is as before.
+- A key folder that is copied without `anchor.first`, to a machine with another anchor, escapes the third rule. [The limits](../docs/limits.md) already forbid a second anchor.
+
+## Tests
+
+- `beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals` has one, three and five late nodes. It was an expected failure.
+- `two_blank_machines_help_to_no_second_total_whichever_anchors_they_have` has 30 plans beside two liars. The first machine is late or on time. The anchor runs on, is restored or is resumed, or the first machine has a copy or one of its own.
+- `a_first_start_on_time_needs_no_fifth_peer_and_with_one_needs_no_unbroken_anchor`, in which one machine is also rebuilt before the first interval.
+- `a_ceremony_notes_an_anchor_as_the_first_only_before_the_operator_has_a_key`, on real processes.
