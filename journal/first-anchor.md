@@ -36,3 +36,6 @@ The note lapses after 30 days. Otherwise a worker that is added years later woul
 - `two_blank_machines_help_to_no_second_total_whichever_anchors_they_have` has 30 plans beside two liars. The first machine is late or on time. The anchor runs on, is restored or is resumed, or the first machine has a copy or one of its own.
 - `a_first_start_on_time_needs_no_fifth_peer_and_with_one_needs_no_unbroken_anchor`, in which one machine is also rebuilt before the first interval.
 - `a_ceremony_notes_an_anchor_as_the_first_only_before_the_operator_has_a_key`, on real processes.
+
+The check's `new-late-two-away` keeps every promise, with totals 0.9 s after the cutoff, where they took over 150 s. So do `new-two-away`, `new-rebuild-liars`, `spare-early` and `spare-late`. Each ran once, with seed 0 and a debug build.
+The lab makes keys without a ceremony, so these cases now get their note from a real `ceremony card`. Their faults, times and limits are unchanged.

@@ -769,6 +769,6 @@ Checkers who wrote none of these fixes read their changes to existing tests. The
 | The tests of cover in a mass disowning (16d65e0d) | They no longer demand that a nearly whole district is spared, which was [the bug](bugs/bug-district-taken-away.md). |
 | A subscriber of events that resumes | Its client now reads the bare `id`. One that leaves just before it is not covered, and still misses the gap. |
 | `lab_keys.rs` of the meter | It gives `--interval`, and so no longer covers a plain `submit`. |
-| `two_blank_machines_…` in the simulator, which is new | It passes over one complaint that its three faults excuse. The judge keeps only its first, so such a plan is checked only for two totals. It should waive that one rule. |
-| `an_anchor_stands_in_for_peers_of_a_node_that_moved_long_ago` | It plays an easier case, and sets `sole_since` by hand. Nothing tests how that is worked out. |
+| `two_blank_machines_…` in the simulator, which is new | It passes over one complaint that its three faults excuse. The judge keeps only its first, so such a plan is checked only for two totals. It should waive that one rule. It now asks for two honest holders of the reports in place of three, and passes over nothing. |
+| `an_anchor_stands_in_for_peers_of_a_node_that_moved_long_ago` | It plays an easier case, and sets `sole_since` by hand. Nothing tested how that is worked out. Now `after_a_reboot_the_anchor_is_the_sole_one_again_once_two_peers_knew_of_no_stranger` and the tests beside it do, and the claim that is held back too. |
 | The empty home | It was an expected failure, and now accepts a wait of four weeks. |
