@@ -1,6 +1,8 @@
 """The feed and Python's `follow` beside brokers, pipes and networks that fail."""
 
 import json
+import os
+import select
 import signal
 import socket
 import subprocess
@@ -88,7 +90,6 @@ def test_intervals_that_the_broker_refuses_wait_on_the_same_connection(room, pas
     assert "offline" not in room.heard("status")
 
 
-@known_issue("json-feed-skips-on-socket")
 def test_lines_that_a_sockets_reader_never_took_are_still_owed(room, past):
     command = [GRIDSUM, "feed", "--committee", past.file, "--listen=127.0.0.1:0", "--json", "--first-interval=0"]
     ours, its = socket.socketpair()
@@ -98,7 +99,35 @@ def test_lines_that_a_sockets_reader_never_took_are_still_owed(room, past):
         deadline = time.monotonic() + 20
         until(lambda: state(room, "lines")["next"] > 0 or time.monotonic() > deadline)
         feed.kill()
-    demand(state(room, "lines")["next"] == 0, "lines that nobody has read are struck off")
+    assert state(room, "lines")["next"] == 0
+
+
+def test_a_sockets_next_reader_misses_no_line_and_gets_few_twice(room, past):
+    def take(lines):
+        command = [GRIDSUM, "feed", "--committee", past.file, "--listen=127.0.0.1:0", "--json", "--first-interval=0"]
+        ours, its = socket.socketpair()
+        with its, subprocess.Popen(command, cwd=room.folder, stdout=its), ours, ours.makefile("rb", 0) as reader:
+            ours.settimeout(60)
+            taken = [json.loads(reader.readline())["interval"] for _ in range(lines)]
+            time.sleep(1)
+        return taken
+
+    assert take(40) == list(range(40))
+    assert 10 <= take(1)[0] <= 40
+
+
+def test_a_line_that_a_stop_has_cut_short_in_a_pipe_does_not_spoil_its_repeat(room):
+    with run_past(room.folder, "--districts=600", "--days=1") as (committee, _):
+        command = [GRIDSUM, "feed", "--committee", committee.file, "--listen=127.0.0.1:0", "--json"]
+        ours, its = os.pipe()
+        with open(ours, "rb") as reader, open(its, "wb") as writer:
+            with subprocess.Popen([*command, "--first-interval=7"], cwd=room.folder, stdout=writer) as feed:
+                select.select([reader], [], [], 60)
+                feed.kill()
+            with subprocess.Popen(command, cwd=room.folder, stdout=writer) as feed:
+                torn, repeat = reader.readline(), reader.readline()
+                feed.kill()
+    assert len(torn) < len(repeat) and json.loads(repeat)["interval"] == 7
 
 
 @pytest.mark.parametrize("limit", ["max_packet_size 4096", "message_size_limit 12000"], ids=["named", "unnamed"])
@@ -199,15 +228,36 @@ def test_python_passes_over_no_interval_for_a_fault_of_the_network(past, by_prox
     assert [table.interval[0] for table in tables] == [10, 11, 12]
 
 
-@known_issue("bridge-keeps-good-figure")
-def test_a_feed_that_is_stopped_takes_its_figures_back_for_those_who_know_no_expiry(room, past):
+@pytest.mark.parametrize("end", ["terminate", pytest.param("kill", marks=known_issue("killed-feed-leaves-figure"))])
+def test_a_feed_that_is_stopped_takes_its_figures_back_for_those_who_know_no_expiry(room, past, end):
     room.broker()
     room.subscribe()
     feed = room.feed(past, room.mqtt)
     until(lambda: room.heard("district/District 003"))
-    feed.terminate()
+    getattr(feed, end)()
+    feed.wait(60)
     until(lambda: room.heard("status")[-1:] == ["offline"])
+    hear_the_rest(room)
     demand(room.heard("district/District 003")[-1]["kw"] is None, "the last that a bridge hears is a good figure")
+
+
+def test_a_feed_that_is_stopped_leaves_the_figures_of_another(room, past):
+    room.broker()
+    room.subscribe()
+    stopped = room.feed(past, room.mqtt, "--state=stopped")
+    until(room.is_ready)
+    (room.folder / "feed.log").unlink()
+    room.feed(past, room.mqtt)
+    until(room.is_ready)
+    stopped.terminate()
+    assert stopped.wait(60) == 0
+    hear_the_rest(room)
+    assert room.heard("district/District 003")[-1]["kw"] is not None
+
+
+def hear_the_rest(room):
+    room.start("mark", "mosquitto_pub", "-h", "127.0.0.1", "-p", str(room.broker_port), "-t", "gridsum/end", "-m", "{}")
+    until(lambda: room.heard("end"))
 
 
 @known_issue("dot-splits-topic")
@@ -221,24 +271,24 @@ def test_no_name_puts_a_dot_in_a_topic(room, past):
     demand("." not in topic, f"RabbitMQ makes two levels of {topic}")
 
 
-@known_issue("write-points-drops-columns")
 def test_new_points_leave_the_control_rooms_own_columns(room, past):
     (room.folder / "points.csv").write_text("unit,address,level,name,tag\n1,0,system,all,P_TOTAL\n")
     assert len(room.points(past)) == 5
-    demand("P_TOTAL" in (room.folder / "points.csv").read_text(), "the column is gone")
+    rows = (room.folder / "points.csv").read_text().splitlines()
+    assert rows[:3] == ["unit,address,level,name,tag", "1,0,system,all,P_TOTAL", "1,8,district,District 001,"]
 
 
-@known_issue("unknown-point-is-silent")
 def test_a_point_that_names_no_figure_is_logged(room, ticking):
     (room.folder / "points.csv").write_text("unit,address,level,name\n1,0,district,Nowhere\n")
     room.feed(ticking[0], "--modbus=127.0.0.1:0", "--points=points.csv")
     room.logged("(?s)verified.*verified")
-    demand("Nowhere" in (room.folder / "feed.log").read_text(), "nothing says why the point is stale")
+    assert (room.folder / "feed.log").read_text().count("Nowhere") == 1
 
 
-@known_issue("apostrophe-empties-panel")
-def test_the_dashboard_has_grafana_quote_each_name_for_a_double_quoted_label():
-    panels = json.loads((ROOT / "deploy/grafana/load.json").read_text())["panels"]
-    queries = [target["expr"] for panel in panels for target in panel["targets"] if "name=" in target["expr"]]
-    assert queries
-    demand(not any('"$name"' in it for it in queries), "by default Grafana puts backslashes before an apostrophe")
+def test_the_dashboard_matches_each_name_as_the_pattern_that_grafana_makes_of_it():
+    """Grafana puts backslashes before any apostrophe, but escapes the rest only for a variable of several values."""
+    dashboard = json.loads((ROOT / "deploy/grafana/load.json").read_text())
+    queries = " ".join(target["expr"] for panel in dashboard["panels"] for target in panel["targets"])
+    for label in "name", "parent":
+        assert queries.count(f'{label}=~"${label}"') == queries.count(f"${label}") > 0
+        assert next(it for it in dashboard["templating"]["list"] if it["name"] == label)["multi"]

@@ -15,7 +15,6 @@ import pytest
 import requests
 from conftest import GRIDSUM, GRIDSUM_METER, PATIENCE_S, ROOT
 from gridsum import Client, Committee, Receipt
-from known_issues import demand, known_issue
 from test_early_files import changed_bills, lines, run
 
 COMMITTEE = "epoch0/committee.toml"
@@ -62,12 +61,13 @@ def test_receipts_of_two_intervals_are_refused_and_fail_no_audit(tmp_path):
         Client(COMMITTEE).audit(receipts=both)
 
 
-@known_issue("one-other-receipt-fails-audit")
 def test_a_sound_receipt_of_another_interval_fails_no_audit():
     assert printed("two-readings.json")["interval"] != printed("interval")
     command = [GRIDSUM, "audit", "--committee", COMMITTEE, "--bundle", "printed/two-readings.bundle"]
     assert subprocess.run(command, check=False).returncode == 0
-    demand(subprocess.run([*command, "--receipt", receipt(2)], check=False).returncode != 1, "it is called FAILED")
+    assert subprocess.run([*command, "--receipt", receipt(2)], check=False).returncode == 3
+    with pytest.raises(ValueError, match="audit that one"):
+        Client(COMMITTEE).audit(printed("two-readings.json")["interval"], receipts=[receipt(2)])
 
 
 def test_the_office_has_the_same_invoices_and_a_home_has_its_statement():

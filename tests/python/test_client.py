@@ -55,6 +55,12 @@ def test_an_interval_before_the_first_is_unavailable(client):
         client({}).audit(-1)
 
 
+@pytest.mark.parametrize("text", ["011026", "2027-01 18", "01/10/2026"])
+def test_a_date_that_would_have_to_be_guessed_is_refused(client, text):
+    with pytest.raises(ValueError, match="is not a date"):
+        client({}).totals(start=text, tz="UTC")
+
+
 def test_a_time_needs_a_zone(client):
     with pytest.raises(ValueError, match="no time zone"):
         client({}).totals(start=DAY)

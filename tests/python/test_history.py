@@ -161,6 +161,15 @@ def test_the_history_ends_only_where_a_quorum_says_so():
         audit(4)
 
 
+@pytest.mark.parametrize("lost", ["/v1/adoptions/", "/v1/epochs/"])
+def test_proxies_that_have_lost_a_route_deny_no_amendment_and_no_handover(lost):
+    interval = Interval(notice_intervals=1)
+    bodies = interval.bodies()
+    network = Network(lambda _url, path, _: (404, b"<h1>Not Found</h1>") if lost in path else bodies.get(path))
+    with pytest.raises(Stale):
+        Client(interval.cabal.committee, session=network).audit(5)
+
+
 def test_a_history_cannot_make_more_districts_than_the_limit(monkeypatch):
     monkeypatch.setattr("gridsum.registry.DISTRICTS_MAX", limit := DISTRICTS_MAX // 16)
     junk = [(f"J{number}", ROWS[1]._replace(meter=1000 + number)) for number in range(limit)]

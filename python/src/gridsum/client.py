@@ -238,6 +238,8 @@ class Client:
         source, loaded = self._source, [_receipt(each) for each in receipts]
         if len({each.interval for each in loaded}) > 1:
             raise ValueError("the receipts are of several intervals; audit each interval by itself")
+        if loaded and interval not in (None, loaded[0].interval):
+            raise ValueError(f"the receipt is for interval {loaded[0].interval}; audit that one")
         source.follow_epochs()
         if interval is None:
             interval = loaded[0].interval if loaded else source.latest()

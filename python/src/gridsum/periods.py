@@ -18,7 +18,7 @@ Per = Literal["hour", "day", "month"]
 _HOUR_MS = 3_600_000
 _MILLION = 1_000_000
 # Of other forms pandas guesses which number is the month, and it turns the sign in "UTC+2".
-_ISO_TIME = re.compile(r"\d{4}(-?\d\d){0,2}([T ][\d:.]+ ?(Z|UTC|[+-][\d:]+)?)?", re.IGNORECASE)
+_ISO_TIME = re.compile(r"\d{4}(-\d\d)?|\d{4}(\d{4}|-\d\d-\d\d)([T ][\d:.]+ ?(Z|UTC|[+-][\d:]+)?)?", re.IGNORECASE)
 
 
 @cache

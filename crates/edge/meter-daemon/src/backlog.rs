@@ -3,7 +3,7 @@
 //! The rule is the same for every source: *after a hold-up, nothing is dated by its arrival until the input is known to
 //! have caught up.* The program sees its own hold-ups by [the clocks](ClockReading::resumed_ms), and those further up by
 //! the source's pace. A port or a socket catches up by being opened anew, and Home Assistant by being asked anew. A pipe
-//! has caught up when its signs of life come at their old pace again.
+//! has caught up when its signs of life come at their old pace again. At a start no pace is known: see [`FirstRows`].
 //!
 //! A telegram's arrival says nothing of when it was measured. An attacker who holds up the input could deliver an
 //! interval's second telegram a quarter of an hour late. It would be taken for the interval's end, and the reading
@@ -15,6 +15,7 @@
 //! whatever waits in it.
 
 use crate::clock::ClockReading;
+use gridsum_protocol::UnixMs;
 
 /// A sign of life that is read so soon after a hold-up may have waited through it.
 const SETTLE_MS: u64 = 1000;
@@ -28,6 +29,8 @@ const CATCHING_UP_MS_MIN: u64 = 10_000;
 const LATE_PARTS: u64 = 8;
 /// It may always be late by this much.
 const LATE_MS_MIN: u64 = 2000;
+/// Half of the pace that the guide gives. Signs that are as far apart at a start are not a backlog's.
+const UNHURRIED_MS: u64 = 5000;
 /// A telegram up to this old always counts as fresh, even with a tight tolerance, since the slowest meters send one
 /// every 10 s.
 const AGE_MS_MIN: u64 = 15_000;
@@ -84,7 +87,8 @@ impl TelegramBacklog {
     }
 }
 
-/// What is known of the signs of life that may be waiting in a pipe. It goes by the signs alone, since rows follow the load.
+/// What is known of the signs of life that may be waiting in a pipe. But for a start, it goes by the signs
+/// alone, since rows follow the load.
 pub(crate) struct SignBacklog {
     late_ms_max: u64,
     /// When the last sign was read, and how long after the one before.
@@ -93,6 +97,20 @@ pub(crate) struct SignBacklog {
     twins: u8,
     line_ms: u64,
     hold_up: Option<HoldUp>,
+    first_rows: FirstRows,
+}
+
+/// Quick signs at a start may be the source's own pace, or a backlog from before. The age of the rows bounds that backlog.
+#[derive(Clone, Copy)]
+enum FirstRows {
+    Awaited,
+    /// The least age so far, and the uptime by which so long a backlog has been read. A backlog's rows get younger. Those
+    /// of a clock that is behind do not, so that source is waited for only once.
+    Old {
+        age_ms: u64,
+        until_ms: u64,
+    },
+    CaughtUp,
 }
 
 #[derive(Clone, Copy)]
@@ -106,11 +124,34 @@ struct HoldUp {
 impl SignBacklog {
     pub fn new(interval_ms: u64, tolerance_ms: u64) -> Self {
         let late_ms_max = tolerance_ms.min(interval_ms / LATE_PARTS).max(LATE_MS_MIN);
-        Self { late_ms_max, last: None, twins: 0, line_ms: 0, hold_up: None }
+        Self { late_ms_max, last: None, twins: 0, line_ms: 0, hold_up: None, first_rows: FirstRows::Awaited }
+    }
+
+    /// Takes the arrival of a row that bears this time.
+    pub fn note_row(&mut self, at_ms: UnixMs, arrival: ClockReading) {
+        let age_ms = arrival.now_ms.saturating_sub(at_ms);
+        self.first_rows = match self.first_rows {
+            FirstRows::CaughtUp => return,
+            _ if age_ms <= self.late_ms_max => FirstRows::CaughtUp,
+            FirstRows::Old { age_ms: least_ms, .. } if age_ms + LATE_MS_MIN > least_ms => return,
+            _ => FirstRows::Old { age_ms, until_ms: arrival.uptime_ms + age_ms },
+        };
     }
 
     /// Takes the arrival of a sign that has no time of its own. Says whether it may be dated by that.
-    pub fn is_fresh(&mut self, ClockReading { uptime_ms: now_ms, resumed_ms, .. }: ClockReading) -> bool {
+    pub fn is_fresh(&mut self, arrival: ClockReading) -> bool {
+        let gap_ms = |it: &Self| it.last.map_or(0, |(_, gap_ms)| gap_ms);
+        let (before_ms, is_paced) = (gap_ms(self), self.is_paced(arrival));
+        if let FirstRows::Old { until_ms, .. } = self.first_rows {
+            if !is_paced || before_ms.min(gap_ms(self)) < UNHURRIED_MS {
+                return is_paced && arrival.uptime_ms > until_ms;
+            }
+            self.first_rows = FirstRows::CaughtUp;
+        }
+        is_paced
+    }
+
+    fn is_paced(&mut self, ClockReading { uptime_ms: now_ms, resumed_ms, .. }: ClockReading) -> bool {
         let (last_ms, usual_ms) = self.last.unwrap_or((resumed_ms, 0));
         let gap_ms = now_ms.saturating_sub(last_ms);
         let is_burst = now_ms.saturating_sub(std::mem::replace(&mut self.line_ms, now_ms)) < BURST_GAP_MS;
@@ -205,13 +246,38 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "known issue: slow-backlog-at-start")]
-    fn and_those_of_a_backlog_that_drains_slowly_at_its_start() {
+    /// A source writes a row and a sign in each period, by a clock that is behind. The first of them have waited, and come
+    /// with these gaps. Returns the uptime of the first sign that counts, and how long that one had waited.
+    fn first_fresh(period_ms: u64, behind_ms: u64, waited_ms: u64, gap_ms: u64) -> (u64, u64) {
+        const START_MS: u64 = 10_000_000;
         let mut backlog = SignBacklog::new(60_000, 3000);
-        let mut arrivals =
-            (0..34).map(|sign| ClockReading { uptime_ms: 100 * sign, ..ClockReading::default() });
-        assert!(!arrivals.any(|it| backlog.is_fresh(it)), "known issue: slow-backlog-at-start");
+        let counts = |sign: u64| {
+            let written_ms = START_MS - waited_ms + sign * period_ms;
+            let now_ms = written_ms.max(START_MS + sign * gap_ms);
+            let arrival = ClockReading { now_ms, uptime_ms: now_ms - START_MS, ..ClockReading::default() };
+            backlog.note_row(written_ms - behind_ms, arrival);
+            backlog.is_fresh(arrival).then_some((arrival.uptime_ms, now_ms - written_ms))
+        };
+        (0..100_000).find_map(counts).expect("it is silent for good")
+    }
+
+    #[test]
+    fn and_those_of_a_backlog_that_drains_slowly_at_its_start() {
+        for (period_ms, gap_ms) in [(1000, 100), (1000, 500), (10_000, 100), (10_000, 4000)] {
+            for waited_ms in [34_000, 3_600_000] {
+                for behind_ms in [0, 120_000] {
+                    let (_, age_ms) = first_fresh(period_ms, behind_ms, waited_ms, gap_ms);
+                    assert!(age_ms <= 3000, "{age_ms} at {period_ms} {gap_ms} {waited_ms} {behind_ms}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_source_whose_clock_is_behind_waits_that_long_once_and_only_if_its_signs_are_quick() {
+        assert_eq!(first_fresh(1000, 0, 0, 0), (2000, 0));
+        assert_eq!(first_fresh(1000, 120_000, 0, 0), (121_000, 0));
+        assert_eq!(first_fresh(10_000, 120_000, 0, 0), (20_000, 0));
     }
 
     #[test]

@@ -73,7 +73,10 @@ pub(crate) fn read_rows(
             Err(_) => bad += 1,
         }
         match (row, &mut paced) {
-            (Ok(sample), Some((repeater, _))) => repeater.hold(sample)?,
+            (Ok(sample), Some((repeater, backlog))) => {
+                backlog.note_row(sample.at_ms, arrival);
+                repeater.hold(sample)?;
+            }
             (Ok(sample), None) => tell(SourceEvent::Sample(sample, arrival.until(sample.at_ms)))?,
             (Err(why), paced) => {
                 paced.iter_mut().for_each(|(repeater, _)| repeater.forget());

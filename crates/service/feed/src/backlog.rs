@@ -29,8 +29,8 @@ pub struct Backlog {
     _lock: File,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Saved {
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Saved {
     format: u32,
     deployment: (Hash, u64),
     /// None until the first figures have come.
@@ -80,7 +80,7 @@ impl Backlog {
             let newest = self.feed.newest.wait_for(Option::is_some).await?;
             self.saved.next = newest.as_ref().map(|it| it.times.interval);
         }
-        self.save()
+        self.save(&self.saved)
     }
 
     /// The oldest that is owed and can be had. It is the same until [`Self::strike`] is called.
@@ -134,9 +134,19 @@ impl Backlog {
 
     /// Records that an interval has gone out.
     pub(crate) fn strike(&mut self, interval: Interval) {
+        let progress = self.go_on(interval);
+        self.keep(&progress);
+    }
+
+    /// Goes on past an interval. After a restart it is owed again, until what this returns has been kept.
+    pub(crate) fn go_on(&mut self, interval: Interval) -> Saved {
         self.pass(interval);
+        self.saved.clone()
+    }
+
+    pub(crate) fn keep(&self, progress: &Saved) {
         // A full disk must not stop the figures. It costs only repeats after a restart.
-        if let Err(error) = self.save() {
+        if let Err(error) = self.save(progress) {
             tracing::error!("{error:#}");
         }
     }
@@ -149,9 +159,12 @@ impl Backlog {
         }
     }
 
-    fn save(&self) -> anyhow::Result<()> {
-        let saved =
-            Draft::with(&self.path, 0o600, &serde_json::to_vec(&self.saved)?).and_then(Draft::replace);
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    fn save(&self, progress: &Saved) -> anyhow::Result<()> {
+        let saved = Draft::with(&self.path, 0o600, &serde_json::to_vec(progress)?).and_then(Draft::replace);
         saved.with_context(|| format!("cannot write {}", self.path.display()))
     }
 }

@@ -42,10 +42,10 @@ async fn the_utility_waits_until_no_quorum_can_deny_an_adoption() {
         let (asked, served) = (Arc::new(AtomicU64::new(0)), served.clone());
         let answer = async move || {
             if asked.fetch_add(1, Relaxed) < denials {
-                return StatusCode::NOT_FOUND;
+                return (StatusCode::NOT_FOUND, r#"{"detail":"not yet"}"#);
             }
             served.fetch_add(1, Relaxed);
-            StatusCode::OK
+            (StatusCode::OK, "")
         };
         urls.push(serve(axum::Router::new().route("/v1/adoptions/3", axum::routing::get(answer))).await);
     }

@@ -27,7 +27,7 @@ async fn two_histories(others_lag: Duration) -> [Option<usize>; 2] {
         std::future::ready(match has_it {
             _ if operator == is_away.load(Relaxed) => StatusCode::SERVICE_UNAVAILABLE.into_response(),
             true => wire::encode_versioned(&*adoption).into_response(),
-            false => StatusCode::NOT_FOUND.into_response(),
+            false => crate::DENIAL.into_response(),
         })
     });
     let length = async || Some(reader.complete(no_history(&committee)).await.ok()?.adoptions().len());
@@ -44,6 +44,17 @@ async fn a_later_history_has_the_amendment_that_an_earlier_one_showed() {
 #[tokio::test]
 async fn a_history_whose_last_amendment_too_few_serve_is_incomplete() {
     assert_eq!(two_histories(Duration::MAX).await, [None, Some(0)]);
+}
+
+#[tokio::test]
+async fn proxies_that_have_lost_their_route_end_no_history() {
+    let stand_ins = StandIns::new().await;
+    let committee = stand_ins.committee("first", None);
+    stand_ins.serve(|_, operator, _| {
+        let page = if operator % 2 == 0 { "<h1>Not Found</h1>" } else { "" };
+        std::future::ready((StatusCode::NOT_FOUND, page).into_response())
+    });
+    assert!(reader(&committee).complete(no_history(&committee)).await.is_err());
 }
 
 /// Three operators serve it, and answer first. Two of them may be liars who will deny it next time.
@@ -65,7 +76,7 @@ async fn a_list_of_calendars_that_a_later_one_could_take_back_says_so() {
         // Each list asks for the first calendar, and then for the next.
         let is_first = || has_just_served.fetch_xor(1 << operator, Relaxed) & 1 << operator == 0;
         let answer = (path == "calendars" && operator <= 3 && is_first()).then(|| signed.clone());
-        std::future::ready(answer.ok_or(StatusCode::NOT_FOUND).into_response())
+        std::future::ready(answer.ok_or(crate::DENIAL).into_response())
     });
     let list = move || expect(0, gridsum("calendar list --committee committee.toml").current_dir(&folder));
     let said = tokio::task::spawn_blocking(list).await.unwrap();

@@ -1,7 +1,6 @@
 //! Readers whose committee file is of a later epoch than the totals that they ask for.
 
 use crate::stand_ins::{NOW, StandIns, hand_over_in, publish, reader};
-use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use gridsum_client::reader::{NoTotals, Which};
 use gridsum_protocol::Interval;
@@ -19,7 +18,7 @@ async fn read(adopted: Interval, says_the_liar: Interval) -> Result<(), NoTotals
         std::future::ready(match &*path {
             "committee" => file.clone().into_response(),
             "epochs/1" => handovers[usize::from(operator >= 6)].clone().into_response(),
-            "epochs/2" => StatusCode::NOT_FOUND.into_response(),
+            "epochs/2" => crate::DENIAL.into_response(),
             _ => totals.clone().into_response(),
         })
     });

@@ -42,7 +42,7 @@ async fn wait_beside_a_liar(down: u8) -> Vec<bool> {
         std::future::ready(match (operator, asked[usize::from(operator)].fetch_add(1, Relaxed)) {
             (7, _) => endless(Vec::new(), b' ', Duration::from_secs(1), pieces.clone()).into_response(),
             _ if operator <= down => StatusCode::SERVICE_UNAVAILABLE.into_response(),
-            (_, 0) => StatusCode::NOT_FOUND.into_response(),
+            (_, 0) => crate::DENIAL.into_response(),
             _ => totals.clone().into_response(),
         })
     });
@@ -81,7 +81,7 @@ async fn a_liar_that_dawdles_does_not_set_the_pace_of_the_history() {
     let count = asked.clone();
     stand_ins.serve(move |_, operator, path| {
         let adoption = history.adoptions().get(path["adoptions/".len()..].parse::<usize>().unwrap());
-        let answer = adoption.map(|it| wire::encode_versioned(&**it)).ok_or(StatusCode::NOT_FOUND);
+        let answer = adoption.map(|it| wire::encode_versioned(&**it)).ok_or(crate::DENIAL);
         count.fetch_add(usize::from(operator == liar), Relaxed);
         async move {
             sleep(Duration::from_secs(3 * u64::from(operator == liar))).await;

@@ -24,7 +24,7 @@ fn serve(stand_ins: StandIns, truth: Option<(String, Adoption)>, lie: (String, A
                     wire::encode_versioned(&adoption).into_response()
                 }
                 ("adoptions/0", _) | (_, None) => StatusCode::SERVICE_UNAVAILABLE.into_response(),
-                _ => StatusCode::NOT_FOUND.into_response(),
+                _ => crate::DENIAL.into_response(),
             }
         }
     });

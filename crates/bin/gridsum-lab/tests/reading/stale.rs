@@ -182,10 +182,10 @@ struct Troupe {
 }
 
 impl Troupe {
-    fn answer(&self, operator: Operator, path: &str) -> Result<Vec<u8>, StatusCode> {
+    fn answer(&self, operator: Operator, path: &str) -> Result<Vec<u8>, (StatusCode, &'static str)> {
         let interval = match self.cast.lock().get(operator.index()).copied().unwrap_or(Jammed) {
-            Jammed => return Err(StatusCode::SERVICE_UNAVAILABLE),
-            Denies => return Err(StatusCode::NOT_FOUND),
+            Jammed => return Err((StatusCode::SERVICE_UNAVAILABLE, "")),
+            Denies => return Err(crate::DENIAL),
             Babbles => return Ok(b"nonsense".into()),
             Serves(interval) => interval,
         };
@@ -197,7 +197,7 @@ impl Troupe {
                     Publication { signed: self.sign(interval, None), statements: of_no_meters() };
                 Ok(serde_json::to_vec(&publication).unwrap())
             }
-            _ => Err(StatusCode::NOT_FOUND),
+            _ => Err(crate::DENIAL),
         }
     }
 

@@ -35,7 +35,7 @@ async fn read_beside_a_rival(honest: Honest) -> Result<(bool, bool), NoTotals> {
                 "epochs/1" => handover.into_response(),
                 "adoptions/0" => wire::encode_versioned(&adoption).into_response(),
                 _ if path.starts_with("intervals/") => totals.into_response(),
-                _ => StatusCode::NOT_FOUND.into_response(),
+                _ => crate::DENIAL.into_response(),
             }
         }
     });
@@ -70,7 +70,7 @@ async fn read_from_operators_who(handover_delay: Option<Duration>, which: Which)
             match (&*path, handover_delay) {
                 ("epochs/1", Some(delay)) => sleep(delay).await,
                 ("epochs/1", None) => return StatusCode::SERVICE_UNAVAILABLE.into_response(),
-                ("epochs/2", _) => return StatusCode::NOT_FOUND.into_response(),
+                ("epochs/2", _) => return crate::DENIAL.into_response(),
                 _ => return totals.into_response(),
             }
             handover.into_response()

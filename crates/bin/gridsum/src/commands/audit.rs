@@ -6,7 +6,7 @@ use crate::remote::{self, Remote};
 use anstream::println;
 use anyhow::Context;
 use gridsum_audit::online::{self, Fetched};
-use gridsum_audit::{Claims, Conclusion, Receipted, bundle};
+use gridsum_audit::{Claims, Conclusion, Finding, Receipted, bundle};
 use gridsum_client::reader::ReadError;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::certificate::Certificate;
@@ -80,6 +80,12 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     };
     let sizes = audit.district_sizes();
     let conclusion = audit.conclude();
+    let is_misplaced = |it: &Finding| matches!(it, Finding::ReceiptInterval { .. });
+    if let Some(finding) =
+        conclusion.findings.first().filter(|_| conclusion.findings.iter().all(is_misplaced))
+    {
+        anyhow::bail!("{finding}");
+    }
     let code = print(&conclusion, &complaints, watched.as_ref(), args.json);
     warn_of_other_districts(&args, &conclusion.receipts, &sizes);
     if let Some(watched) = watched.filter(|_| conclusion.passed()) {

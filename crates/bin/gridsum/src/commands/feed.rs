@@ -98,7 +98,8 @@ pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
 async fn serve(args: Args, reader: Reader, tree: Tree) -> anyhow::Result<()> {
     let ((feed, follower), mut tasks, mut broker_is_up) = (Feed::new(reader, tree), JoinSet::new(), None);
     let backlog = |output| Backlog::open(&feed, &args.state, output, args.first_interval);
-    if let Some(broker) = args.mqtt.broker()? {
+    let broker = args.mqtt.broker()?;
+    if let Some(broker) = broker.clone() {
         let is_up = watch::Sender::new(false);
         broker_is_up = Some(is_up.subscribe());
         tasks.spawn(broker.publish(feed.clone(), backlog("mqtt")?, is_up));
@@ -119,10 +120,15 @@ async fn serve(args: Args, reader: Reader, tree: Tree) -> anyhow::Result<()> {
     let router = prometheus::router(feed.clone(), broker_is_up);
     let served = server.with_threads(NonZeroUsize::MIN).serve(router, gridsum_http::stop_signal()?);
     tasks.spawn(follower);
-    tokio::select! {
-        served = served => Ok(served?),
-        Some(ended) = tasks.join_next() => ended?,
+    let ended = tokio::select! {
+        served = served => served.map_err(Into::into),
+        Some(ended) = tasks.join_next() => ended.unwrap_or_else(|panic| Err(panic.into())),
+    };
+    tasks.shutdown().await;
+    if let Some(broker) = broker {
+        broker.withdraw(&feed).await;
     }
+    ended
 }
 
 impl Mqtt {

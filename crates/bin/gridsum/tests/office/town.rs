@@ -379,20 +379,20 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
     type Shared = State<Arc<RwLock<Served>>>;
     let roster = async |served: Shared| served.read().unwrap().roster.clone();
     let totals = async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, usize)>| {
-        served.read().unwrap().publications.get(interval).cloned().map(Json).ok_or(StatusCode::NOT_FOUND)
+        served.read().unwrap().publications.get(interval).cloned().map(Json).ok_or(crate::DENIAL)
     };
     let calendar = async |served: Shared, RawQuery(query): RawQuery| {
         let (from, served) = (query.unwrap().replace("from=", "").parse().unwrap(), served.read().unwrap());
         let next = served.calendars.iter().filter(|it| it.calendar.period().end > from);
         let next = next.min_by_key(|it| it.calendar.first);
-        next.map(wire::encode_versioned).ok_or(StatusCode::NOT_FOUND)
+        next.map(wire::encode_versioned).ok_or(crate::DENIAL)
     };
     let adoption = async |served: Shared, UrlPath((_, index)): UrlPath<(u8, usize)>| {
         let served = served.read().unwrap();
         if served.hides_adoptions {
-            return Err(StatusCode::SERVICE_UNAVAILABLE);
+            return Err((StatusCode::SERVICE_UNAVAILABLE, ""));
         }
-        served.adoptions.get(index).map(|it| wire::encode_versioned(&**it)).ok_or(StatusCode::NOT_FOUND)
+        served.adoptions.get(index).map(|it| wire::encode_versioned(&**it)).ok_or(crate::DENIAL)
     };
     let list = async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, Interval)>| {
         served

@@ -49,7 +49,7 @@ fn export_and_audit_again(is_jammed: bool) -> Option<Vec<String>> {
         "evidence" => Json([(); 0]).into_response(),
         path if path.starts_with("rosters/") => roster.into_response(),
         path if path.ends_with("/entries") => StatusCode::OK.into_response(),
-        _ => StatusCode::NOT_FOUND.into_response(),
+        _ => crate::DENIAL.into_response(),
     };
     runtime.spawn(
         axum::serve(listener, Router::new().route("/{operator}/v1/{*path}", get(answer))).into_future(),

@@ -89,7 +89,7 @@ async fn answer(
             seen.wait.store(true, Relaxed)
         }
         Conduct::Lagging if slice == 1 && !seen.wait.load(Relaxed) => {
-            return StatusCode::NOT_FOUND.into_response();
+            return crate::DENIAL.into_response();
         }
         Conduct::Crowded(cuts)
             if (0..cuts).any(|cut| seen.paths.lock().unwrap().insert((slice, format!("{path} {cut}")))) =>
@@ -98,7 +98,7 @@ async fn answer(
         }
         Conduct::Pruned if path.ends_with("stubs") => return StatusCode::GONE.into_response(),
         Conduct::Honest | Conduct::Pruned | Conduct::Dawdling | Conduct::Lagging | Conduct::Crowded(_) => {}
-        Conduct::Lacking => return StatusCode::NOT_FOUND.into_response(),
+        Conduct::Lacking => return crate::DENIAL.into_response(),
         Conduct::Hanging => std::future::pending().await,
         Conduct::Flooding => {
             let spaces = futures::stream::repeat(Ok::<_, String>(vec![b' '; 1 << 16]));
@@ -128,7 +128,7 @@ async fn answer(
         [.., "list"] => Json(Page::of(&lists[position], query["page"].parse().unwrap())).into_response(),
         [.., "entries"] => in_pieces(lists.iter().flatten().flat_map(wire::encode).collect()),
         [.., "stubs"] => in_pieces(gridsum_protocol::stub::encode_run(&stubs)),
-        _ => StatusCode::NOT_FOUND.into_response(),
+        _ => crate::DENIAL.into_response(),
     }
 }
 

@@ -34,10 +34,10 @@ impl Body {
             return Ok(Self { response, bytes_left: bytes_max, time_left: PATIENCE });
         }
         let problem = Self { response, bytes_left: PROBLEM_BYTES_MAX, time_left: PATIENCE }.all().await;
-        let detail = problem.ok().and_then(|bytes| detail(&bytes)).unwrap_or_else(|| status.to_string());
-        Err(match status.as_u16() {
-            404 => Failure::Absent(detail),
-            code => Failure::Refused(code, detail),
+        // A node says why it denies. A proxy that has lost its route does not, and knows nothing of what is published.
+        Err(match (status.as_u16(), problem.ok().and_then(|bytes| detail(&bytes))) {
+            (404, Some(detail)) => Failure::Absent(detail),
+            (code, detail) => Failure::Refused(code, detail.unwrap_or_else(|| status.to_string())),
         })
     }
 

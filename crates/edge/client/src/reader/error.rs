@@ -65,6 +65,9 @@ pub enum Failure {
     /// Down, cut off or too slow.
     #[error("no answer: {0}")]
     Unreachable(String),
+    /// It took the connection and broke it off, as a crowded server does.
+    #[error("no answer: {0}")]
+    Cut(String),
     /// It says that it does not have this (404). It may later.
     #[error("{0}")]
     Absent(String),
@@ -89,7 +92,10 @@ impl Failure {
 
 impl From<reqwest::Error> for Failure {
     fn from(error: reqwest::Error) -> Self {
-        Self::Unreachable(cause(&error))
+        match error.is_connect() || error.is_timeout() || error.is_builder() {
+            true => Self::Unreachable(cause(&error)),
+            false => Self::Cut(cause(&error)),
+        }
     }
 }
 

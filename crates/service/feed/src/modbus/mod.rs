@@ -44,13 +44,33 @@ pub async fn serve(listener: TcpListener, feed: Feed, points: Points) -> anyhow:
             place.map(|_place| (Connection { feed: feed.clone(), points: points.clone(), _place }, stream))
         ))
     };
-    loop {
-        if let Err(error) =
-            server.serve(&admit, |error| tracing::debug!("a Modbus master is gone: {error}")).await
-        {
-            tracing::warn!("cannot accept a Modbus master: {error}");
+    let answer = async {
+        loop {
+            if let Err(error) =
+                server.serve(&admit, |error| tracing::debug!("a Modbus master is gone: {error}")).await
+            {
+                tracing::warn!("cannot accept a Modbus master: {error}");
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        tokio::time::sleep(Duration::from_secs(1)).await;
+    };
+    tokio::select! {
+        ended = answer => ended,
+        ended = check_points(feed.clone(), &points) => ended,
+    }
+}
+
+/// Warns when points name no figure, since those are stale.
+async fn check_points(mut feed: Feed, points: &Points) -> anyhow::Result<()> {
+    let mut known = Vec::new();
+    loop {
+        let snapshot = feed.newest.borrow_and_update().clone();
+        let lacking = snapshot.map_or(Vec::new(), |it| points.lacking_in(&it));
+        if let Some((level, such_as)) = lacking.first().filter(|_| lacking != known) {
+            tracing::warn!(points = lacking.len(), %level, ?such_as, "--points names figures that the feed lacks");
+        }
+        known = lacking;
+        feed.newest.changed().await?;
     }
 }
 

@@ -1,4 +1,4 @@
-//! One connection to a broker, which only publishes.
+//! One connection to a broker.
 //!
 //! It takes the library's packets and not its client. That one writes each message by itself, and takes a refusal for an
 //! acknowledgement.
@@ -8,7 +8,8 @@ use anyhow::{Context, bail};
 use futures::{SinkExt, StreamExt};
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
-    Codec, Connect, ConnectReturnCode, LastWill, Login, Packet, PingReq, PubAckReason, Publish,
+    Codec, Connect, ConnectReturnCode, Filter, LastWill, Login, Packet, PingReq, PubAckReason, Publish,
+    Subscribe,
 };
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,8 +96,22 @@ impl Connection {
         self.ask(Packet::PingReq(PingReq)).await.map(drop)
     }
 
+    /// Returns once somebody publishes this. What the broker has retained from before does not count.
+    pub async fn hear(&mut self, topic: &str, payload: &[u8]) -> anyhow::Result<()> {
+        let subscribe = Subscribe { pkid: 1, ..Subscribe::new(Filter::new(topic, QoS::AtMostOnce), None) };
+        let mut packet = self.ask(Packet::Subscribe(subscribe)).await?;
+        while !matches!(&packet, Packet::Publish(it) if !it.retain && it.payload == payload) {
+            packet = self.receive().await?;
+        }
+        Ok(())
+    }
+
     async fn ask(&mut self, packet: Packet) -> anyhow::Result<Packet> {
         timeout(PATIENCE, self.stream.send(packet)).await.context("it reads nothing")??;
+        self.receive().await
+    }
+
+    async fn receive(&mut self) -> anyhow::Result<Packet> {
         match timeout(PATIENCE, self.stream.next())
             .await
             .context("it is silent")?

@@ -13,7 +13,7 @@ mod connection;
 use crate::figure::{Figure, Times};
 use crate::follower::until;
 use crate::{Backlog, Feed, Snapshot};
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use connection::{Connection, PING_PAUSE, Refused};
 use gridsum_client::now_ms;
 use rumqttc::v5::mqttbytes::QoS;
@@ -22,11 +22,13 @@ use serde::Serialize;
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::sync::{Mutex, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 /// The last will of an earlier process, or of a second feed, replaces the status for no longer than this.
 const STATUS_PAUSE: Duration = Duration::from_secs(3);
+/// A stop takes no longer than this.
+const WITHDRAWAL_MAX: Duration = Duration::from_secs(9);
 const PART_FIGURES: usize = 250;
 const PART_BYTES: usize = 40_000;
 /// What a packet takes beside its topic and its figures, at most.
@@ -35,6 +37,7 @@ const PART_HEAD_BYTES: usize = 250;
 const PART_BYTES_MIN: usize = 1000;
 
 /// Where to publish.
+#[derive(Clone)]
 pub struct Broker {
     /// Its name or address.
     pub host: String,
@@ -63,7 +66,7 @@ impl Broker {
         backlog.begin().await?;
         // Two feeds of one name would throw each other out. But each must throw out its own dead connection, whose last
         // will would otherwise come after the new status.
-        let (client_id, mut complaint) = (format!("gridsum{:016x}", rand::random::<u64>()), String::new());
+        let (client_id, mut complaint) = (new_client_id(), String::new());
         let mut size = PartSize { bytes: PART_BYTES, has_failed: false };
         loop {
             let Err(error) = self.session(&client_id, &feed, &mut backlog, &mut size, &is_up).await;
@@ -80,6 +83,36 @@ impl Broker {
         }
     }
 
+    /// Takes the figures back once [`Self::publish`] has been stopped, unless another feed goes on with them. Whoever is
+    /// beyond a bridge of MQTT 3.1.1 knows of no expiry.
+    pub async fn withdraw(&self, feed: &Feed) {
+        let Some(snapshot) = feed.current() else { return };
+        let withdraw = async {
+            if matches!(timeout(STATUS_PAUSE + RECONNECT_PAUSE, self.hear_other_feed()).await, Ok(Ok(()))) {
+                return Ok(());
+            }
+            let session = self.open(&new_client_id()).await?;
+            session.publish_figures(&snapshot, u64::MAX).await?;
+            // Its answer shows that the broker has read them all.
+            session.connection.lock().await.ping().await
+        };
+        if let Err(error) = timeout(WITHDRAWAL_MAX, withdraw).await.context("it is silent").flatten() {
+            tracing::warn!("cannot take the figures back from the broker: {error:#}");
+        }
+    }
+
+    /// It has a connection of its own, since some brokers hang up on a user who may not subscribe.
+    async fn hear_other_feed(&self) -> anyhow::Result<()> {
+        let mut connection = self.open(&new_client_id()).await?.connection.into_inner();
+        connection.hear(&format!("{}/status", self.prefix), b"live").await
+    }
+
+    async fn open(&self, client_id: &str) -> anyhow::Result<Session<'_>> {
+        let will = LastWill::new(format!("{}/status", self.prefix), "offline", QoS::AtLeastOnce, true, None);
+        let connection = Mutex::new(Connection::open(self, client_id, will).await?);
+        Ok(Session { connection, prefix: &self.prefix })
+    }
+
     async fn session(
         &self,
         client_id: &str,
@@ -88,9 +121,7 @@ impl Broker {
         size: &mut PartSize,
         is_up: &watch::Sender<bool>,
     ) -> anyhow::Result<Infallible> {
-        let will = LastWill::new(format!("{}/status", self.prefix), "offline", QoS::AtLeastOnce, true, None);
-        let connection = Mutex::new(Connection::open(self, client_id, will).await?);
-        let session = Session { connection, prefix: &self.prefix };
+        let session = self.open(client_id).await?;
         // The present figures get the connection first.
         tokio::select! {
             biased;
@@ -99,6 +130,10 @@ impl Broker {
             ended = session.keep_alive() => ended,
         }
     }
+}
+
+fn new_client_id() -> String {
+    format!("gridsum{:016x}", rand::random::<u64>())
 }
 
 /// A broker need not name its limit on payloads. So parts are halved whenever an interval fails twice in a row.
