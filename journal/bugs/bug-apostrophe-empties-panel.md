@@ -1,11 +1,13 @@
 # An apostrophe empties a panel
 
-**Open.** Two panels of the Grafana dashboard find nothing for a name such as `King's Quay`.
+**Fixed.** Two panels of the Grafana dashboard found nothing for a name such as `King's Quay`.
 
 **Found by** an independent test of the connectors against real servers. It read Grafana's source, and did not run it.
 
 **Cause.** Grafana escapes the apostrophe for a pattern.
 
-**A fix to try.** Use `${name:doublequote}`, and try it in Grafana.
+**Fix.** `name` may have several values, as `parent` does, and is matched as a pattern. By the source of Grafana 11.2, it is then escaped as a pattern throughout. `${name:doublequote}` was tried first, but by the same reading it would break names with a backslash. Grafana itself was not run.
 
-**Test.** `test_the_dashboard_has_grafana_quote_each_name_for_a_double_quoted_label`, which is expected to fail. It only reads the queries.
+**Test.** `test_the_dashboard_matches_each_name_as_the_pattern_that_grafana_makes_of_it`, which only reads the dashboard. The expected failure that it replaces demanded the other way.
+
+**Cost.** None.

@@ -9,10 +9,10 @@ import io
 import socket
 import ssl
 from collections.abc import Callable, Mapping
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from contextvars import ContextVar
 from functools import cache
-from threading import Lock
+from threading import Lock, Semaphore
 from typing import Any
 
 import requests
@@ -22,6 +22,8 @@ from requests.adapters import HTTPAdapter
 _HEADER_BYTES_MAX = 2**16
 _CHUNKING_DIVISOR = 8
 _ERROR_BYTES_MAX = 4096
+_CONNECTING_MAX = 16
+_PLACE_PAUSE_S = 0.05
 TOO_LONG = "the answer is too long"
 
 Trust = Callable[[str], ssl.SSLContext | None]
@@ -95,6 +97,8 @@ class Limit:
         """Names the socket that the response comes from, or none once that may carry another request."""
         with self._lock:
             self._socket = sock
+        if self._is_cancelled:
+            self.cancel()
 
     def spend(self, count: int) -> None:
         self._bytes_left -= count
@@ -162,4 +166,30 @@ def _bounded(connection: Any) -> Any:
     """The same kind of connection, be it plain, TLS or by a proxy, with bounded responses."""
     if connection.response_class is _BoundedResponse:
         return connection
-    return type(connection.__name__, (connection,), {"response_class": _BoundedResponse})
+
+    class Bounded(connection):  # type: ignore[misc]
+        response_class = _BoundedResponse
+
+        def connect(self) -> None:
+            limit, places = _limit.get(), _places(self.host, self.port)
+            while not places.acquire(timeout=_PLACE_PAUSE_S):
+                limit.spend(0)
+            with ExitStack() as self._connecting:
+                self._connecting.callback(places.release)
+                super().connect()
+
+        def _new_conn(self) -> socket.socket:
+            sock: socket.socket = super()._new_conn()
+            # TLS takes the socket itself over, so a copy is watched through the handshake.
+            limit, copy = _limit.get(), self._connecting.enter_context(sock.dup())
+            self._connecting.callback(limit.watch, None)
+            limit.watch(copy)
+            return sock
+
+    return Bounded
+
+
+@cache
+def _places(_host: str, _port: int) -> Semaphore:
+    """Nothing can end a wait for a host that is cut off. So only a few threads and sockets are spent on each."""
+    return Semaphore(_CONNECTING_MAX)
