@@ -16,4 +16,4 @@ There is one small write in each interval, and one more read for each batch of r
 
 **Attack.** With real nodes, an old office and a new one both learn how far the roster holds, after a handover and beside a dead operator. By reading, a meter keeps a statement that is refused for this reason.
 If [totals stall for longer than the notice](bug-short-notice.md), an amendment can still be adopted for an interval that the office counts as known. The statement is then judged again, as before.
-That was played once, with three of seven real nodes paused for eight notices, and did not show. The nodes no longer denied a further amendment, so the office gave no receipt until the stall was over.
+That [showed later](bug-amendment-after-a-stall.md), and is fixed.

@@ -66,6 +66,8 @@ pub struct Served {
     pub evidence: Vec<Accusation>,
     /// Whether requests for adoptions fail.
     pub hides_adoptions: bool,
+    /// The oldest interval that the operators say that they lack, if they are stalled.
+    pub stalled_at: Option<Interval>,
 }
 
 impl Town {
@@ -407,7 +409,15 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
         if interval < served.read().unwrap().stubs_from { StatusCode::GONE } else { StatusCode::OK }
     };
     let evidence = async |served: Shared| Json(served.read().unwrap().evidence.clone());
+    let status = async |served: Shared, UrlPath(operator): UrlPath<u8>| {
+        Json(serde_json::json!({
+            "operator": operator, "worker": 0, "version": "", "now_ms": 0, "intervals": [], "peers": [],
+            "dropped": { "datagrams": 0, "connections": 0 },
+            "next": served.read().unwrap().stalled_at.unwrap_or(Interval::MAX),
+        }))
+    };
     Router::new()
+        .route("/{operator}/v1/status", get(status))
         .route("/{operator}/v1/intervals/{interval}/entries", get(list))
         .route("/{operator}/v1/intervals/{interval}/stubs", get(stubs))
         .route("/{operator}/v1/evidence", get(evidence))
