@@ -425,5 +425,6 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
         .route("/{operator}/v1/rosters/{digest}", get(roster))
         .route("/{operator}/v1/intervals/{interval}", get(totals))
         .route("/{operator}/v1/calendars", get(calendar))
+        .fallback(async || crate::DENIAL)
         .with_state(served)
 }
