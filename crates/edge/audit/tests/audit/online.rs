@@ -137,9 +137,8 @@ fn an_audit_asks_again_where_a_crowded_mirror_has_cut_it_off() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: besieged-audit-fails")]
 fn an_audit_outlasts_a_mirror_that_cuts_each_download_four_times() {
-    assert!(findings_after_cuts(4).is_some(), "known issue: besieged-audit-fails");
+    assert_eq!(findings_after_cuts(4).unwrap(), []);
 }
 
 #[test]
