@@ -71,6 +71,14 @@ fn check(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow
              enrolled, removed or given another key. `--all` prints what the meter stated"
         );
     }
+    let added = invoice.lines.iter().filter(|line| line.estimated == Some(Estimated::Energy));
+    let added = added.fold(0u64, |sum, line| sum.saturating_add(line.kwh));
+    ensure!(
+        !wrong.is_empty() || !grounds.doubts_estimate(&invoice, &answer.statement, calendar),
+        "cannot tell whether the invoice is right: it has the meter's figures, and adds {added} kWh for {} intervals \
+         that were not metered. Compare that with the display, or ask the utility what it rests on",
+        answer.statement.unmetered
+    );
     if json {
         println!("{}", json!({ "matches": wrong.is_empty(), "discrepancies": wrong }));
     } else {
@@ -78,14 +86,13 @@ fn check(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow
         wrong.iter().for_each(|what| println!("WRONG in the invoice: {what}."));
         if wrong.is_empty() {
             let (total, currency) = (invoice.total, invoice.currency.escape_debug());
-            let added = invoice.lines.iter().filter(|line| line.estimated == Some(Estimated::Energy));
             let energy = match invoice.stay == answer.statement.stay && answer.statement.carried == 0 {
                 true => "this energy".into(),
                 false => {
                     format!("the share of this energy for {} to {}", invoice.first_day, invoice.last_day)
                 }
             };
-            match added.fold(0u64, |sum, line| sum.saturating_add(line.kwh)) {
+            match added {
                 0 => println!("The invoice bills just {energy}, and adds up to {total} {currency}."),
                 kwh => println!(
                     "The invoice bills {energy} and an estimate of {kwh} kWh for the unmetered intervals, \

@@ -2,7 +2,7 @@
 //! those are, so its check can neither pass nor fail an invoice that is right but for that.
 
 use crate::carried::{own_part, place};
-use crate::invoice::{Discrepancy, Invoice};
+use crate::invoice::{Discrepancy, Estimated, Flow, Invoice};
 use gridsum_protocol::billing::{Calendar, Statement};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,7 @@ pub struct Grounds {
     unmetered_intervals: u16,
     shared_by: Option<SharedBy>,
     forgotten_fall: bool,
+    display: Option<String>,
 }
 
 /// What has decided an invoice's part of a statement, and is not known to the meter.
@@ -63,7 +64,30 @@ pub fn cut_down(mut statement: Statement, intervals: u64, metered: u64) -> State
     statement
 }
 
+/// Unmetered intervals may well have had so many times the mean of the others.
+const ESTIMATE_TIMES_MAX: u64 = 3;
+
 impl Grounds {
+    /// Whether the invoice adds energy for unmetered intervals that the statement does not bear out: what was read from
+    /// a display, or far more than the other intervals had.
+    pub fn doubts_estimate(&self, invoice: &Invoice, statement: &Statement, calendar: &Calendar) -> bool {
+        let own = place(statement, calendar);
+        let metered = (own.end - own.start).max(1);
+        let own = own_part(statement, calendar);
+        [(Flow::Import, &own.import), (Flow::Export, &own.export)].into_iter().any(|(flow, figures)| {
+            let added =
+                invoice.lines.iter().filter(|it| it.flow == flow && it.estimated == Some(Estimated::Energy));
+            let stated = figures.iter().fold(0u64, |sum, it| sum.saturating_add(it.kwh));
+            let most = match self.display.as_deref() {
+                Some("settled") => 0,
+                // Each band's estimate is rounded.
+                _ => (stated.saturating_mul(ESTIMATE_TIMES_MAX * u64::from(statement.unmetered)) / metered)
+                    .saturating_add(calendar.names.len() as u64),
+            };
+            added.fold(0u64, |sum, it| sum.saturating_add(it.kwh)) > most
+        })
+    }
+
     /// The doubt about an invoice that has failed its [check](Invoice::check). There is none if it is wrong
     /// even on these grounds.
     pub fn doubt(&self, invoice: &Invoice, statement: &Statement, calendar: &Calendar) -> Option<Doubt> {

@@ -277,7 +277,7 @@ mod tests {
     fn a_source_whose_clock_is_behind_waits_that_long_once_and_only_if_its_signs_are_quick() {
         assert_eq!(first_fresh(1000, 0, 0, 0), (2000, 0));
         assert_eq!(first_fresh(1000, 120_000, 0, 0), (121_000, 0));
-        assert_eq!(first_fresh(10_000, 120_000, 0, 0), (20_000, 0));
+        assert_eq!(first_fresh(10_000, 120_000, 0, 0), first_fresh(10_000, 0, 0, 0));
     }
 
     #[test]

@@ -57,7 +57,7 @@ function Bill({ bill }) {
       ${bill.carried_intervals > 0 &&
       html`<p class="caution">Its statement also covers ${plural(bill.carried_intervals, "interval")} from before these days, whose invoices have changed.</p>`}
       ${Number(bill.at_stake) > 0 && html`<p class="caution">${money(bill.at_stake)} ${bill.currency} is at stake.</p>`}
-      ${bill.over_class && html`<p class="caution">This meter exceeds its class. Inspect it, or enrol it as industrial.</p>`}
+      ${bill.over_class && html`<p class="caution">This meter exceeds its class. Inspect it, or give it a new key and enrol that as industrial.</p>`}
       <table>
         <thead><tr><th>Item</th><th>kWh</th><th>Price</th><th>${bill.currency}</th></tr></thead>
         <tbody>

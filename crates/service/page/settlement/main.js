@@ -63,7 +63,7 @@ function Period({ period, isMarked, choices, choose }) {
     ${overClass?.length > 0 &&
     html`<${Alarm}
       title=${`Over class: meter ${overClass.slice(0, NAMED_MAX).join(", ")}${unnamed}`}
-      reason="Readings beyond a meter's class are in no total. Inspect it, or enrol it as industrial."
+      reason="Readings beyond a meter's class are in no total. Inspect it, or give it a new key and enrol that as industrial."
     />`}
     <${Progress} period=${period} overview=${overview} />
     <div class="panels">

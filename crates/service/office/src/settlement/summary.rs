@@ -132,7 +132,7 @@ impl fmt::Display for Summary {
             }
             write!(
                 f,
-                "\nThese meters exceed their class. Inspect them, or enrol them as industrial: {meters}"
+                "\nThese meters exceed their class. Inspect them, or give them new keys and enrol those as industrial: {meters}"
             )?;
         }
         Ok(())

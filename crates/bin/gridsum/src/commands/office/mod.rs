@@ -140,7 +140,7 @@ pub fn run(Args { command, database, journal }: Args) -> anyhow::Result<ExitCode
                     false => settlement.export_csv(out).await?,
                 };
                 for meter in over_class {
-                    eprintln!("Meter {meter} exceeds its class. Inspect it, or enrol it as industrial.");
+                    eprintln!("Meter {meter} exceeds its class. Inspect it, or give it a new key and enrol that as industrial.");
                 }
                 Ok(ExitCode::SUCCESS)
             }
