@@ -377,24 +377,28 @@ pub fn seed(meter: MeterId) -> [u8; 32] {
     wire::digest("a played meter", &meter).0
 }
 
+/// How a node says that it has no such thing.
+const DENIAL: (axum::http::StatusCode, &str) =
+    (axum::http::StatusCode::NOT_FOUND, r#"{"detail":"404 Not Found"}"#);
+
 fn operators(served: Arc<RwLock<Served>>) -> Router {
     type Shared = State<Arc<RwLock<Served>>>;
     let roster = async |served: Shared| served.read().unwrap().roster.clone();
     let totals = async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, usize)>| {
-        served.read().unwrap().publications.get(interval).cloned().map(Json).ok_or(crate::DENIAL)
+        served.read().unwrap().publications.get(interval).cloned().map(Json).ok_or(DENIAL)
     };
     let calendar = async |served: Shared, RawQuery(query): RawQuery| {
         let (from, served) = (query.unwrap().replace("from=", "").parse().unwrap(), served.read().unwrap());
         let next = served.calendars.iter().filter(|it| it.calendar.period().end > from);
         let next = next.min_by_key(|it| it.calendar.first);
-        next.map(wire::encode_versioned).ok_or(crate::DENIAL)
+        next.map(wire::encode_versioned).ok_or(DENIAL)
     };
     let adoption = async |served: Shared, UrlPath((_, index)): UrlPath<(u8, usize)>| {
         let served = served.read().unwrap();
         if served.hides_adoptions {
             return Err((StatusCode::SERVICE_UNAVAILABLE, ""));
         }
-        served.adoptions.get(index).map(|it| wire::encode_versioned(&**it)).ok_or(crate::DENIAL)
+        served.adoptions.get(index).map(|it| wire::encode_versioned(&**it)).ok_or(DENIAL)
     };
     let list = async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, Interval)>| {
         served
@@ -425,6 +429,6 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
         .route("/{operator}/v1/rosters/{digest}", get(roster))
         .route("/{operator}/v1/intervals/{interval}", get(totals))
         .route("/{operator}/v1/calendars", get(calendar))
-        .fallback(async || crate::DENIAL)
+        .fallback(async || DENIAL)
         .with_state(served)
 }
