@@ -9,6 +9,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [adoption-lost](bug-adoption-lost.md): one failed write, and later a blackout, stopped totals for good.
 - [alarm-covers-stale](bug-alarm-covers-stale.md): another alarm covered the mark of old figures.
 - [alert-outlasts-calendar](bug-alert-outlasts-calendar.md): a node went on saying that a published calendar waited.
+- [amendment-after-a-stall](bug-amendment-after-a-stall.md): in a stall, the office billed a replaced key as exact.
 - [anchor-clock-stalls-reboot](bug-anchor-clock-stalls-reboot.md): a step of an anchor's clock makes a reboot wait.
 - [anchor-key-open-to-group](bug-anchor-key-open-to-group.md): an anchor's key was accepted although its group could open it.
 - [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
@@ -58,6 +59,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [ceremony-forgets-options](bug-ceremony-forgets-options.md): the ceremony is given a certificate and a register, and tells the node of neither.
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
+- [check-passes-any-estimate](bug-check-passes-any-estimate.md): a home's check passed any estimate.
 - [check-passes-without-secrets](bug-check-passes-without-secrets.md): the check passes a node that lacks its epoch's secrets.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
 - [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
@@ -109,6 +111,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [display-ends-mark-too-soon](bug-display-ends-mark-too-soon.md): a display that was read during a forgotten dip let its return be billed as exact.
 - [display-ignored-after-carry](bug-display-ignored-after-carry.md): true displays were refused where a statement carried a blank stay past a move.
 - [display-ignored-at-a-move](bug-display-ignored-at-a-move.md): a display settled nothing where a statement covered a move.
+- [display-lacks-ratio](bug-display-lacks-ratio.md): the guide for displays left out the ratio.
 - [display-read-before-new-key](bug-display-read-before-new-key.md): a true display was refused if it was read at a move, hours before the key changed.
 - [display-wrong-at-a-swap](bug-display-wrong-at-a-swap.md): a swap on a period's last or first day billed some hours twice, or not at all.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
@@ -247,6 +250,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
 - [keyless-statement-pushed-out](bug-keyless-statement-pushed-out.md): meters were called on while they held the only statement for a key that was left out.
+- [killed-feed-leaves-figure](bug-killed-feed-leaves-figure.md): a killed feed leaves a good figure beyond a bridge.
 - [killed-restore-locks-keys](bug-killed-restore-locks-keys.md): a restore that was killed could not be run again.
 - [last-digit](bug-last-digit.md) (a limit): among meters that count in tens, a total ends in one home's last digit.
 - [last-resort-too-late](bug-last-resort-too-late.md): a lying relay and a slow network kept out readings that were sent in time.
@@ -319,6 +323,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [near-denial-strands-meter](bug-near-denial-strands-meter.md): a quick denial kept a meter from waiting for slow sources.
 - [new-authorities-hide-old-totals](bug-new-authorities-hide-old-totals.md): new authorities hide old totals.
 - [new-authorities-stop-sync](bug-new-authorities-stop-sync.md): running readers never learnt an operator's new authority.
+- [new-class-silences-meter](bug-new-class-silences-meter.md): the advice for a meter over its class silenced it.
 - [new-folder-keeps-old-spent](bug-new-folder-keeps-old-spent.md): an emptied folder kept the old deployment's spent intervals.
 - [new-journal-cut-short](bug-new-journal-cut-short.md): an unfinished journal took the place of a whole one.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md) (a limit): one newcomer can keep its handover waiting.
@@ -393,12 +398,14 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
 - [private-lists-give-no-rejection](bug-private-lists-give-no-rejection.md): with private lists, a change of any row took the late rejection from every meter.
 - [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
+- [proxy-404-ends-history](bug-proxy-404-ends-history.md): a proxy's 404 passed for an operator's denial.
 - [put-off-advice-stops-sync](bug-put-off-advice-stops-sync.md): following the advice for a postponed visit made `roster sync` refuse the whole file.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
 - [python-energy-drops-period](bug-python-energy-drops-period.md): Python's `energy` dropped a period.
 - [python-follow-skips](bug-python-follow-skips.md): Python's `follow` skipped its backlog for a blip.
 - [python-follow-trusts-proxy-404](bug-python-follow-trusts-proxy-404.md): Python's `follow` took a proxy's 404 for the operators' word.
+- [python-guesses-six-digits](bug-python-guesses-six-digits.md): Python guessed at a date of six digits.
 - [python-later-file-drops-totals](bug-python-later-file-drops-totals.md): with a later committee file, Python dropped sound totals and called a receipt invalid.
 - [ran-elsewhere](bug-ran-elsewhere.md): a machine does not know that its node has served from another.
 - [range-ends-misread](bug-range-ends-misread.md): the ends of a range were misread.
@@ -425,6 +432,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
 - [renamed-district-shortens-area](bug-renamed-district-shortens-area.md): a range across a renaming gave short areas as whole.
+- [renaming-halves-settlement](bug-renaming-halves-settlement.md): a renamed district got a false loss, and lost its series.
 - [renewal-not-retried](bug-renewal-not-retried.md): a renewed certificate that could not be read was not tried again.
 - [repeat-makes-full-office-ready](bug-repeat-makes-full-office-ready.md): a statement that is sent again makes an office on a full disk ready.
 - [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
