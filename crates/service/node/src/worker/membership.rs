@@ -176,12 +176,15 @@ impl Membership {
         self.configuration.borrow().history.committee_chain().cutoff(interval)
     }
 
-    /// The latest that an interval's cutoff can turn out to be, since the announced committee may be in charge of it.
+    /// The latest that an interval's cutoff can turn out to be, since a coming committee may be in charge of it. The
+    /// worker may have missed the announcement of one that its operator has agreed to.
     pub(super) fn latest_cutoff(&self, interval: Interval) -> UnixMs {
         let configuration = self.configuration.borrow();
         let chain = configuration.history.committee_chain();
-        let successor = chain.successor_at(interval).filter(|_| interval >= configuration.horizon());
-        chain.cutoff(interval).max(successor.map_or(0, |it| it.schedule().cutoff(interval)))
+        let announced = chain.successor_at(interval).map(|it| it.schedule().cutoff(interval));
+        let approved = self.approved.borrow().iter().map(|it| it.schedule().cutoff(interval)).max();
+        let coming = announced.max(approved).filter(|_| interval >= configuration.horizon());
+        chain.cutoff(interval).max(coming.unwrap_or(0))
     }
 
     /// This worker's number among its operator's.

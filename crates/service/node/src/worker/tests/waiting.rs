@@ -857,6 +857,24 @@ fn a_log_that_is_far_behind_stays_until_its_totals_and_list_are_saved() {
     }
 }
 
+/// Its operator has signed the next committee, and it has heard no more of that. In the end the old cutoff holds.
+#[test]
+fn reports_wait_that_are_on_time_only_for_a_committee_whose_announcement_was_missed() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        let mut next = rehearsal().0;
+        (next.terms.epoch, next.terms.previous) = (1, site.seat.committee.fingerprint());
+        next.terms.schedule = Schedule::new(INTERVAL_MS, INTERVAL_MS, INTERVAL_MS);
+        site.membership_writer.approve(vec![Arc::new(next.sign().unwrap())]);
+        site.wait_until(site.schedule().cutoff(BEYOND) + 1_000).await;
+        site.send_by_each_route(0, BEYOND).await;
+        site.wait(3_000).await;
+        assert!(site.files().await > 0);
+        site.publish(0);
+        assert_eq!(site.admitted(BEYOND).await, 0);
+    });
+}
+
 /// It does not know of the adoption yet, and learns again what its operator has approved only a moment after a start.
 #[test]
 fn a_newcomers_waiting_reports_outlast_a_restart() {
