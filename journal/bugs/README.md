@@ -311,6 +311,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [misdated-hours](bug-misdated-hours.md): a clock that stayed wrong gave wrong readings and unmarked bills.
 - [misleading-area-and-move](bug-misleading-area-and-move.md): two messages give the wrong reason.
 - [misread-lanes](bug-misread-lanes.md): meters with two reports kept a far operator from following the lanes.
+- [missed-handover-keeps-old-cutoff](bug-missed-handover-keeps-old-cutoff.md): nodes that missed a longer cutoff dropped reports.
 - [mistyped-zone-is-utc](bug-mistyped-zone-is-utc.md): a mistyped `TZ` was taken for UTC.
 - [mixed-authorities](bug-mixed-authorities.md): the file of authorities cut off public certificates.
 - [move-misreported](bug-move-misreported.md): a node that had moved gave a false reason for its wait.
