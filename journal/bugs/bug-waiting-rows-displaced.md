@@ -1,11 +1,13 @@
-# Rows that wait for approval are not adopted once the operators have adopted a change of their own
+# Rows that wait for approval were not adopted once the operators had adopted a change of their own
 
-**Open.** Rows from `roster change` that wait for approval are not adopted if the end of an overlap, an announcement or a handover comes first. Run the command again once they are approved, or use `roster sync --follow`, which does so itself.
+**Fixed.** Rows from `roster change` that waited for approval were not adopted if the end of an overlap, an announcement or a handover came first.
 
 **How it showed.** It was found while [waiting rows](../waiting-rows.md) were built.
 
 **Cause.** The utility signs rows for one place in the history, and any adoption takes that place. Nodes keep the rows for review, but cannot sign for the utility.
 
-**Not fixed.** It needs a signature of the utility's that stays good across the operators' own amendments, which is a new format for every reader of the history. That was not tried.
+**Fix.** Nodes [carry the rows](../carried-rows.md) to the next place, with the signature that they have, until other rows or another key for the utility are adopted. A command that is waiting waits on. A row that was to end an overlap is judged by the history that it was signed for, so it does not hold up its run once the operators have ended that overlap.
 
-**Test.** `rows_that_wait_past_the_end_of_an_overlap_are_adopted_once_they_are_approved` is expected to fail.
+**Test.** `rows_that_wait_past_the_end_of_an_overlap_are_adopted_once_they_are_approved`, with real nodes, failed before. `rows_are_carried_past_the_operators_own_amendments_once_and_past_no_rows`, `no_quorum_carries_rows_out_of_their_run_or_past_a_new_key_of_the_utilitys` and `test_rows_are_carried_past_amendments_that_the_operators_made_by_themselves` hold the rule.
+
+**Cost.** A new tag for amendments, at which older readers of the history stop, and peer protocol 9. A carried amendment is 41 bytes longer, and a node holds a carried run twice while it waits.

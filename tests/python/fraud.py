@@ -64,6 +64,15 @@ class Amendments:
         signature = (by or self.cabal.utility).sign(digest("amendment", self.place, change)).signature
         return self._adopt(change, b"\x01" + signature, backers, backed_in, adopters)
 
+    def end_overlap(self):
+        return self._adopt(u8(3), b"\x00", range(1, 6), None, 5)
+
+    def carry(self, meter, signed_for=None):
+        """Removes a meter, by a signature for another place: the first, unless one is given."""
+        signed = (signed_for or u64(0) + self.cabal.fingerprint) + u8(0) + sequence([u64(meter)]) + sequence([])
+        signature = self.cabal.utility.sign(digest("amendment", signed)).signature
+        return self._adopt(u8(6) + signed, b"\x01" + signature, range(1, 6), None, 5)
+
     def hand_over(self, successor, interval):
         amendment = digest("amendment", self.place, b"\x01", successor.committee.terms.encode())
         change = b"\x01" + successor.committee.encode()

@@ -37,6 +37,11 @@ def restate_the_last_ground(amendments):
     amendments.adoptions.append(adoption.replace(b"\x00" + signature, b"\x01" + signature))
 
 
+def test_rows_are_carried_past_amendments_that_the_operators_made_by_themselves():
+    harbour = districts_of(Amendments(CABAL).end_overlap().end_overlap().carry(2).change(remove=[3]))["Harbour"]
+    assert set(ROWS) - set(harbour.meters) == {2, 3}
+
+
 def test_a_row_replaces_its_meters_last_and_a_district_goes_with_its_last_meter():
     rekeyed = invented(999)._replace(meter=2)
     amendments = Amendments(CABAL).change(remove=[3, 53, 54, 55], enrol=[("Hill", ROWS[1]), ("Harbour", rekeyed)])
@@ -55,6 +60,9 @@ def test_a_row_replaces_its_meters_last_and_a_district_goes_with_its_last_meter(
         ("operator 5", restate_the_last_ground),
         ("utility did not sign", lambda it: it.change(remove=[1], by=CABAL.keys[0])),
         ("does not continue", lambda it: it.change(remove=[1]).change(remove=[2]).adoptions.pop(0)),
+        ("does not continue", lambda it: it.change(remove=[1]).end_overlap().carry(2)),
+        ("does not continue", lambda it: it.end_overlap().carry(2).carry(2)),
+        ("does not continue", lambda it: it.end_overlap().carry(2, signed_for=bytes(40))),
         ("no later", lambda it: it.change(remove=[1]).adoptions.append(it.adoptions[0])),
         ("not validly encoded", lambda it: it.change(enrol=[("A", invented(9)._replace(exchange_key=b"\x01" * 32))])),
     ],

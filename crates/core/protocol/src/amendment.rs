@@ -2,7 +2,8 @@
 //! handover to it.
 //!
 //! Amendments form one hash chain that starts at the first committee file. So a signature is good for one place
-//! in one deployment's history, and a decision that names an amendment adopts all that lead up to it.
+//! in one deployment's history, and a decision that names an amendment adopts all that lead up to it. If the operators
+//! take that place with an amendment of their own, they [carry](Amendment::carried_to) the rows to the next.
 
 use crate::committee::{Committee, CommitteeError, CommitteeFile};
 use crate::keys::{Signature, SigningKey};
@@ -26,6 +27,8 @@ const ROWS_BYTES_MAX: usize = AMENDMENT_BYTES_MAX - 1024;
 /// The tags of rows that overlap. They come after those of [`Change`].
 const ROWS_UNTIL_NEXT_CHANGE: u8 = 4;
 const ROWS_FOR_A_NOTICE: u8 = 5;
+/// The tag before the place that carried rows were signed for, which their own tag follows.
+const CARRIED: u8 = 6;
 
 /// One signed link of the chain. Its signatures are still to be checked.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +38,8 @@ pub struct Amendment {
     overlap: Overlap,
     warrant: Warrant,
     digest: Hash,
+    /// For rows that have been carried, the place and the digest that they were signed with.
+    origin: Option<(Place, Hash)>,
 }
 
 impl Amendment {
@@ -70,6 +75,29 @@ impl Amendment {
     /// Puts together an amendment that was signed earlier.
     pub fn new(place: Place, change: Change, warrant: Warrant) -> Self {
         Self::assemble(place, change, Overlap::None, warrant)
+    }
+
+    /// The same rows at a later place, with the signature that they have. [The history](crate::history::History::carry)
+    /// says where they may go.
+    pub fn carried_to(&self, place: Place) -> Self {
+        let (signed, rows) = (self.signed_place(), Tagged(&self.change, self.overlap));
+        let digest = wire::digest("gridsum/1 amendment", &(place, CARRIED, signed, rows));
+        Self { place, digest, origin: Some((signed, self.signed_digest())), ..self.clone() }
+    }
+
+    /// Whether it was signed for another place.
+    pub fn is_carried(&self) -> bool {
+        self.origin.is_some()
+    }
+
+    /// The place that it was signed for.
+    pub fn signed_place(&self) -> Place {
+        self.origin.map_or(self.place, |(place, _)| place)
+    }
+
+    /// Its digest there, which the warrant is on and an application names.
+    pub fn signed_digest(&self) -> Hash {
+        self.origin.map_or(self.digest, |(_, digest)| digest)
     }
 
     /// Names it in a decision, and in the amendment after it.
@@ -120,7 +148,7 @@ impl Amendment {
     pub fn check_warrant(&self, newest: &Committee) -> Result<(), AmendmentError> {
         let holds = match (&self.change, &self.warrant) {
             (Change::Roster(_), Warrant::Utility(signature)) => {
-                newest.terms().utility.verify(&self.digest, signature)
+                newest.terms().utility.verify(&self.signed_digest(), signature)
             }
             (Change::Committee(_) | Change::Announcement(_) | Change::OverlapEnd, Warrant::None) => true,
             _ => false,
@@ -134,7 +162,7 @@ impl Amendment {
             Change::Announcement(file) => Self::digest_of_committee(&place, Step::Announcement, file),
             _ => wire::digest("gridsum/1 amendment", &(place, Tagged(&change, overlap))),
         };
-        Self { place, change, overlap, warrant, digest }
+        Self { place, change, overlap, warrant, digest, origin: None }
     }
 
     /// It leaves out the members' signatures. A member can make many, and could otherwise give each operator another
@@ -146,13 +174,28 @@ impl Amendment {
 
 impl BorshSerialize for Amendment {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.place, Tagged(&self.change, self.overlap), &self.warrant).serialize(writer)
+        self.place.serialize(writer)?;
+        self.origin.iter().try_for_each(|(signed, _)| (CARRIED, signed).serialize(writer))?;
+        (Tagged(&self.change, self.overlap), &self.warrant).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Amendment {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (place, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        if tag != CARRIED {
+            return Self::read_after_tag(reader, place, tag);
+        }
+        let (signed, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        match Self::read_after_tag(reader, signed, tag)? {
+            rows @ Self { change: Change::Roster(_), .. } => Ok(rows.carried_to(place)),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "only rows are carried")),
+        }
+    }
+}
+
+impl Amendment {
+    fn read_after_tag<R: io::Read>(reader: &mut R, place: Place, tag: u8) -> io::Result<Self> {
         let (change, overlap) = match tag {
             ROWS_FOR_A_NOTICE => {
                 (Change::Roster(RosterChange::deserialize_reader(reader)?), Overlap::ForANotice)

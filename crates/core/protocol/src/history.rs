@@ -4,14 +4,14 @@
 //! `k`, and only if the amendment then continues the chain. So none is adopted twice and no two rivals both are,
 //! and a quorum's signatures on one summary prove an adoption with no need to see any other interval.
 
-use crate::Interval;
-use crate::amendment::{Amendment, AmendmentError, Change, Place};
+use crate::amendment::{AMENDMENT_BYTES_MAX, Amendment, AmendmentError, Change, Place};
 use crate::certificate::{Certificate, Motion};
 use crate::committee::Committee;
 use crate::committee_chain::{CommitteeChain, Handover};
 use crate::registry::Registry;
 use crate::roster::Roster;
 use crate::totals::SignedSummary;
+use crate::{Interval, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
@@ -38,12 +38,16 @@ impl History {
         let committee = self.committee_chain.committee_at(summary.interval);
         adoption.proof.verify(committee)?;
         let mut place = self.next_place();
+        let signed_for = adoption.amendments.first().map(|first| first.signed_place());
+        let mut signed_for = signed_for.filter(|head| self.takes_rows_for(*head));
         for amendment in &adoption.amendments {
-            if amendment.place() != place {
+            let signed = amendment.signed_place();
+            if amendment.place() != place || Some(signed) != signed_for {
                 return Err(AmendmentError::OutOfPlace(self.next_place().sequence));
             }
             amendment.check_warrant(self.basis_of(amendment))?;
             place = amendment.next_place();
+            signed_for = Some(Place { sequence: signed.sequence + 1, previous: amendment.signed_digest() });
         }
         let (last, others) = adoption.amendments.split_last().ok_or(AmendmentError::NotAdopted)?;
         if summary.amendment != Some(last.digest())
@@ -68,6 +72,35 @@ impl History {
         }
         self.adoptions.push(adoption);
         Ok(())
+    }
+
+    /// Whether rows that were signed for a place can come next. They can until other rows are adopted, or another key for
+    /// the utility. So they are adopted once at most, and only for the roster that the utility had before it.
+    pub fn takes_rows_for(&self, head: Place) -> bool {
+        let utility = self.committee_chain.last_fixed().terms().utility;
+        let mut passed = self.amendments().rev().take_while(|it| match it.change() {
+            Change::Roster(_) => false,
+            Change::OverlapEnd => true,
+            Change::Committee(file) | Change::Announcement(file) => file.terms.utility == utility,
+        });
+        head == self.next_place() || passed.any(|it| it.place() == head)
+    }
+
+    /// A run that the utility has signed, as it would be adopted next, if it still can be.
+    pub fn carry(&self, run: &[Arc<Amendment>]) -> Option<Vec<Arc<Amendment>>> {
+        let (head, mut place) = (run.first()?.place(), self.next_place());
+        if run.iter().any(|it| it.is_carried() || !matches!(it.change(), Change::Roster(_))) {
+            return None;
+        }
+        if head == place {
+            return Some(run.to_vec());
+        }
+        let carry = |signed: &Arc<Amendment>| {
+            let carried = signed.carried_to(place);
+            place = carried.next_place();
+            (wire::encode(&carried).len() < AMENDMENT_BYTES_MAX).then(|| Arc::new(carried))
+        };
+        self.takes_rows_for(head).then(|| run.iter().map(carry).collect())?
     }
 
     /// The committee that the next amendment is checked against. An announcement is enough to replace the utility's key.

@@ -3,7 +3,7 @@
 //! Each adoption's overlap lasts a notice at least, whatever is adopted meanwhile. Only a change that names the meter itself
 //! ends its overlap sooner.
 
-use crate::amendment::{Amendment, Change, Overlap};
+use crate::amendment::{Amendment, Change, Overlap, Place};
 use crate::history::{Adoption, History};
 use crate::roster::Enrolment;
 use crate::slice_roster::SliceRoster;
@@ -49,7 +49,14 @@ impl History {
 
     /// The meters that were enrolled with an overlap, and for which no end to that has been adopted.
     pub fn overlapping_meters(&self) -> HashSet<MeterId> {
-        let last = BTreeMap::from_iter(self.recent(Interval::MAX).iter().flat_map(Recent::rows));
+        self.overlapping_meters_at(self.next_place())
+    }
+
+    /// The same, as it was when the history ended at a place.
+    pub fn overlapping_meters_at(&self, head: Place) -> HashSet<MeterId> {
+        let last = self.adoptions().iter().rfind(|it| it.certificate.motion.head.sequence < head.sequence);
+        let recent = self.recent(last.map_or(0, |it| self.holds_from(it)));
+        let last = BTreeMap::from_iter(recent.iter().flat_map(Recent::rows));
         last.into_iter()
             .filter(|(_, (row, overlaps))| row.is_some() && *overlaps)
             .map(|(meter, _)| meter)

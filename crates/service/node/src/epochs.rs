@@ -302,10 +302,9 @@ impl Epochs {
     /// confirmed it again.
     fn caches_in_use(&self, worker: &Worker<Context>, history: &History) -> Vec<PadCache> {
         let (newest, applied) = (history.committee_chain().newest(), worker.amendments.applied());
-        let applied = applied.filter(|applied| applied.application.head == history.next_place());
-        let waiting = applied.zip(worker.membership.place_in(newest)).map(|(applied, me)| {
-            let (keyset, roster, slices) =
-                (newest.keyset(), preparer::run_digest(&applied.run), newest.slices());
+        let run = applied.as_ref().and_then(|applied| applied.run_after(history));
+        let waiting = run.zip(worker.membership.place_in(newest)).map(|(run, me)| {
+            let (keyset, roster, slices) = (newest.keyset(), preparer::run_digest(run), newest.slices());
             PadCache { keyset, roster, operator: me.operator, slice: me.slice, slices }
         });
         let seated = self

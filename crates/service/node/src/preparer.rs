@@ -76,15 +76,12 @@ impl ComingChange {
         let committee_chain = history.committee_chain();
         let recent = history.adoptions().iter().rev().take_while(|it| history.holds_from(it) > oldest_live);
         let adopted = recent.map(|it| (&it.amendments, committee_chain.committee_at(history.holds_from(it))));
-        let waiting = waiting.filter(|applied| applied.application.head == history.next_place());
+        let waiting = waiting.and_then(|applied| applied.run_after(history));
         let change = |(run, committee): (&Vec<Arc<Amendment>>, &Arc<Committee>)| {
             let last = run.last().filter(|last| matches!(last.change(), Change::Roster(_)))?;
             Some(Self { digest: last.digest(), committee: committee.clone(), run: Some(run.clone()) })
         };
-        adopted
-            .chain(waiting.map(|applied| (&applied.run, committee_chain.newest())))
-            .filter_map(change)
-            .collect()
+        adopted.chain(waiting.map(|run| (run, committee_chain.newest()))).filter_map(change).collect()
     }
 
     /// The next step towards an approved or announced committee, if that can be the next.

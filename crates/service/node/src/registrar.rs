@@ -265,13 +265,14 @@ impl Registrar {
         let advice = review.and_then(|review| review.ceiling.advice());
         let error = error.or(Review::write(review, &self.data_dir).err()).map(|error| format!("{error:#}"));
 
-        // An application whose place another change has taken is never signed for. It is checked only so that the
+        // An application whose place other rows have taken is never signed for. It is checked only so that the
         // operator can still review and approve its rows.
-        let current = assessed.filter(|(applied, _)| applied.application.head == history.next_place());
+        let current = assessed.filter(|(applied, _)| history.takes_rows_for(applied.application.head));
         let current = current.map(|(applied, assessment)| (applied.application.digest(), assessment));
         let confirmation = |(application, assessment): &(Hash, Assessment)| {
             Some(Confirmation {
                 application: *application,
+                head: history.next_place(),
                 ground: assessment.ground?,
                 is_urgent: assessment.is_urgent,
             })
@@ -308,7 +309,8 @@ impl Registrar {
             Change::Roster(rows) => Ok(rows),
             _ => Err(anyhow::anyhow!("the utility has applied for something other than rows")),
         });
-        let overlapping = history.overlapping_meters();
+        // A row that was to end an overlap must not hold up the rest of its run, if the operators have ended that since.
+        let overlapping = history.overlapping_meters_at(applied.application.head);
         let at_once =
             applied.run.iter().filter(|it| it.overlap() == Overlap::None).flat_map(|it| meters_of(it));
         let case = Case {

@@ -44,6 +44,7 @@ pub(crate) fn start(
             let confirmed = applied.map(|applied| applied.application.digest());
             membership_writer.confirm(confirmed.map(|application| Confirmation {
                 application,
+                head: worker.membership.configuration().history.next_place(),
                 ground: Ground::Register,
                 is_urgent: false,
             }));

@@ -258,6 +258,7 @@ impl Stage {
             Some((application, run)) => {
                 worker.amendments.submit(application.clone(), run[0].clone()).await.unwrap();
                 writer.confirm(Some(Confirmation {
+                    head: application.head,
                     application: application.digest(),
                     ground: Ground::Register,
                     is_urgent: false,

@@ -85,15 +85,23 @@ fn a_row_that_waits_keeps_its_own_overlap_or_none_whichever_change_carries_it_on
 }
 
 #[test]
-#[should_panic(expected = "known issue: waiting-rows-displaced")]
 fn rows_that_wait_past_the_end_of_an_overlap_are_adopted_once_they_are_approved() {
-    let it = on_the_utilitys_word(METERS, "--interval 1s --cutoff 1s --notice 12");
+    let mut it = on_the_utilitys_word(METERS, "--interval 1s --cutoff 1s --notice 12");
     it.write("enrol.csv", row(1, "Harbour", 101) + &row(2, "Hill", 2));
     it.run(1, "roster change --enrol enrol.csv --utility-key utility.key --wait 180");
     eventually("the end of the overlap", || it.history().len() == 2);
     (1..=3).for_each(|operator| eventually("an approval", || it.approve(operator)));
-    it.publication(it.next_interval() + 5);
-    assert!(it.history().len() > 2, "known issue: waiting-rows-displaced");
+    eventually("the rows that waited", || it.history().len() == 3);
+
+    it.kill_node((1, 0));
+    it.start_node((1, 0));
+    let from = it.history()[2]["holds_from"].as_u64().unwrap();
+    assert_eq!(it.publication(from).districts().len(), 2);
+    it.run(0, &format!("export --interval {from} --out carried.bundle"));
+    it.run(0, "audit --bundle carried.bundle");
+    eventually("the node that has read them from its disk", || it.is_ready((1, 0)));
+    assert!(!it.run(0, "roster change --enrol enrol.csv --utility-key utility.key").contains("Handed in"));
+    assert_eq!(it.history().len(), 3, "they are adopted once");
 }
 
 /// The notice is longer than the test, so no turn comes free.

@@ -4,6 +4,7 @@
 
 mod billing;
 mod bulk;
+mod carried;
 mod committee;
 mod datagrams;
 mod decoders;

@@ -1,12 +1,12 @@
 //! The utility's side of a change: it applies for every row, asks which a quorum would sign for, and has those adopted.
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, rows_of};
 use super::overlaps::Overlaps;
 use crate::amending::{POLL_PAUSE, SPREAD_PATIENCE, Waiting, refused};
 use anyhow::{Context, bail};
 use gridsum_client::now_ms;
 use gridsum_client::reader::{Failure, Reader, Unanswered};
-use gridsum_protocol::amendment::{Amendment, AmendmentError, Change, RUN_AMENDMENTS_MAX, RosterChange};
+use gridsum_protocol::amendment::{Amendment, AmendmentError, Place, RUN_AMENDMENTS_MAX, RosterChange};
 use gridsum_protocol::application::{Application, Objection};
 use gridsum_protocol::history::{Adoption, History};
 use gridsum_protocol::keys::SigningKey;
@@ -92,15 +92,16 @@ impl Applicant<'_> {
             let applied =
                 if is_whole { Some(whole.clone()) } else { self.apply(rows_where(chosen, true)).await? };
             let Some(Application { head, run, .. }) = applied else { return Ok(None) };
-            let known = self.history.adoptions().len();
-            if !self.waiting.until(self.reader, &mut self.history, |now| now.next_place() != head).await {
+            if !await_rows(self.waiting, self.reader, &mut self.history, head).await {
                 continue;
             }
-            let mut since = self.history.adoptions().iter().skip(known.saturating_sub(1));
-            let Some(adoption) = since.find(|it| it.proof.summary.amendment.as_ref() == run.last()) else {
-                // The operators make these by themselves, so they are no sign of a second applicant.
+            let is_ours = |it: &&Arc<Adoption>| {
+                it.amendments.last().map(|it| it.signed_digest()) == run.last().copied()
+            };
+            let Some(adoption) = self.history.adoptions().iter().rfind(is_ours) else {
+                // What the operators adopt or carry by themselves is no sign of a second applicant.
                 let mut rivals = self.history.amendments().skip(head.sequence as usize);
-                anyhow::ensure!(rivals.any(|it| matches!(it.change(), Change::Roster(_))), Overtaken);
+                anyhow::ensure!(rivals.any(|it| rows_of(it).is_some() && !it.is_carried()), Overtaken);
                 return refused(&"another change was adopted in its place; run this again").map(|_| None);
             };
             report(&self.history, adoption);
@@ -220,7 +221,7 @@ impl Applicant<'_> {
                 return Ok(Some(opinions));
             }
             self.reader.grow(&mut self.history).await;
-            if self.history.next_place() != whole.head {
+            if !self.history.takes_rows_for(whole.head) {
                 return Ok(None);
             }
             if is_late {
@@ -232,6 +233,18 @@ impl Applicant<'_> {
             tokio::time::sleep(POLL_PAUSE).await;
         }
     }
+}
+
+/// Waits until rows that were signed for a place have been adopted, or never can be. Returns whether that came in time.
+/// An amendment of the operators' own takes an interval, so the wait begins again after each.
+async fn await_rows(waiting: &Waiting, reader: &Reader, history: &mut History, head: Place) -> bool {
+    while history.takes_rows_for(head) {
+        let known = history.next_place();
+        if !waiting.until(reader, history, |now| now.next_place() != known).await {
+            return false;
+        }
+    }
+    true
 }
 
 fn refusals(errors: &Unanswered) -> usize {

@@ -14,12 +14,12 @@ impl<E: Runtime> Reconfiguration<E> {
     /// message names is on this worker's disk, so peers can ask for it.
     pub(super) fn tell_peers(&self) {
         self.on_offer.send_replace(self.pending.amendments().clone());
-        let (head, votable) = (self.membership.configuration().history.next_place(), self.votable());
+        let (history, votable) = (self.membership.configuration().history, self.votable());
         let application = self.applied.borrow().as_ref().map(|applied| applied.application.clone());
         let certificates = self.pending.certificates.iter().filter(|it| votable.contains(&it.motion.last));
         let prepared = self.prepared().into_iter().map(|preparation| preparation.change);
         let waiting = Waiting {
-            application: application.filter(|application| application.head == head),
+            application: application.filter(|application| history.takes_rows_for(application.head)),
             confirmed: self.confirmed.borrow().as_ref().map(|applied| applied.application.digest()),
             backings: self.signed.clone(),
             certificates: certificates.take(MOTIONS_MAX).cloned().collect(),

@@ -6,8 +6,10 @@ use crate::background::BackgroundWork;
 use crate::store::StoreError;
 use crate::worker::Services;
 use bytes::Bytes;
-use gridsum_protocol::amendment::{Amendment, AmendmentError};
+use gridsum_protocol::Hash;
+use gridsum_protocol::amendment::{Amendment, AmendmentError, Place};
 use gridsum_protocol::application::Application;
+use gridsum_protocol::history::History;
 use gridsum_protocol::wire::{self, DecodeError};
 use std::sync::Arc;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -28,7 +30,7 @@ impl<E: Runtime> AmendmentSubmitter<E> {
         (Self { services, requests, applied, confirmed: ends.confirmed.subscribe() }, ends)
     }
 
-    /// The application that waits here, if all its amendments have come. It may be out of date, if another change has
+    /// The application that waits here, if all its amendments have come. It may be out of date, if other rows have
     /// been adopted in its place.
     pub fn applied(&self) -> Option<Arc<Applied>> {
         self.applied.borrow().clone()
@@ -79,6 +81,22 @@ pub struct Applied {
     pub application: Application,
     /// Its amendments, in order.
     pub run: Vec<Arc<Amendment>>,
+    /// The end of the history when this was made.
+    pub(super) head: Place,
+    /// The run as it would be adopted there, if it still could be.
+    pub(super) next: Option<Vec<Arc<Amendment>>>,
+}
+
+impl Applied {
+    /// The run as it would be adopted after this history, if it still can be.
+    pub fn run_after(&self, history: &History) -> Option<&Vec<Arc<Amendment>>> {
+        self.next.as_ref().filter(|_| self.head == history.next_place())
+    }
+
+    /// What a motion for that run names.
+    pub(super) fn last(&self) -> Option<Hash> {
+        Some(self.next.as_ref()?.last()?.digest())
+    }
 }
 
 /// The reconfiguration task's ends of an [`AmendmentSubmitter`]'s channels.

@@ -417,6 +417,7 @@ impl Scene {
         let (last, committee) = (run[0].digest(), self.committee.clone());
         self.grounds.confirm(Some(Confirmation {
             application: application.digest(),
+            head,
             ground: Ground::Register,
             is_urgent,
         }));
