@@ -10,7 +10,7 @@ import requests
 from conftest import GRIDSUM_LAB, PAST_GAP
 from known_issues import demand, known_issue
 from playwright.sync_api import expect
-from python.support import Cabal, vector
+from python.support import Cabal, history, vector
 
 PUBLICATIONS = re.compile(r"/v1/intervals/\d+$")
 HISTORIES = re.compile(r"/v1/signed-totals")
@@ -173,6 +173,30 @@ def test_totals_from_before_the_pinned_committee_are_not_called_unpublished(page
     for part in (".system .absence", ".days"):
         expect(page.locator(part)).to_contain_text("before the pinned committee")
     expect(page.get_by_role("button", name="Days as CSV")).to_be_disabled()
+
+
+@pytest.mark.parametrize("servers", [2, 3])
+def test_totals_from_before_the_pinned_committee_are_shown_once_three_operators_serve_them(page, past, servers):
+    old = Cabal()
+    new = old.strangers()
+    recent = history({17: new}) | {
+        "/v1/status": {"next": 18, "now_ms": 0, "intervals": [], "peers": []},
+        "/v1/epochs/1": old.hand_over(new, 5),
+        "/v1/committee": old.file,
+    }
+    whole = recent | history({16: old, 17: new})
+
+    def answer(route):
+        origin, path = route.request.url.split("?")[0].split("/v1/")
+        body = (whole if origin in new.committee.urls()[:servers] else recent).get(f"/v1/{path}")
+        route.fulfill(status=200 if body else 404, json=body or {}, headers=ANY_ORIGIN)
+
+    page.route("**/config.json", lambda route: route.fulfill(json={"committee": new.file}))
+    page.route("**/v1/**", answer)
+    page.goto(f"{past.page}/#interval=16")
+    if servers == 3:
+        expect(page.locator(".system .badge")).to_have_attribute("title", "Signed by operators 1, 2, 3, 4, 5")
+    expect(page.locator(".system .absence")).to_have_count(3 - servers)
 
 
 def test_a_typed_day_that_has_no_totals_is_taken_to_the_nearest_that_has_and_the_page_says_so(page, town):

@@ -13,9 +13,7 @@
 - Totals of an epoch that had ended are `Failure::Earlier`, with exit 3, and so is such a bundle. The auditor passes over them, which leaves a gap in `--month`. The feed keeps them owed, and sends them once it has an older file.
 - A feed that cannot catch up is not `ready`.
 
-**What was not done.** Each file names the one before it, so a reader could verify every earlier epoch. But whoever chooses a later file may do so because retired keys have leaked, and one liar could then serve it a false past. Asking three present operators for each old total would be safe, and triple each download.
-
-A page that is pinned to an early file still says that the present totals cannot be verified, until that committee is in charge.
+**Later,** readers learnt to [verify earlier epochs too](bug-new-authorities-hide-old-totals.md).
 
 **Test.** `the_file_of_a_committee_that_is_not_in_charge_yet_verifies_the_present_totals`, `a_retired_committees_totals_are_neither_believed_nor_called_wrong_whatever_two_liars_say` and `test_a_later_file_verifies_totals_only_of_a_committee_that_is_still_in_charge`. Each fails without the fix.
 

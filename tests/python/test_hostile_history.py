@@ -1,6 +1,5 @@
 """Liars that serve a rival handover, or that make the history slow or long."""
 
-import re
 import time
 from contextlib import nullcontext
 from datetime import UTC, datetime
@@ -114,19 +113,24 @@ def test_a_later_file_verifies_totals_only_of_a_committee_that_is_still_in_charg
         assert len(Client(later.committee, session=Network(serve)).totals()) == 3
 
 
-def test_a_later_file_calls_nothing_before_its_epoch_wrong_and_loses_nothing_after(monkeypatch):
+@pytest.mark.parametrize("scope", [None, "system"])
+@pytest.mark.parametrize("servers", [2, 3])
+def test_a_later_file_calls_nothing_before_its_epoch_wrong_and_loses_nothing_after(monkeypatch, caplog, servers, scope):
+    """It believes the old totals that three operators serve. Two may hold the retired keys."""
     set_clock(monkeypatch, 40)
-    later, asked = FIRST.successor(schedule=FIRST.file["terms"]["schedule"]), []
-    first = 5 + later.committee.terms.notice_intervals
+    later, first = FIRST.strangers(), 5 + FIRST.committee.terms.notice_intervals
+    files = {"/v1/epochs/1": FIRST.hand_over(later, 5), "/v1/committee": FIRST.file}
+    whole, recent = history({first - 1: FIRST, first: later}) | files, history({first: later}) | files
 
-    def serve(_url, path, request):
-        asked.extend(re.findall(r"excerpts.*first=(\d+)", request.url))
-        return FIRST.hand_over(later, 5) if path == "/v1/epochs/1" else None
+    def serve(url, path, _):
+        if url not in later.committee.urls():
+            raise requests.ConnectionError
+        return (whole if url in later.committee.urls()[:servers] else recent).get(path)
 
-    client = Client(later.committee, session=Network(serve))
-    start, end = (datetime.fromtimestamp(later.committee.terms.schedule.start_ms(it) / 1000, UTC) for it in (1, 30))
-    with pytest.raises(Unavailable, match=f"nothing before interval {first}; use an older one"):
-        client.totals("Hill", start=start, end=end)
-    with pytest.raises(Unavailable, match="no operator gave any"):
-        client.totals("Hill", start=start, end=end, allow_gaps=True)
-    assert set(asked) == {str(first)}
+    client, schedule = Client(later.committee, session=Network(serve)), later.committee.terms.schedule
+    start, end = (datetime.fromtimestamp(schedule.start_ms(it) / 1000, UTC) for it in (first - 1, first + 1))
+    table = client.totals(scope=scope, start=start, end=end, allow_gaps=True)
+    assert set(table.interval) == ({first - 1, first} if servers == 3 else {first})
+    with nullcontext() if servers == 3 else pytest.raises(Unavailable, match="too few operators"):
+        client.totals(scope=scope, start=start, end=end)
+    assert "wrong answer" not in caplog.text

@@ -260,7 +260,7 @@ class Client:
         """Says what a meter's receipt proves, or raises `Invalid`. Only `audit` compares it with the list."""
         receipt = _receipt(receipt)
         self._source.follow_epochs()
-        return receipt.verify(self._source.in_charge(receipt.interval))
+        return receipt.verify(self._source.trusted_for(receipt.interval))
 
     def _intervals(self, start_ms: int | None, end_ms: int | None, last: int | None) -> range:
         if last is not None and last < 1:

@@ -61,10 +61,11 @@ class Epochs:
         self._reigns.append((self.check(handover), handover.committee))
 
     def begin_with(self, earlier: Committee, handovers: "list[Handover]") -> None:
-        """Puts a committee before the only one, if any of these proves that it hands over to that."""
-        for handover in (each for each in handovers if each.committee.fingerprint == self.newest.fingerprint):
+        """Puts a committee before the earliest, if any of these proves that it hands over to that."""
+        (_, earliest), *later = self._reigns
+        for handover in (each for each in handovers if each.committee.fingerprint == earliest.fingerprint):
             with suppress(Invalid):
-                self._reigns = [(0, earlier), (Epochs(earlier).check(handover), self.newest)]
+                self._reigns = [(0, earlier), (Epochs(earlier).check(handover), earliest), *later]
 
     def check(self, handover: "Handover") -> int:
         """The first interval of the committee that a handover from the newest brings."""

@@ -32,7 +32,7 @@ def follow(source: Source, read: Callable[[int], T], after: int | None, patience
                 yield totals
                 continue
             if interval in new:
-                log.warning("interval %d is passed over: it is unpublished, or needs an older committee file", interval)
+                log.warning("interval %d is passed over: it is unpublished", interval)
             passed_over.append(interval)
         wanted = latest + 1
 

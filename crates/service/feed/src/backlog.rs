@@ -35,7 +35,7 @@ struct Saved {
     deployment: (Hash, u64),
     /// None until the first figures have come.
     next: Option<Interval>,
-    /// Earlier ones that the operators lacked, or that need an older committee file. After a partition totals may be
+    /// Earlier ones that the operators lacked. After a partition totals may be
     /// published out of order.
     unpublished: VecDeque<Interval>,
     /// Whether a broker has ever had a subscriber for an interval. Format 1 lacks this.
@@ -103,14 +103,9 @@ impl Backlog {
                     }
                     return Ok(snapshot);
                 }
-                Err(NoTotals::Unanswered(errors)) if errors.is_absent() || errors.is_earlier() => {
-                    if due.is_some() && errors.is_absent() {
+                Err(NoTotals::Unanswered(errors)) if errors.is_absent() => {
+                    if due.is_some() {
                         tracing::warn!(interval, "not published; it will go out if it ever is");
-                    } else if due.is_some() {
-                        tracing::warn!(
-                            interval,
-                            "before the committee file's epoch; it will go out with an older file"
-                        );
                     }
                     stuck = None;
                     self.pass(interval);

@@ -1,7 +1,7 @@
 //! An interval's totals as a control room wants them: power, with its time, its coverage and its quality.
 
 use gridsum_areas::{Level, Tree};
-use gridsum_protocol::committee_chain::CommitteeChain;
+use gridsum_client::reader::Reader;
 use gridsum_protocol::outage::OVERALL_LOW_PERCENT;
 use gridsum_protocol::row::utc;
 use gridsum_protocol::totals::{Publication, Statement};
@@ -113,17 +113,17 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// Works them out from totals that have been verified.
-    pub fn new(committee_chain: &CommitteeChain, tree: &Tree, publication: &Publication) -> Self {
+    pub fn new(reader: &Reader, tree: &Tree, publication: &Publication) -> Self {
         let interval = publication.interval();
         let (schedule, fresh) =
-            (committee_chain.committee_at(interval).schedule(), committee_chain.freshness(interval));
+            (reader.committee_at(interval).schedule(), reader.committee_chain().freshness(interval));
         let signed = publication.statements.iter().map(|total| match &total.district {
             Some(name) => {
                 Figure::new(Level::District, name, tree.parent_of(name), Some(total), schedule.interval_ms)
             }
             None => {
                 let (districts, rule) =
-                    (publication.districts(), committee_chain.committee_at(interval).terms().rule());
+                    (publication.districts(), reader.committee_at(interval).terms().rule());
                 let fates = rule.apply_barring(districts.iter().map(|it| (it.count(), it.is_barred()))).fates;
                 let left_out = districts
                     .iter()

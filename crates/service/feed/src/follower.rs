@@ -59,7 +59,7 @@ impl Feed {
         }
         let reader = self.reader();
         let publication = reader.publication(Which::Interval(interval), wait).await?;
-        Ok(Arc::new(Snapshot::new(reader.committee_chain(), &self.tree, &publication)))
+        Ok(Arc::new(Snapshot::new(&reader, &self.tree, &publication)))
     }
 
     fn reader(&self) -> Reader {

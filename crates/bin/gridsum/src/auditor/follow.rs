@@ -12,7 +12,7 @@ use gridsum_audit::record::{Entry, Outcome, Record};
 use gridsum_ceremony::files::establish_key;
 use gridsum_cli::printable;
 use gridsum_client::now_ms;
-use gridsum_client::reader::{NoTotals, Reader, WAIT_MAX, Which};
+use gridsum_client::reader::{Reader, WAIT_MAX, Which};
 use gridsum_files::{Draft, create_folder};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::SigningKey;
@@ -85,7 +85,6 @@ struct Follower {
 
 enum Step {
     NotDue,
-    OfEarlierEpoch,
     Recorded(Entry),
 }
 
@@ -101,10 +100,6 @@ impl Follower {
             let has_proof = last.as_ref().is_some_and(|last| last.outcome == Outcome::Failed);
             match self.step(interval, &mut tries, has_proof) {
                 Ok(Step::NotDue) => {}
-                Ok(Step::OfEarlierEpoch) => {
-                    tracing::warn!(interval, "not audited, since it is before the committee file's epoch");
-                    interval += 1;
-                }
                 Ok(Step::Recorded(entry)) => {
                     self.metrics.note(&entry, &schedule);
                     self.print(&entry);
@@ -159,7 +154,6 @@ impl Follower {
         let fetch =
             remote::wait_for(&mut self.reader, Which::Interval(interval), self.watched.rest(WAIT_MAX));
         let publication = match self.runtime.block_on(fetch) {
-            Err(NoTotals::Unanswered(errors)) if errors.is_earlier() => return Ok(Step::OfEarlierEpoch),
             Err(_) if now_ms() <= due_ms => return Ok(Step::NotDue),
             fetched => fetched.context("cannot fetch the totals")?,
         };

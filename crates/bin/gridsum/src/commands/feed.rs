@@ -168,7 +168,7 @@ async fn write_points(mut reader: Reader, tree: &Tree, path: &Path) -> anyhow::R
             Err(error) if error.kind() == ErrorKind::NotFound => Points::default(),
             file => Points::read(file?)?,
         };
-        let added = points.extend(&Snapshot::new(reader.committee_chain(), tree, &publication))?;
+        let added = points.extend(&Snapshot::new(&reader, tree, &publication))?;
         let mut draft = Draft::new(path, 0o666)?;
         points.write(&mut draft)?;
         anyhow::Ok(draft.replace().map(|()| added)?)

@@ -71,9 +71,9 @@ pub enum Failure {
     /// Any other refusal.
     #[error("HTTP {0}: {1}")]
     Refused(u16, String),
-    /// It served totals of this epoch, which the reader's committee file can neither verify nor refute.
+    /// It served totals of this epoch, which is before the reader's committee file, and too few others do.
     #[error(
-        "they are of epoch {0}, which is before that of the committee file; read them with an older file"
+        "they are of epoch {0}, which is before that of the committee file, and too few operators confirm them"
     )]
     Earlier(u32),
     /// It answered, and the answer is too long, malformed, or not what the committee signed.
@@ -111,11 +111,6 @@ impl Unanswered {
     /// Whether more operators than can be lying gave a wrong answer.
     pub fn is_wrong(&self) -> bool {
         self.is_witnessed(self.count(|failure| matches!(failure, Failure::Wrong(_))))
-    }
-
-    /// Whether more operators than can be lying served totals of an epoch before the committee file's.
-    pub fn is_earlier(&self) -> bool {
-        self.is_witnessed(self.count(|failure| matches!(failure, Failure::Earlier(_))))
     }
 
     /// How many operators said that there is no such thing.

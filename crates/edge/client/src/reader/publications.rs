@@ -82,12 +82,12 @@ impl WorkerSource {
             let body = Body::open(request, wait, bytes_max).await?;
             let offer = if body.is_of_type(SUMMARY_MEDIA_TYPE) {
                 let signed: SignedSummary = body.json().await?;
-                signed.verify(self.reader.signers_of(&signed.summary)?).map_err(Failure::wrong)?;
+                signed.verify(self.reader.signers_of(&signed.summary).await?).map_err(Failure::wrong)?;
                 Offer::Summary(signed.summary)
             } else {
                 let publication: Publication = body.json().await?;
                 publication
-                    .verify(self.reader.signers_of(&publication.signed.summary)?)
+                    .verify(self.reader.signers_of(&publication.signed.summary).await?)
                     .map_err(Failure::wrong)?;
                 self.reader.check_cover(publication.interval(), |rule| rule.check(&publication))?;
                 Offer::Whole(publication)
@@ -102,7 +102,7 @@ impl WorkerSource {
         Summary { interval, statements, .. }: Summary,
     ) -> Result<Publication, ReadError> {
         self.blame(async {
-            let committee = self.reader.committee_chain().committee_at(interval);
+            let committee = self.reader.committee_at(interval);
             let each = 100 + DISTRICT_NAME_MAX + size_of::<Part>() * usize::from(committee.slices());
             let bytes_max = 4096 + each * (statements as usize).min(DISTRICTS_MAX + 1);
             let request = self.get(&format!("publications?first={interval}&last={interval}"))?;
@@ -111,7 +111,9 @@ impl WorkerSource {
                 return Err(Failure::Absent(format!("interval {interval} is not published here yet")));
             }
             let publication: Publication = wire::decode_versioned(&bytes).map_err(Failure::wrong)?;
-            publication.verify(committee).map_err(Failure::wrong)?;
+            publication
+                .verify(self.reader.signers_of(&publication.signed.summary).await?)
+                .map_err(Failure::wrong)?;
             self.reader.check_cover(publication.interval(), |rule| rule.check(&publication))?;
             check_interval(Which::Interval(interval), publication.interval()).map(|()| publication)
         })

@@ -62,10 +62,8 @@ impl WorkerSource {
     /// One district's total, or with `None` the system's.
     pub async fn total(&self, which: Which, district: Option<&str>) -> Result<SignedTotal, ReadError> {
         self.blame(async {
-            let request = self.get(&format!("intervals/{which}/total"))?.query(&[("district", district)]);
-            let total: SignedTotal =
-                Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await?;
-            total.verify(self.reader.signers_of(&total.signed.summary)?).map_err(Failure::wrong)?;
+            let total = self.unverified_total(which, district).await?;
+            total.verify(self.reader.signers_of(&total.signed.summary).await?).map_err(Failure::wrong)?;
             check_interval(which, total.signed.summary.interval)?;
             self.reader
                 .check_cover(total.signed.summary.interval, |rule| rule.check_alone(&total.statement))?;
@@ -75,6 +73,15 @@ impl WorkerSource {
             Ok(total)
         })
         .await
+    }
+
+    pub(super) async fn unverified_total(
+        &self,
+        which: Which,
+        district: Option<&str>,
+    ) -> Result<SignedTotal, Failure> {
+        let request = self.get(&format!("intervals/{which}/total"))?.query(&[("district", district)]);
+        Body::open(request, Duration::ZERO, SMALL_BYTES_MAX).await?.json().await
     }
 
     /// This worker's part of each district's list, in the order of a verified publication's statements.
@@ -214,6 +221,12 @@ impl WorkerSource {
     fn card(&self) -> Result<(&Member, &Worker), Failure> {
         let committee = self.reader.committee();
         let card = committee.member(self.operator).zip(committee.worker(self.operator, self.slice));
+        // A reader may have a later file just because operators have moved.
+        let moved = |(member, _): (&Member, _)| {
+            let later = self.reader.later_cards().flatten().find(|it| it.key == member.key)?;
+            Some((later, later.workers.get(usize::from(self.slice))?))
+        };
+        let card = card.filter(|_| self.reader.is_earlier(committee.terms().epoch)).and_then(moved).or(card);
         card.ok_or_else(|| Failure::Unreachable("the committee has no such worker".into()))
     }
 

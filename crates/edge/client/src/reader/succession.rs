@@ -43,7 +43,10 @@ impl Reader {
     /// A history needs that as well. Retired keys can sign a handover to the true committee too, with a later date.
     pub(super) async fn confirms(&self, shorter: &CommitteeChain, longer: &CommitteeChain) -> bool {
         let wanted = last_handover(longer);
-        if self.committee_chain.handovers().any(|known| Some(known.adoption.summary.digest()) == wanted) {
+        let has_it = |chain: &CommitteeChain| {
+            chain.handovers().any(|known| Some(known.adoption.summary.digest()) == wanted)
+        };
+        if has_it(&self.committee_chain) || self.past.get().is_some_and(has_it) {
             return true;
         }
         let members = self.operators.iter().filter_map(|&operator| self.committee.member(operator));

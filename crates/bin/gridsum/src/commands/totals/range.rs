@@ -97,7 +97,7 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
             (_, Some(adder)) => sums.extend(adder.add(interval, publication.districts())),
             (Some(adder), None) => sums.extend(unplaced(adder.add(interval, args.among(&publication)))),
             (None, _) => {
-                let committee = reader.committee_chain().committee_at(interval);
+                let committee = reader.committee_at(interval);
                 out.write_all(&args.render(
                     committee,
                     &publication,

@@ -5,7 +5,7 @@
 /** Room for the longest range of days beside the longest chart. What is dropped is fetched again if it is wanted. */
 const TOTALS_MAX = 12_000;
 
-/** Why a node serves nothing that can be shown. What was signed before the trusted committee's time cannot be verified. */
+/** Why a node serves nothing that can be shown. What was signed before the trusted committee's time cannot be verified while too few serve it. */
 export const [UNPUBLISHED, UNVERIFIABLE] = ["unpublished", "unverifiable"];
 
 export class History {

@@ -47,6 +47,7 @@ async function take(feed, source, accusations) {
     try {
       const offence = await withPauses(stepsToVerify(committeeChain, proof));
       demand(key === `${offence.interval} ${offence.kind} operator ${offence.operator}`, "its evidence is mislabelled");
+      if (committeeChain.at(offence.interval).terms.epoch < committeeChain.trusted.terms.epoch) continue;
       offences.set(key, { ...offence, source, committee: committeeChain.at(offence.interval) });
       const alike = [...offences].filter(([, other]) => other.kind === kind && other.operator === offence.operator);
       if (alike.length > EVIDENCE_INTERVALS) offences.delete(alike.sort(([, a], [, b]) => a.interval - b.interval)[0][0]);

@@ -97,7 +97,7 @@ export class Committee {
   }
 }
 
-/** The trusted committee, and those after it. */
+/** The trusted committee, and those after it. It may also have earlier ones, whose signatures alone prove nothing. */
 export class CommitteeChain {
   constructor(trusted) {
     this.trusted = this.newest = trusted;
@@ -107,6 +107,22 @@ export class CommitteeChain {
   /** The committee in charge of an interval. */
   at(interval) {
     return this.epochs.findLast((epoch) => epoch.from <= interval)?.committee ?? this.trusted;
+  }
+
+  get earliest() {
+    return this.epochs[0].committee;
+  }
+
+  /** Checks that a committee handed over to the earliest, and finds the first interval that was no longer its own. */
+  predecessor(committee, handover) {
+    const next = new CommitteeChain(committee).successor(handover);
+    demand(next.committee.fingerprint === this.earliest.fingerprint, "it hands over to another committee");
+    return { committee, until: next.from };
+  }
+
+  beginWith({ committee, until }) {
+    this.epochs[0].from = until;
+    this.epochs.unshift({ from: 0, committee });
   }
 
   extend(handover) {

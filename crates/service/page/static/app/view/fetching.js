@@ -60,7 +60,7 @@ export const ABSENCES = {
   failed: ["Unknown", "Could not fetch this interval's totals."],
   ahead: ["No total", "This interval's totals have not come yet."],
   [UNPUBLISHED]: ["No total", "No total was published for this interval."],
-  [UNVERIFIABLE]: ["Unknown", "This interval is from before the pinned committee, so its totals cannot be verified here."],
+  [UNVERIFIABLE]: ["Unknown", "This interval is from before the pinned committee, and too few operators confirm its totals."],
 };
 
 export const Retry = ({ onClick }) => html`${" "}<button class="link retry" onClick=${onClick}>Try again</button>`;
