@@ -12,10 +12,10 @@
 |---|--:|---|
 | A further turn at any time. | 5 | One more roster with all its pads in a stall. |
 | Keep one of the three. | 4 | Swaps would have two turns in a notice, and their plan rests on three. |
-| **Lend the handover's.** | 4 | Chosen. It leaves [a second theft, and one during a handover](bug-second-stolen-key-waits.md). |
+| **Lend the handover's.** | 4 | Chosen at first. It left a second theft, and one during a handover, and [was replaced](bug-second-stolen-key-waits.md). |
 
-**Test.** `a_stolen_key_gets_a_fourth_turn_and_no_fifth` and, with real nodes, `a_stolen_key_passes_three_routine_changes_and_sync_keeps_the_next_one_that_must_wait`. `a_stolen_key_does_not_take_the_turn_of_an_announced_handover` and `only_a_run_that_ends_former_keys_at_once_is_urgent` guard the bound.
+**Test.** `a_stolen_key_passes_three_routine_changes_and_sync_keeps_the_next_one_that_must_wait`, with real nodes, and `only_a_run_that_ends_former_keys_at_once_is_urgent`.
 
-**Cost.** After a fourth change, routine rows wait until two have come to hold. The turn needs five upgraded nodes.
+**Cost.** After a fourth change, routine rows wait until two have come to hold.
 
 **Rerun.** The case that first showed it passes.

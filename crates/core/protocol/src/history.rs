@@ -15,8 +15,8 @@ use crate::{Interval, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 
-/// No rows are signed for while so many adopted changes do not hold yet. In a stall each needs a seat, with every meter's pads.
-/// There may be one more, for either a handover or a stolen key.
+/// Only swaps and stolen keys are signed for while so many adopted changes do not hold yet. A worker has seats for just one
+/// more, so in a stall the totals after any further change wait.
 pub const COMING_TERMS_MAX: usize = 3;
 
 /// The amendments since the first committee file. There may be later ones still. Clones share them.

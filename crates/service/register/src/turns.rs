@@ -1,8 +1,9 @@
 //! In which intervals the utility hands its rows in.
 //!
 //! Nodes sign for rows only while few adopted changes have yet to hold, and the end of an overlap and a handover count
-//! too. So dated rows compete for *turns*. Swaps choose first, since only they lose readings both early and late. A new
-//! meter that gets no turn of its own goes with an earlier one, which loses nothing. A removal or a move is never early.
+//! too. So dated rows compete for *turns*. Swaps are exempt, and choose first, since only they lose readings both early and
+//! late. A new meter that gets no turn of its own goes with an earlier one, which loses nothing. A removal or a move is never
+//! early.
 
 use crate::Situation;
 use gridsum_protocol::Interval;
@@ -46,8 +47,8 @@ pub(crate) fn allot(needs: &BTreeSet<Need>, at: &Situation) -> BTreeMap<Need, In
             Need::Addition(date) => {
                 allotted.insert(need, turns.take(backwards(date, 0), before(date, 0), false))
             }
-            // With nothing to keep a turn for, rows can wait at the nodes for the next.
-            Need::Undated if needs.len() == 1 => allotted.insert(need, at.now),
+            // With nothing to keep a turn for, and no later plan, rows can wait at the nodes for the next.
+            Need::Undated if needs.len() == 1 && !at.is_followed => allotted.insert(need, at.now),
             Need::Undated => allotted.insert(need, turns.take([], at.now, false)),
             _ => None,
         };
@@ -86,7 +87,7 @@ impl Turns<'_> {
         }
         self.planned.insert(turn, has_swaps);
         let mut affected = self.planned.range(turn..=turn.saturating_add(self.at.notice.saturating_mul(2)));
-        let fits = affected.all(|(turn, _)| self.coming_terms(*turn) < COMING_TERMS_MAX);
+        let fits = has_swaps || affected.all(|(turn, _)| self.coming_terms(*turn) < COMING_TERMS_MAX);
         if !fits {
             self.planned.remove(&turn);
         }

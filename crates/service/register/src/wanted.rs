@@ -44,6 +44,8 @@ pub struct Situation<'a> {
     pub faults: u64,
     /// Dated rows are shown to the operators so many intervals before their date.
     pub foresight: u64,
+    /// Whether a plan is made in every interval.
+    pub is_followed: bool,
 }
 
 /// What to do now. No meter is in two of the lists.

@@ -113,11 +113,35 @@ fn a_stolen_key_passes_three_routine_changes_and_sync_keeps_the_next_one_that_mu
         it.write("enrol.csv", row(meter, "Harbour", 100 + meter));
         it.run(0, &format!("{CHANGE} --wait 180{option}"));
     }
-    it.write("enrol.csv", row(2, "Harbour", 102));
-    assert!(it.run(3, &format!("{CHANGE} --wait 3 --at-once")).contains("not adopted yet"));
+    // A move waits for approval.
+    it.write("enrol.csv", row(2, "Hill", 102));
+    it.run(1, &format!("{CHANGE} --wait 180 --at-once"));
 
-    let keys = |meter| if meter <= 3 { 100 + meter } else { meter };
-    it.write("wanted.csv", (1..=100).map(|meter| row(meter, "Harbour", keys(meter))).collect());
-    let said = it.run(3, "roster sync wanted.csv --utility-key utility.key --wait 3");
-    assert!(said.contains("Applying for 1 row(s)") && said.contains("not adopted yet"), "{said}");
+    let wanted =
+        |meter| row(meter, if meter == 2 { "Hill" } else { "Harbour" }, meter + 100 * u64::from(meter <= 3));
+    it.write("wanted.csv", (1..=100).map(wanted).collect());
+    let said = it.run(1, "roster sync wanted.csv --utility-key utility.key --wait 180");
+    assert!(said.contains("Applying for 1 row(s)") && said.contains("1 row(s) wait"), "{said}");
+    it.approve_until_adopted(4);
+    assert_eq!([2, 4].map(|at| it.history()[at]["overlaps"] == true), [true, false]);
+}
+
+/// The stall begins with more changes yet to hold than a node has seats for.
+#[test]
+fn stolen_keys_wait_for_no_turn_and_a_stall_after_seven_of_them_loses_no_reading() {
+    let mut it = on_the_utilitys_word(200, "--interval 2s --cutoff 2s --notice 30");
+    for meter in 1..=7 {
+        it.write("enrol.csv", row(meter, "Harbour", 200 + meter));
+        it.run(0, "roster change --enrol enrol.csv --utility-key utility.key --wait 180 --at-once");
+    }
+    let [third, last] = [2, 6].map(|at| it.history()[at]["holds_from"].as_u64().unwrap());
+    let committee = it.committee("epoch0");
+    [3, 4].into_iter().for_each(|operator| it.kill_node((operator, 0)));
+    assert!(it.next_interval() < third, "fewer than five changes have yet to hold");
+
+    let meters = (1..=7).map(|meter| (meter, 200 + meter)).chain(own_keys(8..=METERS));
+    let reports = reports(&committee, last, meters);
+    it.deliver_until_cutoff(&committee, reports);
+    [3, 4].into_iter().for_each(|operator| it.start_node((operator, 0)));
+    assert_eq!(it.publication(last).districts()[0].wh(), Some((1..=METERS as i64).sum()));
 }

@@ -8,13 +8,16 @@ use super::{Confirmation, Preparation};
 use gridsum_aggregator::{Disowned, Peer, Seat};
 use gridsum_protocol::committee::{self, Committee};
 use gridsum_protocol::datagram::{Response, Wanted};
-use gridsum_protocol::history::History;
+use gridsum_protocol::history::{COMING_TERMS_MAX, History};
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Hash, Interval, Slice, UnixMs};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tokio::sync::watch;
+
+/// In a stall only so many terms after the first unsettled interval's get a seat, since each has every meter's pads.
+const COMING_SEATS_MAX: usize = COMING_TERMS_MAX + 1;
 
 /// Who a worker is, in every epoch.
 pub struct WorkerIdentity {
@@ -48,6 +51,12 @@ pub struct Configuration {
 }
 
 impl Configuration {
+    /// The first interval whose term gets no seat until more are settled. Its reports wait, as they do beyond the horizon.
+    pub fn first_unseated(&self) -> Interval {
+        let coming = || self.history.terms().rev().take_while(|from| *from > self.settled);
+        coming().take(coming().count().saturating_sub(COMING_SEATS_MAX)).last().unwrap_or(Interval::MAX)
+    }
+
     /// The first interval whose committee and roster are not yet certain, since a change adopted with unsettled totals
     /// could hold from then.
     pub fn horizon(&self) -> Interval {
@@ -213,10 +222,19 @@ impl Membership {
         self.seats.clone().wait_for(|seats| !seats.is_empty()).await.ok()?.values().next_back().cloned()
     }
 
-    /// The seat for an interval by the newest terms that are known. Beyond the horizon others may come to hold.
+    /// The seat for an interval by the newest terms that are known, and have one.
     pub(super) fn likely_seat(&self, interval: Interval) -> Option<Arc<Seat>> {
-        let term = self.configuration.borrow().history.term_of(interval);
-        self.seats.borrow().get(&term).cloned()
+        let (configuration, seats) = (self.configuration(), self.seats.borrow());
+        match interval < configuration.first_unseated() {
+            true => seats.get(&configuration.history.term_of(interval)).cloned(),
+            false => seats.range(..=interval).next_back().map(|(_, seat)| seat.clone()),
+        }
+    }
+
+    /// Whether that seat is sure to have the terms that hold.
+    pub(super) fn is_certain(&self, interval: Interval) -> bool {
+        let configuration = self.configuration.borrow();
+        interval < configuration.horizon().min(configuration.first_unseated())
     }
 
     /// The terms for which this worker needs a seat: those of the live intervals and of the next one, and the first of
@@ -231,9 +249,9 @@ impl Membership {
         let opened = self.last_opened(now).unwrap_or(0).min(configuration.horizon());
         let starts = history.terms().rev();
         let last_over = history.term_of(history.term_of(configuration.settled).saturating_sub(1));
-        let live = starts
-            .take_while(|from| *from > oldest && *from >= last_over)
-            .filter(|from| *from <= opened.max(configuration.settled + 1));
+        let live = starts.take_while(|from| *from > oldest && *from >= last_over).filter(|from| {
+            *from <= opened.max(configuration.settled + 1) && *from < configuration.first_unseated()
+        });
         let epochs = history.committee_chain().epochs().map(|(from, _)| from).filter(|from| *from > oldest);
         let terms = live.chain(epochs).chain([history.term_of(oldest)]);
         terms.filter(|term| self.place_in(history.committee_chain().committee_at(*term)).is_some()).collect()

@@ -120,6 +120,7 @@ impl<E: Runtime> Worker<E> {
         }
         let schedule = *self.membership.committee_at(configuration.settled).schedule();
         let horizon = configuration.horizon().min(withheld.first_without_place.unwrap_or(Interval::MAX));
+        let horizon = horizon.min(configuration.first_unseated());
         // Under a cutoff that outlasts the notice, some interval always waits. That is a fault only once totals are late.
         let (full, cutoff) = (schedule.close(horizon), schedule.cutoff(configuration.settled));
         if self.now() >= if full > cutoff { full } else { cutoff.saturating_add(PUBLISHING_MS) } {

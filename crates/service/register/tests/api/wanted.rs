@@ -96,13 +96,15 @@ impl Town {
             notice: NOTICE,
             faults: 2,
             foresight: 96,
+            is_followed: true,
         };
         let plan = Plan::new(&wanted, &registry, &at)?;
-        let swaps = plan.due.iter().filter(|row| is_swap(&registry, **row)).map(|row| row.meter()).collect();
+        let swaps: Vec<_> =
+            plan.due.iter().filter(|row| is_swap(&registry, **row)).map(|row| row.meter()).collect();
         let coming = self.adoptions.iter().filter(|(at, _)| at + NOTICE > now).count();
         let rows = RowChange::pack(plan.due.clone())
             .pop()
-            .filter(|_| coming < 3)
+            .filter(|_| coming < 3 || !swaps.is_empty())
             .map(|it| (Change::Roster(it), swaps));
         let end = overlap.filter(|at| at + NOTICE <= now).map(|_| (Change::OverlapEnd, Vec::new()));
         self.misses = plan.misses(None);
@@ -538,7 +540,6 @@ fn only_a_run_that_ends_former_keys_at_once_is_urgent() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: busy-notice-shortens-lead")]
 fn a_lone_visit_that_is_planned_just_after_three_changes_may_be_an_hour_early() {
     let (mut town, mut file) = (Town::new(), installed(0..200));
     for now in [2, 4, 6] {
@@ -546,5 +547,5 @@ fn a_lone_visit_that_is_planned_just_after_three_changes_may_be_an_hour_early() 
         town.follow(&file, now..now + 1);
     }
     town.follow(&(file + &line(7, new_keys(), "planned", Some(27))), 7..60);
-    assert!(town.overlap(7).0 <= 27 - 4, "known issue: busy-notice-shortens-lead");
+    assert!(town.overlap(7).0 <= 27 - 4);
 }

@@ -278,6 +278,7 @@ impl Args {
             now,
             notice,
             faults: committee.threshold().faults() as u64,
+            is_followed: self.follow,
             foresight: self.show_ahead.as_millis() as u64 / committee.schedule().interval_ms,
         };
         let plan = Plan::new(wanted, registry, &situation)?;
@@ -360,7 +361,7 @@ impl Account<'_> {
         }
         if let count @ 1.. = plan.deferred.len() {
             lines.push(format!(
-                "{count} row(s) are held back for up to a notice, since dated rows need the changes that nodes allow."
+                "{count} row(s) are held back for up to a notice, since other rows take the changes that nodes allow."
             ));
         }
         if let Some((date, row)) = plan.dated.first() {

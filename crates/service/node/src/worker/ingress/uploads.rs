@@ -51,7 +51,7 @@ impl<E: Runtime> Ingress<E> {
     /// Beyond the horizon a ticket passes if it is good under any terms that may hold, so that its report is uploaded and
     /// can wait. Nothing is refused there.
     pub fn vet(&self, manifest: &Manifest) -> Objections {
-        let is_certain = manifest.interval < self.membership.configuration().horizon();
+        let is_certain = self.membership.is_certain(manifest.interval);
         let seat = self.membership.likely_seat(manifest.interval);
         let check = |seat: &Seat, &Item { meter, id, ticket }: &Item| {
             ShownTicket::uploaded(ticket).check(seat, seat.find(meter)?, &id)

@@ -88,34 +88,34 @@ fn no_rows_are_signed_for_while_three_adopted_changes_do_not_hold_yet() {
 }
 
 #[test]
-fn a_stolen_key_gets_a_fourth_turn_and_no_fifth() {
+fn no_number_of_stolen_keys_gives_a_worker_more_seats_in_a_stall() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
-        assert_eq!(it.keep_applying(false, 0..3).await, [0, 1, 2]);
-        assert_eq!(it.keep_applying(true, 3..13).await, [3, 12]);
+        assert_eq!(it.keep_applying(true, 0..10).await, Vec::from_iter(0..10));
+        it.wait(13 * INTERVAL_MS).await;
+        assert_eq!(it.worker.membership.terms_needed(it.worker.now()), [0, 12, 13, 14, 15].into());
     });
 }
 
 #[test]
-fn a_stolen_key_does_not_take_the_turn_of_an_announced_handover() {
+fn a_stolen_key_does_not_wait_for_an_announced_handover() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
         let announcement = it.history().step_towards(&it.successor().sign().unwrap());
         it.certify(Motion { interval: 0, head: announcement.place(), last: announcement.digest() }).await;
         it.publish(0, Some(announcement.digest())).await;
         it.send(AmendmentMessage::Amendment(Arc::new(announcement))).await;
-        assert_eq!(it.keep_applying(true, 1..7).await, [1, 2, 3]);
+        assert_eq!(it.keep_applying(true, 1..7).await, [1, 2, 3, 4, 5, 6]);
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: second-stolen-key-waits")]
 fn a_second_stolen_key_in_a_notice_waits_for_no_turn() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
         assert_eq!(it.keep_applying(false, 0..3).await, [0, 1, 2]);
         assert_eq!(it.keep_applying(true, 3..4).await, [3]);
-        assert_eq!(it.keep_applying(true, 4..5).await, [4], "known issue: second-stolen-key-waits");
+        assert_eq!(it.keep_applying(true, 4..5).await, [4]);
     });
 }
 

@@ -236,7 +236,7 @@ fn sort(
     };
     let interval = report.header().interval;
     // This is read first, since the terms cannot change once they are certain.
-    let is_certain = interval < membership.configuration().horizon();
+    let is_certain = membership.is_certain(interval);
     let likely_place = |seat: Arc<Seat>| {
         let slot = check(&seat)?;
         let former = seat.former_row(seat.enrolled(slot)).filter(|_| seat.enrolled(slot) != slot);
