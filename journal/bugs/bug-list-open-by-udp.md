@@ -10,4 +10,4 @@
 
 **Test.** `where_lists_are_private_a_poll_whose_ticket_cannot_be_checked_does_not_show_who_has_reported` and `where_lists_are_private_an_upload_with_false_tickets_does_not_show_who_has_reported`.
 
-**Cost.** At such an operator, a meter that asks [after a handover](bug-no-rejection-after-handover.md) about a reading that was not counted gets no signed rejection.
+**Cost.** At such an operator, a meter that asks [after a handover](bug-no-rejection-after-handover.md) about a reading that was not counted got no signed rejection, until that was fixed.

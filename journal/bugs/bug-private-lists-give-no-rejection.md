@@ -6,7 +6,7 @@
 
 **Cause.** A ticket counted as good only under its own term's seat, which a node drops after a change.
 
-**Fix.** It is then checked under a later seat of the same epoch, where a meter's tickets are the same. That holds for datagrams and for uploads. [Handovers and replaced keys are open](bug-no-rejection-after-handover.md).
+**Fix.** It is then checked under a later seat of the same epoch, where a meter's tickets are the same. That holds for datagrams and for uploads. [Handovers and replaced keys were fixed later](bug-no-rejection-after-handover.md).
 
 **Test.** `where_lists_are_private_a_late_meter_is_told_so_after_a_change_of_the_roster_and_no_stranger_is` and `where_lists_are_private_a_late_upload_is_told_so_after_a_change_of_the_roster`.
 

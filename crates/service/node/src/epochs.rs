@@ -8,6 +8,7 @@ use crate::Config;
 use crate::first_roster::FirstRoster;
 use crate::pads::{self, PadCache, PadDerivers};
 use crate::preparer::{self, ComingChange, Preparer};
+use crate::retired_tickets::Keys;
 use crate::runtime::Context;
 use crate::slice_file::{self, SliceFile};
 use crate::worker::{Membership, MembershipWriter, Preparation, Worker, WorkerIdentity};
@@ -36,6 +37,7 @@ pub(crate) struct Epochs {
     data_dir: PathBuf,
     derivers: PadDerivers,
     preparer: Preparer,
+    has_private_lists: bool,
     /// The coming committees that the operator had approved at the last look.
     approved: Vec<Arc<Committee>>,
     /// Each seat, by the first interval of its term.
@@ -98,6 +100,7 @@ impl Epochs {
             data_dir: config.data_dir.clone(),
             preparer: Preparer::new(config.worker, config.data_dir.clone(), derivers.clone()),
             derivers,
+            has_private_lists: !config.access.anonymous_reads,
             approved: Vec::new(),
             seats: BTreeMap::new(),
             pads_ready: Arc::default(),
@@ -122,6 +125,9 @@ impl Epochs {
         worker: &Arc<Worker<Context>>,
         membership_writer: MembershipWriter,
     ) -> std::io::Result<oneshot::Receiver<()>> {
+        if let Err(error) = worker.ingress.retired_tickets.load(&self.data_dir) {
+            tracing::warn!(%error, "cannot read the ticket keys of past intervals, so late meters may get no answer");
+        }
         self.step(worker, &membership_writer);
         let worker = Arc::downgrade(worker);
         let (running, stopped) = oneshot::channel();
@@ -167,7 +173,15 @@ impl Epochs {
                 outcome = outcome.and(self.seat(membership_writer, worker.membership.slice(), history, term));
             }
         }
-        for (term, prepared) in self.seats.extract_if(.., |term, _| !needed.contains(term)) {
+        let retired = &worker.ingress.retired_tickets;
+        outcome = outcome.and(retired.prune(&self.data_dir, |interval| worker.is_pruned(interval)));
+        for (term, prepared) in Vec::from_iter(self.seats.extract_if(.., |term, _| !needed.contains(term))) {
+            if let Some(until) = history.terms().find(|from| *from > term).filter(|_| self.has_private_lists)
+            {
+                let next = self.seats.range(term..).next().map(|(_, next)| &*next.seat);
+                let kept = retired.keep(&self.data_dir, until, Keys::of(&prepared.seat, next));
+                outcome = outcome.and(kept.context("cannot write the ticket keys of past intervals"));
+            }
             membership_writer.leave_seat(term);
             self.leaving.extend(prepared.deriving);
             self.unswept = true;

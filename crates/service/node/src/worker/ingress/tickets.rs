@@ -64,7 +64,7 @@ impl ShownTicket {
         }
     }
 
-    fn is_made_with(&self, key: &TicketKey, id: &ReportId) -> bool {
+    pub fn is_made_with(&self, key: &TicketKey, id: &ReportId) -> bool {
         match self {
             Self::Report(it) => it.ticket == key.ticket(id, it.counter),
             Self::Poll(it, digest) => it.ticket == key.ticket(digest, it.counter),

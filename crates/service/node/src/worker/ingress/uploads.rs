@@ -116,17 +116,17 @@ impl<E: Runtime> Ingress<E> {
     /// be asked about is answered at once.
     fn questions(&self, upload: Upload, answers: &AnswerSender) -> Vec<(u16, ListQuestion)> {
         let (mut questions, mut at_once) = (Vec::new(), Vec::new());
-        let seat = self
-            .membership
-            .seat(upload.interval)
-            .or_else(|| self.membership.seat_in_epoch_of(upload.interval));
+        let seat = self.membership.seat(upload.interval);
         for ((position, report), ticket) in (0..=u16::MAX).zip(upload.reports).zip(upload.tickets) {
             let check = |seat: &Seat, it: Subject| {
                 ShownTicket::uploaded(ticket).check(seat, seat.find(it.meter)?, &it.id)
             };
             match self.past_subject(upload.interval, report) {
                 Ok(subject) => {
-                    let is_ticketed = seat.as_deref().is_some_and(|seat| check(seat, subject).is_ok());
+                    let is_ticketed = match &seat {
+                        Some(seat) => check(seat, subject).is_ok(),
+                        None => self.past_key(subject, ShownTicket::uploaded(ticket)).is_some(),
+                    };
                     questions.push((position, ListQuestion { subject, is_ticketed }));
                 }
                 Err(notice) => at_once.push((position, Answer::Notice(notice))),

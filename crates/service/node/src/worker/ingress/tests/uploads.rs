@@ -1,5 +1,6 @@
 use super::super::admission::REPEATS_QUEUED_MAX;
 use super::{OPEN, PAST, Rig, play};
+use crate::retired_tickets::{Keys, RetiredTickets};
 use crate::worker::Stamp;
 use gridsum_protocol::answer::{FrameBody, Notice, Verdict};
 use gridsum_protocol::manifest::{Item, Manifest};
@@ -163,14 +164,31 @@ fn where_lists_are_private_a_late_upload_is_told_so_after_a_change_of_the_roster
 }
 
 #[test]
-#[should_panic(expected = "known issue: no-rejection-after-handover")]
 fn where_lists_are_private_a_late_report_is_told_so_after_its_epochs_keys_are_gone() {
     play(async |rig| {
         rig.ingress.set_private_lists(true);
+        let (folder, keys) = (tempfile::tempdir().unwrap(), Keys::of(&rig.admission.seat, None));
+        RetiredTickets::default().keep(folder.path(), PAST + 1, keys).unwrap();
         rig.membership_writer.leave_seat(0);
-        let upload = Upload { interval: PAST, ..rig.upload(&[rig.report(1, PAST)]) };
-        let frames = rig.ingress.upload(0, rig.ingress.stamp(), upload).await.next().await.unwrap();
-        let is_told = matches!(frames[0].body, FrameBody::Verdict(Verdict::Late, _));
-        assert!(is_told, "known issue: no-rejection-after-handover");
+        let (retired, reports) = (&rig.ingress.retired_tickets, [1, 2].map(|meter| rig.report(meter, PAST)));
+        let ask = async || {
+            let mut upload = Upload { interval: PAST, ..rig.upload(&reports) };
+            upload.tickets[0] = Ticket::default();
+            rig.ingress.upload(0, rig.ingress.stamp(), upload).await.next().await.unwrap()
+        };
+
+        retired.load(folder.path()).unwrap();
+        retired.prune(folder.path(), |_| false).unwrap();
+        let frames = ask().await;
+        assert_eq!((frames[0].members, frames[0].body), (0b1, FrameBody::Notice(Notice::Unknown)));
+        assert!(matches!(frames[1].body, FrameBody::Verdict(Verdict::Late, _)));
+        assert!(
+            retired.find((0, PAST + 1), 1, |_| true).is_none(),
+            "an ended key shows nothing of later lists"
+        );
+
+        retired.prune(folder.path(), |interval| interval == PAST).unwrap();
+        retired.load(folder.path()).unwrap();
+        assert_eq!(ask().await[0].members, 0b11);
     });
 }
