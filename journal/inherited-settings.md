@@ -14,7 +14,7 @@ A pilot added a second worker and [lost half of its readings](bugs/bug-added-wor
 A copy on another machine can still go stale, so workers compare a tag at `/healthz`. A plain hash of the tokens' hashes would let a stranger try guesses of a token that someone made by hand, so the tag is keyed with the operator's secret.
 It shows only whether two sets are equal. So the check of a further worker also fails between an edit and the first worker's restart, and says so.
 
-**A stale copy loses no reading.** A further worker also [takes the tokens that its lead lists](bugs/bug-stale-tokens-lose-a-slice.md) at `/healthz`, which needs no new message between peers. Each is listed as a keyed tag, and only to a caller that shows a password made from the operator's secret. Nothing goes on disk, so nothing lingers. They get one share of their own, since to divide the memory anew would shrink shares that are in use.
+**A stale copy loses no reading.** A further worker [goes by the tokens that its lead lists](bugs/bug-stale-tokens-lose-a-slice.md), so the second option was built after all. Each is listed as a keyed tag. A token is taken back by restarting the lead, which then says so at once. The kept list gives way if the worker's own tokens have been edited, so that a token can be added while the lead is down. A copy may lack some tokens. They get one share of their own, since to divide the memory anew would shrink shares that are in use.
 
 **Why `ceremony.toml`.** The plain way to keep `--authority` and `--register` was to write them into `node.toml`. But every script that follows the earlier documents appends `[tls]` and `register` to that file, and TOML refuses a key that comes twice.
 An inherited file breaks none of them. It also lets `card` and `contribute` keep their options before `node.toml` exists. Later ceremonies leave it alone, or a restart before the handover would serve a certificate that no client trusts yet.

@@ -6,10 +6,10 @@
 
 **Cause.** Each worker read its own settings, and divided its memory among their tokens when it started.
 
-**Fix.** Every 2 s a further worker asks its lead's `/healthz` which tokens may upload, and takes those beside its own. [The design](../inherited-settings.md). A token that was taken back still works wherever a copy names it, so a stale copy still fails `node --check`, and pages.
+**Fix.** Each second the lead sends its list of tokens over its link to each further worker, which then takes just those. The worker keeps the list for its next start, and logs that its own settings differ. [The design](../inherited-settings.md). A stale copy still fails `node --check`, and pages.
 
-**Test.** `a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens`.
+**The first fix** had the worker ask its lead's `/healthz`, and take those tokens beside its own. A review found three holes. It did nothing, and said nothing, if that port was out of reach. A revoked token lasted wherever a copy named it. And without TLS an older list could be replayed. The link is one that the worker needs anyway, and is authenticated and encrypted.
 
-**Cost.** One request every 2 s from each further worker. Tokens that its copy lacks share 32 MiB beyond `upload_memory_mib`. A worker that starts while it cannot reach its lead's port for uploads lacks them until it can.
+**Test.** `a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens`, which also restarts the worker while its lead is down, and revokes a token at the lead alone.
 
-**What a review found, by reading.** A worker that cannot reach its lead's `upload_url` still has the bug, and says nothing. A revoked token lasts there as long as that does. Without TLS, whoever is on the path can replay an older list. None of this has been played.
+**Cost.** A new message in peer protocol 9. Tokens that a worker's copy lacks share 32 MiB beyond `upload_memory_mib`. A token that only a further worker's settings name no longer works.

@@ -45,27 +45,13 @@ async fn ask(url: &str, wanted: Wanted) -> Result<Response, String> {
 ///
 /// `authority` is the one that the operator's card names.
 pub async fn by_http(url: &str, access: &Access, authority: Option<Hash>) -> Result<HeaderMap, String> {
-    Ok(health(url, access, authority).await?.headers().clone())
-}
-
-/// The same with the answer's text, which must state a length of at most `bytes_max`.
-pub async fn read_health(
-    url: &str,
-    access: &Access,
-    authority: Option<Hash>,
-    bytes_max: u64,
-) -> Result<(HeaderMap, String), String> {
-    let response = health(url, access, authority).await?;
-    response.content_length().filter(|bytes| *bytes <= bytes_max).ok_or("the answer may be too long")?;
-    Ok((response.headers().clone(), response.text().await.map_err(|error| error.to_string())?))
-}
-
-async fn health(url: &str, access: &Access, authority: Option<Hash>) -> Result<reqwest::Response, String> {
     let client = access.operator_client(authority).map_err(|error| error.to_string())?.timeout(TIMEOUT);
     let ask = async {
         client.build()?.get(format!("{}/healthz", url.trim_end_matches('/'))).send().await?.error_for_status()
     };
-    ask.await.map_err(|error| format!("no answer: {}", cause(&error)))
+    ask.await
+        .map(|response| response.headers().clone())
+        .map_err(|error| format!("no answer: {}", cause(&error)))
 }
 
 /// The port that a URL names, or implies by its scheme.

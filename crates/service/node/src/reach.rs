@@ -17,8 +17,6 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-/// The longest answer that is read from the first worker. It holds the tags of 16,000 tokens.
-const LEAD_BYTES_MAX: u64 = 1 << 20;
 
 /// What a committee file tells others of one worker.
 pub(crate) struct Card {
@@ -140,14 +138,6 @@ impl Endpoint {
                 "the first worker does not say which tokens it takes; start it, or {remedy}"
             ))),
         }
-    }
-
-    /// What the first worker tells a caller with this token, if this is another worker and that one answers.
-    pub async fn ask_lead(&self, card: &Card, token: String) -> Option<String> {
-        let (lead, access) = (card.lead.as_ref()?, Access { token: Some(token), ..self.access() });
-        let (headers, text) =
-            probe::read_health(&lead.upload_url, &access, card.authority, LEAD_BYTES_MAX).await.ok()?;
-        is_named(headers.get(NAME_HEADER)?, lead).then_some(text)
     }
 
     fn access(&self) -> Access {

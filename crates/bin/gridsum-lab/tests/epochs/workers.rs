@@ -95,6 +95,18 @@ fn a_worker_with_an_old_copy_of_the_settings_takes_its_leads_tokens() {
 
     it.kill_node((1, 0));
     assert_eq!(status(&it, 1), 200);
+    it.kill_node((1, 1));
+    it.start_node_without_token((1, 1));
+    let answer = |it: &Deployment, place| {
+        it.ask(place, "/v1/time", Some(Vec::new())).map(|it| it.0).into_iter().next()
+    };
+    eventually("the worker that starts without its lead", || answer(&it, (1, 1)).is_some());
+    assert_eq!(status(&it, 1), 200);
+
+    // This worker's own copy still names the token.
+    it.kill_node((2, 0));
+    it.start_node_without_token((2, 0));
+    eventually("the end of a token that only the lead has dropped", || answer(&it, (2, 1)) == Some(401));
     it.set(1, &new);
     it.start_node_without_token((1, 0));
     eventually("the end of a token that the lead has dropped", || status(&it, 1) == 403);

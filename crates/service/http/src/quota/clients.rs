@@ -1,6 +1,6 @@
 //! Who may call, and each one's fixed share.
 
-use super::TokenCheck;
+use super::Ruling;
 use super::holds::{Hold, Holds};
 use super::turns::Turns;
 use crate::http2::SLOT_BYTES;
@@ -51,8 +51,8 @@ pub(super) enum Clients {
     WithTokens {
         by_token: BTreeMap<TokenHash, Option<Arc<Quota>>>,
         utility: Arc<Quota>,
-        /// Which other tokens may upload, and the one share that they all have.
-        guests: Option<(TokenCheck, Arc<Quota>)>,
+        /// What overrules `by_token`, and the one share of all who have none there.
+        guests: Option<(Ruling, Arc<Quota>)>,
     },
 }
 
@@ -81,9 +81,9 @@ impl Clients {
         Ok(Self::WithTokens { by_token, utility: Quota::new(0, FIXED_SHARE_BYTES), guests: None })
     }
 
-    pub fn admit_guests(&mut self, is_guest: TokenCheck) {
+    pub fn overrule(&mut self, ruling: Ruling) {
         if let Self::WithTokens { by_token, guests, .. } = self {
-            *guests = Some((is_guest, Quota::new(by_token.len() as u64 + 1, FIXED_SHARE_BYTES)));
+            *guests = Some((ruling, Quota::new(by_token.len() as u64 + 1, FIXED_SHARE_BYTES)));
         }
     }
 
@@ -105,11 +105,15 @@ impl Clients {
             Self::WithTokens { by_token, utility, guests } => (by_token, utility, guests),
         };
         let token = token::shown_in(headers)?.ok_or(Refusal::NoToken)?;
-        let as_guest = || guests.as_ref().filter(|(is_guest, _)| is_guest(token)).map(|(_, quota)| quota);
-        match by_token.get(&TokenHash::of(token)) {
-            Some(quota) => quota.as_ref().or_else(as_guest).ok_or(Refusal::ReadOnly),
+        let hash = TokenHash::of(token);
+        let (may_upload, shared) =
+            guests.as_ref().and_then(|(ruling, quota)| Some((ruling(hash)?, quota))).unzip();
+        let as_guest = shared.filter(|_| may_upload == Some(true));
+        match by_token.get(&hash) {
+            Some(Some(_)) if may_upload == Some(false) => Err(Refusal::BadToken),
+            Some(quota) => quota.as_ref().or(as_guest).ok_or(Refusal::ReadOnly),
             None if is_utility(token) => Ok(utility),
-            None => as_guest().ok_or(Refusal::BadToken),
+            None => as_guest.ok_or(Refusal::BadToken),
         }
     }
 }

@@ -56,7 +56,6 @@ pub struct QuotaServer {
     marks: Marks,
     address_file: Option<PathBuf>,
     tokens_tag: String,
-    private_health: Option<(TokenHash, String)>,
 }
 
 /// What a [`QuotaServer`] serves.
@@ -69,6 +68,8 @@ pub struct Application {
     pub is_utility: TokenCheck,
 }
 
+/// Whether a token may upload, if that is known.
+type Ruling = Box<dyn Fn(TokenHash) -> Option<bool> + Send + Sync>;
 type TokenCheck = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 impl QuotaServer {
@@ -99,7 +100,6 @@ impl QuotaServer {
             marks,
             address_file,
             tokens_tag,
-            private_health: None,
         }
     }
 
@@ -118,14 +118,10 @@ impl QuotaServer {
         Self { tokens_tag, ..self }
     }
 
-    /// What `GET /healthz` answers to a caller that shows this token.
-    pub fn with_private_health(self, token: TokenHash, text: String) -> Self {
-        Self { private_health: Some((token, text)), ..self }
-    }
-
-    /// Also takes the tokens that this accepts. They have one share together, of 32 MiB beyond `upload_memory_mib`.
-    pub fn with_guests(mut self, is_guest: TokenCheck) -> Self {
-        self.clients.admit_guests(is_guest);
+    /// Lets this overrule the clients that it was bound with. Tokens that only this admits have one share together, of 32 MiB
+    /// beyond `upload_memory_mib`.
+    pub fn with_ruling(mut self, ruling: Ruling) -> Self {
+        self.clients.overrule(ruling);
         self
     }
 
@@ -177,21 +173,13 @@ impl QuotaServer {
         mut mark: ListenerMark,
         stopping: CancellationToken,
     ) -> io::Result<()> {
-        let Self { mut listener, clients, limits, address_file, tokens_tag, private_health, .. } = self;
+        let Self { mut listener, clients, limits, address_file, tokens_tag, .. } = self;
         let (socket, counts) = (listener.take_socket()?, listener.counts.clone());
         let mut screen = Screen::new(raise_file_limit());
         let mut address_file = address_file.map(|path| AddressFile::restore(path, &clients, &mut screen));
         let screen = Mutex::new(screen);
-        let service = Arc::new(Service {
-            application,
-            tokens_tag,
-            private_health,
-            clients,
-            limits,
-            screen,
-            counts,
-            stopping,
-        });
+        let service =
+            Arc::new(Service { application, tokens_tag, clients, limits, screen, counts, stopping });
         let (connections, mut maintenance) = (TaskTracker::new(), interval(MAINTENANCE_PERIOD));
         loop {
             mark.review(&socket);

@@ -1,61 +1,86 @@
-//! Has a further worker take every token that its lead takes, though its own copy of the settings may be old.
+//! Has a further worker take just the tokens that its lead takes, though its own copy of the settings may be old.
 //!
-//! The lead lists a *tag* for each token, which is keyed with the operator's secret. So even without TLS nobody else can
-//! invent a token for the list, or try guesses against it. Nothing is stored: a worker learns the list anew at each start.
+//! The lead sends a *tag* for each token over their link. It is keyed with the operator's secret, so nobody can try guesses
+//! against the copy that a worker keeps for its next start.
 
 use crate::Config;
-use crate::node::Node;
+use crate::worker::TokenLink;
 use gridsum_ceremony::KeyFolder;
+use gridsum_files::Draft;
 use gridsum_http::{QuotaServer, TokenHash};
 use gridsum_protocol::keys::SigningKey;
+use gridsum_protocol::{Hash, wire};
 use parking_lot::RwLock;
-use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// How often the lead is asked.
-const PERIOD: Duration = Duration::from_secs(2);
+/// How often the lead sends its list.
+const PERIOD: Duration = Duration::from_secs(1);
+/// In the data folder: the last list, after its checksum.
+const FILE: &str = "lead-tokens";
 
 pub(super) struct LeadTokens {
     key: SigningKey,
-    /// What the lead listed last.
-    tags: RwLock<BTreeSet<String>>,
+    is_lead: bool,
+    /// Those of this worker's own settings.
+    own: Vec<Hash>,
+    /// What the lead listed last. Until there is a list, the settings hold.
+    listed: RwLock<Option<Vec<Hash>>>,
+    file: PathBuf,
 }
 
 impl LeadTokens {
     pub fn new(config: &Config) -> anyhow::Result<Arc<Self>> {
-        Ok(Arc::new(Self { key: KeyFolder::around(&config.key_file).identity()?, tags: RwLock::default() }))
+        let (key, file) = (KeyFolder::around(&config.key_file).identity()?, config.data_dir.join(FILE));
+        let own = Vec::from_iter(config.upload_tokens().map(|token| tag(&key, token)));
+        let kept =
+            std::fs::read(&file).ok().and_then(|it| wire::decode_versioned::<(Hash, Vec<Hash>)>(&it).ok());
+        let listed = kept.filter(|(sum, tags)| *sum == checksum(&own, tags)).map(|(_, tags)| tags).into();
+        Ok(Arc::new(Self { key, is_lead: config.worker == 0, own, listed, file }))
     }
 
-    /// Has a lead's server list its tokens, and any other's take those.
-    pub fn attach(self: &Arc<Self>, server: QuotaServer, config: &Config) -> QuotaServer {
-        if config.worker == 0 {
-            let list = config.upload_tokens().map(|token| self.tag(token) + "\n").collect();
-            return server.with_private_health(TokenHash::of(self.password().as_bytes()), list);
-        }
-        let lead = self.clone();
-        server.with_guests(Box::new(move |token| lead.tags.read().contains(&lead.tag(TokenHash::of(token)))))
+    /// Has a further worker's server go by the list.
+    pub fn attach(self: &Arc<Self>, server: QuotaServer) -> QuotaServer {
+        let this = self.clone();
+        let ruling = move |token| Some(this.listed.read().as_ref()?.contains(&tag(&this.key, token)));
+        if self.is_lead { server } else { server.with_ruling(Box::new(ruling)) }
     }
 
-    /// Keeps the list up to date. While the lead does not answer, the last one holds.
-    pub async fn follow(&self, node: &Node) -> ! {
+    /// Sends the list, or keeps it up to date. While the lead is silent, the last one holds.
+    pub async fn run(&self, link: &TokenLink) -> ! {
+        let mut heard = link.heard();
         loop {
-            if let Some(card) = node.card()
-                && let Some(list) = node.endpoint.ask_lead(&card, self.password()).await
-            {
-                *self.tags.write() = list.lines().map(str::to_owned).collect();
+            if self.is_lead {
+                link.tell(&self.own);
+                tokio::time::sleep(PERIOD).await;
+            } else if heard.changed().await.is_ok() {
+                let tags = heard.borrow().clone();
+                self.take(tags).await;
             }
-            tokio::time::sleep(PERIOD).await;
         }
     }
 
-    fn tag(&self, token: TokenHash) -> String {
-        gridsum_crypto::hash("gridsum/1 upload token", &[&self.key.seed()[..], token.to_string().as_bytes()])
-            .to_string()
+    async fn take(&self, tags: Vec<Hash>) {
+        if self.listed.write().replace(tags.clone()).as_ref() == Some(&tags) {
+            return;
+        }
+        if tags.len() != self.own.len() || tags.iter().any(|tag| !self.own.contains(tag)) {
+            tracing::warn!("the first worker's tokens hold in place of this one's; copy its settings again");
+        }
+        let (file, bytes) = (self.file.clone(), wire::encode_versioned(&(checksum(&self.own, &tags), tags)));
+        let write = move || Draft::with(&file, 0o600, &bytes)?.replace();
+        if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
+            tracing::warn!(%error, "cannot keep the first worker's list of tokens for the next start");
+        }
     }
+}
 
-    /// What a worker shows to be given the list.
-    fn password(&self) -> String {
-        gridsum_crypto::hash("gridsum/1 list of upload tokens", &[&self.key.seed()[..]]).to_string()
-    }
+fn tag(key: &SigningKey, token: TokenHash) -> Hash {
+    gridsum_crypto::hash("gridsum/1 upload token", &[&key.seed()[..], token.to_string().as_bytes()])
+}
+
+/// It covers the worker's own tokens, so that a kept list gives way to settings that have been changed since.
+fn checksum(own: &[Hash], listed: &[Hash]) -> Hash {
+    wire::digest("gridsum/1 list of upload tokens", &(own, listed))
 }

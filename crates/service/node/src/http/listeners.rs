@@ -37,8 +37,7 @@ impl Listeners {
         let admin = admin.context("cannot serve on `admin_listen`")?;
         tracing::info!(uploads = uploads.url(), admin = admin.url(), "listening");
         let lead_tokens = LeadTokens::new(config)?;
-        let uploads =
-            lead_tokens.attach(uploads, config).with_address_file(config.data_dir.join(ADDRESS_FILE));
+        let uploads = lead_tokens.attach(uploads).with_address_file(config.data_dir.join(ADDRESS_FILE));
         Ok(Self { uploads: uploads.with_threads(threads.min(THREADS_MAX)), admin, lead_tokens })
     }
 
@@ -68,7 +67,7 @@ impl Listeners {
             served = self.uploads.serve(application(super::router(node.clone())), stop) => served,
             served = self.admin.serve(application(admin::router(node.clone())), std::future::pending()) => served,
             never = calendars::exchange(node.clone()) => never,
-            never = self.lead_tokens.follow(&node) => never,
+            never = self.lead_tokens.run(&node.worker.tokens) => never,
             never = crate::monitor::run(node.clone()) => never,
         }
     }

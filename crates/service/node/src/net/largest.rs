@@ -162,6 +162,8 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         ArchiveMessage::FilePiece(piece) => {
             ArchiveMessage::FilePiece(FilePiece { bytes: vec![0; FILE_PIECE_BYTES as usize].into(), ..piece })
         }
+        // So many tokens would need 128 GiB for their uploads.
+        ArchiveMessage::Tokens(_) => ArchiveMessage::Tokens(vec![Hash::default(); 1 << 14]),
         fixed @ (ArchiveMessage::WantTotals { .. }
         | ArchiveMessage::WantFile(..)
         | ArchiveMessage::WantList { .. }

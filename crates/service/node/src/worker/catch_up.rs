@@ -167,6 +167,7 @@ impl<E: Runtime> CatchUp<E> {
             | ArchiveMessage::WantList { .. }
             | ArchiveMessage::WantFile(..)
             | ArchiveMessage::FilePiece(_)
+            | ArchiveMessage::Tokens(_)
             | ArchiveMessage::Lives(_) => {
                 return Err(DropReason::Misdirected);
             }

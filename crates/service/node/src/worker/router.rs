@@ -9,7 +9,7 @@ use super::file_link::FileLink;
 use super::heartbeats::VersionMismatch;
 use super::reconfiguration::Amendments;
 use super::round::RoundHandle;
-use super::{Ingress, Membership, Rounds, Services, neighbours};
+use super::{Ingress, Membership, Rounds, Services, TokenLink, neighbours};
 use crate::Runtime;
 use crate::background::BackgroundWork;
 use crate::engine::EngineCommand;
@@ -40,6 +40,7 @@ pub struct Router<E: Runtime> {
     pub(super) to_reconfiguration: mpsc::Sender<(PublicKey, AmendmentMessage)>,
     pub(super) to_calendars: mpsc::Sender<(PublicKey, Bytes)>,
     pub(super) files: Arc<FileLink>,
+    pub(super) tokens: Arc<TokenLink>,
     /// The amendments that wait to be adopted.
     pub(super) on_offer: watch::Receiver<Amendments>,
     pub(super) version_mismatches: watch::Sender<BTreeMap<PublicKey, VersionMismatch>>,
@@ -95,6 +96,9 @@ impl<E: Runtime> Router<E> {
             }
             Envelope::Archive(ArchiveMessage::FilePiece(piece)) => {
                 return self.files.receive(from, piece).map(|()| 0);
+            }
+            Envelope::Archive(ArchiveMessage::Tokens(tags)) => {
+                return self.tokens.receive(from, tags).map(|()| 0);
             }
             Envelope::Amendment(AmendmentMessage::Want(digest)) => {
                 return self.serve_amendment(from, digest).await;
