@@ -92,12 +92,24 @@ impl<'a> Plan<'a> {
             next.inspect_err(|miss| plan.doubts.push((lines[0].meter, *miss))).ok()?
         };
         let lines = Vec::from_iter(unmet.iter().filter_map(next));
+        let replanned = Vec::from_iter(unmet.iter().filter_map(|lines| replanned(lines, registry, &past)));
         lines.iter().try_for_each(|line| line.refuse_unread_date(at.now))?;
         let absent = at.ever_enrolled().map(|(meter, _)| meter).filter(|meter| !wanted.names(*meter));
         let absent = BTreeSet::from_iter(absent.filter(|it| !RowChange::Remove(*it).is_met(registry)));
         let absent = absent.into_iter().map(|meter| (Need::Undated, RowChange::Remove(meter)));
         let mut rows =
             Vec::from_iter(absent.chain(lines.iter().map(|line| (need(line, registry), line.row()))));
+        // Only one former key counts. So the device on the wall is enrolled again, or the next would end its overlap.
+        let mut restored = BTreeMap::new();
+        for (installed, date) in replanned {
+            let since = past[&installed.meter].key_since;
+            if at.now <= since && date > at.now.saturating_add(at.notice) {
+                restored.insert(installed.meter, installed.row());
+            } else if date > at.now.max(since.saturating_add(at.notice)) {
+                plan.doubts.push((installed.meter, Miss::Early(date)));
+            }
+        }
+        rows.retain(|(_, row)| !restored.contains_key(&row.meter()));
         // Such a row may be met already, and only end an overlap. Its meter's other line comes after it.
         let still_wanted = |row: &RowChange| {
             let mut lines = wanted.lines_of(row.meter()).iter();
@@ -106,6 +118,7 @@ impl<'a> Plan<'a> {
         };
         let at_once = BTreeMap::from_iter(at.at_once.iter().filter_map(still_wanted));
         rows.retain(|(_, row)| !at_once.contains_key(&row.meter()));
+        restored.retain(|meter, _| !at_once.contains_key(meter));
         plan.due.extend(at_once.into_values());
 
         let turns = turns::allot(&rows.iter().map(|(need, _)| *need).collect(), at);
@@ -129,6 +142,7 @@ impl<'a> Plan<'a> {
         plan.dated.sort_by_key(|(date, _)| *date);
         plan.foreseen = plan.dated.partition_point(|(date, _)| *date <= at.now.saturating_add(at.foresight));
         plan.refuse_former_keys(registry, at, &past)?;
+        plan.due.extend(restored.into_values());
         Ok(plan)
     }
 
@@ -235,7 +249,9 @@ struct Past {
     former_keys: Vec<gridsum_crypto::Point>,
     /// The key before that one.
     previous_key: Option<gridsum_crypto::Point>,
-    /// The same, if the meter went back from it to the key that it had replaced, and every row since has had an overlap.
+    /// Whether every row since that one has had an overlap.
+    has_overlapped: bool,
+    /// That key, if so, and if the meter went back from it to the key that it had replaced.
     undone_key: Option<gridsum_crypto::Point>,
     /// Whether it was last enrolled after a removal.
     has_come_back: bool,
@@ -263,13 +279,26 @@ impl Past {
         let key = if let RowChange::Enrol(_, row) = row { Some(row.signing_key) } else { None };
         if key != self.key {
             self.undone_key = self.key.filter(|_| key.is_some() && key == self.previous_key);
-            (self.previous_key, self.key_since) = (self.key, from);
+            (self.previous_key, self.key_since, self.has_overlapped) = (self.key, from, true);
         }
-        self.undone_key.take_if(|_| overlap == Overlap::None);
+        self.has_overlapped &= overlap != Overlap::None;
+        self.undone_key.take_if(|_| !self.has_overlapped);
         self.has_come_back = self.key.is_none() && !self.former_keys.is_empty();
         self.former_keys.extend(std::mem::replace(&mut self.key, key));
         self.former_keys.retain(|former| Some(*former) != key);
     }
+}
+
+/// A meter's undated line and the date of its swap, if a swap of that device for yet another has been adopted.
+fn replanned<'a>(
+    lines: &'a [WantedLine],
+    registry: &Registry,
+    past: &HashMap<MeterId, Past>,
+) -> Option<(&'a WantedLine, Interval)> {
+    let [plain, dated @ WantedLine { from: Some(date), .. }] = lines else { return None };
+    let (RowChange::Enrol(_, installed), past) = (plain.row(), &past[&plain.meter]) else { return None };
+    let was_swapped = past.previous_key == Some(installed.signing_key) && past.has_overlapped;
+    (was_swapped && is_swap(registry, dated.row())).then_some((plain, *date))
 }
 
 fn need(line: &WantedLine, registry: &Registry) -> Need {

@@ -549,3 +549,30 @@ fn a_lone_visit_that_is_planned_just_after_three_changes_may_be_an_hour_early() 
     town.follow(&(file + &line(7, new_keys(), "planned", Some(27))), 7..60);
     assert!(town.overlap(7).0 <= 27 - 4);
 }
+
+#[test]
+fn another_device_for_an_adopted_swap_leaves_the_one_on_the_wall_as_the_former() {
+    let [old, first, second] = [0, 1, 2].map(|at| usable_keys().nth(at).unwrap());
+    let file = |keys, date| installed(0..200) + &line(0, keys, "planned", Some(date));
+    let swapped = |until| {
+        let mut town = Town::new();
+        town.follow(&file(first, 30), 0..until);
+        town
+    };
+    let enrols = |town: &Town, keys: &[u8]| {
+        let change = |&keys| RowChange::pack([RowChange::Enrol("Harbour", &enrolment(0, keys))]).remove(0);
+        town.operator.adopted == Vec::from_iter(keys.iter().map(change).map(Change::Roster))
+    };
+    let mut town = swapped(15);
+    assert_eq!(town.follow(&file(second, 30), 15..25), [].into());
+    assert!(enrols(&town, &[first, old, second]));
+    assert_eq!(town.holds_from(0), [26, 27, 28]);
+
+    let mut town = swapped(15);
+    town.without_overlap.push(0);
+    town.follow(&file(second, 30), 15..25);
+    assert!(enrols(&town, &[first, second]), "a key that was ended at once does not come back");
+
+    // By now the first new device may be on the wall, so a person must decide.
+    assert_eq!(swapped(31).follow(&file(second, 60), 31..32), [(0, Miss::Early(60))].into());
+}
