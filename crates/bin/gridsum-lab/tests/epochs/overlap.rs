@@ -1,7 +1,9 @@
 //! New keys and another class, while the rows that they replace still count.
 
-use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row};
+use crate::deployment::{Deployment, METERS, eventually, own_keys, reports, row, uploading};
+use gridsum_client::uploader::{SendOptions, Uploader};
 use gridsum_protocol::answer::{Notice, Verdict};
+use std::time::Duration;
 
 #[test]
 fn former_keys_and_classes_count_in_exact_totals_that_pass_the_audit_until_the_operators_end_that() {
@@ -140,8 +142,15 @@ fn stolen_keys_wait_for_no_turn_and_a_stall_after_seven_of_them_loses_no_reading
     assert!(it.next_interval() < third, "fewer than five changes have yet to hold");
 
     let meters = (1..=7).map(|meter| (meter, 200 + meter)).chain(own_keys(8..=METERS));
-    let reports = reports(&committee, last, meters);
-    it.deliver_until_cutoff(&committee, reports);
+    eventually("the last change to hold", || it.next_interval() > last);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async {
+        let uploader = Uploader::new(committee.clone(), uploading()).unwrap();
+        let send = |report| uploader.deliver(report, SendOptions::default());
+        let all = futures::future::join_all(reports(&committee, last, meters).into_iter().map(send));
+        assert!(tokio::time::timeout(Duration::from_secs(5), all).await.is_err(), "there is no stall");
+    });
+    drop(runtime);
     [3, 4].into_iter().for_each(|operator| it.start_node((operator, 0)));
     assert_eq!(it.publication(last).districts()[0].wh(), Some((1..=METERS as i64).sum()));
 }
