@@ -7,7 +7,6 @@ import subprocess
 import pytest
 from conftest import GRIDSUM
 from gridsum import Areas
-from known_issues import demand, known_issue
 
 
 def plan(folder, rows, *options, more_columns=""):
@@ -64,7 +63,7 @@ def test_a_name_goes_to_no_namesake_in_another_substation(tmp_path):
     assert replan(tmp_path, ["T1,F1,Mill"] * 70) == {"T1": "Mill: F1"}
 
 
-@known_issue("districts-unlike-status")
 def test_meters_that_are_gone_by_another_column_fill_no_district(tmp_path):
     rows = ["T1,F1,Quay,active"] * 45 + ["T1,F1,Quay,decommissioned"] * 20
-    demand(len(plan(tmp_path, rows, "--first", more_columns=",meter_status")[0]) <= 45, "all are enrolled")
+    assert plan(tmp_path, rows, "--first", more_columns=",meter_status") == [[], []]
+    assert len(plan(tmp_path, ["T1,F1,Quay,Mill Lane,"] * 65, "--first", more_columns=",street,status")[0]) == 65

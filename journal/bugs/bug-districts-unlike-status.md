@@ -1,11 +1,13 @@
-# A plan of districts passes over an unlike column of states
+# A plan of districts passed over an unlike column of states
 
-**Open.** `gridsum districts` counts and enrols meters that are gone, if the export says so under another heading than `status` and by another word than `removed`. Rename both.
+**Fixed.** `gridsum districts` counted and enrolled meters that were gone, if the export said so under another heading than `status` and by another word than `removed`.
 
 **Found by** an independent test of the readers' later fixes.
 
 **Cause.** Other columns are passed over.
 
-**A fix to try.** Demand `status` beside any other column, as [registers do](bug-unlike-status-column.md).
+**Fix.** An export with any column that is not read must have `status`, by the same check as [for registers](bug-unlike-status-column.md).
 
-**Test.** `test_meters_that_are_gone_by_another_column_fill_no_district`, which is expected to fail.
+**Test.** `test_meters_that_are_gone_by_another_column_fill_no_district`, which was expected to fail.
+
+**Cost.** A sound export with other columns is refused until it has `status`, which may be empty.

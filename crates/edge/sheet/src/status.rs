@@ -26,4 +26,14 @@ impl Status {
         }
         Ok(Self::Installed)
     }
+
+    /// Checks that a file without the column can do without it, given the headings that nothing reads.
+    pub fn may_be_absent<'a>(mut unread: impl Iterator<Item = &'a str>) -> Result<(), String> {
+        let Some(heading) = unread.find(|it| !it.is_empty()) else { return Ok(()) };
+        let heading: String = heading.chars().take(40).collect();
+        Err(format!(
+            "it has no column `status`, so another, such as {heading:?}, may say which meters are gone; \
+             add `status`, with `removed` for those, and leave it empty for the rest"
+        ))
+    }
 }

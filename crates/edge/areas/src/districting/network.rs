@@ -103,6 +103,11 @@ impl Network {
             progress(network.meters.len());
         }
         ensure!(!network.meters.is_empty(), "it names no meter");
+        if status.is_none() {
+            let read = [&[meter, transformer, feeder, substation], region.as_slice(), &carried].concat();
+            let unread = header.cells.iter().enumerate().filter(|(at, _)| !read.contains(at));
+            Status::may_be_absent(unread.map(|(_, heading)| heading)).map_err(anyhow::Error::msg)?;
+        }
         Ok(network)
     }
 

@@ -219,12 +219,8 @@ pub(crate) fn read_register(
         let line = Line { record: &record?, layout: &layout };
         take(Row::parse(&line, false)?, line.status()?)?;
     }
-    if let Some(heading) = layout.unread_headings.iter().find(|it| !it.is_empty() && !layout.has("status")) {
-        let heading: String = heading.chars().take(40).collect();
-        anyhow::bail!(
-            "it has no column `status`, so another, such as {heading:?}, may say which meters are gone; \
-             add `status`, with `removed` for those, and leave it empty for the rest"
-        );
+    if !layout.has("status") {
+        Status::may_be_absent(layout.unread_headings.iter().map(|it| &**it)).map_err(anyhow::Error::msg)?;
     }
     Ok(())
 }
