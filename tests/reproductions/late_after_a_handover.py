@@ -6,7 +6,6 @@ It takes two minutes, so CI does not play it:
     .tools/venv/bin/python tests/reproductions/late_after_a_handover.py
 """
 
-import json
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,7 +16,9 @@ ROUTES = ["", f"--gateway http://127.0.0.1:{GATEWAY_PORT} --no-direct"]
 
 def exit_codes(first_meter: int) -> list[int]:
     submit = "gridsum-meter submit --interval 1 --wh 5 --timeout 15"
-    return [run(f"{submit} --dir meter{m} {route}", must=False).returncode for m, route in enumerate(ROUTES, first_meter)]
+    return [
+        run(f"{submit} --dir meter{m} {route}", must=False).returncode for m, route in enumerate(ROUTES, first_meter)
+    ]
 
 
 isolate()

@@ -98,7 +98,11 @@ pub fn of_no_meters() -> Vec<Statement> {
 }
 
 pub fn publish_these(by: &Rehearsal, statements: Vec<Statement>) -> String {
-    serde_json::to_string(&Publication { signed: sign(by, NOW, None, &statements), statements }).unwrap()
+    publish_in(NOW, by, statements)
+}
+
+pub fn publish_in(interval: Interval, by: &Rehearsal, statements: Vec<Statement>) -> String {
+    serde_json::to_string(&Publication { signed: sign(by, interval, None, &statements), statements }).unwrap()
 }
 
 fn sign(by: &Rehearsal, interval: Interval, amendment: Option<Hash>, all: &[Statement]) -> SignedSummary {
