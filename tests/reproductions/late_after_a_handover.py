@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""With private lists, a reading from before a rotation must get its signed rejection, also once the nodes have restarted.
+"""With private lists, a reading from before a rotation must get its signed rejection, also after a restart.
 
 It takes two minutes, so CI does not play it:
 

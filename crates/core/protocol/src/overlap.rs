@@ -68,6 +68,12 @@ impl History {
         Some(self.holds_from(self.recent(Interval::MAX).iter().rfind(|it| it.has_overlap())?.adoption))
     }
 
+    /// The first interval that can adopt a change without cutting an [`Overlap::UntilNextChange`] short of a notice.
+    pub fn no_change_before(&self) -> Interval {
+        let last = self.adoptions().iter().rfind(|it| !it.is_announcement());
+        last.filter(|it| ends_at_next_change(it)).map_or(0, |it| self.holds_from(it))
+    }
+
     /// The adoptions that hold in an interval, from the oldest whose overlap lasts.
     fn recent(&self, interval: Interval) -> Vec<Recent<'_>> {
         let holding = self.in_force(interval);
@@ -84,10 +90,8 @@ impl<'a> Recent<'a> {
     }
 
     fn overlaps(&self, amendment: &Amendment) -> bool {
-        let ends_so =
-            |it: &Adoption| it.amendments.last().is_some_and(|it| it.overlap() == Overlap::UntilNextChange);
         amendment.overlap() == Overlap::ForANotice
-            || (self.adoption.interval() == self.last.interval() && ends_so(self.last))
+            || (self.adoption.interval() == self.last.interval() && ends_at_next_change(self.last))
     }
 
     /// Each meter that it names, with the row that it leaves it, and whether that overlaps.
@@ -102,4 +106,8 @@ impl<'a> Recent<'a> {
         }
         named
     }
+}
+
+fn ends_at_next_change(adoption: &Adoption) -> bool {
+    adoption.amendments.last().is_some_and(|it| it.overlap() == Overlap::UntilNextChange)
 }

@@ -13,7 +13,7 @@ use anyhow::bail;
 use gridsum_protocol::amendment::{Change, Overlap, RosterChange};
 use gridsum_protocol::label::Label;
 use gridsum_protocol::registry::Registry;
-use gridsum_protocol::roster::{District, Roster};
+use gridsum_protocol::roster::{District, Enrolment, Roster};
 use gridsum_protocol::{Interval, MeterId};
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -34,6 +34,8 @@ pub struct Situation<'a> {
     pub adopted_in: &'a [Interval],
     /// From when the operators adopt the end of the overlaps, if there are any.
     pub overlaps_end_due: Option<Interval>,
+    /// Any change that is adopted before this interval cuts an overlap short.
+    pub no_change_before: Interval,
     /// From when they adopt a handover, if one is announced.
     pub handover_due: Option<Interval>,
     /// The next interval to close, which adopts what is handed in now.
@@ -75,7 +77,7 @@ pub enum Miss {
     Late(Interval, Interval),
     /// The row is dated for this interval, and has been adopted for an earlier one.
     Early(Interval),
-    /// The first of these lines removes the meter, and the second, which holds, enrols it. Either may be meant.
+    /// The first of these lines has no date, and may have been written since the second was adopted. Either may be meant.
     Contradicted(u64, u64),
 }
 
@@ -83,8 +85,9 @@ impl<'a> Plan<'a> {
     /// `registry` is what the situation's changes make of its first roster.
     pub fn new(wanted: &'a WantedRoster, registry: &Registry, at: &Situation) -> anyhow::Result<Self> {
         let by_meter = wanted.lines().par_chunk_by(|a, b| a.meter == b.meter);
-        let unmet: Vec<_> =
-            by_meter.filter(|lines| lines.iter().any(|it| !it.row().is_met(registry))).collect();
+        let unmet: Vec<_> = by_meter
+            .filter(|lines| lines.iter().any(|it| it.from > Some(at.now) || !it.row().is_met(registry)))
+            .collect();
         let (mut plan, past) =
             (Self { now: at.now, notice: at.notice, ..Self::default() }, Past::of(&unmet, at));
         let next = |lines: &&'a [WantedLine]| {
@@ -100,16 +103,19 @@ impl<'a> Plan<'a> {
         let mut rows =
             Vec::from_iter(absent.chain(lines.iter().map(|line| (need(line, registry), line.row()))));
         // Only one former key counts. So the device on the wall is enrolled again, or the next would end its overlap.
-        let mut restored = BTreeMap::new();
-        for (installed, date) in replanned {
-            let since = past[&installed.meter].key_since;
-            if at.now <= since && date > at.now.saturating_add(at.notice) {
-                restored.insert(installed.meter, installed.row());
-            } else if date > at.now.max(since.saturating_add(at.notice)) {
-                plan.doubts.push((installed.meter, Miss::Early(date)));
+        let (mut restored, mut waiting) = (BTreeMap::new(), BTreeSet::new());
+        for (meter, installed, date) in replanned {
+            let since = past[&meter].key_since;
+            let is_in_time = at.now <= since && date > at.now.saturating_add(at.notice);
+            waiting.extend(is_in_time.then_some(meter));
+            match installed {
+                Some(row) if is_in_time => _ = restored.insert(meter, row),
+                Some(_) if date <= at.now.max(since.saturating_add(at.notice)) => {}
+                None if !is_in_time => {}
+                _ => plan.doubts.push((meter, Miss::Early(date))),
             }
         }
-        rows.retain(|(_, row)| !restored.contains_key(&row.meter()));
+        rows.retain(|(_, row)| !waiting.contains(&row.meter()));
         // Such a row may be met already, and only end an overlap. Its meter's other line comes after it.
         let still_wanted = |row: &RowChange| {
             let mut lines = wanted.lines_of(row.meter()).iter();
@@ -121,7 +127,8 @@ impl<'a> Plan<'a> {
         restored.retain(|meter, _| !at_once.contains_key(meter));
         plan.due.extend(at_once.into_values());
 
-        let turns = turns::allot(&rows.iter().map(|(need, _)| *need).collect(), at);
+        let earliest = Situation { now: at.now.max(at.no_change_before), ..*at };
+        let turns = turns::allot(&rows.iter().map(|(need, _)| *need).collect(), &earliest);
         for (need, row) in rows {
             let turn = turns[&need];
             match need {
@@ -210,6 +217,12 @@ impl Situation<'_> {
         registry: &Registry,
         past: &HashMap<MeterId, Past>,
     ) -> Result<Option<&'a WantedLine>, Miss> {
+        if let [lone @ WantedLine { from: Some(date), .. }] = lines
+            && lone.row().is_met(registry)
+        {
+            let is_early = past[&lone.meter].end_of_former_row(self.notice).is_some_and(|end| end < *date);
+            return if is_early { Err(Miss::Early(*date)) } else { Ok(None) };
+        }
         let [plain, dated @ WantedLine { from: Some(date), .. }] = lines else { return Ok(lines.first()) };
         let (past, ahead) = (&past[&plain.meter], date.saturating_sub(self.now));
         if !dated.row().is_met(registry) {
@@ -223,7 +236,7 @@ impl Situation<'_> {
         let overlap = if is_swap(registry, plain.row()) { self.notice } else { 0 };
         let was_put_off = *date > self.now.max(past.key_since.saturating_add(overlap));
         match plain.row() {
-            RowChange::Remove(_) if past.has_come_back => Ok(None),
+            RowChange::Remove(_) if past.has_come_back && *date >= self.now => Ok(None),
             RowChange::Remove(_) => Err(Miss::Contradicted(plain.number, dated.number)),
             RowChange::Enrol(_, row) if past.former_keys.contains(&row.signing_key) => {
                 if was_put_off {
@@ -232,9 +245,10 @@ impl Situation<'_> {
                     Ok(None)
                 }
             }
-            // The dated line's turn has come, so the other is history.
-            _ if ahead <= self.notice => Ok(None),
-            row if is_swap(registry, row) && ahead <= self.notice.saturating_mul(2) => Ok(None),
+            // The dated line's turn has come, so the other is history, if it ever held.
+            row if ahead <= self.notice.saturating_add(overlap) => {
+                past.has_had(row).then_some(None).ok_or(Miss::Contradicted(plain.number, dated.number))
+            }
             RowChange::Enrol(..) => Ok(Some(plain)),
         }
     }
@@ -243,6 +257,8 @@ impl Situation<'_> {
 /// What has been adopted for one meter.
 #[derive(Default)]
 struct Past {
+    /// Each row or removal, and from when it held.
+    rows: Vec<(Option<(String, Enrolment)>, Interval)>,
     key: Option<gridsum_crypto::Point>,
     /// From when it has had that key, or none.
     key_since: Interval,
@@ -275,8 +291,25 @@ impl Past {
         all
     }
 
+    fn has_had(&self, row: RowChange) -> bool {
+        self.rows
+            .iter()
+            .flat_map(|(place, _)| place)
+            .any(|(district, it)| RowChange::Enrol(district, it) == row)
+    }
+
+    /// From when the row before the last need not count, if there was one.
+    fn end_of_former_row(&self, notice: u64) -> Option<Interval> {
+        let [.., (Some((_, former)), _), (last, from)] = &self.rows[..] else { return None };
+        let is_swap = last.as_ref().is_some_and(|(_, last)| former.is_replaced_by(last));
+        Some(from.saturating_add(if is_swap { notice } else { 0 }))
+    }
+
     fn note(&mut self, row: RowChange, from: Interval, overlap: Overlap) {
-        let key = if let RowChange::Enrol(_, row) = row { Some(row.signing_key) } else { None };
+        let place =
+            if let RowChange::Enrol(district, row) = row { Some((district.into(), *row)) } else { None };
+        let key = place.as_ref().map(|(_, row)| row.signing_key);
+        self.rows.push((place, from));
         if key != self.key {
             self.undone_key = self.key.filter(|_| key.is_some() && key == self.previous_key);
             (self.previous_key, self.key_since, self.has_overlapped) = (self.key, from, true);
@@ -289,16 +322,25 @@ impl Past {
     }
 }
 
-/// A meter's undated line and the date of its swap, if a swap of that device for yet another has been adopted.
+/// If a meter is to be swapped, and a swap for yet another device has been adopted: the meter, the row of the device on the wall
+/// if the file has it, and the date.
 fn replanned<'a>(
     lines: &'a [WantedLine],
     registry: &Registry,
     past: &HashMap<MeterId, Past>,
-) -> Option<(&'a WantedLine, Interval)> {
-    let [plain, dated @ WantedLine { from: Some(date), .. }] = lines else { return None };
-    let (RowChange::Enrol(_, installed), past) = (plain.row(), &past[&plain.meter]) else { return None };
-    let was_swapped = past.previous_key == Some(installed.signing_key) && past.has_overlapped;
-    (was_swapped && is_swap(registry, dated.row())).then_some((plain, *date))
+) -> Option<(MeterId, Option<RowChange<'a>>, Interval)> {
+    let [plain @ .., dated @ WantedLine { from: Some(date), .. }] = lines else { return None };
+    let (installed, past) = (plain.first().map(WantedLine::row), &past[&dated.meter]);
+    let was_swapped = match installed {
+        Some(RowChange::Enrol(_, row)) => past.previous_key == Some(row.signing_key),
+        Some(RowChange::Remove(_)) => false,
+        None => past.previous_key.is_some() && past.undone_key.is_none(),
+    };
+    (was_swapped && past.has_overlapped && is_swap(registry, dated.row())).then_some((
+        dated.meter,
+        installed,
+        *date,
+    ))
 }
 
 fn need(line: &WantedLine, registry: &Registry) -> Need {

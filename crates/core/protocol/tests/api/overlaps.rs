@@ -58,6 +58,7 @@ impl Town {
 fn no_handover_and_no_other_meters_row_cuts_an_overlap_short_but_in_a_stored_history() {
     for (overlap, last) in [(Overlap::ForANotice, 27), (Overlap::UntilNextChange, 14)] {
         let mut town = Town::after_swaps(overlap);
+        assert_eq!(town.history.no_change_before(), if overlap == Overlap::ForANotice { 0 } else { 14 });
         town.adopt_rows(3, [(enrol(enrolment(70)), Overlap::None)]);
         town.adopt_rows(4, [(enrol(device(5, 1)), Overlap::ForANotice)]);
         let next = town.history.committee_chain().last_fixed().file().clone();

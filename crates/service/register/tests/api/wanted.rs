@@ -53,6 +53,7 @@ struct Town {
     without_overlap: Vec<usize>,
     /// When the handover is adopted, if one is announced.
     handover_due: Option<Interval>,
+    no_change_before: Interval,
     /// What the last plan said would not hold.
     misses: Vec<(u64, Miss)>,
 }
@@ -65,6 +66,7 @@ impl Town {
             holding_from: Vec::new(),
             without_overlap: Vec::new(),
             handover_due: None,
+            no_change_before: 0,
             misses: Vec::new(),
         }
     }
@@ -92,6 +94,7 @@ impl Town {
             adopted_in: &Vec::from_iter(self.adoptions.iter().map(|(at, _)| *at)),
             overlaps_end_due: overlap.map(|at| at + NOTICE),
             handover_due: self.handover_due,
+            no_change_before: self.no_change_before,
             now,
             notice: NOTICE,
             faults: 2,
@@ -277,7 +280,10 @@ fn a_dated_line_that_was_adopted_hides_no_removal_and_no_new_date() {
 
     // The same lines are in order where the meter has been removed, and then comes back.
     let mut town = Town::new();
-    assert_eq!((town.follow(&gone, 0..40), town.holds_from(0)), ([].into(), vec![NOTICE, 30]));
+    assert_eq!((town.follow(&gone, 0..31), town.holds_from(0)), ([].into(), vec![NOTICE, 30]));
+    // After that, the removal may be a new one.
+    assert_eq!(town.follow(&gone, 31..40), [(0, Miss::Contradicted(1, 201))].into());
+    assert_eq!(town.holds_from(0), [NOTICE, 30]);
 }
 
 #[test]
@@ -574,5 +580,42 @@ fn another_device_for_an_adopted_swap_leaves_the_one_on_the_wall_as_the_former()
     assert!(enrols(&town, &[first, second]), "a key that was ended at once does not come back");
 
     // By now the first new device may be on the wall, so a person must decide.
-    assert_eq!(swapped(31).follow(&file(second, 60), 31..32), [(0, Miss::Early(60))].into());
+    assert_eq!(swapped(31).follow(&file(second, 45), 31..32), [(0, Miss::Early(45))].into());
+
+    // The same if the file lacks the old device's row.
+    let (mut town, lone) = (swapped(15), installed(1..200) + &line(0, second, "planned", Some(30)));
+    assert_eq!(town.follow(&lone, 15..17), [(0, Miss::Early(30))].into());
+    assert!(enrols(&town, &[first]));
+}
+
+#[test]
+fn an_undated_line_that_never_held_is_named_beside_a_dated_one_that_does() {
+    let (mut town, third) = (Town::new(), usable_keys().nth(2).unwrap());
+    let moved = line(2, usable_keys().next().unwrap(), "", Some(30)).replace("Harbour", "Hill");
+    let dated = line(0, 0, "removed", Some(30)) + &line(1, new_keys(), "", Some(30)) + &moved;
+    assert_eq!(town.follow(&(installed(0..200) + &dated), 0..50), [].into());
+    let later =
+        line(0, third, "", None) + &line(1, third, "", None) + &installed([2]).replace("Harbour", "Mill");
+    let named = [0, 1, 2].map(|meter| (meter, Miss::Contradicted(meter + 1, meter + 201)));
+    assert_eq!(town.follow(&(later + &installed(3..200) + &dated), 50..51), named.into());
+}
+
+#[test]
+fn a_meters_only_line_is_named_if_it_is_put_off_after_its_adoption() {
+    let file = |date| {
+        let lines = [(0, "removed"), (1, "planned"), (500, "")]
+            .map(|(it, status)| line(it, new_keys(), status, Some(date)));
+        installed(2..200) + &lines.concat()
+    };
+    let mut town = Town::new();
+    assert_eq!(town.follow(&file(30), 0..25), [].into());
+    assert_eq!(town.follow(&file(126), 25..26), [(0, Miss::Early(126)), (1, Miss::Early(126))].into());
+}
+
+#[test]
+fn no_row_is_handed_in_while_that_would_cut_a_stored_overlap_short() {
+    let mut town = Town { no_change_before: 10, ..Town::new() };
+    let file = installed(0..200) + &line(500, new_keys(), "", None) + &line(0, new_keys(), "", Some(24));
+    assert_eq!(town.follow(&file, 0..20), [].into());
+    assert_eq!([500, 0].map(|meter| town.holds_from(meter)), [[22], [22]]);
 }

@@ -3,10 +3,12 @@
 use super::applying::{Applicant, Overtaken, explain};
 use super::backlog::{Backlog, Carried};
 use super::overlaps::Overlaps;
+use super::sync::under_way;
 use super::tally::Tally;
 use crate::amending::{Waiting, refused};
 use anyhow::bail;
 use gridsum_ceremony::files::read_secrets;
+use gridsum_client::now_ms;
 use gridsum_client::reader::Reader;
 use gridsum_protocol::MeterId;
 use gridsum_protocol::amendment::{AmendmentError, RosterChange};
@@ -109,6 +111,12 @@ async fn attempt(
     }
     if args.dry_run || (pieces.is_empty() && waiting.is_empty() && !args.drop_waiting) {
         return Ok(ExitCode::SUCCESS);
+    }
+    let earliest = history.no_change_before();
+    if !args.at_once && !pieces.is_empty() && under_way(reader.committee().schedule(), now_ms()) < earliest {
+        return refused(&format!(
+            "this would cut the last change's overlap short; run it again in interval {earliest}"
+        ));
     }
     let mut applicant = Applicant {
         waiting: &args.waiting,

@@ -274,6 +274,7 @@ impl Args {
             at_once,
             adopted_in: &Vec::from_iter(coming.map(|from| from - notice)),
             overlaps_end_due: history.overlaps_end_due(),
+            no_change_before: history.no_change_before(),
             handover_due: history.committee_chain().announced().map(|(from, _)| from.saturating_sub(notice)),
             now,
             notice,
@@ -294,7 +295,7 @@ impl Args {
 }
 
 /// The interval that a moment lies in.
-fn under_way(schedule: &Schedule, moment_ms: u64) -> Interval {
+pub(super) fn under_way(schedule: &Schedule, moment_ms: u64) -> Interval {
     schedule.last_closed(moment_ms).map_or(0, |closed| closed + 1)
 }
 
@@ -338,8 +339,8 @@ impl Account<'_> {
                  enrol it again with `gridsum roster change`",
                 self.start(date)
             ),
-            Miss::Contradicted(removing, enrolling) => format!(
-                "line {removing} removes it, but line {enrolling} keeps it enrolled; delete the one that is out of date"
+            Miss::Contradicted(plain, dated) => format!(
+                "line {plain} has no date, and differs from line {dated}, which was adopted; delete the one that is out of date"
             ),
         };
         let misses = self.plan.misses(self.outcome.adoption.as_ref().map(|it| it.interval()));
@@ -361,7 +362,7 @@ impl Account<'_> {
         }
         if let count @ 1.. = plan.deferred.len() {
             lines.push(format!(
-                "{count} row(s) are held back for up to a notice, since other rows take the changes that nodes allow."
+                "{count} row(s) are held back for up to a notice, since other rows take the changes that nodes allow, or an overlap would be cut short."
             ));
         }
         if let Some((date, row)) = plan.dated.first() {
