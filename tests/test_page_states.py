@@ -163,7 +163,7 @@ def test_totals_from_before_the_pinned_committee_are_not_called_unpublished(page
             "status": {"next": 18, "now_ms": 0, "intervals": [], "peers": []},
             "intervals/16": old.publish(statements, interval=16),
             "intervals/17": new.publish(statements, interval=17),
-            "signed-totals": {"totals": [{"proof": {"signed": {"summary": {"epoch": 0, "interval": 16}}}}]},
+            "signed-totals": {"totals": [{"proof": {"signed": old.sign(interval=16)}}]},
         }.get(path)
         route.fulfill(status=200 if body else 404, json=body or {}, headers=ANY_ORIGIN)
 
