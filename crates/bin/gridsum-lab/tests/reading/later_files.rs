@@ -30,7 +30,7 @@ async fn read(
         std::future::ready(match &*path {
             "committee" => file.clone().into_response(),
             "epochs/1" => handovers[usize::from(operator >= 6)].clone().into_response(),
-            "epochs/2" => StatusCode::NOT_FOUND.into_response(),
+            "epochs/2" => crate::DENIAL.into_response(),
             _ if operator <= 7 - servers => StatusCode::SERVICE_UNAVAILABLE.into_response(),
             _ if path.ends_with("/total") => total.clone().into_response(),
             _ => totals.clone().into_response(),
