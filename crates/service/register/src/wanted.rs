@@ -153,6 +153,18 @@ impl<'a> Plan<'a> {
         Ok(plan)
     }
 
+    /// Goes on applying for those of the rows that wait which mend a [`Miss::Early`]. A person has handed them in.
+    pub fn keep_remedies(&mut self, waiting: impl Iterator<Item = RowChange<'a>>) {
+        let early = self.doubts.iter().filter(|(_, miss)| matches!(miss, Miss::Early(_)));
+        let mut early = BTreeSet::from_iter(early.map(|(meter, _)| *meter));
+        self.due.iter().for_each(|row| _ = early.remove(&row.meter()));
+        let remedies = waiting.map(|row| (row.meter(), row)).filter(|(meter, _)| early.contains(meter));
+        let remedies = BTreeMap::from_iter(remedies);
+        self.dated.retain(|(_, row)| !remedies.contains_key(&row.meter()));
+        self.foreseen = self.foreseen.min(self.dated.len());
+        self.due.extend(remedies.into_values());
+    }
+
     /// The lines that will not hold as they are written. `adopted_in` is the interval that has adopted the due rows, if any has.
     pub fn misses(&self, adopted_in: Option<Interval>) -> Vec<(MeterId, Miss)> {
         let late = |&(meter, date, turn): &(MeterId, Interval, Interval)| {

@@ -7,7 +7,7 @@ use gridsum_protocol::amendment::{Change, Overlap};
 use gridsum_protocol::application::Objection::*;
 use gridsum_protocol::period::Moment;
 use gridsum_protocol::registry::Registry;
-use gridsum_protocol::roster::Roster;
+use gridsum_protocol::roster::{Enrolment, Roster};
 use gridsum_protocol::row::utc;
 use gridsum_register::roster_csv::WantedRoster;
 use gridsum_register::{Basis, Ceiling, Miss, Plan, Register, RosterCheck, RowChange, Situation, is_swap};
@@ -54,6 +54,8 @@ struct Town {
     /// When the handover is adopted, if one is announced.
     handover_due: Option<Interval>,
     no_change_before: Interval,
+    /// The rows that wait with the operators.
+    waiting: Vec<Enrolment>,
     /// What the last plan said would not hold.
     misses: Vec<(u64, Miss)>,
 }
@@ -67,6 +69,7 @@ impl Town {
             without_overlap: Vec::new(),
             handover_due: None,
             no_change_before: 0,
+            waiting: Vec::new(),
             misses: Vec::new(),
         }
     }
@@ -101,7 +104,8 @@ impl Town {
             foresight: 96,
             is_followed: true,
         };
-        let plan = Plan::new(&wanted, &registry, &at)?;
+        let mut plan = Plan::new(&wanted, &registry, &at)?;
+        plan.keep_remedies(self.waiting.iter().map(|row| RowChange::Enrol("Harbour", row)));
         let swaps: Vec<_> =
             plan.due.iter().filter(|row| is_swap(&registry, **row)).map(|row| row.meter()).collect();
         let coming = self.adoptions.iter().filter(|(at, _)| at + NOTICE > now).count();
@@ -618,4 +622,14 @@ fn no_row_is_handed_in_while_that_would_cut_a_stored_overlap_short() {
     let file = installed(0..200) + &line(500, new_keys(), "", None) + &line(0, new_keys(), "", Some(24));
     assert_eq!(town.follow(&file, 0..20), [].into());
     assert_eq!([500, 0].map(|meter| town.holds_from(meter)), [[22], [22]]);
+}
+
+#[test]
+fn the_old_row_that_a_person_hands_in_for_a_visit_that_is_put_off_is_not_taken_back() {
+    let (mut town, swap) =
+        (Town::new(), |date| installed(0..200) + &line(0, new_keys(), "planned", Some(date)));
+    town.follow(&swap(30), 0..20);
+    town.waiting = vec![enrolment(0, usable_keys().next().unwrap()), enrolment(1, new_keys())];
+    assert_eq!(town.sync(&swap(126), 20, true).unwrap(), [1, 0, 0]);
+    assert_eq!(town.holds_from(0), [26, 32]);
 }

@@ -160,9 +160,10 @@ impl Sync<'_> {
         let waiting = waiting.iter().flat_map(RowChange::all_of);
         let ending =
             Overlaps::of(waiting.clone(), (history, &registry), |meter| at_once.contains(meter)).at_once;
-        let urgent = Vec::from_iter(waiting.filter(|row| ending.contains(&row.meter())));
-        let plan =
+        let urgent = Vec::from_iter(waiting.clone().filter(|row| ending.contains(&row.meter())));
+        let mut plan =
             args.plan(wanted, &registry, history, first, &urgent).with_context(|| args.cannot_use())?;
+        plan.keep_remedies(waiting);
 
         let rows = plan.due.iter().chain(&plan.deferred).copied();
         let overlaps = Overlaps::of(rows, (history, &registry), |meter| at_once.contains(meter));
