@@ -5,7 +5,7 @@ from itertools import product
 import z3
 from z3 import And, If, Implies, Not, Or
 
-from .rules import ALLOWANCE, CHANGES, HONEST, INTERVAL_TICKS, INTERVALS, NOTICE, QUORUM, enough
+from .rules import ALLOWANCE, CHANGES, HONEST, INTERVAL_TICKS, INTERVALS, NONE, NOTICE, QUORUM, enough
 
 
 def one_history(run):
@@ -57,7 +57,10 @@ def known_before_it_holds(run):
     """No honest operator takes a report for an interval without knowing every change that holds in it."""
     return And(
         [
-            Implies(run.opens[me, later].happens, run.learns[me, interval].before(run.opens[me, later]))
+            Implies(
+                And(run.opens[me, later].happens, run.adopts[interval] != NONE),
+                run.learns[me, interval].before(run.opens[me, later]),
+            )
             for me, interval, later in product(HONEST, INTERVALS, INTERVALS)
             if later >= interval + NOTICE
         ]

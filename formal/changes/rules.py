@@ -22,6 +22,8 @@ ALLOWANCE = 5
 # Interval k opens at k times this.
 INTERVAL_TICKS = 100
 
+Condition = z3.BoolRef | bool
+
 
 class Event:
     def __init__(self, name):
@@ -51,6 +53,9 @@ class Rules:
         self.votes = events("{} votes for change {} in interval {}", HONEST, CHANGES, INTERVALS)
         self.learns = events("{} gets the totals of interval {}", HONEST, INTERVALS)
         self.opens = events("{} takes reports for interval {}", HONEST, INTERVALS)
+        self.abstains = events("{} abstains in interval {}", HONEST, INTERVALS)
+        # From then on its record and its anchor may both lack what it did earlier in that interval, and it knows so.
+        self.doubts = events("{} boots with no anchor to vouch for interval {}", HONEST, INTERVALS)
         self.published = [Event(f"interval {interval} is published") for interval in INTERVALS]
 
     def constraints(self):
@@ -59,10 +64,13 @@ class Rules:
             signature, vote = self.signs[me, change, interval], self.votes[me, change, interval]
             yield Implies(signature.happens, self.may_sign(me, change, interval, signature))
             yield Implies(vote.happens, self.may_vote(me, change, interval, vote))
+            yield Implies(vote.happens, self.has_not_abstained(me, interval, vote))
         for me, interval in product(HONEST, INTERVALS):
             learning, opening = self.learns[me, interval], self.opens[me, interval]
             yield Implies(learning.happens, self.published[interval].before(learning))
             yield Implies(opening.happens, self.may_open(me, interval, opening))
+            abstention = self.abstains[me, interval]
+            yield Implies(abstention.happens, self.may_abstain(me, interval, abstention))
         # Consensus decides once in each interval, on a quorum of votes, and may take any time to do so.
         for interval, totals in enumerate(self.published):
             yield Implies(totals.happens, totals.time > interval * INTERVAL_TICKS)
@@ -71,7 +79,8 @@ class Rules:
                 votes = enough(QUORUM, [self.votes[me, change, interval].before(totals) for me in HONEST])
                 yield Implies(self.adopts[interval] == change, And(totals.happens, votes))
 
-    # The steps. In crates/service/node/src/worker these are reconfiguration/signing.rs, `votable` and `horizon`.
+    # The steps. In crates/service/node/src/worker these are reconfiguration/signing.rs, `votable`, `horizon` and
+    # stance.rs.
 
     def may_sign(self, me, change, interval, now):
         return And(self.has_grounds(me, change, interval, now), self.is_in_order(me, change, interval, now))
@@ -80,11 +89,35 @@ class Rules:
         return And(self.is_certified(change, interval, now), self.is_in_order(me, change, interval, now))
 
     def may_open(self, me, interval, now):
-        return self.knows_all_before(me, interval - NOTICE + 1, now)
+        return And([self.foresees(me, earlier, now) for earlier in range(interval - NOTICE + 1)])
+
+    def may_abstain(self, me: int, interval: int, now: Event) -> Condition:
+        """It needs no deadline, so no clock comes into it."""
+        return And([self.rules_out(me, self.votes[me, change, interval], interval, now) for change in CHANGES])
 
     def is_believed(self, change, interval):
         """Whether a reader or a meter could be convinced of an adoption. Only a signed summary convinces it."""
         return self.adopts[interval] == change
+
+    # Abstentions.
+
+    def has_not_abstained(self, me: int, interval: int, now: Event) -> Condition:
+        return self.rules_out(me, self.abstains[me, interval], interval, now)
+
+    def rules_out(self, me: int, stance: Event, interval: int, now: Event) -> Condition:
+        """It has no note of that stance, and its notes are whole."""
+        doubt = self.doubts[me, interval]
+        is_noted = And(stance.happens, stance.time <= now.time, Not(And(stance.before(doubt), doubt.before(now))))
+        return And(Not(is_noted), self.knows_its_past(me, interval, now))
+
+    def knows_its_past(self, me: int, interval: int, now: Event) -> Condition:
+        return Not(self.doubts[me, interval].before(now))
+
+    def foresees(self, me: int, interval: int, now: Event) -> Condition:
+        return Or(self.learns[me, interval].before(now), self.has_abstentions(interval, now))
+
+    def has_abstentions(self, interval: int, now: Event) -> Condition:
+        return enough(QUORUM, [self.abstains[me, interval].before(now) for me in HONEST])
 
     # Grounds.
 

@@ -2,7 +2,7 @@
 
 from z3 import And, Not, Or
 
-from .rules import HONEST, INTERVALS, NOTICE, QUORUM, Rules, enough
+from .rules import HONEST, INTERVALS, NOTICE, QUORUM, Condition, Event, Rules, enough
 
 
 class Weakening(Rules):
@@ -87,6 +87,34 @@ class OpenOneIntervalTooMany(Weakening):
 
     def may_open(self, me, interval, now):
         return self.knows_all_before(me, interval - NOTICE, now)
+
+
+class GoOnAfterTooFewAbstentions(Weakening):
+    breaks = "known_before_it_holds"
+
+    def has_abstentions(self, interval: int, now: Event) -> Condition:
+        return enough(QUORUM - 1, [self.abstains[me, interval].before(now) for me in HONEST])
+
+
+class AbstainAfterVoting(Weakening):
+    breaks = "known_before_it_holds"
+
+    def may_abstain(self, me: int, interval: int, now: Event) -> Condition:
+        return True
+
+
+class VoteAfterAbstaining(Weakening):
+    breaks = "known_before_it_holds"
+
+    def has_not_abstained(self, me: int, interval: int, now: Event) -> Condition:
+        return True
+
+
+class TrustNotesThatAreInDoubt(Weakening):
+    breaks = "known_before_it_holds"
+
+    def knows_its_past(self, me: int, interval: int, now: Event) -> Condition:
+        return True
 
 
 class AdoptACommitteeDuringANotice(Weakening):

@@ -174,8 +174,8 @@ impl Stage {
                             }
                         }
                     }
-                    Action::Propose(digest) => self.ballot = Some((digest, OperatorSet::default())),
-                    Action::Approve(digest) => {
+                    Action::Propose(it) => self.ballot = Some((it.proposal, OperatorSet::default())),
+                    Action::Approve(gridsum_aggregator::Ballot { proposal: digest, .. }) => {
                         let ballot = self.ballot.iter_mut().filter(|(proposal, _)| *proposal == digest);
                         ballot.for_each(|(_, approvers)| approvers.insert(operator));
                     }

@@ -144,9 +144,9 @@ pub enum Action {
         without: Option<Peer>,
     },
     /// Reply to [`Event::Lead`].
-    Propose(ProposalDigest),
+    Propose(Ballot),
     /// Reply to [`Event::Examine`].
-    Approve(ProposalDigest),
+    Approve(Ballot),
     /// This peer has been caught cheating, so the engine is to refuse its proposals unseen.
     RefuseLeader(Peer),
     /// Have the engine check a peer's certificate, and report [`Event::Decided`] if it holds.
@@ -159,6 +159,15 @@ pub enum Action {
     Publish(Publication),
     /// Keep and serve evidence.
     Accuse(Evidence),
+}
+
+/// A proposal that this operator is to vote for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ballot {
+    /// Its digest.
+    pub proposal: ProposalDigest,
+    /// Whether it adopts a change. An operator that has abstained in the interval must not cast such a vote.
+    pub has_change: bool,
 }
 
 /// One entry of a round's write-ahead log.

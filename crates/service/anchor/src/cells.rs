@@ -181,6 +181,9 @@ pub enum Topic {
 }
 
 impl Topic {
+    /// In which intervals it has voted for a change, and in which it has abstained. No floor passes this cell.
+    pub const STANCES: Self = Self::Interval(Interval::MAX);
+
     fn is_below(self, floor: Interval) -> bool {
         matches!(self, Self::Interval(interval) if interval < floor)
     }

@@ -285,7 +285,7 @@ impl Host {
             return Some("it has not started".into());
         };
         let end = boundary.map_or(0, |first| first + 1).max(self.plan.intervals);
-        let Some(interval) = (0..end).find(|interval| !served.contains(interval)) else {
+        let Some(interval) = (self.plan.first_owed..end).find(|interval| !served.contains(interval)) else {
             return (boundary.is_some() && has_first_secrets)
                 .then(|| "it keeps the old epoch's secrets".into());
         };

@@ -264,3 +264,17 @@ fn a_node_that_crashes_while_it_recovers_a_lost_log_contradicts_nothing() {
         assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
     }
 }
+
+#[test]
+fn an_interval_that_cannot_be_recovered_holds_up_no_later_one() {
+    let summary = campaign_of(Plan::stuck_beside_absent, 0..8, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.counts.get("epochs.abstentions").is_some_and(|count| *count > 0));
+}
+
+#[test]
+fn a_voter_that_has_forgotten_a_change_helps_nobody_to_go_on_without_it() {
+    let summary = campaign_of(Plan::stuck_on_a_hidden_change, 0..8, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.counts.get("epochs.adoptions_beside_abstentions").is_some_and(|count| *count > 0));
+}

@@ -3,7 +3,7 @@
 use super::{Node, Problem};
 use crate::anchor::Anchor;
 use crate::metrics::{about, register};
-use crate::worker::round_limit::rounds_max;
+use crate::worker::round_limit::places;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -69,7 +69,7 @@ impl Snapshot {
         self.gauge("sat_out_intervals", help, status.sitting_out.len() as f64);
         let opened = node.worker.membership.last_opened(status.now_ms).map_or(0, |last| last + 1);
         let left = node.worker.membership.configuration().horizon().saturating_sub(opened);
-        let left = left.min(rounds_max(committee.terms(), meters).saturating_sub(undecided as u64));
+        let left = left.min(places(committee.terms(), meters).saturating_sub(undecided as u64));
         let help = "How many more intervals can open before the oldest unpublished one holds up all others.";
         self.gauge("intervals_left", help, left as f64);
         let help = "The room on the disk that a stall takes, if it lasts for the notice.";

@@ -28,6 +28,7 @@ impl Envelope {
             Self::Amendment(AmendmentMessage::WantCertificate(_) | AmendmentMessage::Certificate(_)) => 1_000,
             Self::Amendment(AmendmentMessage::Want(_) | AmendmentMessage::Amendment(_)) => 10_000,
             Self::Amendment(AmendmentMessage::WantOutline(_) | AmendmentMessage::Outline(_)) => 10_000,
+            Self::Amendment(AmendmentMessage::Abstentions(it)) => 500 + 60 * it.signatures.len() as u64,
             Self::Relay(message) => relay_cost_us(message),
             Self::Calendar(_) => 10_000,
         }

@@ -1,6 +1,9 @@
 //! *Junk* is what no honest peer of this version sends. A peer that sends much of it loses its link for a while.
 
-use super::{ArchiveMessage, DropReason, ENGINE_MESSAGE_BYTES_MAX, Envelope, HOLDINGS_MAX, OPERATORS_MAX};
+use super::{
+    AmendmentMessage, ArchiveMessage, DropReason, ENGINE_MESSAGE_BYTES_MAX, Envelope, HOLDINGS_MAX,
+    OPERATORS_MAX,
+};
 use gridsum_aggregator::message::{FETCH_REPORTS_MAX, Message, PIECE_DISTRICTS, RUN_BATCHES_MAX};
 
 impl Envelope {
@@ -16,6 +19,7 @@ impl Envelope {
             Self::Round(_, Message::Certificate(bytes)) => bytes.len() > ENGINE_MESSAGE_BYTES_MAX,
             Self::Archive(ArchiveMessage::Holdings { others, .. }) => others.len() > HOLDINGS_MAX,
             Self::Archive(ArchiveMessage::Totals(piece)) => piece.signed.signatures.len() > OPERATORS_MAX,
+            Self::Amendment(AmendmentMessage::Abstentions(it)) => it.signatures.len() > OPERATORS_MAX,
             _ => false,
         }
     }

@@ -208,6 +208,11 @@ fn largest_of_amendment(kind: AmendmentMessage) -> Vec<AmendmentMessage> {
                 Outline { adoptions: vec![adoption; OUTLINE_ADOPTIONS_MAX], last, ..*small }.into(),
             )
         }
+        AmendmentMessage::Abstentions(small) => {
+            let signatures =
+                threshold().operators().map(|operator| Endorsement { operator, signature }).collect();
+            AmendmentMessage::Abstentions(super::Abstentions { signatures, ..small })
+        }
         fixed @ (AmendmentMessage::Want(_)
         | AmendmentMessage::WantCertificate(_)
         | AmendmentMessage::WantOutline(_)) => fixed,

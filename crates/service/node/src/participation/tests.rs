@@ -364,3 +364,24 @@ async fn another_anchor_counts_as_a_move_and_the_earlier_ones_life_is_then_out_o
         assert!(!start(Some("first:7600")).is_latest(first));
     }
 }
+
+/// The program that wrote it noted no stances, and may have voted for a change wherever it took part.
+#[tokio::test]
+async fn a_record_of_format_1_opens_whole_and_allows_no_abstention_in_its_intervals() {
+    let machine = Machine::new();
+    let old = (3u64, BTreeMap::from([(4u64, 10u64)]), Lives::default());
+    slots::Slots::open(machine.record())
+        .unwrap()
+        .0
+        .write(1, &gridsum_protocol::wire::encode_versioned(&old))
+        .unwrap();
+    machine.start().note(5, 20, 3).await.unwrap();
+    let may_abstain = || [4, 5, 6].map(|it| machine.start().stances().with(Stance::Abstains, it).is_some());
+    assert_eq!([2, 4, 5].map(|it| machine.start().entries_needed(it)), [u64::MAX, 10, 20]);
+    assert_eq!(may_abstain(), [false, true, true]);
+
+    let before = fs::read(machine.record()).unwrap();
+    machine.start().note_stances(Stances::default().with(Stance::Votes, 5).unwrap()).await.unwrap();
+    fs::write(machine.record(), before).unwrap();
+    assert_eq!(may_abstain(), [false, false, true], "the copy mends a file that has gone back");
+}

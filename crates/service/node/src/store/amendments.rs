@@ -3,6 +3,7 @@
 use super::StoreError;
 use super::interval_store::IntervalStore;
 use crate::Runtime;
+use crate::net::Abstentions;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::amendment::Amendment;
 use gridsum_protocol::application::Application;
@@ -114,6 +115,8 @@ pub(crate) enum PendingRecord {
     Amendment(Arc<Amendment>),
     Application(Application),
     Certificate(Certificate),
+    /// A quorum of them, while their interval waits for its totals.
+    Abstentions(Abstentions),
 }
 
 impl PendingRecord {
@@ -121,11 +124,16 @@ impl PendingRecord {
         wire::digest("gridsum/1 kept certificate", &certificate.motion)
     }
 
+    pub fn name_of_abstentions(quorum: &Abstentions) -> Hash {
+        wire::digest("gridsum/1 kept abstentions", &quorum.interval)
+    }
+
     fn name(&self) -> Hash {
         match self {
             Self::Amendment(amendment) => amendment.digest(),
             Self::Application(application) => application.digest(),
             Self::Certificate(certificate) => Self::name_of_certificate(certificate),
+            Self::Abstentions(quorum) => Self::name_of_abstentions(quorum),
         }
     }
 }

@@ -45,13 +45,16 @@ pub struct Configuration {
     pub history: Arc<History>,
     /// The first interval whose totals have yet to be looked at.
     pub settled: Interval,
+    /// The first interval that may adopt a change which the history lacks. It is later than `settled` only while a quorum has
+    /// abstained there.
+    pub foreseen: Interval,
 }
 
 impl Configuration {
     /// The first interval whose committee and roster are not yet certain, since a change adopted with unsettled totals
     /// could hold from then.
     pub fn horizon(&self) -> Interval {
-        self.settled.saturating_add(self.history.committee_chain().trusted().terms().notice_intervals)
+        self.foreseen.saturating_add(self.history.committee_chain().trusted().terms().notice_intervals)
     }
 }
 
@@ -107,7 +110,7 @@ impl Membership {
         WorkerIdentity { first, outgoing, key, slice, .. }: &WorkerIdentity,
     ) -> (Self, MembershipSenders) {
         let history = Arc::new(History::new(first.clone()));
-        let configuration = watch::Sender::new(Configuration { history, settled: 0 });
+        let configuration = watch::Sender::new(Configuration { history, settled: 0, foreseen: 0 });
         let (peers, oldest_live, seats, approved, grounds) = Default::default();
         let owners = MembershipSenders { configuration, peers, oldest_live, seats, approved, grounds };
         let membership = Self {

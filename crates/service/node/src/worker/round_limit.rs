@@ -19,12 +19,17 @@ const OPEN_READINGS_MAX: u64 = ROUNDS_USUAL * 2_000_000;
 ///
 /// Short intervals have a notice of many, and each round takes no less memory. So beyond one for each quarter hour of the
 /// notice, rounds open only as far as the meters are few.
-pub(crate) fn rounds_max(terms: &Terms, meters: usize) -> u64 {
+pub(crate) fn places(terms: &Terms, meters: usize) -> u64 {
     let (schedule, notice) = (terms.schedule, terms.notice_intervals);
     let affordable = (OPEN_READINGS_MAX / meters.max(1) as u64)
         .max(notice / intervals_in(1, schedule.interval_ms))
         .max(ROUNDS_USUAL.saturating_add(schedule.cutoff_ms / schedule.interval_ms));
-    notice.min(affordable).min(OPEN_INTERVALS_MAX)
+    affordable.min(OPEN_INTERVALS_MAX)
+}
+
+/// How many of those places an outage fills. Without a quorum to abstain, no round opens beyond the notice.
+pub(crate) fn rounds_max(terms: &Terms, meters: usize) -> u64 {
+    places(terms, meters).min(terms.notice_intervals)
 }
 
 /// The first unpublished interval that gets no round yet. `fresh` is in order, and `begun` have a round or a log.

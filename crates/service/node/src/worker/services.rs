@@ -28,6 +28,8 @@ pub(super) struct Services<E: Runtime> {
     pub participation: Participation,
     pub lives: Clearing,
     pub anchor: Anchoring,
+    /// Held while a stance is checked and noted, so that two cannot pass each other.
+    pub stance_turn: tokio::sync::Mutex<()>,
     pub disk: Arc<dyn DiskGauge>,
     /// The reports that no round could take yet.
     pub waiting: Waiting,

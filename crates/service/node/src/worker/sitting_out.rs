@@ -1,7 +1,7 @@
 //! Which intervals a worker must sit out, because it may have taken part in them and its disk no longer says how.
 
-use super::Membership;
-use crate::Participation;
+use super::{Membership, Services};
+use crate::{Participation, Runtime};
 use gridsum_aggregator::Standing;
 use gridsum_protocol::Interval;
 use std::collections::BTreeSet;
@@ -64,4 +64,11 @@ impl SittingOut {
             _ => !has_log || self.short_logs.contains(&interval),
         }
     }
+}
+
+/// Puts the record in doubt for the intervals that had opened at the first start in this boot. The clock must be trusted.
+pub(super) fn review_doubt<E: Runtime>(services: &Services<E>, membership: &Membership) {
+    let assured_ms = services.participation.assured_for_ms(services.monotonic_ms());
+    let booted = assured_ms.map(|ms| services.now().saturating_sub(ms));
+    services.participation.doubt_through(booted.and_then(|booted| membership.last_opened(booted)));
 }

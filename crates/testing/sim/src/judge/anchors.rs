@@ -34,7 +34,7 @@ pub(super) struct Noted {
 impl Judge {
     /// Looks at an anchor that has just answered a host.
     pub fn note_cells(&self, host: usize, owner: &Owner, cells: &Cells) {
-        for (topic, cell) in cells.of(owner) {
+        for (topic, cell) in cells.of(owner).filter(|(topic, _)| *topic != Topic::STANCES) {
             let Topic::Interval(interval) = topic else { continue };
             let Anchored { heads, votes, .. } =
                 wire::decode_versioned(&cell.content).expect("a node wrote it");

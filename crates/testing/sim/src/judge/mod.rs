@@ -3,6 +3,7 @@
 //! It sees the meters' answers (`readings`, `admission`), what readers fetch (`totals`), and every message between workers
 //! (`wire`, `lanes`, `restarts`, `anchors`). It knows every reading and every share, and uses none of the node's code to work out what is right.
 
+mod abstentions;
 mod admission;
 mod anchors;
 mod lanes;
@@ -93,6 +94,7 @@ pub(crate) struct Judge {
     lanes: Mutex<lanes::Lanes>,
     restarts: Mutex<restarts::Restarts>,
     anchored: Mutex<anchors::Notes>,
+    abstainers: Mutex<abstentions::Abstainers>,
 }
 
 impl Judge {
@@ -110,6 +112,7 @@ impl Judge {
             lanes: Mutex::default(),
             restarts: Mutex::default(),
             anchored: Mutex::default(),
+            abstainers: Mutex::default(),
             plan,
             stock,
         }
@@ -139,6 +142,7 @@ impl Judge {
             self.check_totals(interval, &counted);
             self.check_sums(interval, &counted);
         }
+        self.check_abstentions();
         self.check_leaks();
         self.violation.get().cloned()
     }

@@ -30,7 +30,7 @@ pub(super) struct Totals {
 
 impl Totals {
     /// The intervals that adopted an amendment.
-    fn adoptions(&self) -> impl Iterator<Item = Interval> {
+    pub fn adoptions(&self) -> impl Iterator<Item = Interval> {
         let summaries = self.publications.values().map(|totals| &totals.signed.summary);
         summaries.filter(|summary| summary.amendment.is_some()).map(|summary| summary.interval)
     }
@@ -101,7 +101,7 @@ impl Judge {
             return Some("an amendment is not adopted".into());
         }
         let keepers = |part: &(_, _)| totals.keepers.get(part).map_or(0, |keepers| keepers.len());
-        let (interval, slice) = (0..self.plan.intervals)
+        let (interval, slice) = (self.plan.first_owed..self.plan.intervals)
             .flat_map(|interval| (0..self.plan.workers).map(move |slice| (interval, slice)))
             .find(|part| keepers(part) < self.plan.threshold.witnesses())
             .filter(|_| self.plan.reports_kept == REPORTS_KEPT_FOR_GOOD)?;

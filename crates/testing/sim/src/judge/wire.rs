@@ -60,6 +60,7 @@ impl Judge {
         }
         envelope.into_iter().for_each(|envelope| self.require_caught_up(from, envelope));
         envelope.into_iter().for_each(|envelope| self.require_anchored(from, envelope));
+        envelope.into_iter().for_each(|envelope| self.note_abstention(from, envelope));
         let leaves = to.iter().any(|&host| !self.plan.are_siblings(host, from));
         if leaves {
             self.wire.lock().released.insert(bytes.clone());

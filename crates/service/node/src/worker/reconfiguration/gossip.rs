@@ -36,7 +36,7 @@ impl<E: Runtime> Reconfiguration<E> {
         if !waiting.is_within_limits() {
             return Err(DropReason::RefusedAmendment);
         }
-        let Configuration { history, settled } = self.membership.configuration();
+        let Configuration { history, settled, .. } = self.membership.configuration();
         let known = self.heard.remove(&from).map(|(_, before)| before.backings).unwrap_or_default();
         waiting.backings.retain(|signed @ (motion, backing)| {
             self.is_next(motion)
@@ -119,7 +119,7 @@ impl<E: Runtime> Reconfiguration<E> {
 
     /// Whether a motion is for the first unsettled interval, and continues the history.
     fn is_next(&self, motion: &Motion) -> bool {
-        let Configuration { history, settled } = self.membership.configuration();
+        let Configuration { history, settled, .. } = self.membership.configuration();
         motion.interval == settled && motion.head == history.next_place()
     }
 }

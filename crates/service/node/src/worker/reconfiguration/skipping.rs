@@ -72,7 +72,7 @@ impl<E: Runtime> Reconfiguration<E> {
 
     /// Settles as much as the outlines allow. The other parts hear only of the end, or they would prepare each old roster.
     pub(super) async fn skip(&mut self) {
-        let Configuration { mut history, settled: before } = self.membership.configuration();
+        let Configuration { mut history, settled: before, .. } = self.membership.configuration();
         let mut settled = before;
         self.skipping.adopting.take_if(|proof| proof.summary.interval != settled);
         if self.skipping.outlines.is_empty() && self.skipping.adopting.is_none() {
@@ -161,7 +161,7 @@ impl<E: Runtime> Reconfiguration<E> {
     /// Reads the skipped totals that have come, and goes back if they adopted what the history lacks.
     pub(super) async fn read_skipped(&mut self) {
         let Some(first) = self.skipping.unread else { return };
-        let (Configuration { history, mut settled }, mut next) = (self.membership.configuration(), first);
+        let (Configuration { history, mut settled, .. }, mut next) = (self.membership.configuration(), first);
         let archive = &self.services.clone().archive;
         while next < settled.min(first + READ_PER_PASS)
             && archive.is_published(next)
@@ -188,6 +188,10 @@ impl<E: Runtime> Reconfiguration<E> {
     /// Tells the other parts how far the history is known.
     pub(super) fn configure(&self, history: Arc<History>, settled: Interval) {
         self.services.archive.note_settled(settled);
-        self.configuration.send_replace(Configuration { history, settled });
+        self.configuration.send_modify(|it| {
+            let still_holds = settled >= it.settled && history.next_place() == it.history.next_place();
+            let foreseen = if still_holds { settled.max(it.foreseen) } else { settled };
+            *it = Configuration { history, settled, foreseen };
+        });
     }
 }

@@ -9,7 +9,7 @@ mod requests;
 mod writer;
 
 pub(super) use cell::Refused;
-pub(super) use driver::spawn;
+pub(super) use driver::{past, spawn};
 
 use super::ingress::AdmissionQueue;
 use crate::engine::EngineCommand;

@@ -18,7 +18,7 @@ impl Transport for Listener {
     }
 }
 
-fn anchored() -> (Arc<Seat>, Arc<InMemory>, Client) {
+pub(super) fn anchored() -> (Arc<Seat>, Arc<InMemory>, Client) {
     let mut rng = rand::rngs::StdRng::seed_from_u64(1);
     let (roster, threshold) = (Roster::new([] as [(&str, _); 0]).unwrap(), Threshold::new(4).unwrap());
     let mut all = Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);

@@ -1,5 +1,6 @@
 //! What one worker makes of changes, with the test in the place of the utility and of the other operators.
 
+mod abstaining;
 mod skipping;
 mod spares;
 
@@ -326,6 +327,7 @@ struct Scene {
 #[derive(Default)]
 struct Signed {
     backed: Mutex<Vec<Motion>>,
+    abstained: Mutex<Vec<Interval>>,
     /// The change in each of its proposals.
     proposed: Mutex<Vec<Option<Hash>>>,
     /// Its requests for outlines and totals, and whom each is for.
@@ -337,6 +339,10 @@ impl Transport for Signed {
         match Envelope::decode(&bytes) {
             Ok(Envelope::Amendment(AmendmentMessage::Waiting(waiting))) => {
                 self.backed.lock().extend(waiting.backings.iter().map(|(motion, _)| *motion));
+            }
+            Ok(Envelope::Amendment(AmendmentMessage::Abstentions(it))) => {
+                let own = it.signatures.iter().find(|it| it.operator == Operator(1));
+                self.abstained.lock().extend(own.map(|_| it.interval));
             }
             Ok(Envelope::Round(_, Message::Proposal(it))) => self.proposed.lock().push(it.amendment),
             Ok(

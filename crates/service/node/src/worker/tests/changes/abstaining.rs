@@ -1,0 +1,160 @@
+//! Interval 0 is stuck, and later ones have their totals.
+
+use super::*;
+use crate::net::Abstentions;
+use gridsum_anchor::Client;
+
+#[test]
+fn one_undecided_interval_does_not_hold_up_those_beyond_the_notice() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let beyond = it.overtake().await;
+        it.hear_abstentions(0, &[2]).await;
+        assert!(!it.worker.progress().contains_key(&beyond), "two of four are no quorum");
+        it.hear_abstentions(0, &[3]).await;
+        assert!(it.worker.progress().contains_key(&beyond));
+        assert!(it.worker.progress().contains_key(&0), "the stuck interval is not given up");
+
+        let it = it.restart(|parts| parts).await;
+        assert_eq!(it.worker.membership.configuration().horizon(), 2 * beyond);
+    });
+}
+
+#[test]
+fn an_abstention_counts_once_and_only_for_its_own_signer_and_interval() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let beyond = it.overtake().await;
+        it.hear_abstentions(0, &[1, 2, 2]).await;
+        it.hear_abstentions(1, &[2, 3, 4]).await;
+        let mut borrowed = it.abstentions(0, &[2]);
+        borrowed.signatures[0].operator = Operator(3);
+        for forged in [borrowed, Abstentions { interval: 0, ..it.abstentions(1, &[3, 4]) }] {
+            it.send(AmendmentMessage::Abstentions(forged)).await;
+        }
+        assert_eq!(it.worker.membership.configuration().horizon(), beyond);
+    });
+}
+
+#[test]
+fn a_worker_that_has_voted_for_a_change_does_not_abstain_and_one_that_has_only_signed_for_it_does() {
+    for memory in [Memory::Record, Memory::Anchor] {
+        let abstains = |has_voted| {
+            Runner::default().start(async |context| {
+                let (mut it, remember) = memory.start(context).await;
+                it.ready_a_change().await;
+                if has_voted {
+                    it.lead(0).await;
+                }
+                let it = it.restart(remember).await;
+                it.overtake().await;
+                it.has_abstained()
+            })
+        };
+        assert_eq!([false, true].map(abstains), [true, false], "{memory:?}");
+    }
+}
+
+/// Its deadline would forbid the vote too, but a clock can go back.
+#[test]
+fn a_worker_that_has_abstained_may_not_vote_for_a_change() {
+    for memory in [Memory::Record, Memory::Anchor] {
+        Runner::default().start(async |context| {
+            let (it, remember) = memory.start(context).await;
+            let beyond = it.overtake().await;
+            assert!(it.has_abstained());
+            let it = it.restart(remember).await;
+            assert_eq!([it.may_vote(0).await, it.may_vote(beyond).await], [false, true], "{memory:?}");
+        });
+    }
+}
+
+/// Two of the three that are there may have helped the fourth to decide on the change.
+#[test]
+#[should_panic(expected = "known issue: stuck-vote-on-a-change")]
+fn an_interval_that_is_stuck_in_the_vote_on_a_change_does_not_hold_up_those_beyond_the_notice() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        it.ready_a_change().await;
+        it.lead(0).await;
+        let beyond = it.overtake().await;
+        it.hear_abstentions(0, &[2, 3]).await;
+        assert!(it.worker.progress().contains_key(&beyond), "known issue: stuck-vote-on-a-change");
+    });
+}
+
+/// The one thing that outlasts a restart, beside the data folder.
+#[derive(Clone, Copy, Debug)]
+enum Memory {
+    Record,
+    Anchor,
+}
+
+impl Memory {
+    async fn start(self, context: Context) -> (Scene, impl Fn(Parts) -> Parts) {
+        let (record, client): (_, Client) =
+            (Participation::default(), crate::worker::tests::anchor::anchored().2);
+        let remember = move |parts| match self {
+            Self::Record => Parts { participation: record.clone(), ..parts },
+            Self::Anchor => Parts { anchor: Some(client.clone()), ..parts },
+        };
+        (Scene::start_with(context, rehearsal(1), &remember).await, remember)
+    }
+}
+
+impl Scene {
+    /// Publishes the rest of the notice. Returns the first interval beyond it, at its cutoff.
+    async fn overtake(&self) -> Interval {
+        let beyond = self.committee.terms().notice_intervals;
+        futures::future::join_all((1..beyond).map(|interval| self.publish(interval, None))).await;
+        self.wait(self.committee.schedule().cutoff(beyond) - self.worker.now()).await;
+        beyond
+    }
+
+    /// Leaves the round of interval 0 with all that it needs to propose a change.
+    async fn ready_a_change(&mut self) {
+        let motion = self.apply(0, 1).await;
+        self.wait(self.committee.schedule().cutoff(0) + 500 - self.worker.now()).await;
+        assert!(self.has_signed(motion.last, 0));
+        self.seal_for_the_peers(0).await;
+        self.certify(motion).await;
+    }
+
+    /// Its peers tell it that no other machine has served.
+    async fn restart(self, change: impl FnOnce(Parts) -> Parts) -> Self {
+        self.tasks.abort();
+        let context = self.context.child("again");
+        drop(self);
+        let mut it = Self::start_with(context, rehearsal(1), change).await;
+        let (yours, committee) = (Default::default(), it.committee.fingerprint());
+        let lives =
+            ArchiveMessage::Lives(crate::net::LivesMessage { claim: None, yours, asks: false, committee });
+        for peer in it.worker.membership.peer_keys() {
+            it.inbox.deliver(peer, Envelope::Archive(lives.clone()).encode());
+        }
+        it.wait(15_000).await;
+        it
+    }
+
+    fn abstentions(&self, interval: Interval, signers: &[u8]) -> Abstentions {
+        let digest = Abstentions { interval, signatures: Vec::new() }.digest(&self.committee);
+        let sign = |operator: Operator| Endorsement {
+            operator,
+            signature: self.all.operators[operator.index()].signing.sign(&digest),
+        };
+        Abstentions { interval, signatures: signers.iter().copied().map(Operator).map(sign).collect() }
+    }
+
+    async fn hear_abstentions(&mut self, interval: Interval, signers: &[u8]) {
+        self.send(AmendmentMessage::Abstentions(self.abstentions(interval, signers))).await;
+    }
+
+    fn has_abstained(&self) -> bool {
+        self.signed.abstained.lock().contains(&0)
+    }
+
+    async fn may_vote(&self, interval: Interval) -> bool {
+        let (worker, stance) = (&self.worker, crate::participation::Stance::Votes);
+        crate::worker::stance::take(&worker.services, &worker.membership, stance, interval).await.unwrap()
+    }
+}
