@@ -1,21 +1,18 @@
-# stuck-interval-delays-totals: one undecided interval later holds up all totals
+# stuck-interval-delays-totals: one undecided interval later held up all totals
 
-**Open.** An interval that three operators cannot finish holds up all totals from `notice_intervals` later. The usual case, a lost data folder beside two absent operators, now mends itself if the node had not voted.
+**Fixed.** Five operators that have voted for no change in a stuck interval sign that, and later intervals go on without it. [One that is stuck in the vote on a change](bug-stuck-vote-on-a-change.md) still holds them up.
 
-**As it was.** From `notice_intervals` after an undecided interval, three hours by default, no totals are published until that one is decided, even with five healthy operators. No reading is lost while the nodes' disks have room. Bring the stuck interval to its totals, as the operating guide says.
+**Found by** the check of the promises.
 
-**How it showed.** The check's case `wiped-and-two-dead` breaks B8: intervals 13 and 14 have no totals until the dead operators return. It is what is left of [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md).
+**How it showed.** In the case `wiped-and-two-dead`, intervals 13 and 14 had no totals until the dead operators returned, which breaks B8. It was what [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md) left.
+[Recovery from the anchor](../anchor.md) then mended that case, but not if the node had voted, its anchor had restarted, or a head could not be had.
 
-**Cause.** The undecided interval may adopt a change of the roster or the committee, which would hold from then on. So no node can know the terms of a later interval, and none opens its round.
+**Cause.** The undecided interval may adopt a change of the roster or the committee. So no node could know the terms of an interval a notice later, and none opened its round.
 
-**Tried.** Not yet. Letting only a change that is known to be certified hold the horizon back is unsafe, since liars can hide a certificate. A cure needs five operators to state durably that they signed no change in the stuck interval,
-and will sign none. A node that has forgotten its part in that interval cannot say so, and that is the usual reason for the stall.
-As things are, the check's case has no cure. The four others see the same if two of them lie, and have certified a change with the wiped node and the two absent ones. So the wiped node's word is needed, and it keeps what it signed only in memory.
-A cure must first note each such signature in the key folder, which that case leaves intact.
+**Fix.** [Abstentions](../abstentions.md). Each vote for a change is noted beside the keys and at the anchor, so a node that has lost its logs can still say that it cast none.
 
-**Fix.** In part. [The anchor](../anchor.md) holds the heads that the lost log had followed. Once the interval holds up later ones, the node fetches those from its peers and takes part again. `gridsum rejoin` does the same sooner, with no risk to accept.
-That needs an anchor that has been up since the interval opened, and peers that still serve every head. A liar that has forked its lane can deny it the last.
+**Tests.** `an_interval_that_cannot_be_recovered_holds_up_no_later_one` and `one_undecided_interval_does_not_hold_up_those_beyond_the_notice` fail without the fix. `a_voter_that_has_forgotten_a_change_helps_nobody_to_go_on_without_it` guards the other side.
+The expected failure of the second name had silent peers, and so asked for a round that would not be safe. It now hears their abstentions, and its old form is `no_round_opens_a_notice_past_an_undecided_interval_in_which_no_peer_has_abstained`.
+@REAL@
 
-**Test.** `a_lost_log_that_holds_up_later_intervals_is_recovered_if_the_anchor_has_stayed_up`. `one_undecided_interval_does_not_hold_up_those_beyond_the_notice` pins the limit.
-
-**Cost.** The recovered lane ends without the reports that the node had not passed. A reading that was not saved, and that only two other honest operators hold, can then be left out.
+**Cost.** Peer protocol 9, format 2 of the participation record, and [a sync in each interval that adopts a change](../abstentions.md#cost).

@@ -1,0 +1,12 @@
+# stuck-vote-on-a-change: an interval that is stuck in the vote on a change holds up later totals
+
+**Open.** If a third operator loses its disk just as an interval votes on a change of the roster or the committee, all totals stop a notice later, until an absent operator returns or a person runs `gridsum rejoin --accept-risk`.
+
+**Found by** the design of [abstentions](../abstentions.md).
+
+**Cause.** An operator that has voted for the change cannot abstain, so there are no five abstentions.
+
+**Tried.** No rule may open those rounds while the interval is undecided. The five see the same if two of them lie, and have published the change with the two absent ones and the third before its loss.
+`AbstainAfterVoting` in the model gives such a run. A cure must finish the interval instead. For that the anchor would have to keep whole votes and every batch that they rest on, which was not built.
+
+**Test.** `an_interval_that_is_stuck_in_the_vote_on_a_change_does_not_hold_up_those_beyond_the_notice` is expected to fail.
