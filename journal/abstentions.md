@@ -32,7 +32,8 @@ A new cell speaks only for intervals that open after it was begun. An earlier pr
 
 ## How it was tried
 
-@TRIED@
+- **The model of changes** has abstentions, and boots that lose the notes. `known_before_it_holds` still holds. It breaks with four abstentions, with either stance after the other, and if notes in doubt are trusted.
+- **The simulator** fails any run in which an interval adopts a change beside three honest abstainers. In `stuck_beside_absent` a node loses its data or its machine in the vote. In `stuck_on_a_hidden_change` one that has helped to adopt a change forgets that, and joins the liars' twins and the other two.
 
 ## Cost
 
