@@ -2,6 +2,7 @@
 
 mod abstaining;
 mod skipping;
+mod sole_anchor;
 mod spares;
 
 use super::{parts, unsigned_totals};
