@@ -574,6 +574,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
 - [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
