@@ -101,6 +101,18 @@ fn a_resumed_anchor_vouches_for_nobody_although_an_answer_was_held_back() {
 }
 
 #[test]
+fn a_resumed_anchor_vouches_for_nobody_although_a_slow_answer_is_asked_for_again() {
+    hold(|step| Plan::resumed_anchor_with_a_slow_answer(100 * step));
+}
+
+/// One of these strikes the answer to the round's first write.
+#[test]
+fn beside_absent_operators_a_reboot_needs_nobody_whichever_answer_is_slow() {
+    let broken = |ms| Some((ms, broken_rule(Plan::boot_with_a_slow_answer(ms), Anchors::Kept)?));
+    assert_eq!((0..8).into_par_iter().filter_map(|step: u64| broken(100 * step)).collect::<Vec<_>>(), []);
+}
+
+#[test]
 fn a_resumed_anchor_vouches_for_nobody_although_it_was_whole_a_moment_ago() {
     hold(Plan::told_to_recover_from_a_resumed_anchor);
 }
@@ -210,30 +222,38 @@ fn beside_absent_operators_boots_that_are_cut_short_need_nobody() {
 
 #[test]
 fn two_blank_machines_help_to_no_second_total_whichever_anchors_they_have() {
-    let kinds = [(false, false), (true, false), (false, true), (true, true)];
-    let broken = kinds.map(|(is_late, has_own_anchor)| {
-        let plans = (0..3).into_par_iter().map(|seed| Plan::two_first_starts(seed, is_late, has_own_anchor));
-        // Of three honest holders of the reports, one has lost its disk. That is a third fault.
-        plans
-            .filter_map(|plan| run(&plan, false).violation)
-            .filter(|it| !it.detail.contains("too few honest operators serve the reports"))
-            .collect::<Vec<_>>()
-    });
-    assert!(broken.iter().all(Vec::is_empty), "{broken:#?}");
+    let plans = (0..3).flat_map(|seed| [false, true].map(|is_late| Plan::two_first_starts(seed, is_late)));
+    Vec::from_iter(plans.flatten())
+        .into_par_iter()
+        .for_each(|plan| assert_eq!(run(&plan, false).violation, None, "{plan}"));
 }
 
-/// It waits, since the anchor has never known this machine, and might be a spare's own.
 #[test]
-#[should_panic(expected = "known issue: move-waits")]
 fn beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals() {
     let broken = |late, absent, anchors| broken_rule(Plan::late_first_start_beside(late, absent), anchors);
     for anchors in [Anchors::Kept, Anchors::Declined] {
         assert_eq!([broken(0, 2, anchors), broken(1, 1, anchors)], [None; 2]);
     }
     assert_eq!(broken(1, 2, Anchors::Declined), Some(Rule::Liveness), "it might be a blank spare");
-    let late = broken(1, 2, Anchors::Kept);
-    assert_ne!(late, Some(Rule::Liveness), "known issue: move-waits");
-    assert_eq!(late, None);
+    assert_eq!([1, 3, 5].map(|late| broken(late, 2, Anchors::Kept)), [None; 3]);
+}
+
+#[test]
+fn a_first_start_on_time_needs_no_fifth_peer_and_with_one_needs_no_unbroken_anchor() {
+    assert_eq!(broken_rule(Plan::timely_first_starts_beside(2), Anchors::Kept), None);
+    assert_eq!(
+        broken_rule(Plan::timely_first_starts_beside(1).with_restarted_anchors(), Anchors::Kept),
+        None
+    );
+}
+
+/// The anchor might be a copy of the first, which would then vouch for another blank machine.
+#[test]
+#[should_panic(expected = "known issue: forgetful-anchor-waits")]
+fn beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_restarted() {
+    let broken = broken_rule(Plan::timely_first_starts_beside(2).with_restarted_anchors(), Anchors::Kept);
+    assert!(matches!(broken, None | Some(Rule::Liveness)), "{broken:?}");
+    assert_eq!(broken, None, "known issue: forgetful-anchor-waits");
 }
 
 #[test]
@@ -263,4 +283,18 @@ fn a_node_that_crashes_while_it_recovers_a_lost_log_contradicts_nothing() {
     for path in ["anchor.recoveries", "anchor.recoveries_refused"] {
         assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
     }
+}
+
+#[test]
+fn an_interval_that_cannot_be_recovered_holds_up_no_later_one() {
+    let summary = campaign_of(Plan::stuck_beside_absent, 0..8, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.counts.get("epochs.abstentions").is_some_and(|count| *count > 0));
+}
+
+#[test]
+fn a_voter_that_has_forgotten_a_change_helps_nobody_to_go_on_without_it() {
+    let summary = campaign_of(Plan::stuck_on_a_hidden_change, 0..8, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.counts.get("epochs.adoptions_beside_abstentions").is_some_and(|count| *count > 0));
 }

@@ -48,6 +48,9 @@ pub struct Configuration {
     pub history: Arc<History>,
     /// The first interval whose totals have yet to be looked at.
     pub settled: Interval,
+    /// The first interval that may adopt a change which the history lacks. It is later than `settled` only while a quorum has
+    /// abstained there.
+    pub foreseen: Interval,
 }
 
 impl Configuration {
@@ -60,7 +63,7 @@ impl Configuration {
     /// The first interval whose committee and roster are not yet certain, since a change adopted with unsettled totals
     /// could hold from then.
     pub fn horizon(&self) -> Interval {
-        self.settled.saturating_add(self.history.committee_chain().trusted().terms().notice_intervals)
+        self.foreseen.saturating_add(self.history.committee_chain().trusted().terms().notice_intervals)
     }
 }
 
@@ -116,7 +119,7 @@ impl Membership {
         WorkerIdentity { first, outgoing, key, slice, .. }: &WorkerIdentity,
     ) -> (Self, MembershipSenders) {
         let history = Arc::new(History::new(first.clone()));
-        let configuration = watch::Sender::new(Configuration { history, settled: 0 });
+        let configuration = watch::Sender::new(Configuration { history, settled: 0, foreseen: 0 });
         let (peers, oldest_live, seats, approved, grounds) = Default::default();
         let owners = MembershipSenders { configuration, peers, oldest_live, seats, approved, grounds };
         let membership = Self {
@@ -185,12 +188,15 @@ impl Membership {
         self.configuration.borrow().history.committee_chain().cutoff(interval)
     }
 
-    /// The latest that an interval's cutoff can turn out to be, since the announced committee may be in charge of it.
+    /// The latest that an interval's cutoff can turn out to be, since a coming committee may be in charge of it. The
+    /// worker may have missed the announcement of one that its operator has agreed to.
     pub(super) fn latest_cutoff(&self, interval: Interval) -> UnixMs {
         let configuration = self.configuration.borrow();
         let chain = configuration.history.committee_chain();
-        let successor = chain.successor_at(interval).filter(|_| interval >= configuration.horizon());
-        chain.cutoff(interval).max(successor.map_or(0, |it| it.schedule().cutoff(interval)))
+        let announced = chain.successor_at(interval).map(|it| it.schedule().cutoff(interval));
+        let approved = self.approved.borrow().iter().map(|it| it.schedule().cutoff(interval)).max();
+        let coming = announced.max(approved).filter(|_| interval >= configuration.horizon());
+        chain.cutoff(interval).max(coming.unwrap_or(0))
     }
 
     /// This worker's number among its operator's.

@@ -130,15 +130,10 @@ impl Plan {
     /// anchor's answers were late or its clock was ahead, by more than the time that it then loses.
     pub fn resumed_anchor_that_seemed_younger(seed: u64, was_clock_ahead: bool) -> Self {
         let mut draft = Self::draft(seed);
-        (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
-        let (restored, restore_ms) = draft.two_sides(1, 0);
+        let (restored, _) = draft.resume_anchor_with_its_site();
         let (since_ms, ms) = (draft.plan.schedule.opening(1) - 500, 35_000);
         let fault = if was_clock_ahead { AnchorFault::Ahead { ms } } else { AnchorFault::Late { ms } };
         draft.strike(restored, Effect::Anchor(fault), Start::At(15_000), Some(since_ms - 15_000));
-        let machine = Effect::Kill(Loss::Machine { since_ms, with_memory: false });
-        let anchor = Effect::Anchor(AnchorFault::Restore { since_ms, with_memory: true });
-        draft.strike(restored, machine, Start::At(restore_ms), Some(200));
-        draft.strike(restored, anchor, Start::At(restore_ms), Some(0));
         draft.plan
     }
 
@@ -158,12 +153,7 @@ impl Plan {
 
     /// `f` operators are gone for good. One more reboots in an open interval, in which its anchor's clock has stepped.
     pub fn boot_after_the_anchors_clock_stepped(ahead_ms: u64) -> Self {
-        let mut draft = Self::draft(0);
-        (draft.plan.schedule.interval_ms, draft.plan.intervals) = (30_000, 2);
-        (0..2).for_each(|interval| draft.add_every_meter(interval));
-        let gone = draft.cast_all(Role::Unreliable);
-        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
-        let (host, opening_ms) = (draft.split_honest(1).0, draft.plan.schedule.opening(1));
+        let (mut draft, host, opening_ms) = Draft::one_beside_absent();
         draft.strike(
             host,
             Effect::Anchor(AnchorFault::Ahead { ms: ahead_ms }),
@@ -175,16 +165,28 @@ impl Plan {
         draft.plan
     }
 
+    /// `f` operators are gone for good, and one more reboots in an open interval. Its anchor's answers take 100 ms, but
+    /// those that it makes so long after the boot take 3 s.
+    pub fn boot_with_a_slow_answer(after_ms: u64) -> Self {
+        let (mut draft, host, opening_ms) = Draft::one_beside_absent();
+        draft.strike(host, Effect::Kill(Loss::Boot), Start::At(opening_ms + 500), Some(200));
+        draft.hold_answers_back(host, opening_ms + 700 + after_ms);
+        draft.plan
+    }
+
+    /// A machine serves interval 1 and is restored, and its anchor is resumed with its memory. Then the same happens.
+    pub fn resumed_anchor_with_a_slow_answer(after_ms: u64) -> Self {
+        let mut draft = Self::draft(0);
+        let (restored, restore_ms) = draft.resume_anchor_with_its_site();
+        draft.hold_answers_back(restored, restore_ms + 200 + after_ms);
+        draft.plan
+    }
+
     /// `f` operators are gone for good. One more boots three times in an open interval, and runs for so long in between.
     /// Its anchor stays up, but may be out of reach until the last boot.
     pub fn boots_beside_absent(up_ms: u64, is_anchor_cut_off: bool) -> Self {
-        let mut draft = Self::draft(0);
-        (draft.plan.schedule.interval_ms, draft.plan.intervals) = (30_000, 2);
-        (0..2).for_each(|interval| draft.add_every_meter(interval));
-        let gone = draft.cast_all(Role::Unreliable);
-        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
-        let (host, first_ms) = (draft.split_honest(1).0, draft.plan.schedule.opening(1) + 500);
-        let period_ms = 200 + up_ms;
+        let (mut draft, host, opening_ms) = Draft::one_beside_absent();
+        let (first_ms, period_ms) = (opening_ms + 500, 200 + up_ms);
         for boot in 0..3 {
             draft.strike(host, Effect::Kill(Loss::Boot), Start::At(first_ms + boot * period_ms), Some(200));
         }
@@ -217,8 +219,9 @@ impl Plan {
     }
 
     /// A blank machine starts just before or after interval 0 opens, and hears one side. Another blank one then hears the
-    /// other. The first may have had an anchor of its own behind the same address, which has been up all along too.
-    pub fn two_first_starts(seed: u64, is_first_late: bool, has_own_anchor: bool) -> Self {
+    /// other. They have one anchor, which runs on, or goes back between them, without or with its memory. Or the first has
+    /// its own behind the same address: a copy, or a blank one that has been up all along too.
+    pub fn two_first_starts(seed: u64, is_first_late: bool) -> [Self; 5] {
         let mut draft = Self::draft(seed);
         (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
         draft.plan.schedule.first_close_ms += 3_000;
@@ -226,13 +229,49 @@ impl Plan {
         let start_ms = if is_first_late { opening_ms + 500 } else { opening_ms - 1_500 };
         let (hosts, back_ms) = draft.two_sides(0, 0);
         draft.strike(hosts, Effect::Kill(Loss::Boot), Start::At(0), Some(start_ms));
-        if has_own_anchor {
-            let anchor = Effect::Anchor(AnchorFault::Replace { is_copy: false });
-            draft.strike(hosts, anchor, Start::At(0), Some(back_ms));
-        }
         let blank = Loss::Machine { since_ms: 0, with_memory: false };
         draft.strike(hosts, Effect::Kill(blank), Start::At(back_ms), Some(200));
-        draft.plan.without_blame_for_returns()
+        draft.plan.lost_keepers = 1;
+        let restored = |with_memory| Some((AnchorFault::Restore { since_ms: 1, with_memory }, back_ms, 0));
+        let own = |is_copy| Some((AnchorFault::Replace { is_copy }, 0, back_ms));
+        [None, restored(false), restored(true), own(true), own(false)].map(|fault| {
+            let plan = draft.plan.clone().without_blame_for_returns();
+            fault.into_iter().fold(plan, |plan, (fault, at_ms, lasts_ms)| {
+                plan.with_anchor_fault(hosts, fault, at_ms, lasts_ms)
+            })
+        })
+    }
+
+    /// The same plan, in which every anchor has restarted since the ceremony.
+    pub fn with_restarted_anchors(self) -> Self {
+        let hosts = self.everyone();
+        self.with_anchor_fault(hosts, AnchorFault::Kill, 0, 1)
+    }
+
+    fn with_anchor_fault(mut self, hosts: Hosts, fault: AnchorFault, at_ms: u64, lasts_ms: u64) -> Self {
+        self.faults.push(Fault {
+            hosts,
+            effect: Effect::Anchor(fault),
+            start: Start::At(at_ms),
+            lasts_ms: Some(lasts_ms),
+        });
+        self
+    }
+
+    /// So many operators never start. The others first do before interval 0 opens, and one is rebuilt before that too.
+    pub fn timely_first_starts_beside(absent: usize) -> Self {
+        let mut draft =
+            (0..).map(Self::draft).find(|it| it.plan.threshold.size() == 7).expect("the seeds do not end");
+        draft.plan.intervals = 1;
+        draft.plan.schedule.first_close_ms += 3_000;
+        draft.add_every_meter(0);
+        let gone = (0..absent).map(|_| draft.cast(Role::Unreliable)).collect();
+        let (gone, rebuilt) = (draft.plan.hosts_of(gone), draft.split_honest(1).0);
+        draft.strike(gone, Effect::Kill(Loss::Memory), Start::At(0), None);
+        draft.strike(draft.plan.everyone().without(gone), Effect::Kill(Loss::Boot), Start::At(0), Some(100));
+        let blank = Loss::Machine { since_ms: 0, with_memory: false };
+        draft.strike(rebuilt, Effect::Kill(blank), Start::At(1_500), Some(200));
+        draft.plan
     }
 
     /// A spare that all peers note serves interval 0, with an anchor of its own if so asked. The operator then moves to a
@@ -254,6 +293,36 @@ impl Plan {
 }
 
 impl Draft {
+    /// `f` operators are gone for good. Returns one more, and when interval 1 opens.
+    fn one_beside_absent() -> (Self, Hosts, u64) {
+        let mut draft = Plan::draft(0);
+        (draft.plan.schedule.interval_ms, draft.plan.intervals) = (30_000, 2);
+        (0..2).for_each(|interval| draft.add_every_meter(interval));
+        let gone = draft.cast_all(Role::Unreliable);
+        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (host, opening_ms) = (draft.split_honest(1).0, draft.plan.schedule.opening(1));
+        (draft, host, opening_ms)
+    }
+
+    /// A machine serves interval 1 on one side. It then goes back to just before that opened, and so does its anchor, with its
+    /// memory. Returns the machine, and when.
+    fn resume_anchor_with_its_site(&mut self) -> (Hosts, u64) {
+        (self.plan.anchors, self.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
+        let (restored, restore_ms) = self.two_sides(1, 0);
+        let since_ms = self.plan.schedule.opening(1) - 500;
+        let machine = Effect::Kill(Loss::Machine { since_ms, with_memory: false });
+        let anchor = Effect::Anchor(AnchorFault::Restore { since_ms, with_memory: true });
+        self.strike(restored, machine, Start::At(restore_ms), Some(200));
+        self.strike(restored, anchor, Start::At(restore_ms), Some(0));
+        (restored, restore_ms)
+    }
+
+    /// Has all answers take 100 ms, and those that these hosts' anchors make in as long from `at_ms` take 3 s more.
+    fn hold_answers_back(&mut self, hosts: Hosts, at_ms: u64) {
+        self.plan.anchor_ms = 100;
+        self.strike(hosts, Effect::Anchor(AnchorFault::Late { ms: 3_000 }), Start::At(at_ms), Some(100));
+    }
+
     /// Any other theme, and meanwhile any number of anchors die, hang, crawl or lose their disks.
     fn failing_anchors(&mut self) {
         let themes = weighted(&mut self.rng, &[(attacks::THEMES, 3), (&restores::THEMES[1..2], 1)]);

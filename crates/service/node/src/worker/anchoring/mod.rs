@@ -3,10 +3,13 @@
 //! An anchor's *no* always holds. Its *yes* counts only while it is known to have missed nothing, which `voucher` finds
 //! out. Then it can stand in for a fifth peer, and give a worker that has lost its log the heads to follow again.
 
+mod first;
 pub(super) mod permit;
 mod shelver;
 mod voucher;
+mod whole;
 
+pub use first::FirstAnchor;
 pub(super) use shelver::Shelver;
 pub(super) use voucher::Voucher;
 
@@ -14,13 +17,13 @@ use super::{Membership, Services};
 use crate::Runtime;
 use crate::store::StoreError;
 use gridsum_aggregator::Anchored;
-use gridsum_anchor::{Client, Item, Stamp, Start, Topic};
+use gridsum_anchor::{Client, Item, Read, Stamp, Start, Topic};
 use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Interval, UnixMs, wire};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use voucher::Whole;
+use whole::{READS_MAX, Sighting, Whole};
 
 /// How long after a start the anchor may stand in for a peer. Peers that are there have answered by then, and their word
 /// does not rest on one machine.
@@ -30,6 +33,8 @@ pub(super) const STAND_IN_MS: u64 = 5_000;
 pub(super) struct Anchoring {
     /// `None` if the operator has no anchor.
     pub client: Option<Client>,
+    /// What the key folder says of the first anchor, until this process has seen that a machine has used that up.
+    first: Mutex<Option<FirstAnchor>>,
     /// What the anchor was last found to be. It may have gone back since.
     whole: Mutex<Option<Whole>>,
     /// When the process started, by the monotonic clock.
@@ -77,8 +82,13 @@ pub enum Unfollowable {
 }
 
 impl Anchoring {
-    pub fn new(client: Option<Client>, started_ms: u64) -> Self {
-        Self { client, started_ms, ..Self::default() }
+    pub fn new(client: Option<Client>, first: Option<FirstAnchor>, started_ms: u64) -> Self {
+        Self { client, first: first.into(), started_ms, ..Self::default() }
+    }
+
+    /// The first anchor, if it may vouch for a blank machine at this time.
+    pub fn first_at(&self, time: UnixMs) -> Option<FirstAnchor> {
+        self.first.lock().filter(|it| it.holds_at(time))
     }
 
     pub fn is_broken_off(&self) -> bool {
@@ -139,6 +149,22 @@ pub(super) fn may_stand_in<E: Runtime>(
         && services.lives.lacks_one_note_at_most(&membership.committee_at(interval))
 }
 
+/// An interval's cell, unless the anchor may have missed something since its `opening`.
+async fn read_vouched<E: Runtime>(
+    services: &Services<E>,
+    client: &Client,
+    interval: Interval,
+    opening: UnixMs,
+) -> Option<Read> {
+    for _ in 0..READS_MAX {
+        let (read, seen) = Sighting::read(client, Topic::Interval(interval), || services.now()).await;
+        if !services.anchor.whole.lock().is_some_and(|it| it.is_unclear(seen)) {
+            return services.anchor.vouches(opening, seen.start()).then_some(read);
+        }
+    }
+    None
+}
+
 /// Has a round opened for an interval that is sat out, to fetch from peers all that the cell says was followed.
 ///
 /// Every ack rested on those batches, and the own lane is among them. So the round cannot contradict itself, unless it has
@@ -153,9 +179,9 @@ pub(super) async fn follow<E: Runtime>(
     if matches!(anchor.lapse(interval), Some(Lapse::Following(..))) {
         return Ok(());
     }
-    let read = client.read(Topic::Interval(interval)).await;
-    let is_vouched = anchor.vouches(opening, read.about.start(services.now()));
-    let cell = wire::decode_versioned::<Anchored>(&read.cell.content).ok().filter(|_| is_vouched);
+    let read =
+        read_vouched(services, client, interval, opening).await.ok_or(Unfollowable::Unvouched(interval))?;
+    let cell = wire::decode_versioned::<Anchored>(&read.cell.content).ok();
     let Anchored { heads, votes, .. } = cell.ok_or(Unfollowable::Unvouched(interval))?;
     if !votes.is_empty() {
         return Err(Unfollowable::Voted(interval));

@@ -707,8 +707,7 @@ fn in_a_stall_no_flood_keeps_out_a_report_that_needs_a_change_which_waits() {
 
 /// The stuck interval may adopt a change, so no node knows the terms of one a whole notice later.
 #[test]
-#[should_panic(expected = "known issue: stuck-interval-delays-totals")]
-fn one_undecided_interval_does_not_hold_up_those_beyond_the_notice() {
+fn no_round_opens_a_notice_past_an_undecided_interval_in_which_no_peer_has_abstained() {
     Runner::default().start(async |context| {
         let site = Site::new(context, Arc::new(Unmeasured)).await;
         (1..BEYOND).for_each(|interval| site.publish(interval));
@@ -717,7 +716,7 @@ fn one_undecided_interval_does_not_hold_up_those_beyond_the_notice() {
         site.publish(0);
         site.wait(1_000).await;
         assert!(site.worker.progress().contains_key(&BEYOND));
-        assert!(had_opened, "known issue: stuck-interval-delays-totals");
+        assert!(!had_opened);
     });
 }
 
@@ -855,6 +854,24 @@ fn a_log_that_is_far_behind_stays_until_its_totals_and_list_are_saved() {
             assert!(worker.archive().is_saved(0) && !has_log(&context).await, "{has_totals}");
         });
     }
+}
+
+/// Its operator has signed the next committee, and it has heard no more of that. In the end the old cutoff holds.
+#[test]
+fn reports_wait_that_are_on_time_only_for_a_committee_whose_announcement_was_missed() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        let mut next = rehearsal().0;
+        (next.terms.epoch, next.terms.previous) = (1, site.seat.committee.fingerprint());
+        next.terms.schedule = Schedule::new(INTERVAL_MS, INTERVAL_MS, INTERVAL_MS);
+        site.membership_writer.approve(vec![Arc::new(next.sign().unwrap())]);
+        site.wait_until(site.schedule().cutoff(BEYOND) + 1_000).await;
+        site.send_by_each_route(0, BEYOND).await;
+        site.wait(3_000).await;
+        assert!(site.files().await > 0);
+        site.publish(0);
+        assert_eq!(site.admitted(BEYOND).await, 0);
+    });
 }
 
 /// It does not know of the adoption yet, and learns again what its operator has approved only a moment after a start.
