@@ -96,6 +96,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [damaged-totals-denied](bug-damaged-totals-denied.md): a mirror denied totals that waited for their repair.
 - [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
 - [database-taken-for-file](bug-database-taken-for-file.md): `--database` took whatever it did not know for a file.
+- [dated-line-hides-later-line](bug-dated-line-hides-later-line.md): a dated line that stayed in the file hid its meter's later line.
 - [dated-line-undoes-move](bug-dated-line-undoes-move.md): a sync dropped a meter's move beside its dated swap.
 - [dated-removal-hides-enrolment](bug-dated-removal-hides-enrolment.md): `roster sync` never enrolled a new meter that also had a dated removal.
 - [dated-rows-hold-late](bug-dated-rows-hold-late.md): rows with over three dates in a notice held late, and `roster sync` said nothing.
@@ -278,6 +279,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [live-outlasts-feed](bug-live-outlasts-feed.md): the status stayed `live` without a feed.
 - [logs-name-meters](bug-logs-name-meters.md) (a limit): a few errors name single meters.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
+- [lone-line-put-off-is-silent](bug-lone-line-put-off-is-silent.md): a meter's only line was put off after its adoption, and nothing was said.
 - [long-busy-delays-receipt](bug-long-busy-delays-receipt.md): overloaded nodes keep a direct meter from its receipt for over a minute.
 - [long-calendar-approved](bug-long-calendar-approved.md): operators approve a calendar that no meter can hold.
 - [long-lane-spoils-proposals](bug-long-lane-spoils-proposals.md): in an overlap, one liar's long lane made honest proposals malformed.
@@ -438,6 +440,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [repeat-makes-full-office-ready](bug-repeat-makes-full-office-ready.md): a statement that is sent again makes an office on a full disk ready.
 - [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
 - [replaced-report-not-repeated](bug-replaced-report-not-repeated.md): where the cutoff is longer than an interval, a lost datagram could cost a reading.
+- [replanned-device-drops-old-key](bug-replanned-device-drops-old-key.md): another device for an adopted swap ended the key of the one on the wall.
 - [reports-dropped-at-start](bug-reports-dropped-at-start.md): a node that restarted with a wrong clock gave up an interval's reports.
 - [reports-outlive-totals](bug-reports-outlive-totals.md): a node that missed a close kept its whole reports for two hours.
 - [request-keeps-readings](bug-request-keeps-readings.md): a meter behind a head-end kept its readings for a year.
@@ -493,6 +496,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [series-misses-bills](bug-series-misses-bills.md) (a limit): the final series alone does not add up to the bills.
 - [series-refused-intervals](bug-series-refused-intervals.md): a refused total was filled in with the band's mean.
 - [service-variables-stop-node](bug-service-variables-stop-node.md): a Kubernetes Service named gridsum-node stops the node.
+- [service-withdraws-put-off-row](bug-service-withdraws-put-off-row.md): the service took back the row that its own advice asked for.
 - [set-aside-returns](bug-set-aside-returns.md): a new journal brought back a statement that had been replaced.
 - [shallow-reset](bug-shallow-reset.md) (a limit): a register that is put back to an earlier value loses the energy in between.
 - [share-accuses-district](bug-share-accuses-district.md): honest meters were called under-stated after several blank stays.
@@ -634,6 +638,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unusable-key-moves-deadline](bug-unusable-key-moves-deadline.md): forgeries in the name of a meter that has no pads held up every node.
 - [unwitnessed-words](bug-unwitnessed-words.md): a snapshot from within an interval can hide the last acks or votes.
 - [upgrade-signs-totals-twice](bug-upgrade-signs-totals-twice.md): an upgrade from data format 2 gave an empty interval two signed roots.
+- [upgraded-sync-cuts-swap-short](bug-upgraded-sync-cuts-swap-short.md): just after its upgrade, `roster sync` cut a swap's overlap short.
 - [upload-cut-short](bug-upload-cut-short.md): an upload that a pause cuts short is late as a whole.
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
