@@ -162,6 +162,8 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         ArchiveMessage::FilePiece(piece) => {
             ArchiveMessage::FilePiece(FilePiece { bytes: vec![0; FILE_PIECE_BYTES as usize].into(), ..piece })
         }
+        // So many tokens would need 128 GiB for their uploads.
+        ArchiveMessage::Tokens(_) => ArchiveMessage::Tokens(vec![Hash::default(); 1 << 14]),
         fixed @ (ArchiveMessage::WantTotals { .. }
         | ArchiveMessage::WantFile(..)
         | ArchiveMessage::WantList { .. }
@@ -207,6 +209,11 @@ fn largest_of_amendment(kind: AmendmentMessage) -> Vec<AmendmentMessage> {
             AmendmentMessage::Outline(
                 Outline { adoptions: vec![adoption; OUTLINE_ADOPTIONS_MAX], last, ..*small }.into(),
             )
+        }
+        AmendmentMessage::Abstentions(small) => {
+            let signatures =
+                threshold().operators().map(|operator| Endorsement { operator, signature }).collect();
+            AmendmentMessage::Abstentions(super::Abstentions { signatures, ..small })
         }
         fixed @ (AmendmentMessage::Want(_)
         | AmendmentMessage::WantCertificate(_)

@@ -14,12 +14,12 @@ impl<E: Runtime> Reconfiguration<E> {
     /// message names is on this worker's disk, so peers can ask for it.
     pub(super) fn tell_peers(&self) {
         self.on_offer.send_replace(self.pending.amendments().clone());
-        let (head, votable) = (self.membership.configuration().history.next_place(), self.votable());
+        let (history, votable) = (self.membership.configuration().history, self.votable());
         let application = self.applied.borrow().as_ref().map(|applied| applied.application.clone());
         let certificates = self.pending.certificates.iter().filter(|it| votable.contains(&it.motion.last));
         let prepared = self.prepared().into_iter().map(|preparation| preparation.change);
         let waiting = Waiting {
-            application: application.filter(|application| application.head == head),
+            application: application.filter(|application| history.takes_rows_for(application.head)),
             confirmed: self.confirmed.borrow().as_ref().map(|applied| applied.application.digest()),
             backings: self.signed.clone(),
             certificates: certificates.take(MOTIONS_MAX).cloned().collect(),
@@ -36,7 +36,7 @@ impl<E: Runtime> Reconfiguration<E> {
         if !waiting.is_within_limits() {
             return Err(DropReason::RefusedAmendment);
         }
-        let Configuration { history, settled } = self.membership.configuration();
+        let Configuration { history, settled, .. } = self.membership.configuration();
         let known = self.heard.remove(&from).map(|(_, before)| before.backings).unwrap_or_default();
         waiting.backings.retain(|signed @ (motion, backing)| {
             self.is_next(motion)
@@ -119,7 +119,7 @@ impl<E: Runtime> Reconfiguration<E> {
 
     /// Whether a motion is for the first unsettled interval, and continues the history.
     fn is_next(&self, motion: &Motion) -> bool {
-        let Configuration { history, settled } = self.membership.configuration();
+        let Configuration { history, settled, .. } = self.membership.configuration();
         motion.interval == settled && motion.head == history.next_place()
     }
 }
