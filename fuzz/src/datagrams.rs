@@ -130,7 +130,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
 fn exchanges() -> (Direct, ViaGateway) {
     let direct = Direct::new(COMMITTEE.clone(), &parcel(), &[key(); 4], TOKEN, 0, 0);
-    (direct, ViaGateway::new(COMMITTEE.clone(), parcel(), TOKEN, 0))
+    (direct, ViaGateway::new(COMMITTEE.clone(), parcel(), &[key(); 4], TOKEN, 0))
 }
 
 fn relayed() -> Relayed {

@@ -1,13 +1,14 @@
-# deferral-is-not-authenticated: a forged deferral stops a meter's resends to its gateway
+# deferral-is-not-authenticated: a forged deferral stopped a meter's resends to its gateway
 
-**Open.** On a thin link, a meter whose only route is a gateway loses its reading if a stranger forges the deferral of a lost parcel, or if the gateway dies between deferral and upload. Let only the mesh's members send on it, or use relays.
+**Fixed.** On a thin link, a meter whose only route was a gateway lost its reading if a stranger forged the deferral of a lost parcel, or if the gateway died between deferral and upload.
 
-**Cause.** A gateway shares no key with a meter, so its deferral is a hint. Whoever sees a meter's request can forge one. If that parcel was lost too, the meter does not send it
-to that gateway again before the cutoff. Its other routes start as usual, so the reading is lost only if it has none. It is then told `late`.
+**Found by** reading the exchange with a gateway. An expected failure showed it.
 
-**Who is exposed.** Only a meter that has been told of a link that is thin. Any other takes a deferral for a wait of 30 s, as before.
+**Cause.** A gateway shares no key with a meter, so its deferral was a hint. Yet it ended the meter's requests until the cutoff. A sibling: a forged `pending` used up the request, so the gateway's true `missing` was ignored.
 
-**Why it stays.** A forger who answers every poll first could already do this to any meter with one route. A probe before the cutoff would cost each reading 119 bytes, a quarter more, and its answer could be forged too.
-The operators' [notes](../thin-links.md) cannot be forged, but uploads do not carry their tags. Deferring only after the upload would let polls fill the mesh whenever the uplink is down.
+**Fix.** Each operator answers an upload with a tag for each report that it holds, and the gateway puts those in the deferral. They travel in an elective CoAP option, which meters of 3acd3b40 skip. A meter that finds under three good tags checks the deferral with a probe, and takes `missing` even after a forger's answer.
+A probe for every deferral was the other way. It would have brought each reading to 606 bytes, where the link is planned with 600. [One case remains.](bug-cut-off-gateway-dies-with-parcels.md)
 
-**Test.** `a_parcel_that_the_gateway_lacks_is_sent_again_despite_a_deferral` is expected to fail.
+**Test.** `a_parcel_that_the_gateway_lacks_is_sent_again_despite_a_deferral`, which was expected to fail; `even_if_a_forger_answers_every_request_first`; `only_the_tags_of_an_honest_operator_spare_a_deferral_its_check`; `a_gateway_gets_a_tag_only_for_a_report_that_is_here_and_has_a_good_ticket`.
+
+**Cost.** 25 bytes for each deferred reading. A gateway holds a deferral back for up to 3.4 s while tags are missing. After tags, a receipt from a group of over 16 that operators acked in parts no longer fits, and takes a poll.

@@ -11,6 +11,7 @@
 //! server's half for what our own meters send, which it has by the million.
 
 use crate::datagram::{Request, Response};
+use crate::note::UploadTag;
 use crate::wire;
 use alloc::vec::Vec;
 use coap_lite::{CoapOption, MessageClass, MessageType, Packet, RequestType, ResponseType};
@@ -34,6 +35,10 @@ const POST_OPTIONS: &[u8] = &[0xb1, b'r'];
 const OBSERVE_OPTIONS: &[u8] = &[0x60, 0x51, b'r', 0x11, 42];
 /// Observe (6) as the first option. The length of its value is to be added.
 const OBSERVE: u8 = 0x60;
+/// An elective option of the experimental range, which a client that does not know it skips.
+const TAGS_OPTION: u16 = 65_000;
+/// The marker and a deferral, which follow it.
+const AFTER_TAGS_BYTES: usize = 6;
 const PAYLOAD_MARKER: u8 = 0xff;
 /// The hint "malformed", in wire format 3. A meter of that format would take an error code, or an answer in today's
 /// format, for silence. This it reports, and at a gateway it then tries HTTP, where it is told in words to upgrade.
@@ -80,6 +85,12 @@ fn after_options(mut rest: &[u8]) -> Option<&[u8]> {
         let length = extend(&mut rest, head & 0xf)?;
         rest = rest.get(length..)?;
     }
+}
+
+/// What stands where a deferral has the tags of so many operators. If it has none, these are no more good than forged ones.
+pub fn upload_tags(deferral: &[u8], operators: usize) -> &[UploadTag] {
+    let start = deferral.len().checked_sub(AFTER_TAGS_BYTES + operators * size_of::<UploadTag>());
+    start.and_then(|start| deferral.get(start..)?.as_chunks().0.get(..operators)).unwrap_or_default()
 }
 
 /// The token of a message, by which a socket that serves many meters finds the one that it is for.
@@ -207,6 +218,18 @@ impl Caller {
         self.notifications = self.notifications.saturating_add(self.observes.into());
         (self.confirmable, self.message_id) = (false, !self.message_id);
         Some(bytes)
+    }
+
+    /// The same for a deferral, with each operator's tag in turn if there is room for them.
+    pub fn defer(&mut self, wait_s: u64, tags: &[UploadTag]) -> Option<Vec<u8>> {
+        let plain = self.respond_for_now(&Response::deferral(wait_s))?;
+        let mut packet = Packet::from_bytes(&plain).ok()?;
+        packet.add_option(TAGS_OPTION.into(), tags.as_flattened().into());
+        let tagged = encode(&packet);
+        let left = self.request_bytes.checked_sub((tagged.len() - plain.len()) as u16);
+        let Some(left) = left.filter(|_| self.observes && !tags.is_empty()) else { return Some(plain) };
+        self.request_bytes = left;
+        Some(tagged)
     }
 
     /// Lifts the limit on length, for a response that crosses no network.

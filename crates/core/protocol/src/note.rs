@@ -15,6 +15,11 @@ use borsh::{BorshDeserialize, BorshSerialize, io};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SavedTag(pub [u8; 6]);
 
+/// An operator's word that a gateway has brought it the report: see [`crate::ticket::TicketKey::upload_tag`].
+///
+/// It is short because a meter reads one set of them for each request, and makes only a few requests.
+pub type UploadTag = [u8; 3];
+
 /// For each operator in order, its tag or else zeros. There is no count: the tags fill the rest of the datagram.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Note(Vec<u8>);

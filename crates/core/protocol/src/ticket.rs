@@ -5,7 +5,7 @@
 
 use crate::answer::Notice;
 use crate::datagram::envelope_kind;
-use crate::note::SavedTag;
+use crate::note::{SavedTag, UploadTag};
 use crate::{Hash, Operator, ReportId, Threshold, wire};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -153,6 +153,12 @@ impl TicketKey {
     /// What shows a meter, through its relay, that its report has reached this operator on time. It promises no ack.
     pub fn held_tag(&self, id: &ReportId) -> SavedTag {
         SavedTag(truncate(hash("gridsum/2 held", &[&self.0, &id.0])))
+    }
+
+    /// The same through its gateway.
+    pub fn upload_tag(&self, id: &ReportId) -> UploadTag {
+        let [a, b, c, ..] = self.derive("gridsum/2 uploaded", &id.0);
+        [a, b, c]
     }
 
     /// Bits that only the meter and this operator can work out, and that differ for each `purpose` and `input`.

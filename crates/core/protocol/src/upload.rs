@@ -1,6 +1,7 @@
 //! An upload: the reports of one interval that a gateway, or a meter without UDP, sends in one HTTP request.
 
 use crate::Interval;
+use crate::note::UploadTag;
 use crate::report::{REPORT_BYTES_MAX, Report};
 use crate::ticket::Ticket;
 use crate::wire::{self, DecodeError};
@@ -17,6 +18,10 @@ pub const UPLOAD_BYTES_MAX: usize =
 pub const UPLOAD_S_MAX: u32 = 200;
 /// The response to an upload gives the operator's time in this header, in milliseconds since 1970.
 pub const TIME_HEADER: &str = "gridsum-time-ms";
+/// An upload that has this header is answered with one of the same name, which has an [`UploadTag`] for each report.
+pub const TAGS_HEADER: &str = "gridsum-tags";
+/// It has no more than so many.
+pub const TAGGED_REPORTS_MAX: usize = 1024;
 const HEADER_BYTES: usize = 12;
 
 /// `version || interval || late: bool || count: u16`, each report behind its length as a `u16`, then their tickets.
@@ -98,6 +103,19 @@ impl Upload {
         let tickets = rest.as_chunks().0.iter().copied().map(Ticket).collect();
         Ok(Self { interval, late, reports: Report::decode_all(reports), tickets })
     }
+}
+
+/// Writes the value of [`TAGS_HEADER`], which is hexadecimal.
+pub fn write_tags(tags: &[UploadTag]) -> String {
+    tags.iter().map(|[a, b, c]| format!("{a:02x}{b:02x}{c:02x}")).collect()
+}
+
+/// Reads it, as far as it is well formed.
+pub fn read_tags(value: &[u8]) -> impl Iterator<Item = UploadTag> {
+    value.as_chunks::<6>().0.iter().map_while(|digits| {
+        let [_, tag @ ..] = u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?.to_be_bytes();
+        Some(tag)
+    })
 }
 
 fn take_report<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {

@@ -43,4 +43,4 @@ pub use follower::HandoverFollower;
 pub use gridsum_clock::wall_ms as now_ms;
 pub use gridsum_connect::access;
 pub use link::{LinkError, Traffic};
-pub use uploader::{Delivery, SendOptions, SignedTimes, Uploader, UploaderConfig};
+pub use uploader::{Delivery, SendOptions, SignedTimes, UploadTags, Uploader, UploaderConfig};

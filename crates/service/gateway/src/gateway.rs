@@ -5,7 +5,7 @@ use crate::metrics::{Event, Metrics};
 use crate::quotas::{QuotaKey, Quotas};
 use crate::vetting::Vetting;
 use crate::{Limits, Uploaders};
-use gridsum_client::{SignedTimes, Uploader, now_ms};
+use gridsum_client::{SignedTimes, UploadTags, Uploader, now_ms};
 use gridsum_http::Counts;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::parcel::Parcel;
@@ -45,13 +45,18 @@ impl Gateway {
     }
 
     /// Starts to forward a parcel, or says why not. Forwarding goes on even if the meter stops listening.
-    pub fn relay(self: &Arc<Self>, parcel: Parcel, then: impl OnResult) -> Result<(), Notice> {
+    pub fn relay(
+        self: &Arc<Self>,
+        parcel: Parcel,
+        tags: Option<UploadTags>,
+        then: impl OnResult,
+    ) -> Result<(), Notice> {
         let started = self.admit(&parcel).and_then(|(uploader, quota_key)| {
             if !self.quotas.lock().take_unvetted() {
-                return self.vet(uploader, parcel, quota_key, then);
+                return self.vet(uploader, parcel, quota_key, tags, then);
             }
             uploader.make_room(parcel.interval()).or(Err(Notice::Busy))?;
-            self.forward(&uploader, parcel, Some(quota_key), then);
+            self.forward(&uploader, parcel, Some(quota_key), tags, then);
             Ok(())
         });
         started.map_err(|notice| self.turn_away(notice))
@@ -115,12 +120,13 @@ impl Gateway {
         uploader: Uploader,
         parcel: Parcel,
         quota_key: QuotaKey,
+        tags: Option<UploadTags>,
         then: impl OnResult,
     ) -> Result<(), Notice> {
         let (gateway, onward) = (self.clone(), uploader.clone());
         let go_on = move |vetted: Result<Parcel, Notice>| match vetted {
             Ok(parcel) if gateway.has_place(&onward, parcel.interval(), quota_key) => {
-                gateway.forward(&onward, parcel, None, then)
+                gateway.forward(&onward, parcel, None, tags, then)
             }
             other => then(Err(gateway.turn_away(other.err().unwrap_or(Notice::Busy)))),
         };
@@ -140,12 +146,13 @@ impl Gateway {
         uploader: &Uploader,
         parcel: Parcel,
         trusted: Option<QuotaKey>,
+        tags: Option<UploadTags>,
         then: impl OnResult,
     ) {
         let (gateway, threshold) = (self.clone(), uploader.committee().threshold());
         self.metrics.note(Event::Relayed);
         let (meter, id) = (parcel.meter(), parcel.id());
-        uploader.relay(parcel, move |delivery| {
+        uploader.relay_with_tags(parcel, tags, move |delivery| {
             let accusers = delivery.notices.refusals().filter(|notice| *notice == Notice::BadSignature);
             if accusers.count() >= threshold.witnesses() {
                 gateway.forged.lock().insert(meter, id);

@@ -49,7 +49,7 @@ async fn relay(
         .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
 
     let (reply, result) = oneshot::channel();
-    gateway.relay(parcel, move |result| drop(reply.send(result))).map_err(problem)?;
+    gateway.relay(parcel, None, move |result| drop(reply.send(result))).map_err(problem)?;
     let result = timeout(gateway.limits.patience, result).await.ok().and_then(Result::ok);
     let receipt = result.unwrap_or(Err(Notice::Pending)).map_err(problem)?;
     let accept = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());

@@ -16,7 +16,7 @@ use crate::server_text::detail;
 use bytes::Bytes;
 use connection::{Connection, Dialer};
 use futures::future::{BoxFuture, FutureExt, Shared};
-use gridsum_protocol::upload::TIME_HEADER;
+use gridsum_protocol::upload::{TAGS_HEADER, TIME_HEADER};
 use http::{HeaderValue, Request, StatusCode, Uri, header};
 use parking_lot::Mutex;
 use server_clock::ServerClock;
@@ -85,17 +85,31 @@ impl Link {
 
     /// Posts a body that is in pieces, and returns once the server has begun a successful response.
     pub async fn post(&self, body: &[Bytes]) -> Result<Response, LinkError> {
+        Ok(self.post_for_tags(body, false).await?.0)
+    }
+
+    /// The same for an upload, with the response's [`TAGS_HEADER`] if that is wanted.
+    pub async fn post_for_tags(
+        &self,
+        body: &[Bytes],
+        wants_tags: bool,
+    ) -> Result<(Response, Option<HeaderValue>), LinkError> {
         let _place = self.unanswered.acquire().await;
         let connection = self.dial().await.map_err(|(_, error)| error)?;
         let asked = Instant::now();
-        let response = connection.send(self.request(length(body)), body).await?;
+        let mut request = self.request(length(body));
+        if wants_tags {
+            request.headers_mut().insert(TAGS_HEADER, 1.into());
+        }
+        let response = connection.send(request, body).await?;
+        let tags = response.headers().get(TAGS_HEADER).cloned();
         let time = response.headers().get(TIME_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
         if let Some(time) = time {
             self.clock.note(time, asked, Instant::now());
         }
         let (status, response) = (response.status(), Response(response.into_body()));
         if status == StatusCode::OK {
-            return Ok(response);
+            return Ok((response, tags));
         }
         let problem = Box::pin(timeout(PROBLEM_TIMEOUT, response.whole(PROBLEM_BYTES_MAX))).await;
         let reason = problem.ok().and_then(|body| detail(&body.ok()?));

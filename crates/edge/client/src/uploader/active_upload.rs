@@ -8,7 +8,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_meter::{Attempt, Backoff, Tracker};
 use gridsum_protocol::answer::GROUP_REPORTS;
 use gridsum_protocol::ticket::Ticket;
-use gridsum_protocol::upload::{UPLOAD_S_MAX, Upload};
+use gridsum_protocol::upload::{UPLOAD_S_MAX, Upload, read_tags};
 use gridsum_protocol::{Operator, OperatorSet, Slice, UnixMs};
 use parking_lot::Mutex;
 use std::pin::pin;
@@ -45,6 +45,7 @@ pub(super) struct ActiveUpload {
     shared: Arc<UploaderState>,
     key: BatchKey,
     serial: u64,
+    wants_tags: bool,
     /// The reports and their votes. They are dropped when the last report finishes, so that a slow operator keeps only
     /// its own request in memory.
     open: Mutex<Option<Unfinished>>,
@@ -60,6 +61,7 @@ impl ActiveUpload {
         let UploadBatch { key, serial, parcels, replies } = batch;
         let names: Vec<_> = parcels.iter().map(|parcel| (parcel.meter(), parcel.id())).collect();
         let tickets = |operator| Upload::encode_tickets(parcels.iter().map(|parcel| parcel.ticket(operator)));
+        let wants_tags = replies.iter().flatten().any(|reply| reply.tags().is_some());
         let open = Unfinished {
             tracker: Tracker::new(shared.committee.clone(), key.interval, &names),
             reports: Upload::encode_reports(
@@ -75,7 +77,10 @@ impl ActiveUpload {
         };
         let first = |operator| Some((operator, open.request(&key, operator)?));
         let first_attempts = key.targets.iter().filter_map(first).collect();
-        (Self { shared, key, serial, open: Mutex::new(Some(open)), done: SetOnce::new() }, first_attempts)
+        (
+            Self { shared, key, serial, wants_tags, open: Mutex::new(Some(open)), done: SetOnce::new() },
+            first_attempts,
+        )
     }
 
     /// Finishes every report with the answers that it has. Requests that have not reached their operators go on for a
@@ -135,7 +140,7 @@ impl ActiveUpload {
         let body = self.marked(link, body);
         let grace = self.shared.config.straggler_grace;
         let cost = request_cost(&body);
-        let mut response = {
+        let (mut response, tags) = {
             let out_of_patience = async {
                 self.done.wait().await;
                 if let Ok(_room) = route.straggler_bytes.try_acquire_many(cost as u32) {
@@ -144,11 +149,14 @@ impl ActiveUpload {
             };
             tokio::select! {
                 biased;
-                response = link.post(&body) => response?,
+                response = link.post_for_tags(&body, self.wants_tags) => response?,
                 () = out_of_patience => return Err(LinkError::Timeout),
             }
         };
         drop((body, turn));
+        if let Some(tags) = tags {
+            self.note_tags(operator, attempt, tags.as_bytes());
+        }
         self.note_tried(operator, true);
         let mut done = pin!(self.done.wait());
         loop {
@@ -163,6 +171,17 @@ impl ActiveUpload {
         // The rest of the response is not needed. It is read all the same, because servers treat many cancelled
         // requests as an attack.
         Box::pin(timeout(grace, response.whole(cost))).await.map_err(|_| LinkError::Timeout)?.map(drop)
+    }
+
+    fn note_tags(&self, operator: Operator, attempt: &Attempt, header: &[u8]) {
+        let positions = attempt.groups().flat_map(|group| group * GROUP_REPORTS..(group + 1) * GROUP_REPORTS);
+        self.update(|open| {
+            for (position, tag) in positions.zip(read_tags(header)) {
+                if let Some(tags) = open.replies.get(position).and_then(|reply| reply.as_ref()?.tags()) {
+                    tags.set(self.shared.committee.threshold(), operator, tag);
+                }
+            }
+        });
     }
 
     /// Marks a request as late or not, as of now. A node that stands still across its cutoff cannot tell when bytes came,

@@ -1,6 +1,6 @@
 //! Reports waiting to become one upload.
 
-use super::SendOptions;
+use super::{SendOptions, UploadTags};
 use gridsum_meter::Delivery;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::parcel::Parcel;
@@ -36,22 +36,26 @@ impl UploadBatch {
 pub(super) enum Completion {
     /// A caller that may stop waiting.
     Awaited(oneshot::Sender<Delivery>),
-    /// A function, which is called in any case.
-    Called(Box<dyn FnOnce(Delivery) + Send>),
+    /// A function, which is called in any case, and where the operators' tags go if they are wanted.
+    Called(Box<dyn FnOnce(Delivery) + Send>, Option<UploadTags>),
 }
 
 impl Completion {
     pub fn send(self, delivery: Delivery) {
         match self {
             Self::Awaited(sender) => drop(sender.send(delivery)),
-            Self::Called(call) => call(delivery),
+            Self::Called(call, _) => call(delivery),
         }
+    }
+
+    pub fn tags(&self) -> Option<&UploadTags> {
+        if let Self::Called(_, tags) = self { tags.as_ref() } else { None }
     }
 
     pub fn is_abandoned(&self, out_of_patience: bool) -> bool {
         match self {
             Self::Awaited(sender) => sender.is_closed(),
-            Self::Called(_) => out_of_patience,
+            Self::Called(..) => out_of_patience,
         }
     }
 }

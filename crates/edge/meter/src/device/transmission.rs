@@ -205,7 +205,8 @@ impl Transmission {
             self.via_gateway.reserve_exact(1);
             self.via_gateway.push((
                 token,
-                ViaGateway::new(committee, self.parcel.clone(), token, now).on_link(network.link),
+                ViaGateway::new(committee, self.parcel.clone(), &self.ticket_keys, token, now)
+                    .on_link(network.link),
             ));
         } else {
             let (parcel, keys) = (self.parcel.clone(), &self.ticket_keys);

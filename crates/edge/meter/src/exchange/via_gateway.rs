@@ -2,6 +2,9 @@
 //!
 //! On a thin link the gateway may defer the receipt until after the cutoff. That stops the requests to this gateway alone. The
 //! meter's other routes start when they would have, so a liar gains nothing that dropping the parcel would not give it.
+//!
+//! Anyone can forge a deferral, and a gateway can die with the parcel. So unless `f + 1` operators' tags come with it, the meter
+//! first checks it with a probe, to which the gateway's `missing` counts even if a forger has answered sooner.
 
 use super::timer::{ExchangeTimes, Timer, jitter, jitter_seed};
 use super::{SharedLink, Token};
@@ -9,8 +12,10 @@ use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{DEFERRAL_MS_MIN, Request, Response};
+use gridsum_protocol::note::UploadTag;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Shared, UnixMs, coap};
 
 /// The gateway's number among the servers of this exchange, of which it is the only one. It seeds the timer's jitter.
@@ -19,9 +24,11 @@ const SERVER: usize = 0;
 /// A deferral is believed until the link has had time after the cutoff to carry this much for each meter.
 const DEFERRED_BYTES_MAX: u32 = 1_300;
 /// A parcel and its deferral, with the headers of UDP and IPv4.
-const DEFERRED_READING_BYTES: u32 = 487;
+const DEFERRED_READING_BYTES: u32 = 512;
 /// With less than this left to the cutoff, there is no time to ask whether the parcel has come before sending it again.
 const PROBE_LEFT_MS_MIN: u64 = 4_000;
+/// A deferral without tags is checked after this long at most.
+const CHECK_MS_MAX: u64 = 16_000;
 
 /// One report on its way through a gateway.
 pub struct ViaGateway {
@@ -33,14 +40,25 @@ pub struct ViaGateway {
     notice: Option<Notice>,
     /// Whether the last notice was a deferral, and was believed.
     is_deferred: bool,
+    /// Whether it was one that is still to be checked.
+    is_doubted: bool,
+    /// What each operator's tag must be.
+    tags: Vec<UploadTag>,
     outcome: Option<(Verdict, Receipt)>,
 }
 
 impl ViaGateway {
-    /// Starts at `now`.
-    pub fn new(committee: Shared<Committee>, parcel: Parcel, token: Token, now: UnixMs) -> Self {
+    /// Starts at `now`. `keys` has one for each operator.
+    pub fn new(
+        committee: Shared<Committee>,
+        parcel: Parcel,
+        keys: &[TicketKey],
+        token: Token,
+        now: UnixMs,
+    ) -> Self {
         let times = ExchangeTimes::new(committee.schedule(), parcel.interval(), now);
         Self {
+            tags: keys.iter().map(|key| key.upload_tag(&parcel.id())).collect(),
             committee,
             parcel,
             token,
@@ -48,6 +66,7 @@ impl ViaGateway {
             timer: Timer::new(now),
             notice: None,
             is_deferred: false,
+            is_doubted: false,
             outcome: None,
         }
     }
@@ -63,7 +82,8 @@ impl ViaGateway {
     pub fn poll_transmit(&mut self, now: UnixMs) -> Option<Vec<u8>> {
         self.poll_timeout().filter(|due| *due <= now)?;
         let (link, left_ms) = (self.thin_link(), self.times.cutoff.checked_sub(now));
-        let is_probe = link.and(self.timer.request(self.timer.counter as u16)).is_some()
+        self.is_doubted &= left_ms.is_some();
+        let is_probe = (self.is_doubted || link.and(self.timer.request(self.timer.counter as u16)).is_some())
             && !self.hints_at_refusal()
             && left_ms.is_none_or(|it| it > PROBE_LEFT_MS_MIN);
         self.timer.sent(now, &self.times, jitter_seed(&self.parcel.id(), SERVER));
@@ -71,7 +91,9 @@ impl ViaGateway {
             self.timer.due = self.timer.due.max(now.saturating_add(self.thin_timeout_ms(link, left_ms)));
         }
         let payload = match self.notice {
-            Some(Notice::Pending) => Request::parcel_poll(&self.parcel.digest(), self.committee.threshold()),
+            Some(Notice::Pending) if !self.is_doubted => {
+                Request::parcel_poll(&self.parcel.digest(), self.committee.threshold())
+            }
             _ if is_probe => Request::parcel_probe(&self.parcel.digest()),
             _ => Request::parcel(&self.parcel),
         };
@@ -96,7 +118,9 @@ impl ViaGateway {
                 let is_deferral = notice == Notice::Pending && wait_ms >= DEFERRAL_MS_MIN;
                 let is_asked = self.timer.request(id).or(link.and(self.timer.request(!id))).is_some();
                 // A refusal or an invitation to poll comes unasked, in place of the receipt that was deferred.
-                if !is_asked && (is_deferral || !self.is_deferred) {
+                let follows_deferral = !is_deferral && (self.is_deferred || self.is_doubted);
+                let is_correction = notice == Notice::Missing && self.notice == Some(Notice::Pending);
+                if !(is_asked || follows_deferral || is_correction) {
                     return false;
                 }
                 // A refusal may be forged, so it is taken for silence: the parcel is sent again, ever less often.
@@ -109,8 +133,13 @@ impl ViaGateway {
                         jitter_seed(&self.parcel.id(), SERVER),
                     );
                 }
-                self.is_deferred = is_deferral && link.is_some();
-                if let Some(link) = link.filter(|_| is_deferral) {
+                let link = link.filter(|_| is_deferral);
+                let is_believed = self.is_doubted || now > self.times.cutoff || self.is_vouched_for(datagram);
+                (self.is_deferred, self.is_doubted) =
+                    (link.is_some() && is_believed, link.is_some() && !is_believed);
+                if self.is_doubted {
+                    self.timer.due = now + CHECK_MS_MAX.min((self.times.cutoff - now) / 2);
+                } else if let Some(link) = link {
                     let latest = self.times.cutoff.max(now).saturating_add(link.time_ms(DEFERRED_BYTES_MAX));
                     let promised = now.saturating_add(u64::from(wait_ms - DEFERRAL_MS_MIN) * 1000);
                     self.timer.due = self.timer.due.max(promised.min(latest));
@@ -144,6 +173,11 @@ impl ViaGateway {
     /// Whether that was a refusal. It is a reason to try another route, and no more.
     pub fn hints_at_refusal(&self) -> bool {
         self.notice.is_some_and(|notice| !notice.is_transient())
+    }
+
+    fn is_vouched_for(&self, deferral: &[u8]) -> bool {
+        let tags = coap::upload_tags(deferral, self.tags.len()).iter().zip(&self.tags);
+        tags.filter(|(given, good)| given == good).count() >= self.committee.threshold().witnesses()
     }
 
     /// Those who try again spread over most of the time that is left, so that a burst is carried at the link's own pace. If the

@@ -94,7 +94,7 @@ impl World {
     }
 
     pub fn via_gateway(&self, now: UnixMs) -> ViaGateway {
-        ViaGateway::new(self.committee.clone(), self.parcel.clone(), *b"abcd", now)
+        ViaGateway::new(self.committee.clone(), self.parcel.clone(), self.dealer.ticket_keys(), *b"abcd", now)
     }
 
     /// An operator's verdict on a report, in a full group, which makes it as long as it can be.

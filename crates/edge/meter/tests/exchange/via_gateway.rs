@@ -3,9 +3,9 @@
 use crate::network::Link;
 use crate::servers::{CLOSE, CUTOFF, END, Servers, World, hint, respond_at_length};
 use gridsum_meter::exchange::{SharedLink, ViaGateway};
-use gridsum_protocol::ReportId;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{Response, Subject};
+use gridsum_protocol::{ReportId, coap};
 
 fn verdict(meter: &ViaGateway) -> Option<Verdict> {
     meter.outcome().map(|(verdict, _)| *verdict)
@@ -159,13 +159,36 @@ fn neither_a_refusal_nor_stalling_ends_the_exchange_and_both_cost_few_datagrams(
 
 const MESH: Option<SharedLink> = Some(SharedLink { kbit_s: 100, meters: 2_000 });
 
+/// The first operators' tags are for the meter's report, and the others' for another.
+fn deferral(world: &World, request: &[u8], wait_s: u64, good: usize) -> Vec<u8> {
+    let id = |index| if index < good { world.parcel.id() } else { ReportId::default() };
+    let keys = world.dealer.ticket_keys().iter().enumerate();
+    let tags = Vec::from_iter(keys.map(|(index, key)| key.upload_tag(&id(index))));
+    coap::read_request(request).unwrap().0.defer(wait_s, &tags).unwrap()
+}
+
+#[test]
+fn only_the_tags_of_an_honest_operator_spare_a_deferral_its_check() {
+    for world in [4, 7, 10].map(World::new) {
+        for good in 0..=world.committee.threshold().size() {
+            let mut meter = world.via_gateway(CLOSE).on_link(MESH);
+            let log = Link::GOOD.run(&mut meter, CLOSE..CUTOFF, |_, now, it| {
+                let deferral = deferral(&world, it, 150, good);
+                assert_eq!(coap::read_response(&deferral).unwrap().1, Response::deferral(150));
+                Some((now, deferral))
+            });
+            assert_eq!(log.counts(), (1, usize::from(good <= world.committee.threshold().faults())));
+        }
+    }
+}
+
 #[test]
 fn a_deferral_is_believed_only_on_a_thin_link_and_for_as_long_as_that_can_need() {
     let world = World::new(7);
     let due = |link, wait_s| {
         let mut meter = world.via_gateway(CLOSE).on_link(link);
         let request = meter.poll_transmit(CLOSE).unwrap();
-        assert!(meter.handle(CLOSE, &respond_at_length(&request, &Response::deferral(wait_s))));
+        assert!(meter.handle(CLOSE, &deferral(&world, &request, wait_s, 7)));
         meter.poll_timeout().unwrap()
     };
     assert_eq!((due(MESH, 150), due(MESH, 5_000)), (CLOSE + 150_000, CUTOFF + 208_000));
@@ -185,7 +208,6 @@ fn a_refusal_that_follows_a_deferral_is_heard() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: deferral-is-not-authenticated")]
 fn a_parcel_that_the_gateway_lacks_is_sent_again_despite_a_deferral() {
     let world = World::new(7);
     let [wide, thin] = [None, MESH].map(|link| {
@@ -196,5 +218,32 @@ fn a_parcel_that_the_gateway_lacks_is_sent_again_despite_a_deferral() {
         verdict(&meter)
     });
     assert_eq!(wide, Some(Verdict::Saved));
-    assert_eq!(thin, Some(Verdict::Saved), "known issue: deferral-is-not-authenticated");
+    assert_eq!(thin, Some(Verdict::Saved));
+}
+
+#[test]
+fn even_if_a_forger_answers_every_request_first() {
+    let world = World::new(7);
+    for forged in [Response::deferral(150), Response::Hint { notice: Notice::Pending, wait_ms: 30_000 }] {
+        for (link, start) in [(None, CLOSE), (MESH, CLOSE), (MESH, CUTOFF - 14_000)] {
+            let (mut meter, mut gateway) = (world.via_gateway(start).on_link(link), Servers::new(&world, 0));
+            Link::GOOD.run(&mut meter, start..20 * END, |to, now, it| {
+                let true_one = (now > start + 100).then(|| gateway.serve(to, now + 50, it)).flatten();
+                true_one.into_iter().chain([(now, respond_at_length(it, &forged))])
+            });
+            assert_eq!(verdict(&meter), Some(Verdict::Saved), "{forged:?} on {link:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: cut-off-gateway-dies-with-parcels")]
+fn or_if_a_gateway_that_reaches_no_operator_restarts_after_the_check() {
+    let world = World::new(7);
+    let (mut meter, mut restarted) = (world.via_gateway(CLOSE).on_link(MESH), Servers::new(&world, 0));
+    Link::GOOD.run(&mut meter, CLOSE..20 * END, |to, now, it| match now < CLOSE + 30_000 {
+        true => Some((now, respond_at_length(it, &Response::deferral(150)))),
+        false => restarted.serve(to, now, it),
+    });
+    assert_eq!(verdict(&meter), Some(Verdict::Saved), "known issue: cut-off-gateway-dies-with-parcels");
 }

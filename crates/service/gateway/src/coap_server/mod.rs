@@ -18,7 +18,7 @@ pub(crate) use request_table::RequestTable;
 use crate::billing::UNRELAYED;
 use crate::gateway::Gateway;
 use crate::metrics::Event;
-use gridsum_client::{Uploader, now_ms};
+use gridsum_client::{UploadTags, Uploader, now_ms};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{HOLD_MS, PIECE_BYTES_MAX, Request, Response, Wanted};
 use gridsum_protocol::parcel::Parcel;
@@ -193,8 +193,9 @@ impl CoapServer {
         let then = move |result| drop(results.send((digest, result)));
         let interval = parcel.interval();
         let cutoff = || at + self.gateway.until_cutoff(interval);
-        match self.gateway.relay(parcel, then) {
-            Ok(()) => table.handle_parcel(at, requester, digest, cutoff),
+        let tags = (!self.gateway.limits.meshes.is_empty()).then(UploadTags::default);
+        match self.gateway.relay(parcel, tags.clone(), then) {
+            Ok(()) => table.handle_parcel(at, requester, digest, tags, cutoff),
             Err(notice) => self.defer(at, Deferred::Hint(requester, notice)),
         }
     }

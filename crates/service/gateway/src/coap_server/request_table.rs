@@ -9,10 +9,12 @@ use super::hint;
 use super::pacer::{Pacer, Pacers};
 use super::response_cache::ResponseCache;
 use crate::Mesh;
+use gridsum_client::UploadTags;
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::coap::Caller;
 use gridsum_protocol::datagram::{HOLD_MS, Response};
+use gridsum_protocol::note::UploadTag;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_udp::Peer;
 use std::collections::{HashMap, VecDeque};
@@ -20,6 +22,8 @@ use std::time::{Duration, Instant};
 
 /// How long a response is held back for the receipt. It leaves the thread time to send within [`HOLD_MS`].
 const HOLD: Duration = Duration::from_millis(HOLD_MS - 50);
+/// A deferral is held back this long for the operators' tags, since one without them draws a probe.
+const TAGS_HOLD: Duration = Duration::from_secs(3);
 /// A meter is told to wait this many times as long as it has so far, within these limits. It then polls about 5, 20,
 /// 50 and 80 s after sending.
 const WAIT_FACTOR: u128 = 3;
@@ -65,6 +69,13 @@ struct Waiter {
     requester: Requester,
     arrived: Instant,
     told_to_wait: bool,
+    tags: Option<UploadTags>,
+}
+
+impl Waiter {
+    fn tags(&self) -> Vec<UploadTag> {
+        self.tags.as_ref().map(UploadTags::if_enough).unwrap_or_default()
+    }
 }
 
 impl RequestTable {
@@ -99,24 +110,25 @@ impl RequestTable {
         arrived: Instant,
         requester: Requester,
         digest: Hash,
+        tags: Option<UploadTags>,
         cutoff: impl FnOnce() -> Instant,
     ) {
         if let Some(pacer) = requester.pacer(&mut self.pacers) {
             pacer.note_parcel(arrived, cutoff());
         }
-        self.waiting.insert(digest, Waiter { requester, arrived, told_to_wait: false });
+        self.waiting.insert(digest, Waiter { requester, arrived, told_to_wait: false, tags });
         self.holds.push_back((arrived + HOLD, digest));
     }
 
     pub fn handle_poll(&mut self, now: Instant, mut requester: Requester, digest: &Hash) {
         let known = self.receipts.get(digest).or_else(|| self.refusals.get(digest));
         let bytes = match (self.waiting.get(digest), known, requester.pacer(&mut self.pacers)) {
-            (Some(_), _, Some(pacer)) if pacer.is_busy(now) => {
-                return pacer.defer(now, &mut requester, &mut self.outbox);
+            (Some(waiter), _, Some(pacer)) if pacer.is_busy(now) => {
+                return pacer.defer(now, &mut requester, &waiter.tags(), &mut self.outbox);
             }
             (Some(waiter), ..) => requester.caller.respond(&pending(now - waiter.arrived)),
             (None, Some(response), Some(pacer)) if response.is_receipt() => {
-                pacer.offer(now, requester, *digest, &response, &mut self.outbox);
+                pacer.offer(now, requester, *digest, &response, Vec::new(), &mut self.outbox);
                 return;
             }
             (None, Some(response), _) => requester.answer(&response),
@@ -127,8 +139,8 @@ impl RequestTable {
 
     /// Returns whether the receipt has to wait for room on its meter's link.
     pub fn handle_receipt(&mut self, now: Instant, digest: Hash, receipt: Receipt) -> bool {
-        let Some(Waiter { requester, .. }) = self.waiting.remove(&digest) else { return false };
-        let response = Response::from(receipt);
+        let Some(waiter) = self.waiting.remove(&digest) else { return false };
+        let (requester, response) = (waiter.requester, Response::from(receipt));
         let Some(pacer) = requester.pacer(&mut self.pacers) else {
             self.outbox.extend(requester.answer(&response).map(|bytes| (requester.peer, bytes)));
             self.receipts.insert(now, now, digest, &response);
@@ -136,7 +148,7 @@ impl RequestTable {
         };
         self.receipts.insert(now, now + 2 * pacer.wait(now), digest, &response);
         pacer.note_decided();
-        pacer.offer(now, requester, digest, &response, &mut self.outbox)
+        pacer.offer(now, requester, digest, &response, waiter.tags(), &mut self.outbox)
     }
 
     /// Takes a refusal, or a passing notice if the uploader has given up. Returns the sender, if it is still owed a
@@ -156,9 +168,15 @@ impl RequestTable {
             let Some(waiter) = self.waiting.get_mut(&digest).filter(|waiter| !waiter.told_to_wait) else {
                 continue;
             };
+            let (pacer, tags) =
+                (waiter.requester.pacer(&mut self.pacers).filter(|it| it.is_busy(now)), waiter.tags());
+            if pacer.is_some() && tags.is_empty() && now < waiter.arrived + TAGS_HOLD {
+                self.holds.push_back((now + HOLD, digest));
+                continue;
+            }
             waiter.told_to_wait = true;
-            if let Some(pacer) = waiter.requester.pacer(&mut self.pacers).filter(|it| it.is_busy(now)) {
-                pacer.defer(now, &mut waiter.requester, &mut self.outbox);
+            if let Some(pacer) = pacer {
+                pacer.defer(now, &mut waiter.requester, &tags, &mut self.outbox);
                 continue;
             }
             let bytes = waiter.requester.caller.respond_for_now(&pending(now - waiter.arrived));
@@ -196,7 +214,7 @@ mod tests {
         let (caller, _) = coap::read_request(&request).or(Err("it is a request"))?;
         let requester = Requester { peer: SocketAddr::from(([10, 0, 0, 1], 1)).into(), caller };
         let (mut now, mut polls) = (start + Duration::from_millis(HOLD_MS), Vec::new());
-        table.handle_parcel(start, requester, digest, || start);
+        table.handle_parcel(start, requester, digest, None, || start);
         table.handle_timeout(now);
         while now - start < Duration::from_secs(100) {
             let responses: Vec<_> =

@@ -69,6 +69,7 @@ impl Site {
                 meters.push(ViaGateway::new(
                     self.stage.committee.clone(),
                     parcel,
+                    &[],
                     number.to_le_bytes(),
                     now_ms(),
                 ));

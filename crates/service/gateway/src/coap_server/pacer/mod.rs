@@ -1,12 +1,13 @@
 //! Keeps receipts from crowding readings off a thin link. Nothing here does I/O or reads a clock.
 //!
 //! The gateway sees all that crosses a mesh's link, and so knows how full it is. A receipt is sent only into room that is left
-//! over. Until then its meter gets a *deferral*, a hint of a ninth the length, which stops its resends.
+//! over. Until then its meter gets a *deferral*, a hint of a sixth the length. The operators' tags in it stop its resends.
 
 use super::request_table::{Outbox, Requester};
 use crate::Mesh;
 use gridsum_protocol::Hash;
 use gridsum_protocol::datagram::Response;
+use gridsum_protocol::note::UploadTag;
 use gridsum_udp::Peer;
 use ipnet::IpNet;
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
@@ -82,8 +83,8 @@ pub(super) struct Pacer {
     /// How many parcels have no answer yet.
     undecided: usize,
     receipts: VecDeque<(Hash, Peer, Vec<u8>)>,
-    /// The parcels that those are for.
-    queued: HashSet<Hash>,
+    /// The parcels that those are for, with the operators' tags.
+    queued: HashMap<Hash, Vec<UploadTag>>,
 }
 
 impl Pacer {
@@ -121,9 +122,14 @@ impl Pacer {
     }
 
     /// Tells a meter that its receipt will come unasked, and by when.
-    pub fn defer(&mut self, now: Instant, Requester { peer, caller }: &mut Requester, outbox: &mut Outbox) {
-        let deferral = Response::deferral(self.wait(now).as_secs());
-        let Some(bytes) = caller.respond_for_now(&deferral) else { return };
+    pub fn defer(
+        &mut self,
+        now: Instant,
+        Requester { peer, caller }: &mut Requester,
+        tags: &[UploadTag],
+        outbox: &mut Outbox,
+    ) {
+        let Some(bytes) = caller.defer(self.wait(now).as_secs(), tags) else { return };
         self.send(now, *peer, bytes, outbox);
     }
 
@@ -134,18 +140,20 @@ impl Pacer {
         mut requester: Requester,
         digest: Hash,
         receipt: &Response,
+        tags: Vec<UploadTag>,
         outbox: &mut Outbox,
     ) -> bool {
         if self.receipts.is_empty() && self.has_room(now) {
             requester.answer(receipt).into_iter().for_each(|it| self.send(now, requester.peer, it, outbox));
             return false;
         }
+        let tags = self.queued.get(&digest).cloned().unwrap_or(tags);
         if requester.caller.is_owed_response() {
-            self.defer(now, &mut requester, outbox);
+            self.defer(now, &mut requester, &tags, outbox);
         }
         if let Some(bytes) = requester.answer(receipt)
             && self.receipts_time(self.receipts.len()) < BACKLOG_MAX
-            && self.queued.insert(digest)
+            && self.queued.insert(digest, tags).is_none()
         {
             self.receipts.push_back((digest, requester.peer, bytes));
         }

@@ -4,6 +4,7 @@
 
 use super::*;
 use crate::coap_server::RequestTable;
+use gridsum_client::UploadTags;
 use gridsum_meter::exchange::{SharedLink, ViaGateway};
 use gridsum_meter::{Dealer, MeterSecret};
 use gridsum_protocol::datagram::Request;
@@ -29,8 +30,9 @@ struct Trial {
     kbit_s: u32,
     queue_ms: u64,
     window_ms: u64,
-    /// How long the operators take.
+    /// How long the operators take for their verdicts, and for their tags.
     answer_ms: u64,
+    tags_ms: u64,
     is_paced: bool,
     seed: u64,
 }
@@ -41,6 +43,7 @@ const USUAL: Trial = Trial {
     queue_ms: 2_000,
     window_ms: 96_000,
     answer_ms: 300,
+    tags_ms: 100,
     is_paced: true,
     seed: 0,
 };
@@ -69,7 +72,10 @@ impl Trial {
             let (parcel, at) =
                 (dealer.parcel(0, number.into()).unwrap(), CLOSE_MS + rng.random_range(0..self.window_ms));
             timers.push(Reverse((at, number as usize)));
-            Some(ViaGateway::new(committee.clone(), parcel, number.to_le_bytes(), at).on_link(link))
+            Some(
+                ViaGateway::new(committee.clone(), parcel, dealer.ticket_keys(), number.to_le_bytes(), at)
+                    .on_link(link),
+            )
         }));
         let (start, peer) = (Instant::now(), Peer::from(SocketAddr::from(([10, 0, 0, 1], 1))));
         let meshes =
@@ -77,6 +83,7 @@ impl Trial {
         let mut table = RequestTable::new(100_000, &meshes, start);
         let (mut crossing, mut deciding) = (VecDeque::<(u64, bool, Vec<u8>)>::new(), VecDeque::new());
         let (mut free_us, mut bytes, mut on_time, mut figures) = (0, 0, HashSet::new(), Figures::default());
+        let (threshold, mut tagging) = (committee.threshold(), VecDeque::new());
 
         for ms in 0..1_000_000 {
             let (now, mut sent) = (start + Duration::from_millis(ms), Vec::new());
@@ -96,7 +103,15 @@ impl Trial {
                 match coap::read_request(&datagram).unwrap() {
                     (caller, Request::Parcel(parcel)) if !table.knows(&parcel.digest()) => {
                         let cutoff = || start + Duration::from_millis(CUTOFF_MS);
-                        table.handle_parcel(now, Requester { peer, caller }, parcel.digest(), cutoff);
+                        let tags = UploadTags::default();
+                        tagging.push_back((ms + self.tags_ms, parcel.id(), tags.clone()));
+                        table.handle_parcel(
+                            now,
+                            Requester { peer, caller },
+                            parcel.digest(),
+                            Some(tags),
+                            cutoff,
+                        );
                         on_time.extend((ms < CUTOFF_MS).then(|| parcel.digest()));
                         deciding.push_back((ms + self.answer_ms, parcel));
                     }
@@ -107,6 +122,11 @@ impl Trial {
                         table.handle_poll(now, Requester { peer, caller }, &it)
                     }
                     (_, other) => panic!("{other:?}"),
+                }
+            }
+            while let Some((_, id, tags)) = tagging.pop_front_if(|it| it.0 <= ms) {
+                for (operator, key) in threshold.operators().zip(dealer.ticket_keys()) {
+                    tags.set(threshold, operator, key.upload_tag(&id));
                 }
             }
             while let Some((_, parcel)) = deciding.pop_front_if(|it| it.0 <= ms) {
@@ -161,6 +181,13 @@ fn two_thousand_meters_lose_nothing_on_100_kbit_s_only_if_the_gateway_knows_it()
 fn a_stalled_committee_draws_no_polls_that_would_crowd_readings_out() {
     let figures = Trial { answer_ms: 60_000, ..USUAL }.play();
     assert!(figures.lost == 0 && figures.bytes_each < 1_000, "{figures:?}");
+}
+
+#[test]
+fn nor_do_tags_that_come_late_or_never() {
+    for tags_ms in [2_500, 900_000] {
+        assert_eq!(Trial { answer_ms: 60_000, tags_ms, ..USUAL }.play().lost, 0);
+    }
 }
 
 #[test]

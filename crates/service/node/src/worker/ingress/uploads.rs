@@ -12,9 +12,10 @@ use gridsum_protocol::Interval;
 use gridsum_protocol::answer::{Answer, GROUP_REPORTS, Group, Notice};
 use gridsum_protocol::datagram::Subject;
 use gridsum_protocol::manifest::{Item, Manifest, Objections};
+use gridsum_protocol::note::UploadTag;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::Ticket;
-use gridsum_protocol::upload::Upload;
+use gridsum_protocol::upload::{TAGGED_REPORTS_MAX, Upload};
 use std::sync::Arc;
 
 impl<E: Runtime> Ingress<E> {
@@ -43,6 +44,25 @@ impl<E: Runtime> Ingress<E> {
             }
         }
         reply
+    }
+
+    /// Whether an upload for this interval would be taken at once.
+    pub fn has_round(&self, interval: Interval) -> bool {
+        matches!(self.route(interval), Ok(Route::Round(_)))
+    }
+
+    /// For each report of an upload that has been taken: the tag that shows its meter that it is here, or else zeros.
+    pub fn upload_tags(&self, upload: &Upload) -> Vec<UploadTag> {
+        let Ok(Route::Round(admission)) = self.route(upload.interval) else { return Vec::new() };
+        let arrived_ms = self.services.now();
+        let tag = |report: &Option<Report>, ticket| {
+            let (report, ticket) = (report.as_ref()?, ShownTicket::uploaded(ticket));
+            let incoming = Incoming::report(upload.interval, report, TicketedArrival { arrived_ms, ticket });
+            let (checked, key) = admission.check(incoming).ok()?;
+            admission.has_report(checked.entry.slot).then(|| key.upload_tag(&report.id()))
+        };
+        let all = upload.reports.iter().zip(&upload.tickets).take(TAGGED_REPORTS_MAX);
+        all.map(|(report, &ticket)| tag(report, ticket).unwrap_or_default()).collect()
     }
 
     /// Checks the tickets of a gateway's manifest, and returns the reason for refusing each item, if there is one.

@@ -43,6 +43,18 @@ fn readings_among_forgeries_are_all_admitted_and_nothing_else_is() {
 }
 
 #[test]
+fn a_gateway_gets_a_tag_only_for_a_report_that_is_here_and_has_a_good_ticket() {
+    play(async |rig| {
+        let reports = [0, 1, 2].map(|meter| rig.report(meter, OPEN));
+        rig.ingress.upload(0, rig.worker.ingress.stamp(), rig.upload(&reports[..2])).await;
+        let mut asked = rig.upload(&reports);
+        asked.tickets[1] = Ticket::default();
+        let good = rig.meters[0].ticket_keys()[0].upload_tag(&reports[0].id());
+        assert_eq!(rig.ingress.upload_tags(&asked), [good, [0; 3], [0; 3]]);
+    });
+}
+
+#[test]
 fn a_manifest_has_its_tickets_checked_and_takes_no_place() {
     play(async |rig| {
         let report = rig.report(0, OPEN);
