@@ -127,9 +127,11 @@ impl Recipe {
 
     /// Makes the same meters, with readings for these intervals only.
     pub fn generate_for(&self, intervals: std::ops::Range<Interval>) -> Result<Scenario> {
-        let script = Script::new(self.interval_s, self.cutoff_s, self.intervals, self.faults.clone())?;
+        let mut script = Script::new(self.interval_s, self.cutoff_s, self.intervals, self.faults.clone())?;
         let threshold = Threshold::new(self.operators)?;
         let window = self.window(script.cutoff_ms)?;
+        let is_long = (script.cutoff_ms / 2..script.cutoff_ms).contains(&window.end);
+        script.window_ms = (is_long && self.link_kbit_s.iter().any(|&it| it != 0.0)).then_some(window.end);
         let rng = &mut ChaCha8Rng::seed_from_u64(self.seed);
         let loads = match &self.from_csv {
             Some(path) => Loads::read(path, self.first_row)?,

@@ -16,6 +16,8 @@ pub struct Script {
     pub interval_ms: Ms,
     /// Readings are on time until this long after the close.
     pub cutoff_ms: Ms,
+    /// The timetable's window, by which meters work out their share of a link, if it is not half of the cutoff.
+    pub window_ms: Option<Ms>,
     /// How many intervals are played: at least one.
     pub intervals: Interval,
     /// The share of its meters that a district must count to be in any total.
@@ -38,6 +40,7 @@ impl Script {
         Ok(Self {
             interval_ms,
             cutoff_ms,
+            window_ms: None,
             intervals,
             coverage_min_percent: COVERAGE_DEFAULT_PERCENT,
             notice_intervals: None,
@@ -56,7 +59,13 @@ impl Script {
             }
             ensure!(file.coverage_min_percent <= 100, "coverage_min_percent must be at most 100");
             let script = Self::new(file.interval_s, file.cutoff_s, file.intervals, file.fault)?;
+            let window_ms = file.window_s.map(|it| ms_from_seconds("window_s", it)).transpose()?;
+            ensure!(
+                window_ms.is_none_or(|it| (0..script.cutoff_ms).contains(&it)),
+                "window_s must end before the cutoff"
+            );
             Ok(Self {
+                window_ms,
                 coverage_min_percent: file.coverage_min_percent,
                 notice_intervals: file.notice_intervals,
                 ..script
@@ -70,6 +79,7 @@ impl Script {
         let file = File {
             interval_s: seconds(self.interval_ms),
             cutoff_s: seconds(self.cutoff_ms),
+            window_s: self.window_ms.map(seconds),
             intervals: self.intervals,
             coverage_min_percent: self.coverage_min_percent,
             notice_intervals: self.notice_intervals,
@@ -85,7 +95,8 @@ impl Script {
 
     /// The committee's timetable, once time zero is chosen.
     pub fn schedule(&self, zero: UnixMs) -> Schedule {
-        Schedule::new(zero, self.interval_ms.cast_unsigned(), self.cutoff_ms.cast_unsigned())
+        let usual = Schedule::new(zero, self.interval_ms.cast_unsigned(), self.cutoff_ms.cast_unsigned());
+        Schedule { window_ms: self.window_ms.map_or(usual.window_ms, Ms::cast_unsigned), ..usual }
     }
 }
 
@@ -94,6 +105,7 @@ impl Script {
 struct File {
     interval_s: f64,
     cutoff_s: f64,
+    window_s: Option<f64>,
     intervals: Interval,
     #[serde(default)]
     coverage_min_percent: u8,

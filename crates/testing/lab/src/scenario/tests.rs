@@ -108,3 +108,11 @@ fn a_bad_script_is_explained() {
     }
     assert_refused(load("interval_s = 0\ncutoff_s = 1\nintervals = 1", METERS, ""), &["interval_s"]);
 }
+
+#[test]
+fn the_timetable_has_the_scenario_s_window() {
+    let with = |line: &str| load(&format!("{SCRIPT}{line}"), METERS, "");
+    let windows = ["", "window_s = 3"].map(|line| with(line).unwrap().script.schedule(0).window_ms);
+    assert_eq!(windows, [2_000, 3_000]);
+    assert_refused(with("window_s = 4"), &["window_s"]);
+}

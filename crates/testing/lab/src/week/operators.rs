@@ -36,6 +36,7 @@ impl Operators {
     pub fn found(program: &Path, folder: &Path, keys: Keys, story: &Story, step: Interval) -> Result<Self> {
         let script = Script {
             notice_intervals: None,
+            window_ms: None,
             interval_ms: story.interval_ms.cast_signed(),
             cutoff_ms: (step * story.interval_ms).cast_signed(),
             // This sets the notice. Three steps are under way at once, and meters get a fourth to hear of a handover.
