@@ -8,9 +8,9 @@ use gridsum_protocol::schedule::Schedule;
 use jiff::ZonedDateTime;
 use std::ops::Range;
 
-const HOUR_MS: u64 = 3_600_000;
+const HOUR_MS: i64 = 3_600_000;
 /// Raise it when labels are reckoned otherwise, so that the stored ones are made afresh.
-const RULE: u8 = 2;
+const RULE: u8 = 3;
 
 /// When each interval starts, and in which time zone it is shown.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,9 +36,16 @@ impl Clock {
         let start = utc(self.start_ms + interval * self.interval_ms).in_tz(&self.zone)?;
         // This time of day may not exist tomorrow.
         let tomorrow = start.date().tomorrow()?.to_zoned_datetime(start.time_zone().clone())?;
-        let day_ms = start.start_of_day()?.duration_until(&tomorrow).as_millis();
-        let count = |ms: u64| (ms / self.interval_ms).max(1) as i64;
-        Ok(Label { interval, start, hour_intervals: count(HOUR_MS), day_intervals: count(day_ms as u64) })
+        let [day_ms, tomorrow_ms, own_ms] =
+            [&start.start_of_day()?, &tomorrow, &start].map(|it| it.timestamp().as_millisecond());
+        let hour_ms = own_ms
+            - 60_000 * i64::from(start.minute())
+            - 1000 * i64::from(start.second())
+            - i64::from(start.millisecond());
+        // How many intervals start in a span, which their length need not divide.
+        let before = |ms: i64| (ms - self.start_ms as i64 - 1).div_euclid(self.interval_ms as i64);
+        let hour_intervals = before(hour_ms + HOUR_MS) - before(hour_ms);
+        Ok(Label { interval, start, hour_intervals, day_intervals: before(tomorrow_ms) - before(day_ms) })
     }
 }
 
@@ -74,5 +81,26 @@ impl Writer {
                 .bind(label.day_intervals)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_hour_and_a_day_are_whole_with_just_the_intervals_that_start_in_them() {
+        for minutes in [7, 15, 25, 90] {
+            let clock = Clock { zone: "UTC".into(), start_ms: 0, interval_ms: minutes * 60_000 };
+            let labels = Vec::from_iter((0..1000).map(|interval| clock.label(interval).unwrap()));
+            for own in &labels[..500] {
+                let day = || labels.iter().filter(|it| it.start.date() == own.start.date());
+                let hour = day().filter(|it| it.start.hour() == own.start.hour());
+                assert_eq!(
+                    (own.hour_intervals, own.day_intervals),
+                    (hour.count() as i64, day().count() as i64)
+                );
+            }
+        }
     }
 }
