@@ -3,9 +3,11 @@
 //! A slow link and a liar that answers slowly look alike. So no limit is fixed, and none grows for as few sources as
 //! may be lying: it takes `f + 1` turns that fail alike, or several slow answers in a row.
 
+use super::handover_offers::Sources;
+
 /// CoAP's `ACK_TIMEOUT`, which is the shortest wait for an answer.
 const TIMEOUT_MS: u64 = 2_000;
-/// The shortest on a thin link while nothing is urgent. A request that is repeated too soon there costs 2 kB.
+/// The shortest on a link that may be full. A request that is repeated too soon there costs 2 kB.
 const PATIENT_TIMEOUT_MS: u64 = 16_000;
 /// How often silence doubles it. Three tries then outlast a round trip of 48 s.
 const TIMEOUT_DOUBLINGS_MAX: usize = 3;
@@ -36,7 +38,7 @@ struct Endings {
 
 #[derive(Default)]
 pub(super) struct HandoverPace {
-    /// Whether the link is thin, and nothing is urgent.
+    /// Whether the link is being spared.
     pub is_patient: bool,
     /// How long the last sources took over their first answers. They are more than can be lying operators.
     round_trips_ms: [u64; 4],
@@ -82,6 +84,11 @@ impl HandoverPace {
         if self.search.unfinished < witnesses {
             self.search.silent = 0;
         }
+    }
+
+    /// Whether more turns have failed than lying or departed sources explain. The link is then down, slow or full.
+    pub fn has_failed_widely(&self, Sources { gateways, witnesses, .. }: Sources) -> bool {
+        self.search.unfinished >= gateways + witnesses || self.search.silent >= gateways + 2 * witnesses
     }
 
     /// Whether a turn has ended since the last [`Self::end_round`].

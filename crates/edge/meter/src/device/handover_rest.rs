@@ -1,7 +1,7 @@
-//! When a search for a handover leaves a thin link to others.
+//! When a search for a handover leaves a shared link to others.
 //!
 //! A handover costs a meter some 23 kB, which is as much as 45 readings. So its turns keep to the link's quiet time, and each
-//! that fetches pieces is followed by a rest. A meter whose reading needs the handover does not rest.
+//! that fetches pieces is followed by a rest. A meter in haste does not rest, until many of its pieces are lost.
 
 use super::network::TokenGenerator;
 use crate::epochs::notice_ms;
@@ -13,6 +13,8 @@ use gridsum_protocol::committee::Committee;
 const TURN_BYTES: u32 = 16_000;
 /// The mean rest is at most the committee's notice divided by this number, so that the last to hear of a handover have it in time.
 const NOTICE_PARTS: u64 = 6;
+/// No turn begins in the last of so many parts of an interval, since it would run on into the window.
+const TURN_PARTS: u64 = 16;
 
 #[derive(Default)]
 pub(super) struct HandoverRest {
@@ -28,11 +30,11 @@ impl HandoverRest {
         &mut self,
         now: UnixMs,
         committee: &Committee,
-        thin_link: Option<SharedLink>,
+        spared_link: Option<SharedLink>,
         tokens: &mut TokenGenerator,
     ) -> bool {
         let schedule = committee.schedule();
-        let Some(link) = thin_link else {
+        let Some(link) = spared_link else {
             self.until = 0;
             return true;
         };
@@ -45,7 +47,9 @@ impl HandoverRest {
             } else {
                 0
             };
-            self.until = link.quiet_time(schedule, now + rest_ms, mean_ms, random);
+            let (start, end) = (now + rest_ms, now + rest_ms + schedule.interval_ms / TURN_PARTS);
+            let quiet_time = |time| link.quiet_time(schedule, time, mean_ms, random);
+            self.until = quiet_time(if quiet_time(end) > end { end } else { start });
         }
         self.until <= now
     }

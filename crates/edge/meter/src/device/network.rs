@@ -1,11 +1,12 @@
 //! Where a device's datagrams go.
 
 use super::handover_offers::Sources;
-use crate::exchange::{SharedLink, Token};
+use crate::exchange::{SharedLink, Token, quiet_ms};
 use alloc::string::String;
 use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::HANDOVER_BYTES_USUAL;
+use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Operator, Slice};
 
 /// The routes by which a device reaches the committee, and the limits on using them.
@@ -32,6 +33,20 @@ pub struct Network {
 impl Network {
     pub(super) fn routes(&self) -> usize {
         self.gateways.len() + usize::from(self.direct)
+    }
+
+    pub(super) fn is_tight(&self, schedule: &Schedule) -> bool {
+        self.link.is_some_and(|link| link.is_tight(schedule))
+    }
+
+    /// The link on which requests for the time, for handovers and for old receipts must leave room, if any.
+    ///
+    /// A tight one is always spared, and any other unless `is_eager`. A meter that was told of none may be on the fullest.
+    #[inline(never)]
+    pub(super) fn link_to_spare(&self, schedule: &Schedule, is_eager: bool) -> Option<SharedLink> {
+        let is_spared = self.is_tight(schedule)
+            || (!is_eager && quiet_ms(schedule).is_some());
+        is_spared.then(|| self.link.unwrap_or(SharedLink::fullest(schedule)))
     }
 
     /// The servers that can be asked for this committee's handover.

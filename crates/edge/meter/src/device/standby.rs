@@ -110,6 +110,7 @@ impl<S: Storage> Device<S> {
         };
         if let Some((verdict, receipt)) = transmission.answer() {
             // Only the committee in charge gives verdicts, so the handover has come.
+            self.handover_needed_by = transmission.cutoff();
             self.handover_poller.ask_everyone();
             let is_over = |it: &Transmission| it.interval() == receipt.interval;
             self.transmission.take_if(|it| is_over(it));

@@ -1,10 +1,14 @@
 //! Asks the gateways, the operators and the office for signed times, until the meter has what it needs.
 //!
-//! All are asked at once, so no liar or dead server costs any time. The requests are short, and a meter that gets its
-//! receipts promptly makes none. On a thin link all meters do, so each asks no more sources at once than could be enough.
+//! At first all are asked at once, so no liar or dead server costs any time. The requests are short, and a meter that gets its
+//! receipts promptly makes none. On a tight link all meters do, so each asks no more sources at once than could be enough.
+//!
+//! A search that drags on may be what keeps a link full. So on any link it then asks one source at a time, at a pace that the
+//! link carries for every meter. Only an operator's first answer lets the next request go sooner.
 
 use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
-use crate::exchange::Token;
+use super::padding::Padding;
+use crate::exchange::{SharedLink, Token};
 use crate::time_floor::TimeFloor;
 use crate::{Meter, Storage};
 use alloc::vec;
@@ -20,7 +24,7 @@ const DOUBLINGS_MAX: u8 = 6;
 const TIMEOUT_MS_MIN: u64 = 1_200;
 /// After so many rounds, every other one is padded in full. A server under a flood drops short requests first.
 const SHORT_ROUNDS: u8 = 2;
-/// On a thin link, a further source is asked once every meter could have had a request and its answer carried.
+/// On a link that is spared, a further source is asked once every meter could have had a request and its answer carried.
 const EXCHANGE_BYTES: u32 = 300;
 
 /// It asks the committee that keeps the meter's time, or with `of_successor` the announced one.
@@ -37,6 +41,9 @@ pub(super) struct TimePoller {
     next_round: UnixMs,
     /// The cutoff that it was last hurrying for.
     deadline: Option<UnixMs>,
+    /// Whether a search has needed a second round while no reading was in a hurry. Only success ends that.
+    pub is_protracted: bool,
+    padding: Padding,
     /// Whether a time that does not verify has come in this round, and whether [`Self::take_doubt`] has said so.
     doubt: (bool, bool),
     /// The epoch whose operators are asked, and the best that each has said in this search.
@@ -54,7 +61,7 @@ impl TimePoller {
 
     /// Ends the search, since nothing more is needed.
     pub fn rest(&mut self) {
-        *self = Self { of_successor: self.of_successor, token: self.token, ..Self::default() };
+        (self.rounds, self.deadline, self.doubt) = Default::default();
     }
 
     /// Whether the first round is over, and has not brought enough. Call it before [`Self::poll_transmit`].
@@ -89,16 +96,12 @@ impl TimePoller {
     ) -> Option<Transmit> {
         let committee = self.committee(now, meter);
         let (epoch, threshold) = (committee.terms().epoch, committee.threshold());
-        if self.rounds == 0 || self.heard.0 != epoch {
-            *self = Self {
-                of_successor: self.of_successor,
-                token: Some(tokens.draw()),
-                heard: (epoch, vec![None; threshold.size()]),
-                ..Self::default()
-            };
+        let is_new = self.rounds == 0 || self.heard.0 != epoch;
+        if is_new {
+            (self.token, self.heard) = (Some(tokens.draw()), (epoch, vec![None; threshold.size()]));
         }
-        if core::mem::replace(&mut self.deadline, deadline) != deadline && deadline.is_some() {
-            (self.rounds, self.next_round) = (0, now);
+        if (core::mem::replace(&mut self.deadline, deadline) != deadline && deadline.is_some()) || is_new {
+            (self.rounds, self.sources_left, self.next_round) = (0, 0, now);
         }
         // A meter that reaches only the office needs the time for its bills.
         let office = network.office.iter().filter(|_| meter.bills());
@@ -106,18 +109,17 @@ impl TimePoller {
         let relay_count = relays.clone().count();
         let sources = relay_count + if network.direct { threshold.size() } else { 0 };
         let longest_ms = deadline.map_or(committee.schedule().interval_ms, |it| it.saturating_sub(now)) / 4;
-        let thin_link = network.link.filter(|link| link.is_thin(committee.schedule()));
-        let pause_ms_max = if deadline.is_some() { longest_ms / 2 } else { longest_ms / 8 };
-        let pause_ms =
-            thin_link.map(|link| link.time_ms(EXCHANGE_BYTES).min(pause_ms_max).max(TIMEOUT_MS_MIN));
-        if self.next_round <= now {
+        if self.sources_left == 0 && self.next_round <= now {
             let timeout_ms =
                 (TIMEOUT_MS << self.rounds.min(DOUBLINGS_MAX)).min(longest_ms).max(TIMEOUT_MS_MIN);
             self.next_round =
                 now + timeout_ms + u64::from(u32::from_le_bytes(tokens.draw())) % (timeout_ms / 2);
             self.rounds = self.rounds.checked_add(1).unwrap_or(DOUBLINGS_MAX);
-            (self.sources_left, self.next_source, self.doubt) = (sources, 0, (false, false));
+            (self.sources_left, self.doubt) = (sources, (false, false));
+            self.next_source = if self.is_protracted { self.next_source.min(now + longest_ms) } else { 0 };
         }
+        self.is_protracted |= self.rounds > 1 && deadline.is_none();
+        let spared_link = network.link_to_spare(committee.schedule(), deadline.is_some() && !self.is_protracted);
         while self.sources_left > 0 && self.next_source <= now {
             let index = sources - self.sources_left;
             self.sources_left -= 1;
@@ -125,28 +127,40 @@ impl TimePoller {
                 None => (relays.clone().nth(index).cloned(), threshold.witnesses()),
                 Some(index) => {
                     // A fleet must not ask only the first operators.
-                    let first = if thin_link.is_some() { self.token?[0].into() } else { 0 };
+                    let first = if spared_link.is_some() { self.token?[0].into() } else { 0 };
                     let index = (first + index) % threshold.size();
                     (Address::of(committee, Operator(index as u8 + 1), committee.slice_of(meter.id())), 1)
                 }
             };
             if let Some(to) = to {
-                // A gateway gives the announced committee's times after the others, if the request has room for both.
-                let is_whole = (self.of_successor && count > 1)
-                    || (self.rounds > SHORT_ROUNDS
-                        && self.rounds % 2 == 1
-                        && (thin_link.is_none() || deadline.is_none()));
-                if let Some(pause_ms) =
-                    pause_ms.filter(|_| self.rounds > 1 || index + count >= threshold.witnesses())
-                {
-                    (self.next_source, self.next_round) = (now + pause_ms, self.next_round + pause_ms);
+                let mut is_padded = (self.rounds > SHORT_ROUNDS || self.is_protracted && spared_link.is_some()) && self.rounds % 2 == 1;
+                if let Some(link) = spared_link {
+                    is_padded = is_padded && deadline.is_none() && self.padding.take(now, network, committee);
+                    if self.rounds > 1 || self.is_protracted || index + count >= threshold.witnesses() {
+                        let pause_ms = self.pause_ms(link, network.link.is_some(), longest_ms);
+                        (self.next_source, self.next_round) = (now + pause_ms, self.next_round + pause_ms);
+                    }
                 }
-                let payload = Request::time(count, is_whole);
+                // A gateway gives the announced committee's times after the others, if the request has room for both.
+                let payload = Request::time(count, is_padded || (self.of_successor && count > 1));
                 let message_id = u32::from_le_bytes(tokens.draw()) as u16;
                 return Some(Transmit { to, datagram: coap::request(message_id, &self.token?, payload) });
             }
         }
         None
+    }
+
+    /// The time to the next request on a link that is spared. `longest_ms` is a quarter of what the search has left.
+    fn pause_ms(&self, link: SharedLink, is_known: bool, longest_ms: u64) -> u64 {
+        let exchange_ms = link.time_ms(EXCHANGE_BYTES);
+        let most_ms = match self.deadline {
+            None => longest_ms / 8,
+            Some(_) if !self.is_protracted => longest_ms / 2,
+            Some(_) if is_known => exchange_ms / 2,
+            // The link may be the meter's own, and come back just before the cutoff.
+            Some(_) => longest_ms,
+        };
+        exchange_ms.min(most_ms).max(TIMEOUT_MS_MIN)
     }
 
     pub fn awaits(&self, datagram: &[u8]) -> bool {
@@ -177,6 +191,10 @@ impl TimePoller {
                 (reception, self.doubt.0) = (Reception::Doubted, true);
                 break;
             };
+            if known.is_none() && (self.rounds > 1 || self.is_protracted) {
+                self.next_source = 0;
+                self.padding = Padding::default();
+            }
             *known = Some(TimeFloor { time_ms: signed.time_ms, uptime_ms })
                 .filter(|it| it.is_above(*known))
                 .or(*known);
@@ -185,6 +203,7 @@ impl TimePoller {
         let is_vouched = |&time_ms: &UnixMs| times().filter(|&other| other >= time_ms).count() >= witnesses;
         if let Some(time_ms) = times().filter(is_vouched).max() {
             let floor = TimeFloor { time_ms, uptime_ms };
+            self.is_protracted = false;
             if self.of_successor {
                 meter.successor.floor =
                     Some(floor).filter(|it| it.is_above(meter.successor.floor)).or(meter.successor.floor);

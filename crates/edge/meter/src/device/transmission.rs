@@ -5,7 +5,7 @@
 
 use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
 use crate::Posted;
-use crate::exchange::{Relayed, Token, ViaGateway, head_start_ms};
+use crate::exchange::{Relayed, SharedLink, Token, ViaGateway, head_start_ms};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};
@@ -27,6 +27,8 @@ pub(super) struct Transmission {
     /// When the next route is to start.
     next_route: UnixMs,
     has_doubted: bool,
+    /// The link that it spares, if the device was told of none.
+    presumed_link: Option<SharedLink>,
 }
 
 impl Transmission {
@@ -41,6 +43,7 @@ impl Transmission {
             relayed: None,
             next_route: now,
             has_doubted: false,
+            presumed_link: None,
         }
     }
 
@@ -50,6 +53,17 @@ impl Transmission {
 
     pub fn cutoff(&self) -> UnixMs {
         self.committee.schedule().cutoff(self.interval())
+    }
+
+    pub fn began(&self) -> UnixMs {
+        self.began
+    }
+
+    /// Has it spare this link from now on, or none. That is only for a device that was told of none.
+    #[inline(never)]
+    pub fn presume(&mut self, link: Option<SharedLink>) {
+        self.presumed_link = link;
+        self.relayed = self.relayed.take().map(|(token, exchange)| (token, exchange.on_link(link)));
     }
 
     pub fn committee(&self) -> &Committee {
@@ -176,7 +190,7 @@ impl Transmission {
     }
 
     fn deadline(&self, network: &Network) -> UnixMs {
-        let link_ms = network.link.map_or(0, |link| link.patience_ms(self.committee.schedule()));
+        let link_ms = network.link.or(self.presumed_link).map_or(0, |link| link.patience_ms(self.committee.schedule()));
         self.began.saturating_add(network.patience_ms).saturating_add(link_ms)
     }
 
@@ -202,15 +216,17 @@ impl Transmission {
         };
         self.next_route = now.saturating_add(share_ms.min(lasts_ms / routes as u64));
         if self.via_gateway.len() < network.gateways.len() {
+            // A gateway that knows of no link defers no receipt, so fewer tries before the cutoff would gain little.
+            let link = network.link.or(self.presumed_link.filter(|_| now > self.cutoff()));
             self.via_gateway.reserve_exact(1);
             self.via_gateway.push((
                 token,
-                ViaGateway::new(committee, self.parcel.clone(), token, now).on_link(network.link),
+                ViaGateway::new(committee, self.parcel.clone(), token, now).on_link(link),
             ));
         } else {
             let (parcel, keys) = (self.parcel.clone(), &self.ticket_keys);
             let exchange = Relayed::new(committee, parcel, keys, token, self.first_sent_ms, now);
-            self.relayed = Some((token, exchange.on_link(network.link)));
+            self.relayed = Some((token, exchange.on_link(network.link.or(self.presumed_link))));
         }
     }
 }

@@ -21,6 +21,8 @@ const STRETCH_EIGHTHS_MAX: u32 = 6;
 const RECEIPTED_READING_BYTES: u32 = 1_500;
 /// An envelope and its note beside two faulty relays, on a link that can idle for a fifth of the time.
 const RESPREAD_READING_BYTES: u32 = 900;
+/// A reading, with the requests for the time and for a handover that follow a start when no answer is quick.
+const STARTING_READING_BYTES: u32 = 8_000;
 /// A poll and its receipt, with a quarter to spare.
 const RECEIPT_BYTES: u32 = 1_100;
 /// The quiet time begins this long after the cutoff, when the totals are out, and ends this long before the next close.
@@ -36,6 +38,11 @@ pub struct SharedLink {
 }
 
 impl SharedLink {
+    /// The fullest that a timetable has room for. Only the ratio of its two figures matters.
+    pub(crate) fn fullest(schedule: &Schedule) -> Self {
+        Self { kbit_s: 8 * RESPREAD_READING_BYTES, meters: sending_ms(schedule) as u32 }
+    }
+
     /// How long it takes to carry so many bytes for each of its meters. That is taken to be under 50 days.
     #[inline(never)]
     pub fn time_ms(self, bytes: u32) -> u64 {
@@ -45,7 +52,17 @@ impl SharedLink {
 
     /// Whether receipts in the window would crowd out readings. Its meters then take notes, and fetch their receipts later.
     pub fn is_thin(self, schedule: &Schedule) -> bool {
-        self.time_ms(RECEIPTED_READING_BYTES) > schedule.window_ms.max(schedule.cutoff_ms / 2)
+        self.time_ms(RECEIPTED_READING_BYTES) > sending_ms(schedule)
+    }
+
+    /// Whether not even the whole time to the cutoff has room for receipts.
+    pub(crate) fn needs_notes(self, schedule: &Schedule) -> bool {
+        self.time_ms(RECEIPTED_READING_BYTES) > schedule.cutoff_ms
+    }
+
+    /// Whether eager requests for the time and for handovers would crowd out readings. Every thin link is tight too.
+    pub(crate) fn is_tight(self, schedule: &Schedule) -> bool {
+        self.time_ms(STARTING_READING_BYTES) > sending_ms(schedule)
     }
 
     /// The time over which its meters spread their polls for receipts.
@@ -103,8 +120,8 @@ impl SharedLink {
         cutoff.saturating_add(margin_ms + jitter(self.receipts_ms(), jitter_seed))
     }
 
-    /// `time`, unless the link is thin and readings have it then. Otherwise a moment within `spread_ms` of the start of the next
-    /// quiet time. A timetable that is quiet for under an eighth of each interval is taken to have no such time.
+    /// `time`, unless the link is tight and readings have it then. Otherwise a moment within `spread_ms` of the start of the next
+    /// quiet time, if the timetable has one.
     pub(crate) fn quiet_time(
         self,
         schedule: &Schedule,
@@ -112,13 +129,23 @@ impl SharedLink {
         spread_ms: u64,
         jitter_seed: u32,
     ) -> UnixMs {
-        let quiet_ms =
-            schedule.interval_ms.saturating_sub(schedule.cutoff_ms.saturating_add(2 * QUIET_MARGIN_MS));
         let last = schedule.last_closed(time.saturating_add(QUIET_MARGIN_MS));
         let start = last.map_or(0, |it| schedule.cutoff(it).saturating_add(QUIET_MARGIN_MS));
-        match time < start && quiet_ms > schedule.interval_ms / 8 && self.is_thin(schedule) {
-            true => start.saturating_add(jitter(spread_ms.min(quiet_ms), jitter_seed)),
-            false => time,
+        match quiet_ms(schedule).filter(|_| time < start && self.is_tight(schedule)) {
+            Some(quiet_ms) => start.saturating_add(jitter(spread_ms.min(quiet_ms), jitter_seed)),
+            None => time,
         }
     }
+}
+
+/// The length of each quiet time. A timetable that is quiet for under an eighth of each interval is taken to have none.
+pub(crate) fn quiet_ms(schedule: &Schedule) -> Option<u64> {
+    let quiet_ms = schedule.interval_ms.saturating_sub(schedule.cutoff_ms.saturating_add(2 * QUIET_MARGIN_MS));
+    (quiet_ms > schedule.interval_ms / 8).then_some(quiet_ms)
+}
+
+/// The time in which a link has to carry the readings.
+#[inline(never)]
+fn sending_ms(schedule: &Schedule) -> u64 {
+    schedule.window_ms.max(schedule.cutoff_ms / 2)
 }

@@ -15,6 +15,7 @@ mod via_gateway;
 
 pub use direct::Direct;
 pub use link::SharedLink;
+pub(crate) use link::quiet_ms;
 pub use relayed::Relayed;
 pub use timer::{counter_at, head_start_ms};
 pub use via_gateway::ViaGateway;

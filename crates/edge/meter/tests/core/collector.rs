@@ -5,7 +5,7 @@ use crate::world::{INTERVAL_MS, World, close};
 use gridsum_meter::exchange::SharedLink;
 use gridsum_meter::{Config, Dealer, Device, Event, Meter, MeterSecret, Network, Sample};
 use gridsum_protocol::answer::Notice;
-use gridsum_protocol::datagram::{Request, Response};
+use gridsum_protocol::datagram::{Relay, Request, Response};
 use gridsum_protocol::note::Note;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, Operator, UnixMs, coap};
@@ -17,7 +17,46 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 const CUTOFF_MS: u64 = 110_000;
 /// The handover is adopted in interval 2, and takes effect in interval 14.
 const LAST: Interval = 15;
-const DEAD: u16 = 2;
+
+/// A link with its meters, and what befalls them.
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    link: SharedLink,
+    is_known: bool,
+    queue_ms: u64,
+    /// The window and the cutoff.
+    timetable_ms: (u64, u64),
+    dead: u16,
+    /// The meters boot at random within this time.
+    boots_ms: u64,
+    /// No operator answers from the first of these times to the second.
+    outage: (UnixMs, UnixMs),
+    last: Interval,
+    seed: u64,
+}
+
+/// A tenth of a collector's meters, on a tenth of its link.
+const TENTH: Case = Case {
+    link: SharedLink { kbit_s: 15, meters: 200 },
+    is_known: true,
+    queue_ms: 10_000,
+    timetable_ms: (96_000, CUTOFF_MS),
+    dead: 2,
+    boots_ms: 0,
+    outage: (0, 0),
+    last: LAST,
+    seed: 0,
+};
+
+#[derive(Debug)]
+struct Outcome {
+    /// How many readings of each interval were not counted, if any.
+    lost: BTreeMap<Interval, usize>,
+    /// How many had no final answer.
+    unanswered: usize,
+    /// The bytes that were offered to the link after each close, by their subject and by whether it was before the cutoff.
+    offered: BTreeMap<(Interval, &'static str, bool), u64>,
+}
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Step {
@@ -61,7 +100,7 @@ impl Home {
         let dealer =
             || Dealer::alone(7, Class::Household, MeterSecret::from_bytes(self.secret), committee).unwrap();
         let keys = self.dealers.entry(committee.terms().epoch).or_insert_with(dealer).ticket_keys();
-        let is_open = now <= close(subject.interval) + CUTOFF_MS;
+        let is_open = now <= committee.schedule().cutoff(subject.interval);
         if is_open && report.is_some_and(|it| it.header().epoch == committee.terms().epoch) {
             self.counted.insert(subject.interval);
         }
@@ -84,23 +123,41 @@ impl Home {
     }
 }
 
-/// Returns how many readings were not counted, and how many had no final answer.
-fn play(link: SharedLink, queue_ms: u64, is_known: bool, seed: u64) -> (usize, usize) {
-    let (mut world, mut rng) = (World::with_window(CUTOFF_MS, 96_000), StdRng::seed_from_u64(seed));
+fn subject(request: &Request, now: UnixMs) -> &'static str {
+    match request {
+        Request::Time { .. } => "time",
+        Request::Handover(wanted) if wanted.bytes == 0 => "questions",
+        Request::Handover(_) => "pieces",
+        Request::Relay(Relay { subject, .. }) | Request::Poll(_, subject)
+            if close(subject.interval + 1) <= now =>
+        {
+            "old readings"
+        }
+        _ => "reading",
+    }
+}
+
+fn play(case: Case) -> Outcome {
+    let Case { link, is_known, queue_ms, timetable_ms: (window_ms, cutoff_ms), outage, last, .. } = case;
+    let (mut world, mut rng) = (World::with_window(cutoff_ms, window_ms), StdRng::seed_from_u64(case.seed));
     let mut homes =
         Vec::from_iter((0..link.meters).map(|_| Home::new(&world, is_known.then_some(link), &mut rng)));
-    let samples = (0..homes.len())
-        .flat_map(|index| (0..=LAST).map(move |it| Reverse((close(it), index, Step::Sample))));
+    let samples = (0..homes.len()).flat_map(|index| {
+        let boot = rng.random_range(0..=case.boots_ms);
+        (0..=last).map(move |it| Reverse((close(it).max(boot), index, Step::Sample)))
+    });
     let (mut agenda, mut free_us, mut settled) = (BinaryHeap::from_iter(samples), 0, 0);
-    while let Some(Reverse((now, index, step))) = agenda.pop().filter(|it| it.0.0 < close(LAST) + INTERVAL_MS)
-    {
-        if now > close(2) + CUTOFF_MS && world.committee_chain.newest().terms().epoch == 0 {
+    let mut offered = BTreeMap::new();
+    while let Some(Reverse((now, index, step))) = agenda.pop().filter(|it| it.0.0 < close(last + 1)) {
+        if now > close(2) + cutoff_ms && world.committee_chain.newest().terms().epoch == 0 {
             world.hand_over(2);
         }
-        let mut carry = |datagram: &[u8]| {
+        let mut carry = |datagram: &[u8], request: &Request| {
+            let bytes = 28 + datagram.len() as u64;
+            let heading = (now / INTERVAL_MS, subject(request, now), now % INTERVAL_MS <= cutoff_ms);
+            *offered.entry(heading).or_default() += bytes;
             (free_us <= (now + queue_ms) * 1000).then(|| {
-                free_us =
-                    free_us.max(now * 1000) + (28 + datagram.len() as u64) * 8_000 / u64::from(link.kbit_s);
+                free_us = free_us.max(now * 1000) + bytes * 8_000 / u64::from(link.kbit_s);
                 free_us / 1000 + 100
             })
         };
@@ -111,46 +168,83 @@ fn play(link: SharedLink, queue_ms: u64, is_known: bool, seed: u64) -> (usize, u
                     Sample { at_ms: now, uptime_ms: now, import_wh: now / 7_001, export_wh: 0, device: 1 };
                 home.device.meter().sample(now, sample).unwrap();
             }
-            Step::Request(..=DEAD, _) | Step::Alarm => {}
+            Step::Alarm => {}
+            Step::Request(port, _) if port <= case.dead || (outage.0..outage.1).contains(&now) => {}
             Step::Request(port, datagram) => {
                 let (caller, request) = coap::read_request(&datagram).unwrap();
                 let response = world.respond(&caller, &home.answer(&world, port, now, &request)).unwrap();
-                agenda.extend(carry(&response).map(|at| Reverse((at, index, Step::Response(response)))));
+                let at = carry(&response, &request);
+                agenda.extend(at.map(|at| Reverse((at, index, Step::Response(response)))));
             }
             Step::Response(datagram) => _ = home.device.handle_datagram(now, now, &datagram).unwrap(),
         }
         while home.device.poll_timeout() <= now {
             if let Some(it) = home.device.poll_transmit(now).unwrap() {
-                agenda.extend(
-                    carry(&it.datagram)
-                        .map(|at| Reverse((at, index, Step::Request(it.to.port, it.datagram)))),
-                );
+                let at = carry(&it.datagram, &coap::read_request(&it.datagram).unwrap().1);
+                agenda.extend(at.map(|at| Reverse((at, index, Step::Request(it.to.port, it.datagram)))));
             }
         }
         let events = std::iter::from_fn(|| home.device.poll_event());
-        settled += events.filter(|it| matches!(it, Event::Settled { .. })).count();
+        settled += events.filter(|it| matches!(it, Event::Settled { interval: 2.., .. })).count();
         if std::mem::replace(&mut home.alarm, home.device.poll_timeout()) != home.alarm {
             agenda.push(Reverse((home.alarm, index, Step::Alarm)));
         }
     }
-    assert!(!is_known || homes.iter_mut().all(|it| it.device.meter().epoch() == 1));
+    assert!(std::env::var("CASES").is_ok() || !is_known || homes.iter_mut().all(|it| it.device.meter().epoch() == 1));
     // A meter needs its first interval to learn how finely its register counts.
-    let readings = homes.len() * (LAST as usize - 1);
-    (readings - homes.iter().map(|it| it.counted.len()).sum::<usize>(), readings - settled)
+    let lost = (2..=last).map(|interval| (interval, homes.iter().filter(|it| !it.counted.contains(&interval)).count()));
+    let lost = lost.filter(|&(_, count)| count > 0).collect();
+    Outcome { lost, unanswered: homes.len() * (last as usize - 1) - settled, offered }
 }
 
-/// It is a tenth of a collector's meters, on a tenth of its link.
+#[track_caller]
+fn assert_all_count(case: Case) {
+    let Outcome { lost, unanswered, .. } = play(case);
+    assert!(lost.is_empty() && unanswered == 0, "{lost:?} lost and {unanswered} unanswered in {case:?}");
+}
+
 #[test]
 fn a_thin_link_loses_no_reading_to_a_handover_or_to_requests_for_the_time_though_two_operators_are_dead() {
-    assert_eq!(play(SharedLink { kbit_s: 15, meters: 200 }, 10_000, true, 0), (0, 0));
+    assert_all_count(TENTH);
 }
 
 #[test]
 #[should_panic(expected = "known issue: untold-meters-fill-link")]
 fn nor_does_it_if_the_meters_are_not_told_of_it() {
-    let (lost, _) = play(SharedLink { kbit_s: 15, meters: 200 }, 10_000, false, 0);
-    assert_eq!(lost, 0, "known issue: untold-meters-fill-link");
+    assert!(play(Case { is_known: false, ..TENTH }).lost.is_empty(), "known issue: untold-meters-fill-link");
 }
+
+//SCRATCH
+#[test]
+#[ignore = "a benchmark"]
+fn scratch() {
+    let cases = std::env::var("CASES").unwrap();
+    let outs = std::thread::scope(|scope| {
+        Vec::from_iter(cases.split(';').map(|text| scope.spawn(move || {
+            let (mut c, mut v) = (Case { is_known: false, ..TENTH }, false);
+            for (k, n) in text.split_whitespace().map(|it| it.split_once('=').unwrap()) {
+                let n: u64 = n.parse().unwrap();
+                match k {
+                    "told" => c.is_known = n > 0, "q" => c.queue_ms = n, "k" => c.link.kbit_s = n as u32, "m" => c.link.meters = n as u32,
+                    "w" => c.timetable_ms.0 = n * 1000, "c" => c.timetable_ms.1 = n * 1000, "dead" => c.dead = n as u16, "boots" => c.boots_ms = n * 1000,
+                    "from" => c.outage.0 = close(n) - 100_000, "to" => c.outage.1 = close(n) - 500_000, "tos" => c.outage.1 = n * 1000, "last" => c.last = n, "seed" => c.seed = n, "v" => v = true, _ => panic!(),
+                }
+            }
+            let it = play(c);
+            let mut out = format!("{text}: lost {:?} unanswered {}", it.lost, it.unanswered);
+            for i in (0..=c.last).filter(|_| v) {
+                out += &format!("\n  {i:2}");
+                for s in ["reading", "old readings", "time", "questions", "pieces"] {
+                    let g = |w| it.offered.get(&(i, s, w)).unwrap_or(&0) / u64::from(c.link.meters);
+                    out += &format!("  {s} {:5}/{:<5}", g(true), g(false));
+                }
+            }
+            out
+        }))).into_iter().map(|it| it.join().unwrap_or("panic".into())).collect::<Vec<_>>()
+    });
+    println!("{}", outs.join("\n"));
+}
+//END
 
 /// Each start asks for handovers. The link is too empty to be thin, and its queue has made all operators look silent.
 #[test]
@@ -176,8 +270,9 @@ fn the_same_at_full_size() {
             [(2_000, true, 1), (30_000, true, 2), (500, true, 3), (2_000, false, 1)]
         {
             scope.spawn(move || {
-                let (lost, unanswered) = play(SharedLink { kbit_s: 150, meters: 2_000 }, queue_ms, is_known, seed);
-                println!("queue of {queue_ms} ms, known: {is_known}. Of 28,000, {lost} are lost and {unanswered} unanswered.");
+                let link = SharedLink { kbit_s: 150, meters: 2_000 };
+let Outcome { lost, unanswered, .. } = play(Case { link, queue_ms, is_known, seed, ..TENTH });
+println!("queue of {queue_ms} ms, known: {is_known}. Of 28,000, {lost:?} are lost and {unanswered} unanswered.");
             });
         }
     });
