@@ -35,7 +35,9 @@ impl<S: Storage> Device<S> {
         let is_at_risk = unheld.is_some_and(|it| it.cutoff() <= now + LAST_TRIES_MS);
         let is_slow = unheld.is_some_and(|it| it.began() + SLOW_MS <= now);
         if self.crowding.presumed_until <= now
-            && (is_slow || self.handover_poller.has_failed_widely(self.network.sources(self.meter.newest())) || self.time_poller.is_protracted)
+            && (is_slow
+                || self.handover_poller.has_failed_widely(self.network.sources(self.meter.newest()))
+                || self.time_poller.is_protracted)
         {
             let random = u32::from_le_bytes(self.tokens.draw());
             self.crowding.presumed_until = now + u64::from(PRESUMED_MS + random % PRESUMED_MS);

@@ -44,8 +44,7 @@ impl Network {
     /// A tight one is always spared, and any other unless `is_eager`. A meter that was told of none may be on the fullest.
     #[inline(never)]
     pub(super) fn link_to_spare(&self, schedule: &Schedule, is_eager: bool) -> Option<SharedLink> {
-        let is_spared = self.is_tight(schedule)
-            || (!is_eager && quiet_ms(schedule).is_some());
+        let is_spared = self.is_tight(schedule) || (!is_eager && quiet_ms(schedule).is_some());
         is_spared.then(|| self.link.unwrap_or(SharedLink::fullest(schedule)))
     }
 

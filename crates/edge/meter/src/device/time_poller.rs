@@ -1,10 +1,10 @@
 //! Asks the gateways, the operators and the office for signed times, until the meter has what it needs.
 //!
-//! At first all are asked at once, so no liar or dead server costs any time. The requests are short, and a meter that gets its
-//! receipts promptly makes none. On a tight link all meters do, so each asks no more sources at once than could be enough.
+//! The requests are short, and a meter that gets its receipts promptly makes none. But on a shared link all meters may, so each
+//! asks no more sources at once than could be enough, and the rest at a pace that the link carries for every meter.
 //!
-//! A search that drags on may be what keeps a link full. So on any link it then asks one source at a time, at a pace that the
-//! link carries for every meter. Only an operator's first answer lets the next request go sooner.
+//! Only for a reading that waits are all asked at once, so that no liar or dead server costs any time. Not even then if the
+//! link is tight, or if an earlier search has failed, since such requests may be what keeps it full.
 
 use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
 use super::padding::Padding;
@@ -98,6 +98,8 @@ impl TimePoller {
         let (epoch, threshold) = (committee.terms().epoch, committee.threshold());
         let is_new = self.rounds == 0 || self.heard.0 != epoch;
         if is_new {
+            // A handover that has come through shows that the link works.
+            self.is_protracted &= self.heard.0 == epoch;
             (self.token, self.heard) = (Some(tokens.draw()), (epoch, vec![None; threshold.size()]));
         }
         if (core::mem::replace(&mut self.deadline, deadline) != deadline && deadline.is_some()) || is_new {
@@ -119,23 +121,29 @@ impl TimePoller {
             self.next_source = if self.is_protracted { self.next_source.min(now + longest_ms) } else { 0 };
         }
         self.is_protracted |= self.rounds > 1 && deadline.is_none();
-        let spared_link = network.link_to_spare(committee.schedule(), deadline.is_some() && !self.is_protracted);
+        let spared_link =
+            network.link_to_spare(committee.schedule(), deadline.is_some() && !self.is_protracted);
         while self.sources_left > 0 && self.next_source <= now {
             let index = sources - self.sources_left;
             self.sources_left -= 1;
-            let (to, count) = match index.checked_sub(relay_count) {
-                None => (relays.clone().nth(index).cloned(), threshold.witnesses()),
+            let (to, count, is_heard) = match index.checked_sub(relay_count) {
+                None => (relays.clone().nth(index).cloned(), threshold.witnesses(), false),
                 Some(index) => {
                     // A fleet must not ask only the first operators.
                     let first = if spared_link.is_some() { self.token?[0].into() } else { 0 };
                     let index = (first + index) % threshold.size();
-                    (Address::of(committee, Operator(index as u8 + 1), committee.slice_of(meter.id())), 1)
+                    let to =
+                        Address::of(committee, Operator(index as u8 + 1), committee.slice_of(meter.id()));
+                    (to, 1, matches!(self.heard.1.get(index), Some(Some(_))))
                 }
             };
             if let Some(to) = to {
-                let mut is_padded = (self.rounds > SHORT_ROUNDS || self.is_protracted && spared_link.is_some()) && self.rounds % 2 == 1;
+                let mut is_padded = self.rounds > SHORT_ROUNDS && self.rounds % 2 == 1;
                 if let Some(link) = spared_link {
-                    is_padded = is_padded && deadline.is_none() && self.padding.take(now, network, committee);
+                    // The other rounds' room goes to those that have answered, which fill it with their peers' times.
+                    is_padded = is_padded != is_heard
+                        && (deadline.is_none() || network.link.is_none())
+                        && self.padding.take(now, network, committee);
                     if self.rounds > 1 || self.is_protracted || index + count >= threshold.witnesses() {
                         let pause_ms = self.pause_ms(link, network.link.is_some(), longest_ms);
                         (self.next_source, self.next_round) = (now + pause_ms, self.next_round + pause_ms);

@@ -190,7 +190,8 @@ impl Transmission {
     }
 
     fn deadline(&self, network: &Network) -> UnixMs {
-        let link_ms = network.link.or(self.presumed_link).map_or(0, |link| link.patience_ms(self.committee.schedule()));
+        let link_ms =
+            network.link.or(self.presumed_link).map_or(0, |link| link.patience_ms(self.committee.schedule()));
         self.began.saturating_add(network.patience_ms).saturating_add(link_ms)
     }
 
@@ -219,10 +220,8 @@ impl Transmission {
             // A gateway that knows of no link defers no receipt, so fewer tries before the cutoff would gain little.
             let link = network.link.or(self.presumed_link.filter(|_| now > self.cutoff()));
             self.via_gateway.reserve_exact(1);
-            self.via_gateway.push((
-                token,
-                ViaGateway::new(committee, self.parcel.clone(), token, now).on_link(link),
-            ));
+            self.via_gateway
+                .push((token, ViaGateway::new(committee, self.parcel.clone(), token, now).on_link(link)));
         } else {
             let (parcel, keys) = (self.parcel.clone(), &self.ticket_keys);
             let exchange = Relayed::new(committee, parcel, keys, token, self.first_sent_ms, now);

@@ -140,7 +140,8 @@ impl SharedLink {
 
 /// The length of each quiet time. A timetable that is quiet for under an eighth of each interval is taken to have none.
 pub(crate) fn quiet_ms(schedule: &Schedule) -> Option<u64> {
-    let quiet_ms = schedule.interval_ms.saturating_sub(schedule.cutoff_ms.saturating_add(2 * QUIET_MARGIN_MS));
+    let quiet_ms =
+        schedule.interval_ms.saturating_sub(schedule.cutoff_ms.saturating_add(2 * QUIET_MARGIN_MS));
     (quiet_ms > schedule.interval_ms / 8).then_some(quiet_ms)
 }
 

@@ -190,9 +190,14 @@ fn play(case: Case) -> Outcome {
             agenda.push(Reverse((home.alarm, index, Step::Alarm)));
         }
     }
-    assert!(std::env::var("CASES").is_ok() || !is_known || homes.iter_mut().all(|it| it.device.meter().epoch() == 1));
+    assert!(
+        std::env::var("CASES").is_ok()
+            || !is_known
+            || homes.iter_mut().all(|it| it.device.meter().epoch() == 1)
+    );
     // A meter needs its first interval to learn how finely its register counts.
-    let lost = (2..=last).map(|interval| (interval, homes.iter().filter(|it| !it.counted.contains(&interval)).count()));
+    let lost = (2..=last)
+        .map(|interval| (interval, homes.iter().filter(|it| !it.counted.contains(&interval)).count()));
     let lost = lost.filter(|&(_, count)| count > 0).collect();
     Outcome { lost, unanswered: homes.len() * (last as usize - 1) - settled, offered }
 }
@@ -209,9 +214,34 @@ fn a_thin_link_loses_no_reading_to_a_handover_or_to_requests_for_the_time_though
 }
 
 #[test]
-#[should_panic(expected = "known issue: untold-meters-fill-link")]
 fn nor_does_it_if_the_meters_are_not_told_of_it() {
-    assert!(play(Case { is_known: false, ..TENTH }).lost.is_empty(), "known issue: untold-meters-fill-link");
+    assert_all_count(Case { is_known: false, ..TENTH });
+}
+
+#[test]
+fn nor_does_a_link_that_is_too_wide_to_be_thin() {
+    assert_all_count(Case { link: SharedLink { kbit_s: 15, meters: 100 }, ..TENTH });
+}
+
+#[test]
+fn nor_the_fullest_that_the_usual_timetable_allows_whose_meters_are_not_told() {
+    let link = SharedLink { kbit_s: 15, meters: 60 };
+    assert_all_count(Case { link, is_known: false, timetable_ms: (30_000, 60_000), ..TENTH });
+}
+
+/// The operators are gone from just after they adopt the handover until it holds, so all meters need it at once.
+#[test]
+fn meters_keep_within_their_link_all_through_an_outage_and_recover_from_a_handover_that_it_hid() {
+    let (link, outage) = (SharedLink { kbit_s: 6, meters: 80 }, (close(3) - 100_000, close(14) + 400_000));
+    for is_known in [true, false] {
+        let Outcome { lost, offered, .. } = play(Case { link, is_known, outage, last: 29, ..TENTH });
+        // Until then they have readings that are signed, and give those every try.
+        for interval in 5..14 {
+            let bytes: u64 = offered.iter().filter(|(it, _)| it.0 == interval).map(|(_, it)| it).sum();
+            assert!(bytes * 8 < INTERVAL_MS * u64::from(link.kbit_s), "{is_known}: {bytes} in {interval}");
+        }
+        assert!(lost[&13] == 80 && lost.keys().all(|&it| it < 27), "{is_known}: {lost:?}");
+    }
 }
 
 //SCRATCH
@@ -220,27 +250,44 @@ fn nor_does_it_if_the_meters_are_not_told_of_it() {
 fn scratch() {
     let cases = std::env::var("CASES").unwrap();
     let outs = std::thread::scope(|scope| {
-        Vec::from_iter(cases.split(';').map(|text| scope.spawn(move || {
-            let (mut c, mut v) = (Case { is_known: false, ..TENTH }, false);
-            for (k, n) in text.split_whitespace().map(|it| it.split_once('=').unwrap()) {
-                let n: u64 = n.parse().unwrap();
-                match k {
-                    "told" => c.is_known = n > 0, "q" => c.queue_ms = n, "k" => c.link.kbit_s = n as u32, "m" => c.link.meters = n as u32,
-                    "w" => c.timetable_ms.0 = n * 1000, "c" => c.timetable_ms.1 = n * 1000, "dead" => c.dead = n as u16, "boots" => c.boots_ms = n * 1000,
-                    "from" => c.outage.0 = close(n) - 100_000, "to" => c.outage.1 = close(n) - 500_000, "tos" => c.outage.1 = n * 1000, "last" => c.last = n, "seed" => c.seed = n, "v" => v = true, _ => panic!(),
+        Vec::from_iter(cases.split(';').map(|text| {
+            scope.spawn(move || {
+                let (mut c, mut v) = (Case { is_known: false, ..TENTH }, false);
+                for (k, n) in text.split_whitespace().map(|it| it.split_once('=').unwrap()) {
+                    let n: u64 = n.parse().unwrap();
+                    match k {
+                        "told" => c.is_known = n > 0,
+                        "q" => c.queue_ms = n,
+                        "k" => c.link.kbit_s = n as u32,
+                        "m" => c.link.meters = n as u32,
+                        "w" => c.timetable_ms.0 = n * 1000,
+                        "c" => c.timetable_ms.1 = n * 1000,
+                        "dead" => c.dead = n as u16,
+                        "boots" => c.boots_ms = n * 1000,
+                        "from" => c.outage.0 = close(n) - 100_000,
+                        "to" => c.outage.1 = close(n) - 500_000,
+                        "tos" => c.outage.1 = n * 1000,
+                        "last" => c.last = n,
+                        "seed" => c.seed = n,
+                        "v" => v = true,
+                        _ => panic!(),
+                    }
                 }
-            }
-            let it = play(c);
-            let mut out = format!("{text}: lost {:?} unanswered {}", it.lost, it.unanswered);
-            for i in (0..=c.last).filter(|_| v) {
-                out += &format!("\n  {i:2}");
-                for s in ["reading", "old readings", "time", "questions", "pieces"] {
-                    let g = |w| it.offered.get(&(i, s, w)).unwrap_or(&0) / u64::from(c.link.meters);
-                    out += &format!("  {s} {:5}/{:<5}", g(true), g(false));
+                let it = play(c);
+                let mut out = format!("{text}: lost {:?} unanswered {}", it.lost, it.unanswered);
+                for i in (0..=c.last).filter(|_| v) {
+                    out += &format!("\n  {i:2}");
+                    for s in ["reading", "old readings", "time", "questions", "pieces"] {
+                        let g = |w| it.offered.get(&(i, s, w)).unwrap_or(&0) / u64::from(c.link.meters);
+                        out += &format!("  {s} {:5}/{:<5}", g(true), g(false));
+                    }
                 }
-            }
-            out
-        }))).into_iter().map(|it| it.join().unwrap_or("panic".into())).collect::<Vec<_>>()
+                out
+            })
+        }))
+        .into_iter()
+        .map(|it| it.join().unwrap_or("panic".into()))
+        .collect::<Vec<_>>()
     });
     println!("{}", outs.join("\n"));
 }
@@ -248,7 +295,6 @@ fn scratch() {
 
 /// Each start asks for handovers. The link is too empty to be thin, and its queue has made all operators look silent.
 #[test]
-#[should_panic(expected = "known issue: handover-questions-fill-roomy-link")]
 fn meters_that_start_in_the_window_ask_no_more_than_their_link_carries() {
     let (world, link) = (World::with_window(CUTOFF_MS, 96_000), SharedLink { kbit_s: 30, meters: 200 });
     let mut home = Home::new(&world, Some(link), &mut StdRng::seed_from_u64(0));
@@ -259,7 +305,7 @@ fn meters_that_start_in_the_window_ask_no_more_than_their_link_carries() {
             bytes += it.datagram.len() as u64;
         }
     }
-    assert!(bytes * 200 * 8 / 30 < CUTOFF_MS, "known issue: handover-questions-fill-roomy-link");
+    assert!(bytes * 200 * 8 / 30 < CUTOFF_MS, "{bytes} bytes");
 }
 
 #[test]
