@@ -43,6 +43,8 @@ pub(super) struct TimePoller {
     deadline: Option<UnixMs>,
     /// Whether a search has needed a second round while no reading was in a hurry. Only success ends that.
     pub is_protracted: bool,
+    /// Whether `f + 1` operators have been heard in this search.
+    has_witnesses: bool,
     padding: Padding,
     /// Whether a time that does not verify has come in this round, and whether [`Self::take_doubt`] has said so.
     doubt: (bool, bool),
@@ -100,6 +102,7 @@ impl TimePoller {
         if is_new {
             // A handover that has come through shows that the link works.
             self.is_protracted &= self.heard.0 == epoch;
+            self.has_witnesses = false;
             (self.token, self.heard) = (Some(tokens.draw()), (epoch, vec![None; threshold.size()]));
         }
         if (core::mem::replace(&mut self.deadline, deadline) != deadline && deadline.is_some()) || is_new {
@@ -140,10 +143,15 @@ impl TimePoller {
             if let Some(to) = to {
                 let mut is_padded = self.rounds > SHORT_ROUNDS && self.rounds % 2 == 1;
                 if let Some(link) = spared_link {
-                    // The other rounds' room goes to those that have answered, which fill it with their peers' times.
-                    is_padded = is_padded != is_heard
-                        && (deadline.is_none() || network.link.is_none())
-                        && self.padding.take(now, network, committee);
+                    // Operators fill the room with their peers' times, which helps if too few can be reached.
+                    is_padded = match is_heard {
+                        true => self.rounds == 2 && !self.has_witnesses,
+                        false => {
+                            self.is_protracted
+                                && (deadline.is_none() || network.link.is_none())
+                                && self.padding.take(now, network, committee)
+                        }
+                    };
                     if self.rounds > 1 || self.is_protracted || index + count >= threshold.witnesses() {
                         let pause_ms = self.pause_ms(link, network.link.is_some(), longest_ms);
                         (self.next_source, self.next_round) = (now + pause_ms, self.next_round + pause_ms);
@@ -160,15 +168,15 @@ impl TimePoller {
 
     /// The time to the next request on a link that is spared. `longest_ms` is a quarter of what the search has left.
     fn pause_ms(&self, link: SharedLink, is_known: bool, longest_ms: u64) -> u64 {
-        let exchange_ms = link.time_ms(EXCHANGE_BYTES);
-        let most_ms = match self.deadline {
-            None => longest_ms / 8,
-            Some(_) if !self.is_protracted => longest_ms / 2,
-            Some(_) if is_known => exchange_ms / 2,
+        let (bytes, most_ms) = match (self.deadline, self.is_protracted) {
+            (None, false) => (EXCHANGE_BYTES, longest_ms / 8),
+            (None, true) => (2 * EXCHANGE_BYTES, longest_ms / 4),
+            (Some(_), false) => (EXCHANGE_BYTES, longest_ms / 2),
+            (Some(_), true) if is_known => (EXCHANGE_BYTES / 2, u64::MAX),
             // The link may be the meter's own, and come back just before the cutoff.
-            Some(_) => longest_ms,
+            (Some(_), true) => (EXCHANGE_BYTES, longest_ms + longest_ms / 2),
         };
-        exchange_ms.min(most_ms).max(TIMEOUT_MS_MIN)
+        link.time_ms(bytes).min(most_ms).max(TIMEOUT_MS_MIN)
     }
 
     pub fn awaits(&self, datagram: &[u8]) -> bool {
@@ -211,7 +219,7 @@ impl TimePoller {
         let is_vouched = |&time_ms: &UnixMs| times().filter(|&other| other >= time_ms).count() >= witnesses;
         if let Some(time_ms) = times().filter(is_vouched).max() {
             let floor = TimeFloor { time_ms, uptime_ms };
-            self.is_protracted = false;
+            (self.is_protracted, self.has_witnesses) = (false, true);
             if self.of_successor {
                 meter.successor.floor =
                     Some(floor).filter(|it| it.is_above(meter.successor.floor)).or(meter.successor.floor);
