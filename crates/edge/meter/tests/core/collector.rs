@@ -190,11 +190,7 @@ fn play(case: Case) -> Outcome {
             agenda.push(Reverse((home.alarm, index, Step::Alarm)));
         }
     }
-    assert!(
-        std::env::var("CASES").is_ok()
-            || !is_known
-            || homes.iter_mut().all(|it| it.device.meter().epoch() == 1)
-    );
+    assert!(!is_known || homes.iter_mut().all(|it| it.device.meter().epoch() == 1));
     // A meter needs its first interval to learn how finely its register counts.
     let lost = (2..=last)
         .map(|interval| (interval, homes.iter().filter(|it| !it.counted.contains(&interval)).count()));
@@ -244,54 +240,14 @@ fn meters_keep_within_their_link_all_through_an_outage_and_recover_from_a_handov
     }
 }
 
-//SCRATCH
+/// They boot one by one, so nothing has shown them the link before their first readings.
 #[test]
-#[ignore = "a benchmark"]
-fn scratch() {
-    let cases = std::env::var("CASES").unwrap();
-    let outs = std::thread::scope(|scope| {
-        Vec::from_iter(cases.split(';').map(|text| {
-            scope.spawn(move || {
-                let (mut c, mut v) = (Case { is_known: false, ..TENTH }, false);
-                for (k, n) in text.split_whitespace().map(|it| it.split_once('=').unwrap()) {
-                    let n: u64 = n.parse().unwrap();
-                    match k {
-                        "told" => c.is_known = n > 0,
-                        "q" => c.queue_ms = n,
-                        "k" => c.link.kbit_s = n as u32,
-                        "m" => c.link.meters = n as u32,
-                        "w" => c.timetable_ms.0 = n * 1000,
-                        "c" => c.timetable_ms.1 = n * 1000,
-                        "dead" => c.dead = n as u16,
-                        "boots" => c.boots_ms = n * 1000,
-                        "from" => c.outage.0 = close(n) - 100_000,
-                        "to" => c.outage.1 = close(n) - 500_000,
-                        "tos" => c.outage.1 = n * 1000,
-                        "last" => c.last = n,
-                        "seed" => c.seed = n,
-                        "v" => v = true,
-                        _ => panic!(),
-                    }
-                }
-                let it = play(c);
-                let mut out = format!("{text}: lost {:?} unanswered {}", it.lost, it.unanswered);
-                for i in (0..=c.last).filter(|_| v) {
-                    out += &format!("\n  {i:2}");
-                    for s in ["reading", "old readings", "time", "questions", "pieces"] {
-                        let g = |w| it.offered.get(&(i, s, w)).unwrap_or(&0) / u64::from(c.link.meters);
-                        out += &format!("  {s} {:5}/{:<5}", g(true), g(false));
-                    }
-                }
-                out
-            })
-        }))
-        .into_iter()
-        .map(|it| it.join().unwrap_or("panic".into()))
-        .collect::<Vec<_>>()
-    });
-    println!("{}", outs.join("\n"));
+#[should_panic(expected = "known issue: untold-meters-learn-late")]
+fn meters_that_are_not_told_lose_nothing_before_they_have_met_any_trouble() {
+    let Outcome { lost, .. } = play(Case { is_known: false, boots_ms: 800_000, seed: 3, last: 6, ..TENTH });
+    assert!(lost.keys().all(|&interval| interval == 2), "{lost:?}");
+    assert!(lost.is_empty(), "known issue: untold-meters-learn-late");
 }
-//END
 
 /// Each start asks for handovers. The link is too empty to be thin, and its queue has made all operators look silent.
 #[test]
