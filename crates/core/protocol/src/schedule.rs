@@ -51,11 +51,13 @@ impl Schedule {
     }
 
     /// When the interval ends and meters report.
+    #[cfg_attr(target_os = "none", inline(never))]
     pub fn close(&self, interval: Interval) -> UnixMs {
         self.first_close_ms.saturating_add(interval.saturating_mul(self.interval_ms))
     }
 
     /// When operators start to take reports.
+    #[cfg_attr(target_os = "none", inline(never))]
     pub fn opening(&self, interval: Interval) -> UnixMs {
         self.close(interval).saturating_sub(Self::EARLY_MS)
     }
@@ -67,11 +69,13 @@ impl Schedule {
     }
 
     /// The last moment at which a report can arrive on time, if this is the schedule of the interval's committee.
+    #[cfg_attr(target_os = "none", inline(never))]
     pub fn cutoff(&self, interval: Interval) -> UnixMs {
         self.close(interval).saturating_add(self.cutoff_ms)
     }
 
     /// The newest interval that has closed by `now`, if any has.
+    #[cfg_attr(target_os = "none", inline(never))]
     pub fn last_closed(&self, now: UnixMs) -> Option<Interval> {
         now.checked_sub(self.first_close_ms)?.checked_div(self.interval_ms)
     }

@@ -35,6 +35,7 @@ impl Network {
         self.gateways.len() + usize::from(self.direct)
     }
 
+    #[inline(never)]
     pub(super) fn is_tight(&self, schedule: &Schedule) -> bool {
         self.link.is_some_and(|link| link.is_tight(schedule))
     }
@@ -49,6 +50,7 @@ impl Network {
     }
 
     /// The servers that can be asked for this committee's handover.
+    #[inline(never)]
     pub(super) fn sources(&self, committee: &Committee) -> Sources {
         let (gateways, threshold) = (self.gateways.len(), committee.threshold());
         let all = gateways + if self.direct { threshold.size() } else { 0 };

@@ -51,6 +51,7 @@ impl SharedLink {
     }
 
     /// Whether receipts in the window would crowd out readings. Its meters then take notes, and fetch their receipts later.
+    #[inline(never)]
     pub fn is_thin(self, schedule: &Schedule) -> bool {
         self.time_ms(RECEIPTED_READING_BYTES) > sending_ms(schedule)
     }
@@ -61,6 +62,7 @@ impl SharedLink {
     }
 
     /// Whether eager requests for the time and for handovers would crowd out readings. Every thin link is tight too.
+    #[inline(never)]
     pub(crate) fn is_tight(self, schedule: &Schedule) -> bool {
         self.time_ms(STARTING_READING_BYTES) > sending_ms(schedule)
     }
@@ -139,6 +141,7 @@ impl SharedLink {
 }
 
 /// The length of each quiet time. A timetable that is quiet for under an eighth of each interval is taken to have none.
+#[inline(never)]
 pub(crate) fn quiet_ms(schedule: &Schedule) -> Option<u64> {
     let quiet_ms =
         schedule.interval_ms.saturating_sub(schedule.cutoff_ms.saturating_add(2 * QUIET_MARGIN_MS));
