@@ -3,7 +3,7 @@
 //! Each adoption's overlap lasts a notice at least, whatever is adopted meanwhile. Only a change that names the meter itself
 //! ends its overlap sooner.
 
-use crate::amendment::{Amendment, Change, Overlap};
+use crate::amendment::{Amendment, Change, Overlap, Place};
 use crate::history::{Adoption, History};
 use crate::roster::Enrolment;
 use crate::slice_roster::SliceRoster;
@@ -49,7 +49,14 @@ impl History {
 
     /// The meters that were enrolled with an overlap, and for which no end to that has been adopted.
     pub fn overlapping_meters(&self) -> HashSet<MeterId> {
-        let last = BTreeMap::from_iter(self.recent(Interval::MAX).iter().flat_map(Recent::rows));
+        self.overlapping_meters_at(self.next_place())
+    }
+
+    /// The same, as it was when the history ended at a place.
+    pub fn overlapping_meters_at(&self, head: Place) -> HashSet<MeterId> {
+        let last = self.adoptions().iter().rfind(|it| it.certificate.motion.head.sequence < head.sequence);
+        let recent = self.recent(last.map_or(0, |it| self.holds_from(it)));
+        let last = BTreeMap::from_iter(recent.iter().flat_map(Recent::rows));
         last.into_iter()
             .filter(|(_, (row, overlaps))| row.is_some() && *overlaps)
             .map(|(meter, _)| meter)
@@ -59,6 +66,12 @@ impl History {
     /// If an overlap has no end yet, the first interval in which any adoption ends them all.
     pub fn overlaps_end_due(&self) -> Option<Interval> {
         Some(self.holds_from(self.recent(Interval::MAX).iter().rfind(|it| it.has_overlap())?.adoption))
+    }
+
+    /// The first interval that can adopt a change without cutting an [`Overlap::UntilNextChange`] short of a notice.
+    pub fn no_change_before(&self) -> Interval {
+        let last = self.adoptions().iter().rfind(|it| !it.is_announcement());
+        last.filter(|it| ends_at_next_change(it)).map_or(0, |it| self.holds_from(it))
     }
 
     /// The adoptions that hold in an interval, from the oldest whose overlap lasts.
@@ -77,10 +90,8 @@ impl<'a> Recent<'a> {
     }
 
     fn overlaps(&self, amendment: &Amendment) -> bool {
-        let ends_so =
-            |it: &Adoption| it.amendments.last().is_some_and(|it| it.overlap() == Overlap::UntilNextChange);
         amendment.overlap() == Overlap::ForANotice
-            || (self.adoption.interval() == self.last.interval() && ends_so(self.last))
+            || (self.adoption.interval() == self.last.interval() && ends_at_next_change(self.last))
     }
 
     /// Each meter that it names, with the row that it leaves it, and whether that overlaps.
@@ -95,4 +106,8 @@ impl<'a> Recent<'a> {
         }
         named
     }
+}
+
+fn ends_at_next_change(adoption: &Adoption) -> bool {
+    adoption.amendments.last().is_some_and(|it| it.overlap() == Overlap::UntilNextChange)
 }
