@@ -632,6 +632,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unsent-end-blocks-recovery](bug-unsent-end-blocks-recovery.md): a node that lost its disk just at a cutoff could not recover.
 - [unset-date-swaps-at-once](bug-unset-date-swaps-at-once.md): a database's empty date made `roster sync` swap a meter at once.
 - [untold-meters-fill-link](bug-untold-meters-fill-link.md): meters that are not told of their thin link can fill it for good.
+- [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 - [untold-pace-shows-load](bug-untold-pace-shows-load.md) (a limit): samples at each change show the load, unless the meter is told of them.
 - [untold-workers-refuse-district](bug-untold-workers-refuse-district.md): with several workers, silent disowned meters could cost a district its total.
 - [unusable-copy-of-keys](bug-unusable-copy-of-keys.md): a worker vouched for keys that it could not use.
