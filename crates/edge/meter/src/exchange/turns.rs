@@ -84,8 +84,8 @@ impl Turns {
     /// The turn of an operator that is silent, as the last of so many in a row.
     pub fn silent_ms(&self, asked: UnixMs, is_first: bool, silences: u8) -> u64 {
         let timeout_ms = match usize::from(silences).checked_sub(self.threshold.witnesses()) {
-            // Only probes follow. Longer waits would leave them all to the last seconds, and after the cutoff each has its rest.
-            Some(_) if self.is_link_thin() => BACKOFF_MS,
+            // Only probes follow, and longer waits would leave them all to the last seconds.
+            Some(_) if self.is_link_thin() && asked <= self.times.cutoff => BACKOFF_MS,
             Some(doublings) => BACKOFF_MS << doublings.min(8),
             None if is_first => FIRST_TIMEOUT_MS,
             None => TIMEOUT_MS + 2 * self.round_trip_ms(asked),
