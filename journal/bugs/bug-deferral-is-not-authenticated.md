@@ -12,3 +12,5 @@ A probe for every deferral was the other way. It would have brought each reading
 **Test.** `a_parcel_that_the_gateway_lacks_is_sent_again_despite_a_deferral`, which was expected to fail; `even_if_a_forger_answers_every_request_first`; `only_the_tags_of_an_honest_operator_spare_a_deferral_its_check`; `a_gateway_gets_a_tag_only_for_a_report_that_is_here_and_has_a_good_ticket`.
 
 **Cost.** 25 bytes for each deferred reading. A gateway holds a deferral back for up to 3.4 s while tags are missing. After tags, a receipt from a group of over 16 that operators acked in parts no longer fits, and takes a poll.
+
+**Rerun.** `mesh-gateway` kept every rule. No forger, and no meter of 3acd3b40, was played against a real gateway.

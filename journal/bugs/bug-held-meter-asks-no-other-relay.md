@@ -15,3 +15,5 @@ In a real stall a meter still rests on tags that a liar brought. An honest relay
 The expected failure gave the liar all seven tags, which it can no longer get, and contradicted `only_good_tags_of_three_holders_quieten_a_meter_in_a_stall`. It became `a_relay_that_shows_only_liars_as_holders_is_passed_over_by_half_of_the_time`, which demands a third operator.
 
 **Cost.** Meters that send in the first 3 s of a stall get no tags, and probe two operators each.
+
+**Rerun.** `mesh-liars` kept every rule, once, on a debug build and with [its true window](bug-lab-window-is-half-the-cutoff.md).
