@@ -13,3 +13,5 @@
 **Cost.** Seven small requests in each pass. Statements wait while totals are over a notice behind their period's end.
 
 `statements_reach_the_office_by_every_way_and_a_home_checks_its_invoice` had nodes that make no totals for a week, which is such a stall. Its notice is now as long as that week, and nothing else changed.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `test_the_dashboard_matches_each_name_as_the_pattern_that_grafana_makes_of_it`, which only reads the dashboard. The expected failure that it replaces demanded the other way.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes, once its tree names every district.

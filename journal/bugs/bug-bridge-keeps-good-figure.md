@@ -10,4 +10,6 @@
 
 **Test.** `test_a_feed_that_is_stopped_takes_its_figures_back_for_those_who_know_no_expiry`, which was an expected failure, and `test_a_feed_that_is_stopped_leaves_the_figures_of_another`.
 
-**Cost.** A stop takes 4 s, and 9 s at most. Figures are stale during a restart. Two feeds need the right to read `status`.
+**Cost.** A stop takes 4 s, and 9 s at most. Figures are stale during a restart. Two feeds need the right to read `status`. If the other is paused just then, its figures are stale until the next interval.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `a_home_does_not_pass_an_estimate_that_its_own_figures_do_not_bear_out`.
 
 **Cost.** A rightly read display gives 3 too, as the manual said.
+
+**Rerun.** The case that first showed it passes.

@@ -12,3 +12,5 @@ While a line is written, `lines.writing` in the state names the output. A feed t
 **Test.** `test_lines_that_a_sockets_reader_never_took_are_still_owed`, which was an expected failure, `test_a_sockets_next_reader_misses_no_line_and_gets_few_twice` and `test_a_line_that_a_stop_has_cut_short_in_a_pipe_does_not_spoil_its_repeat`.
 
 **Cost.** On a socket, a restart repeats the last 16 kB of lines. By TCP a line counts as taken once the reader's machine has it.
+
+**Rerun.** The case that first showed it passes.

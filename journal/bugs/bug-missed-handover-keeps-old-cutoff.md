@@ -11,3 +11,5 @@
 **Test.** `reports_wait_that_are_on_time_only_for_a_committee_whose_announcement_was_missed`.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** The office's test of meters over their class demands the new advice. Nothing stops a utility that changes only the row.
 
 **Cost.** None.
+
+**Rerun.** By the new advice the home missed one interval, and was billed 750 kWh for 750.

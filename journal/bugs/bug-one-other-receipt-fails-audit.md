@@ -11,3 +11,5 @@
 **Test.** `test_a_sound_receipt_of_another_interval_fails_no_audit`, which was an expected failure.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

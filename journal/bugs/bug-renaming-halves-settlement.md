@@ -16,3 +16,5 @@ One row for the whole period is still believed for a new district whose parent g
 **Test.** `a_renamed_or_merged_district_has_no_loss_until_its_feeder_is_shared_out` and `a_renamed_district_has_a_series_under_each_name_and_its_area_a_whole_one`.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

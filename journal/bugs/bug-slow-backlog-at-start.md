@@ -18,3 +18,5 @@
 **Test.** `and_those_of_a_backlog_that_drains_slowly_at_its_start` was an expected failure. It now gives the rows too, without which no sign is sampled, and plays 16 backlogs. `a_source_whose_clock_is_behind_waits_that_long_once_and_only_if_its_signs_are_quick` pins the cost.
 
 **Cost.** None for a script that follows the guide. One that gives quicker signs and dates its first row in the past waits at each start, until a fresh row comes or that age has passed. Its first report then shows that the home was not wholly idle.
+
+**Rerun.** The case that first showed it passes.

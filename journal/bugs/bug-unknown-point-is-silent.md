@@ -11,3 +11,5 @@
 **Test.** `test_a_point_that_names_no_figure_is_logged`, which was an expected failure.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

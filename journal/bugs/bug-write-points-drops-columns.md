@@ -11,3 +11,5 @@
 **Test.** `test_new_points_leave_the_control_rooms_own_columns`, which was an expected failure.
 
 **Cost.** Rows are no longer sorted by address.
+
+**Rerun.** The case that first showed it passes.
