@@ -229,3 +229,10 @@ fn demand_no_cover(mut operator: Operator, register: &Register) {
         "{held} meters in a depot and one home get a total"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: renaming-refuses-totals")]
+fn a_district_that_the_register_has_only_renamed_keeps_its_cover() {
+    let found = check(&Operator::new(&[("Harbour", 100)]), &register(&rows(0..100, "Port", OWN_KEYS)));
+    assert!(found.discounts(None).is_empty(), "known issue: renaming-refuses-totals");
+}
