@@ -8,44 +8,47 @@ import json
 import sqlite3
 import time
 
+from calendars import STANDING
 from network import OFFICE, PORT, run
 from stage import Program
 
 # Each interval stands for three hours.
 WEEK = range(2, 58)
-STANDING = f"""time_zone = "UTC"
-first_day = 2027-03-01
-last_day = 2027-03-07
-first_interval = {WEEK[0]}
-interval_hours = 3
-
-[[band]]
-name = "flat"
-"""
+DATABASE, JOURNAL = "office.sqlite", "volume/office.journal"
 # Seconds after the week's end. Each meter asks once in four intervals, so these strike while statements come.
 KILLS = (3.5, 6.5, 9.5, 12.5, 15.5, 18.5)
 RESTORE = 36
 REPLAY_S_MAX = 20
 
 
-def bill_a_week(deployment):
-    stage, case, folder = deployment.stage, deployment.case, deployment.folder
-    database, backup = folder / "office.sqlite", folder / "backup.sqlite"
-    journal = folder / "volume" / "office.journal"
+def open_office(deployment, weeks=1):
+    """Publishes a calendar for each week. Returns the office's public key, as a line of TOML, and its process."""
+    stage, folder = deployment.stage, deployment.folder
+    database, journal = folder / DATABASE, folder / JOURNAL
     journal.parent.mkdir()
     key = deployment.gridsum("key", "office", "office.key")
-    (folder / "standing.toml").write_text(key + STANDING)
     stage.sleep_until(0)
-    with deployment.chore("publishing a calendar"):
-        for operator in range(1, 8):
-            deployment.gridsum("calendar", "approve", "standing.toml", "--dir", f"machines/{operator}")
-        options = ["--utility-key", "utility.key", "--ahead", 7, "--committee", deployment.committee]
-        deployment.gridsum("calendar", "propose", "standing.toml", *options)
+    for week in range(weeks):
+        terms = STANDING.format(1 + 7 * week, 7 + 7 * week, WEEK[0] + len(WEEK) * week, "flat")
+        (folder / "standing.toml").write_text(key + terms)
+        with deployment.chore("publishing a calendar"):
+            for operator in range(1, 8):
+                deployment.gridsum("calendar", "approve", "standing.toml", "--dir", f"machines/{operator}")
+            options = ["--utility-key", "utility.key", "--ahead", 7 * weeks, "--committee", deployment.committee]
+            deployment.gridsum("calendar", "propose", "standing.toml", *options)
     command = [stage.gridsum, "office", "run", "--committee", deployment.committee, "--database", database]
     command += ["--office-key", folder / "office.key", "--call-after", 0, "--listen", f"0.0.0.0:{PORT}"]
     command += ["--journal", journal, "--accept-one-disk", "--begin-journal"]
     office = stage.gateways[OFFICE] = Program(stage, OFFICE, "office", command)
     office.start()
+    return key, office
+
+
+def bill_a_week(deployment):
+    stage, case, folder = deployment.stage, deployment.case, deployment.folder
+    database, backup = folder / DATABASE, folder / "backup.sqlite"
+    journal = folder / JOURNAL
+    key, office = open_office(deployment)
 
     def stored():
         with contextlib.closing(sqlite3.connect(database)) as connection:
