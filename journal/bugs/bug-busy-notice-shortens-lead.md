@@ -11,3 +11,5 @@
 **Test.** `a_lone_visit_that_is_planned_just_after_three_changes_may_be_an_hour_early`, which was expected to fail.
 
 **Cost.** A notice may have more than three changes, each of which costs a worker a scan of the roster and a file of pads.
+
+**Rerun.** The case that first showed it passes.

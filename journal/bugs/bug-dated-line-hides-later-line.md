@@ -11,3 +11,5 @@
 **Test.** `an_undated_line_that_never_held_is_named_beside_a_dated_one_that_does` and `a_dated_line_that_was_adopted_hides_no_removal_and_no_new_date`.
 
 **Cost.** After a vacancy, the line that removed the meter must be deleted.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `a_meters_only_line_is_named_if_it_is_put_off_after_its_adoption`.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `where_lists_are_private_a_late_report_is_told_so_after_its_epochs_keys_are_gone`, and with real programs `tests/reproductions/late_after_a_handover.py`.
 
 **Cost.** With private lists, 24 bytes of memory and of disk for each meter, for two days after a handover. A node that loses that file cannot make it again, and then says that the interval is too old. A rejection needs three operators.
+
+**Rerun.** That script fails with the earlier programs, and passes now.

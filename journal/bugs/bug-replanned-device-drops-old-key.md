@@ -11,3 +11,5 @@
 **Test.** `another_device_for_an_adopted_swap_leaves_the_one_on_the_wall_as_the_former`.
 
 **Cost.** One more change, and one more row of the district's allowance.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `the_old_row_that_a_person_hands_in_for_a_visit_that_is_put_off_is_not_taken_back`.
 
 **Cost.** None.
+
+**Rerun.** The case that first showed it passes.

@@ -11,3 +11,5 @@
 **Test.** `no_row_is_handed_in_while_that_would_cut_a_stored_overlap_short`.
 
 **Cost.** Once, rows wait for up to a notice.
+
+**Rerun.** The case that first showed it passes.
