@@ -121,6 +121,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Inherited settings](inherited-settings.md): one place for an operator's tokens and certificate.
 - [Rows that wait](waiting-rows.md), and how the next change keeps them.
 - [Carrying rows](carried-rows.md) past the operators' own amendments.
+- [Months](months.md) of rotations and changes, in the check of the promises.
 - [Totals into a control room](the-feed.md): fresh and complete as two streams, Modbus, and a page for 34,000 districts.
 - [Districts from the network](districts-from-the-network.md): why 63 meters, and what a second plan would show.
 - [What a page does not know](what-a-page-does-not-know.md): a failed fetch, a missing total and an old one.
