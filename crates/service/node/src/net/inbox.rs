@@ -19,6 +19,8 @@ const OPEN_BYTES_MAX: usize = 32 << 20;
 const RELAY_BYTES_MAX: usize = 16 << 20;
 const OTHER_BYTES_MAX: usize = 8 << 20;
 const QUEUE_MESSAGES_MAX: usize = 4096;
+/// A list of empty lists takes up to this many times its length on the link. Only an overlong one has enough to matter.
+const DECODED_GROWTH_MAX: usize = 8;
 /// A peer's messages on one topic may keep a thread busy for one part in this many of the time.
 const BUDGET_SHARE: u32 = 6;
 /// The same for its messages about relaying, whose work is shared among several threads.
@@ -133,12 +135,16 @@ async fn drain<E: Runtime>(
         router
             .metrics()
             .note_received(envelope.as_ref().map_or(TrafficKind::Other, TrafficKind::of), bytes.len());
-        if envelope.as_ref().is_ok_and(Envelope::is_overlong) {
+        let is_overlong = envelope.as_ref().is_ok_and(Envelope::is_overlong);
+        if is_overlong {
             router.note_junk(from, bytes.len());
         }
         let cost_us = bytes.len() as u64 / 1000 + envelope.as_ref().map_or(10, Envelope::cost_us);
         if let Some(excess) = budget.spend(context.current(), cost_us, || router.meters()) {
             context.sleep(excess).await;
+        }
+        if let Ok(Envelope::Round(interval, _)) = envelope {
+            router.await_room(interval, bytes.len() * if is_overlong { DECODED_GROWTH_MAX } else { 1 }).await;
         }
         let routed = match envelope {
             Ok(envelope) => router.receive(from, envelope).await,

@@ -13,6 +13,7 @@ impl Envelope {
             Self::Round(_, Message::Status(status)) => status.heads.len() > OPERATORS_MAX,
             Self::Round(_, Message::Proposal(proposal)) => proposal.seals.len() > OPERATORS_MAX,
             Self::Round(_, Message::Run { batches, .. }) => batches.len() > RUN_BATCHES_MAX,
+            Self::Round(_, Message::WantIds { gaps, .. }) => gaps.len() > RUN_BATCHES_MAX,
             Self::Round(_, Message::Fetch { entries, .. }) => entries.len() > FETCH_REPORTS_MAX,
             Self::Round(_, Message::Reports { reports, .. }) => reports.len() > FETCH_REPORTS_MAX,
             Self::Round(_, Message::Sums(_, sums)) => sums.shares.len() > PIECE_DISTRICTS,

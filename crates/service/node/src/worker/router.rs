@@ -126,6 +126,13 @@ impl<E: Runtime> Router<E> {
         if is_taken { Ok(0) } else { Err(DropReason::Unneeded) }
     }
 
+    /// Waits until an interval's round, if it has one, has room for a message of this size.
+    pub(crate) async fn await_room(&self, interval: Interval, bytes: usize) {
+        if let Some(round) = self.rounds.get(interval) {
+            round.await_room(bytes).await;
+        }
+    }
+
     /// Remembers who sent a message in another protocol, so that operators can be told.
     pub(crate) fn note_other_protocol(&self, from: PublicKey, protocol: u8) -> DropReason {
         if !self.membership.is_peer(&from) {

@@ -343,3 +343,48 @@ fn unsigned_totals() -> Publication {
     let summary = Summary { committee, epoch: 0, interval: 0, roster, amendment: None, statements: 2, root };
     Publication { signed: SignedSummary { summary, signatures: Vec::new() }, statements }
 }
+
+/// The round takes nothing, as when it replays its log.
+#[test]
+fn a_peer_can_queue_only_megabytes_for_a_round_that_is_held_up() {
+    use gridsum_aggregator::message::MESSAGE_BYTES_MAX;
+    let queued = |message: Message| {
+        Runner::default().start(async |context| {
+            let mut peer = Prober::new(context).await;
+            let (events, queue) = tokio::sync::mpsc::channel(256);
+            let (router, round) = (&peer.worker.router, peer.worker.rounds.get(0).unwrap());
+            let held_up = super::round::RoundHandle { events, ..(*round).clone() };
+            let rounds = super::Rounds(tokio::sync::watch::channel([(0, Arc::new(held_up))].into()).1);
+            peer.inbox = Inbox::new(peer.context.child("held_up"), Arc::new(router.with_rounds(rounds)));
+            let bytes = Envelope::Round(0, message).encode();
+            for _ in 0..30 {
+                peer.inbox.deliver(peer.key, bytes.clone());
+                peer.wait(50).await;
+            }
+            (queue.len(), !peer.junk.0.lock().is_empty())
+        })
+    };
+    let want = |lists| Message::WantIds { request: 0, after: 0, gaps: vec![Vec::new(); lists] };
+    assert_eq!([512, 500_000].map(|lists| queued(want(lists))), [(30, false), (2, true)]);
+    let ids = vec![ReportId::default(); MESSAGE_BYTES_MAX / 32 - 1];
+    assert_eq!(queued(Message::Ids { request: 0, ids }), (9, false));
+}
+
+impl super::Router<Context> {
+    fn with_rounds(&self, rounds: super::Rounds) -> Self {
+        Self {
+            rounds,
+            services: self.services.clone(),
+            membership: self.membership.clone(),
+            ingress: self.ingress.clone(),
+            to_catch_up: self.to_catch_up.clone(),
+            to_backfill: self.to_backfill.clone(),
+            to_lives: self.to_lives.clone(),
+            to_reconfiguration: self.to_reconfiguration.clone(),
+            to_calendars: self.to_calendars.clone(),
+            files: self.files.clone(),
+            on_offer: self.on_offer.clone(),
+            version_mismatches: self.version_mismatches.clone(),
+        }
+    }
+}

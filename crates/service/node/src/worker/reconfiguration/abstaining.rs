@@ -48,6 +48,7 @@ impl<E: Runtime> Reconfiguration<E> {
         {
             foreseen += 1;
         }
+        archive.note_foreseen(foreseen);
         if gathered.interval != foreseen {
             *gathered = Abstentions { interval: foreseen, signatures: Vec::new() };
         }

@@ -19,11 +19,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 
+/// How many bytes of equally long messages may wait for a round.
+const QUEUED_BYTES: usize = 16 << 20;
+
 /// The open rounds. Only the supervisor can change which they are.
 #[derive(Clone)]
 pub(super) struct Rounds(pub watch::Receiver<BTreeMap<Interval, Arc<RoundHandle>>>);
 
 /// The channels and queues by which other parts reach an open round.
+#[derive(Clone)]
 pub(super) struct RoundHandle {
     pub seat: Arc<Seat>,
     pub events: mpsc::Sender<Event>,
@@ -31,6 +35,19 @@ pub(super) struct RoundHandle {
     pub engine: mpsc::Sender<EngineCommand>,
     /// `None` until its log is replayed.
     pub progress: watch::Receiver<Option<Progress>>,
+}
+
+impl RoundHandle {
+    /// Waits until so few events are queued that [`QUEUED_BYTES`] would hold them, were each of this size.
+    ///
+    /// The queue counts only events, and a round that replays its log or waits for its disk takes none. With this rule the
+    /// `n`th has at most an `n`th of those bytes, beside one more from each peer.
+    pub async fn await_room(&self, bytes: usize) {
+        let free = self.events.max_capacity().saturating_sub(QUEUED_BYTES / bytes.max(1));
+        if free > self.events.capacity() {
+            drop(self.events.reserve_many(free).await);
+        }
+    }
 }
 
 impl Rounds {

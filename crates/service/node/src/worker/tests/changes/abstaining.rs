@@ -69,6 +69,20 @@ fn a_worker_that_has_abstained_may_not_vote_for_a_change() {
     }
 }
 
+#[test]
+fn what_is_published_after_a_stuck_interval_is_pruned_in_its_time() {
+    Runner::default().start(async |context| {
+        let retention = crate::Retention { reports: 2, lists: 4 };
+        let mut it = Scene::start_with(context, rehearsal(1), |parts| Parts { retention, ..parts }).await;
+        let beyond = it.overtake().await;
+        it.hear_abstentions(0, &[2, 3]).await;
+        let with_lists = Vec::from_iter((0..beyond).filter(|at| !it.worker.is_pruned(*at)));
+        let with_reports = Vec::from_iter((0..beyond).filter(|at| !it.worker.are_reports_pruned(*at)));
+        assert_eq!((with_lists, with_reports), (vec![0, 8, 9, 10, 11], vec![0, 10, 11]));
+        assert!(it.worker.progress().contains_key(&0));
+    });
+}
+
 /// Two of the three that are there may have helped the fourth to decide on the change.
 #[test]
 #[should_panic(expected = "known issue: stuck-vote-on-a-change")]
