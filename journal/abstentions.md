@@ -46,4 +46,4 @@ A new cell speaks only for intervals that open after it was begun. An earlier pr
 
 - [An interval that is stuck in the vote on a change](bugs/bug-stuck-vote-on-a-change.md).
 - A machine that has booted with no anchor to vouch for it cannot abstain in the intervals that were open. Beside two absent operators it is not yet the fifth well one.
-- Retention counts back from the stuck interval, so later lists and stubs stay until it ends. They take 212 bytes a reading, which is less than the reports that waited.
+- The participation record and the anchor keep a line for each later interval until the stuck one ends.

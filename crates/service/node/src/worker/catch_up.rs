@@ -200,7 +200,11 @@ impl<E: Runtime> CatchUp<E> {
             .retain(|(interval, _), (asked, _)| !mine.contains(*interval) && now.abs_diff(*asked) < retry_ms);
         // Those before are the backfill's.
         let front = self.services.archive.front();
-        let claimed = (front..theirs.below).chain(theirs.others.range(front..).copied());
+        // Long after a stuck interval, a heartbeat has room only for the newest of those that have followed it.
+        let first_named = theirs.others.first().filter(|_| theirs.others.len() >= HOLDINGS_MAX);
+        let unnamed =
+            self.membership.configuration().foreseen.max(theirs.below)..first_named.copied().unwrap_or(0);
+        let claimed = (front..theirs.below).chain(unnamed).chain(theirs.others.range(front..).copied());
         for interval in claimed.filter(|interval| !mine.contains(*interval)).take(window) {
             let askees = self.asked.keys().filter(|(asked, _)| *asked == interval).count();
             let busy = self.asked.keys().filter(|(_, peer)| *peer == from).count() >= TOTALS_WINDOW;

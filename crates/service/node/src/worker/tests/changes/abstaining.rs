@@ -83,6 +83,27 @@ fn what_is_published_after_a_stuck_interval_is_pruned_in_its_time() {
     });
 }
 
+#[test]
+fn a_worker_that_joins_long_after_a_stuck_interval_asks_for_the_totals_that_no_heartbeat_names() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        it.hear_abstentions(0, &[2, 3, 4]).await;
+        let holdings = ArchiveMessage::Holdings {
+            below: 0,
+            others: (100..).take(crate::net::HOLDINGS_MAX).collect(),
+            lacks_lists: Vec::new(),
+            now_ms: it.worker.now(),
+            trusted_ms: None,
+            committee: it.committee.fingerprint(),
+            time: None,
+        };
+        it.inbox.deliver(it.peer, Envelope::Archive(holdings).encode());
+        it.wait(500).await;
+        let request = Envelope::Archive(ArchiveMessage::WantTotals { interval: 1, piece: 0 });
+        assert!(it.signed.asked.lock().contains(&(it.peer, request)));
+    });
+}
+
 /// Two of the three that are there may have helped the fourth to decide on the change.
 #[test]
 #[should_panic(expected = "known issue: stuck-vote-on-a-change")]
