@@ -131,7 +131,8 @@ impl Registrar {
                 let applied = worker.amendments.applied();
                 let interval = worker.membership.last_opened(worker.now());
                 let configuration = worker.membership.configuration();
-                let in_force = in_force(&configuration.history, configuration.settled, interval);
+                let in_force =
+                    in_force(&configuration.history, worker.first_undeclared(&configuration), interval);
                 (worker.membership.slice(), applied, configuration.history, interval, in_force)
             };
             while let Some((slice, applied, history, interval, in_force)) = worker.upgrade().map(look) {
@@ -329,10 +330,10 @@ impl Registrar {
     }
 }
 
-/// How many amendments hold in the oldest interval whose lanes may not all have begun: the first that is not settled,
+/// How many amendments hold in the oldest interval whose lanes may not all have begun: the first that is undeclared,
 /// or else the one before this one. Rows that overlap do not count yet, since keys that the register disowns still do.
-pub(crate) fn in_force(history: &History, settled: Interval, interval: Option<Interval>) -> u64 {
-    let oldest = interval.unwrap_or(0).saturating_sub(1).min(settled);
+pub(crate) fn in_force(history: &History, undeclared: Interval, interval: Option<Interval>) -> u64 {
+    let oldest = interval.unwrap_or(0).saturating_sub(1).min(undeclared);
     let adoptions = history.in_force(history.former_term(oldest).unwrap_or(oldest));
     adoptions.iter().map(|adoption| adoption.amendments.len() as u64).sum()
 }

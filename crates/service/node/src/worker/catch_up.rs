@@ -202,8 +202,9 @@ impl<E: Runtime> CatchUp<E> {
         let front = self.services.archive.front();
         // Long after a stuck interval, a heartbeat has room only for the newest of those that have followed it.
         let first_named = theirs.others.first().filter(|_| theirs.others.len() >= HOLDINGS_MAX);
-        let unnamed =
-            self.membership.configuration().foreseen.max(theirs.below)..first_named.copied().unwrap_or(0);
+        let stuck = self.membership.configuration().stuck;
+        let unnamed = (front.max(theirs.below.saturating_add(1))..first_named.copied().unwrap_or(0))
+            .filter(|it| !stuck.contains(it));
         let claimed = (front..theirs.below).chain(unnamed).chain(theirs.others.range(front..).copied());
         for interval in claimed.filter(|interval| !mine.contains(*interval)).take(window) {
             let askees = self.asked.keys().filter(|(asked, _)| *asked == interval).count();

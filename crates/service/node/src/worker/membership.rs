@@ -51,13 +51,28 @@ pub struct Configuration {
     /// The first interval that may adopt a change which the history lacks. It is later than `settled` only while a quorum has
     /// abstained there.
     pub foreseen: Interval,
+    /// The intervals before `foreseen` that have no totals yet, in order.
+    pub stuck: Vec<Interval>,
 }
 
 impl Configuration {
     /// The first interval whose term gets no seat until more are settled. Its reports wait, as they do beyond the horizon.
     pub fn first_unseated(&self) -> Interval {
-        let coming = || self.history.terms().rev().take_while(|from| *from > self.settled);
+        let coming = || {
+            self.history
+                .terms()
+                .rev()
+                .take_while(|from| *from > self.settled)
+                .filter(|from| !self.has_passed(*from))
+        };
         coming().take(coming().count().saturating_sub(COMING_SEATS_MAX)).last().unwrap_or(Interval::MAX)
+    }
+
+    /// Whether all of a term has been published beyond a stuck interval.
+    fn has_passed(&self, term: Interval) -> bool {
+        term > self.settled
+            && term < self.history.term_of(self.foreseen)
+            && self.stuck.iter().all(|interval| self.history.term_of(*interval) != term)
     }
 
     /// The first interval whose committee and roster are not yet certain, since a change adopted with unsettled totals
@@ -119,7 +134,8 @@ impl Membership {
         WorkerIdentity { first, outgoing, key, slice, .. }: &WorkerIdentity,
     ) -> (Self, MembershipSenders) {
         let history = Arc::new(History::new(first.clone()));
-        let configuration = watch::Sender::new(Configuration { history, settled: 0, foreseen: 0 });
+        let configuration =
+            watch::Sender::new(Configuration { history, settled: 0, foreseen: 0, stuck: Vec::new() });
         let (peers, oldest_live, seats, approved, grounds) = Default::default();
         let owners = MembershipSenders { configuration, peers, oldest_live, seats, approved, grounds };
         let membership = Self {
@@ -256,8 +272,10 @@ impl Membership {
         let starts = history.terms().rev();
         let last_over = history.term_of(history.term_of(configuration.settled).saturating_sub(1));
         let live = starts.take_while(|from| *from > oldest && *from >= last_over).filter(|from| {
-            *from <= opened.max(configuration.settled + 1) && *from < configuration.first_unseated()
+            *from <= opened.max(configuration.foreseen + 1) && *from < configuration.first_unseated()
         });
+        let last_passed = history.term_of(history.term_of(configuration.foreseen).saturating_sub(1));
+        let live = live.filter(|from| *from == last_passed || !configuration.has_passed(*from));
         let epochs = history.committee_chain().epochs().map(|(from, _)| from).filter(|from| *from > oldest);
         let terms = live.chain(epochs).chain([history.term_of(oldest)]);
         terms.filter(|term| self.place_in(history.committee_chain().committee_at(*term)).is_some()).collect()

@@ -10,8 +10,7 @@ use crate::Runtime;
 use crate::participation::{Stance, Stances};
 use crate::store::StoreError;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_aggregator::Standing;
-use gridsum_anchor::{Client, Refusal, Stamp, Start, Topic};
+use gridsum_anchor::{Client, Refusal, Start, Topic};
 use gridsum_protocol::{Interval, wire};
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,8 +79,11 @@ fn record_suffices<E: Runtime>(
     }
     sitting_out::review_doubt(services, membership);
     let past = round::past(services, &membership.committee_at(interval), interval);
-    let has_rejoined = stance == Stance::Votes && past.standing == Standing::Rejoined;
-    past.is_cleared && (has_rejoined || !services.participation.is_doubted(interval))
+    past.is_cleared
+        && match services.participation.has_rejoined(interval) {
+            true => stance == Stance::Votes,
+            false => !services.participation.is_doubted(interval),
+        }
 }
 
 fn may_be_vouched<E: Runtime>(services: &Services<E>, membership: &Membership, interval: Interval) -> bool {
@@ -115,7 +117,7 @@ fn blank<E: Runtime>(services: &Services<E>, membership: &Membership) -> Noted {
     Noted { stances: services.participation.stances(), whole_from }
 }
 
-/// Begins the cell whenever the anchor lacks it, so that it can speak for the intervals to come.
+/// Begins the cell, so that it can speak for the intervals to come, and fills it again if the anchor has gone back.
 pub(super) async fn keep_cell<E: Runtime>(
     context: E,
     services: Arc<Services<E>>,
@@ -127,10 +129,10 @@ pub(super) async fn keep_cell<E: Runtime>(
     }
     loop {
         let turn = services.stance_turn.lock().await;
-        if client.read(Topic::STANCES).await.cell.version == 0 {
-            let content = wire::encode_versioned(&blank(&services, &membership));
-            // If this is refused, another copy of the worker has begun it.
-            let _ = client.write(Topic::STANCES, Stamp::NONE, content, 0).await;
+        let (cell, recorded) = (client.read(Topic::STANCES).await.cell, services.participation.stances());
+        let held = wire::decode_versioned::<Noted>(&cell.content).map(|it| it.stances);
+        if !held.is_ok_and(|held| held.joined(recorded) == held) {
+            write(&services, &membership, &client, |held| Some(held.joined(recorded))).await;
         }
         drop(turn);
         context.sleep(REFILL).await;

@@ -52,7 +52,15 @@ impl<E: Runtime> Reconfiguration<E> {
         if gathered.interval != foreseen {
             *gathered = Abstentions { interval: foreseen, signatures: Vec::new() };
         }
-        self.configuration.send_if_modified(|it| std::mem::replace(&mut it.foreseen, foreseen) != foreseen);
+        let stuck = quorums
+            .range(..foreseen)
+            .map(|(interval, _)| *interval)
+            .filter(|it| !archive.is_published(*it))
+            .collect();
+        self.configuration.send_if_modified(|it| {
+            it.stuck = stuck;
+            std::mem::replace(&mut it.foreseen, foreseen) != foreseen
+        });
     }
 
     /// Abstains in an interval that is stuck, and tells peers who has. One that has a quorum replies with that.

@@ -191,7 +191,8 @@ impl<E: Runtime> Reconfiguration<E> {
         self.configuration.send_modify(|it| {
             let still_holds = settled >= it.settled && history.next_place() == it.history.next_place();
             let foreseen = if still_holds { settled.max(it.foreseen) } else { settled };
-            *it = Configuration { history, settled, foreseen };
+            let stuck = it.stuck.iter().copied().filter(|it| (settled..foreseen).contains(it)).collect();
+            *it = Configuration { history, settled, foreseen, stuck };
         });
     }
 }

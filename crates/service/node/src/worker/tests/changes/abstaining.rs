@@ -104,6 +104,57 @@ fn a_worker_that_joins_long_after_a_stuck_interval_asks_for_the_totals_that_no_h
     });
 }
 
+#[test]
+fn an_anchor_that_comes_back_with_an_old_disk_is_told_of_an_abstention_again() {
+    Runner::default().start(async |context| {
+        let (_, anchor, client) = crate::worker::tests::anchor::anchored();
+        let with_anchor = |parts| Parts { anchor: Some(client.clone()), ..parts };
+        let it = Scene::start_with(context, rehearsal(1), with_anchor).await;
+        it.wait(1_000).await;
+        let old = anchor.snapshot();
+        let beyond = it.overtake().await;
+        assert!(it.has_abstained());
+        anchor.restore(old);
+        it.wait(11_000).await;
+        let it = it.restart(with_anchor).await;
+        assert_eq!([it.may_vote(0).await, it.may_vote(beyond).await], [false, true]);
+    });
+}
+
+#[test]
+fn no_abstention_rests_on_an_operators_word() {
+    Runner::default().start(async |context| {
+        let it = Scene::new(context).await;
+        it.worker.participation().waive(&[], &[0], 0..0).await.unwrap();
+        it.overtake().await;
+        assert!(!it.has_abstained());
+    });
+}
+
+#[test]
+fn disowned_meters_are_counted_under_a_stuck_intervals_roster_only_until_its_lane_has_ended() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let undeclared = |it: &Scene| it.worker.first_undeclared(&it.worker.membership.configuration());
+        it.hear_abstentions(0, &[2, 3, 4]).await;
+        assert_eq!(undeclared(&it), 0);
+        let beyond = it.overtake().await;
+        assert_eq!(undeclared(&it), beyond);
+    });
+}
+
+#[test]
+fn terms_that_have_passed_beyond_a_stuck_interval_leave_their_seats_to_later_ones() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        assert_eq!(it.keep_applying(true, 0..10).await, Vec::from_iter(0..10));
+        it.wait(13 * INTERVAL_MS).await;
+        it.hear_abstentions(10, &[2, 3, 4]).await;
+        futures::future::join_all((11..17).map(|interval| it.publish(interval, None))).await;
+        assert_eq!(it.worker.membership.terms_needed(it.worker.now()), [0, 16, 17, 18, 19, 20].into());
+    });
+}
+
 /// Two of the three that are there may have helped the fourth to decide on the change.
 #[test]
 #[should_panic(expected = "known issue: stuck-vote-on-a-change")]
