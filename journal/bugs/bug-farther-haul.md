@@ -21,10 +21,9 @@ By argument, the limit for two seconds is about 29,000 meters in a slice. Beyond
 **Cause.** Liars choose how much a needed operator must fetch before the totals: up to four branches, of 72 bytes for each meter of the slice.
 
 **Tried.** [Racing](bug-graft.md) every holder, with windows of up to 24 MiB. Before it, a second was too far on any link. Larger windows need more memory for each peer, and copies already fill a narrow link.
-The cure is for seals to name only heads that five operators have signed, so that no hidden branch can be decided. That is a new protocol between peers, with new proofs, and was not built.
+[Keeping hidden branches from being decided](../heavy-seals.md) brought `haul` from 76 s to 26 s, and was taken out. Lanes of real reports that all other operators have followed still take 83 s, so five signatures on each sealed head would be no cure either.
 
-**Test.** `an_operator_two_seconds_away_fetches_the_longest_decided_branches_in_time` and `an_operator_a_second_away_fetches_those_branches_in_time_beside_hoarding_meters` are expected to fail.
+**Test.** `an_operator_two_seconds_away_fetches_the_longest_decided_branches_in_time_and_loses_nothing`, `so_does_an_operator_a_second_away_beside_hoarding_meters` and
+`an_operator_two_seconds_away_fetches_in_time_the_long_lanes_that_all_its_peers_have_followed` are expected to fail.
 
 **Cost.** None.
-
-**Closed as a limit.** "Connected" means half a second each way, the link of the sizing table, and a healthy disk, and what is promised is the totals' deadline. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `an_operator_two_seconds_away_fetches_the_longest_decided_branches_in_time` became `an_operator_two_seconds_away_fetches_the_longest_decided_branches_in_time_and_loses_nothing`; `an_operator_a_second_away_fetches_those_branches_in_time_beside_hoarding_meters` became `so_does_an_operator_a_second_away_beside_hoarding_meters`.

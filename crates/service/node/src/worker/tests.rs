@@ -383,6 +383,7 @@ impl super::Router<Context> {
             to_reconfiguration: self.to_reconfiguration.clone(),
             to_calendars: self.to_calendars.clone(),
             files: self.files.clone(),
+            tokens: self.tokens.clone(),
             on_offer: self.on_offer.clone(),
             version_mismatches: self.version_mismatches.clone(),
         }

@@ -63,6 +63,8 @@ fn a_worker_that_has_abstained_may_not_vote_for_a_change() {
             let (it, remember) = memory.start(context).await;
             let beyond = it.overtake().await;
             assert!(it.has_abstained());
+            // Otherwise it would abstain anew.
+            it.publish(0, None).await;
             let it = it.restart(remember).await;
             assert_eq!([it.may_vote(0).await, it.may_vote(beyond).await], [false, true], "{memory:?}");
         });
@@ -114,6 +116,8 @@ fn an_anchor_that_comes_back_with_an_old_disk_is_told_of_an_abstention_again() {
         let old = anchor.snapshot();
         let beyond = it.overtake().await;
         assert!(it.has_abstained());
+        // Otherwise it would abstain anew.
+        it.publish(0, None).await;
         anchor.restore(old);
         it.wait(11_000).await;
         let it = it.restart(with_anchor).await;
