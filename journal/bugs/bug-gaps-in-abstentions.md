@@ -2,7 +2,7 @@
 
 **Fixed.** Two weakened the rule that nobody both votes for a change and [abstains](../abstentions.md), and three cost totals in a long stall.
 
-**Found by** an independent reading of the change. Each was then shown on one worker, and none on real processes.
+**Found by** an independent reading of the change. Each was then shown on one worker. The fourth was also shown on real processes, where 11 intervals in a row refused a sound district as `disowned`. That case now publishes all 11.
 
 | how it showed, and why | fix | test, which fails without it |
 |---|---|---|
