@@ -210,6 +210,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
 - [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
 - [gaps-fill-profile](bug-gaps-fill-profile.md) (a limit): with short intervals, frequent gaps shorten what a meter remembers.
+- [gaps-in-abstentions](bug-gaps-in-abstentions.md): five gaps in the first form of abstentions.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
 - [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
@@ -269,6 +270,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [leap-passes-for-return](bug-leap-passes-for-return.md): a leap ends the watch for a dip's return.
 - [leap-unnames-large-home](bug-leap-unnames-large-home.md): a sound home beyond its class was no longer named.
 - [leavers-token-to-former-url](bug-leavers-token-to-former-url.md): the token of an operator that has left goes to every URL that it ever had.
+- [liar-fills-a-rounds-queue](bug-liar-fills-a-rounds-queue.md): a liar's messages could take gigabytes while a round was held up.
 - [liar-paces-history](bug-liar-paces-history.md): one liar set the pace of the history.
 - [liar-spoils-next-authority](bug-liar-spoils-next-authority.md): a liar's part of the file of authorities could hide its neighbour's.
 - [liars-choose-round-trip](bug-liars-choose-round-trip.md): liars lengthened their own turns by answering late.
@@ -581,6 +583,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [stuck-interval-stops-pruning](bug-stuck-interval-stops-pruning.md): nothing was pruned after a stuck interval.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
