@@ -34,7 +34,7 @@ A new cell speaks only for intervals that open after it was begun. An earlier pr
 
 - **The model of changes** has abstentions, and boots that lose the notes. `known_before_it_holds` still holds. It breaks with four abstentions, with either stance after the other, and if notes in doubt are trusted.
 - **The simulator** fails any run in which an interval adopts a change beside three honest abstainers. In `stuck_beside_absent` a node loses its data or its machine in the vote. In `stuck_on_a_hidden_change` one that has helped to adopt a change forgets that, and joins the liars' twins and the other two.
-- Seeds 0 to 67 of each pass, and so do 24 more handovers with anchors. That is far fewer than a change to the protocol should have. With no notes, one of the first four seeds of the second plan counts a removed meter. None of its first eight notices if notes in doubt are trusted, so only the model guards that rule.
+- Seeds 0 to 87 of each pass. So do 400 fresh ordinary seeds, 80 with anchors, 40 with restores and 36 handovers with anchors. That is short of the thousands that a change to the protocol should have. With no notes, one of the first four seeds of the second plan counts a removed meter. None of its first eight notices if notes in doubt are trusted, so only the model guards that rule.
 - A reading then found [five gaps](bugs/bug-gaps-in-abstentions.md).
 
 ## Cost
