@@ -1,11 +1,13 @@
 # By HTTP, a meter does not find its committee's predecessor
 
-**Open.** A meter that has only HTTP, and is given a committee that has yet to take over, loses its readings until then. Give it the one that `gridsum history --newest-committee` prints.
+**Fixed.** A meter that had only HTTP, and was given a committee that had yet to take over, lost its readings until then.
 
-**Found by** an independent check of the meter's fixes. It is left over from [newest-committee-too-early](bug-newest-committee-too-early.md).
+**Found by** an independent check of the meter's fixes. It was left over from [newest-committee-too-early](bug-newest-committee-too-early.md).
 
-**Cause.** By reading, there are two. The uplink passes every refusal by HTTP on as `Malformed`. And it passes a denied handover on as "only announced", which tells the device that its committee is in charge.
+**Cause.** The uplink passed every denied handover on as "only announced", so that the device would ask for the announcement. That also tells the device that its committee is in charge, so it never looked back.
 
-**Tried.** Nothing was built, for lack of time to test it. The uplink would have to pass on the true notice, and ask for the announcement itself.
+**Fix.** The uplink asks for the announcement itself, and passes on the denial that a datagram would have brought.
 
-**Test.** `a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor` is expected to fail.
+**Test.** `a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor`.
+
+**Cost.** By HTTP, an announcement is fetched with each question for a handover while it waits.

@@ -337,7 +337,6 @@ fn a_saved_reading_is_still_called_saved_after_two_handovers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: early-file-fails-by-http")]
 fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
     let mut world = World::new();
     world.hand_over(10);
@@ -366,8 +365,5 @@ fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
     );
     let asked = String::from_iter(told.try_iter());
     assert!(asked.contains("/v1/relay"), "{asked}");
-    assert!(
-        asked.contains(&format!("/v1/epochs/{} ", 1 + Wanted::PREDECESSOR)),
-        "known issue: early-file-fails-by-http"
-    );
+    assert!(asked.contains(&format!("/v1/epochs/{} ", 1 + Wanted::PREDECESSOR)), "{asked}");
 }

@@ -67,6 +67,25 @@ async fn times(url: &str, access: &Access) -> Result<HttpReply, String> {
 async fn handover(url: &str, access: &Access, wanted: Wanted) -> Result<HttpReply, String> {
     let (proof, epoch) =
         wanted.announced_epoch().map_or((Proof::Handover, wanted.epoch), |it| (Proof::Announcement, it));
+    if let Some(handover) = fetch_proof(url, access, proof, epoch).await? {
+        return Ok(HttpReply::Handover(wire::encode(&handover)));
+    }
+    // A datagram's denial says whether the epoch is announced, and so whether the one before is in charge. HTTP's does not.
+    let is_announced = wanted.epoch < Wanted::PREDECESSOR
+        && fetch_proof(url, access, Proof::Announcement, epoch).await?.is_some();
+    Ok(if is_announced {
+        HttpReply::Response(Response::only_announced())
+    } else {
+        HttpReply::Handover(Vec::new())
+    })
+}
+
+async fn fetch_proof(
+    url: &str,
+    access: &Access,
+    proof: Proof,
+    epoch: u32,
+) -> Result<Option<Handover>, String> {
     let client = access.client().map_err(|error| error.to_string())?;
     let fetch = async {
         let request = client.build()?.get(proof.url(url, epoch.into()));
@@ -74,8 +93,8 @@ async fn handover(url: &str, access: &Access, wanted: Wanted) -> Result<HttpRepl
         Body::open(request, Duration::ZERO, 4 * HANDOVER_BYTES_MAX).await?.json::<Handover>().await
     };
     match fetch.await {
-        Ok(handover) => Ok(HttpReply::Handover(wire::encode(&handover))),
-        Err(Failure::Absent(_)) => Ok(HttpReply::Handover(Vec::new())),
+        Ok(handover) => Ok(Some(handover)),
+        Err(Failure::Absent(_)) => Ok(None),
         Err(failure) => Err(failure.to_string()),
     }
 }

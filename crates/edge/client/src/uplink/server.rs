@@ -227,13 +227,6 @@ impl Server {
         query.has_new_request = false;
         self.prefers_http = reply.is_ok();
         let response = match (reply, &query.request) {
-            // HTTP's denial does not say whether there is an announcement, so the device is to ask.
-            (Ok(HttpReply::Handover(whole)), Request::Handover(wanted))
-                if whole.is_empty() && wanted.announced_epoch().is_none() =>
-            {
-                self.handover_epoch = None;
-                Some(Response::only_announced())
-            }
             (Ok(HttpReply::Handover(whole)), Request::Handover(wanted)) => {
                 self.handover_epoch = (!whole.is_empty()).then_some(wanted.epoch);
                 self.handover = whole;
