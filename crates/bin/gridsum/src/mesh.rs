@@ -3,8 +3,7 @@
 use anyhow::ensure;
 use gridsum_protocol::schedule::Schedule;
 
-/// From the window's end to the cutoff. The last meter to send can get past two faulty relays in it.
-const MARGIN_MS: u64 = 14_000;
+const MARGIN_MS: u64 = Schedule::MARGIN_MS;
 /// What a mesh needs in an interval leaves room for a handover to reach every meter within so many.
 const HANDOVER_INTERVALS: u64 = 12;
 
@@ -14,25 +13,43 @@ pub struct Mesh {
     pub kbit_s: u32,
     pub meters: u32,
     pub has_gateway: bool,
+    pub sending: Sending,
+}
+
+/// When a link's meters first send. The room for each is also enough for those before it.
+#[derive(Clone, Copy, Default, PartialEq, clap::ValueEnum)]
+pub enum Sending {
+    /// Each at its own moment in the window, as firmware does, and `gridsum-meter run` without signs of life
+    Even,
+    /// All at the close, as with `gridsum-meter submit`
+    AtOnce,
+    /// Also from halfway to the cutoff, as meters with signs of life do
+    #[default]
+    Any,
 }
 
 impl Mesh {
     pub fn window_ms(self) -> u64 {
-        (u64::from(self.meters) * u64::from(self.window_bytes()) * 8)
-            .div_ceil(self.kbit_s.into())
-            .next_multiple_of(1000)
-            .max(1000)
+        self.time_ms(self.window_bytes())
     }
 
     pub fn cutoff_ms(self) -> u64 {
-        self.window_ms() + MARGIN_MS
+        let even_ms = self.window_ms() + MARGIN_MS;
+        match self.sending {
+            Sending::Even => even_ms,
+            Sending::AtOnce => even_ms.max(self.time_ms(self.burst_bytes())),
+            Sending::Any => Schedule::halfway_cutoff_ms(self.window_ms()).next_multiple_of(1000),
+        }
     }
 
     /// The most meters that the link could have with this interval and cutoff.
     pub fn meters_max(self, interval_ms: u64, cutoff_ms: u64) -> u64 {
-        let most = |ms: u64, bytes| ms.saturating_mul(self.kbit_s.into()) / (8 * u64::from(bytes));
-        most(cutoff_ms.saturating_sub(MARGIN_MS), self.window_bytes())
-            .min(most(interval_ms, self.interval_bytes()))
+        let by_cutoff = (0..u32::BITS).rev().fold(0, |most, bit| {
+            let meters = most | 1 << bit;
+            if (Self { meters, ..self }).cutoff_ms() <= cutoff_ms { meters } else { most }
+        });
+        (interval_ms.saturating_mul(self.kbit_s.into()) / (8 * u64::from(self.interval_bytes())))
+            .min(by_cutoff.into())
     }
 
     /// Fails if the link would fall further behind in each interval, whatever the cutoff.
@@ -80,16 +97,36 @@ impl Mesh {
             self.window_ms() / 1000,
             MARGIN_MS / 1000
         );
+        ensure!(
+            !is_cutoff_fixed || schedule.cutoff_ms >= self.cutoff_ms(),
+            "{} meters on {} kbit/s need a cutoff of {}s or more, unless --link-sending rules out that they send late or together",
+            self.meters,
+            self.kbit_s,
+            self.cutoff_ms() / 1000
+        );
         Ok(Schedule {
             window_ms,
-            cutoff_ms: schedule.cutoff_ms.max(window_ms.saturating_add(MARGIN_MS)),
+            cutoff_ms: schedule.cutoff_ms.max(window_ms.saturating_add(MARGIN_MS)).max(self.cutoff_ms()),
             ..schedule
         })
+    }
+
+    /// How long the link takes to carry so many bytes for each meter, in whole seconds.
+    fn time_ms(self, bytes: u32) -> u64 {
+        (u64::from(self.meters) * u64::from(bytes) * 8)
+            .div_ceil(self.kbit_s.into())
+            .next_multiple_of(1000)
+            .max(1000)
     }
 
     /// The room that each meter needs in the window.
     fn window_bytes(self) -> u32 {
         if self.has_gateway { 600 } else { 900 }
+    }
+
+    /// And up to the cutoff, if a queue drops most of a burst.
+    fn burst_bytes(self) -> u32 {
+        if self.has_gateway { 687 } else { 1_100 }
     }
 
     /// And in the whole interval, for its receipt, the time and handovers too.

@@ -40,6 +40,9 @@ impl Schedule {
     /// Operators take reports this long before the close, for meters whose clocks run ahead.
     pub const EARLY_MS: u64 = 5_000;
 
+    /// What the last meter to send needs before the cutoff, to get past two faulty relays.
+    pub const MARGIN_MS: u64 = 14_000;
+
     /// A timetable with the usual window: half the time to the cutoff.
     pub const fn new(first_close_ms: UnixMs, interval_ms: u64, cutoff_ms: u64) -> Self {
         Self { first_close_ms, interval_ms, cutoff_ms, window_ms: cutoff_ms / 2 }
@@ -66,6 +69,19 @@ impl Schedule {
     pub fn send_time(&self, interval: Interval, phase: u32) -> UnixMs {
         let offset_ms = (u128::from(self.window_ms) * u128::from(phase)) >> u32::BITS;
         self.close(interval).saturating_add(offset_ms as u64)
+    }
+
+    /// The same for a meter that waits for a sample from halfway to the cutoff. Its window shrinks to fit what is left.
+    pub fn halfway_send_time(&self, interval: Interval, phase: u32) -> UnixMs {
+        let wait_ms = self.cutoff_ms / 2 + self.cutoff_ms / 24;
+        let room_ms = (self.cutoff_ms - wait_ms).saturating_sub(Self::MARGIN_MS);
+        let window_ms = room_ms.clamp(self.window_ms / 8, self.window_ms);
+        Self { window_ms, ..*self }.send_time(interval, phase).saturating_add(wait_ms)
+    }
+
+    /// The shortest cutoff that leaves such meters this window.
+    pub fn halfway_cutoff_ms(window_ms: u64) -> u64 {
+        window_ms.saturating_add(Self::MARGIN_MS).saturating_mul(24).div_ceil(11)
     }
 
     /// The last moment at which a report can arrive on time, if this is the schedule of the interval's committee.

@@ -18,7 +18,8 @@ fn a_link_carries_its_own_district_and_no_other_even_where_meters_share_uploads(
 
 /// Plays a full mesh by the timetable that `gridsum mesh` gives, beside two liars.
 fn play_the_plan(route: &str, path: &str) {
-    let plan = expect(0, &mut gridsum(&format!("mesh --meters 400 --kbit-s 300 --json {route}")));
+    let plan =
+        expect(0, &mut gridsum(&format!("mesh --meters 400 --kbit-s 300 --sending even --json {route}")));
     let plan: serde_json::Value = serde_json::from_str(&plan).unwrap();
     let (played, window_s, cutoff_s) = (Played::empty(), &plan["window_s"], &plan["cutoff_s"]);
     let town =

@@ -1,6 +1,6 @@
 //! `gridsum mesh`.
 
-use crate::mesh::Mesh;
+use crate::mesh::{Mesh, Sending};
 use anyhow::Context;
 use clap::value_parser;
 use jiff::SignedDuration;
@@ -20,6 +20,9 @@ pub struct Args {
     /// The meters use a gateway that knows this rate, and not the operators' relays
     #[arg(long)]
     gateway: bool,
+    /// When they first send
+    #[arg(long, value_name = "WHEN", value_enum, default_value_t)]
+    sending: Sending,
     /// The length of an interval
     #[arg(long, value_name = "DURATION", default_value = "15m")]
     interval: SignedDuration,
@@ -28,8 +31,8 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(Args { meters, kbit_s, gateway, interval, json }: Args) -> anyhow::Result<ExitCode> {
-    let mesh = Mesh { kbit_s, meters, has_gateway: gateway };
+pub fn run(Args { meters, kbit_s, gateway, sending, interval, json }: Args) -> anyhow::Result<ExitCode> {
+    let mesh = Mesh { kbit_s, meters, has_gateway: gateway, sending };
     let interval_ms = interval.as_millis().try_into().ok().context("--interval cannot be negative")?;
     mesh.check_interval(interval_ms)?;
     let (window_s, cutoff_s) = (mesh.window_ms() / 1000, mesh.cutoff_ms() / 1000);
@@ -46,6 +49,10 @@ pub fn run(Args { meters, kbit_s, gateway, interval, json }: Args) -> anyhow::Re
         println!(
             "That {verdict} totals within two minutes of the close, for which this link may have {most} meters."
         );
+        if sending != Sending::Even {
+            let even_s = Mesh { sending: Sending::Even, ..mesh }.cutoff_ms() / 1000;
+            println!("If they send evenly over the window, a cutoff of {even_s}s is enough: see --sending.");
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

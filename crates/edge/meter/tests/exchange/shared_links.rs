@@ -3,6 +3,7 @@
 use crate::mesh::{Fault, Figures, Mesh};
 use crate::servers::World;
 use gridsum_meter::exchange::SharedLink;
+use gridsum_protocol::schedule::Schedule;
 
 const FAULTS: [Fault; 4] = [Fault::None, Fault::Dead, Fault::Swallow, Fault::Withhold];
 
@@ -81,28 +82,29 @@ fn a_burst_beside_liars_that_lure_reports_needs_150_kbit_s_or_160_if_notes_are_s
     assert!(it.counted >= 1_800 && it.unanswered == 0 && busy_ms > 100_000, "{it:?}");
 }
 
+/// That is the timetable of `gridsum mesh --sending at-once`.
 #[test]
-#[should_panic(expected = "known issue: burst-needs-wider-link")]
 fn the_planned_link_loses_none_of_such_a_burst_on_any_seed() {
     let mesh =
-        Mesh { burst_ms: 8_000, fault: Fault::Lure, ack_ms: 1_200, end_ms: 110_000, ..Mesh::COLLECTOR };
-    let world = World::on_timetable(110_000, 96_000);
+        Mesh { burst_ms: 8_000, fault: Fault::Lure, ack_ms: 1_200, end_ms: 118_000, ..Mesh::COLLECTOR };
+    let world = World::on_timetable(118_000, 96_000);
     for seed in 0..60 {
-        assert_eq!(
-            Mesh { seed, ..mesh }.run(&world).counted,
-            mesh.meters,
-            "known issue: burst-needs-wider-link"
-        );
+        assert_eq!(Mesh { seed, ..mesh }.run(&world).counted, mesh.meters, "seed {seed}");
     }
 }
 
-/// Meters with signs of life all send in these twelve seconds.
+/// Meters with signs of life send then. The timetable is the one that `gridsum mesh` gives by default.
 #[test]
-#[should_panic(expected = "known issue: burst-needs-wider-link")]
 fn nor_of_one_that_begins_halfway_to_the_cutoff() {
-    let mesh = Mesh { first_ms: 59_583, burst_ms: 12_000, end_ms: 110_000, ..Mesh::COLLECTOR };
-    let it = mesh.run(&World::on_timetable(110_000, 96_000));
-    assert_eq!(it.counted, mesh.meters, "known issue: burst-needs-wider-link");
+    let (cutoff_ms, window_ms) = (Schedule::halfway_cutoff_ms(96_000), 96_000);
+    let schedule = Schedule { window_ms, ..Schedule::new(0, 900_000, cutoff_ms) };
+    let [first_ms, last_ms] = [0, u32::MAX].map(|phase| schedule.halfway_send_time(0, phase));
+    let mesh =
+        Mesh { first_ms, burst_ms: last_ms - first_ms, ack_ms: 1_200, end_ms: cutoff_ms, ..Mesh::COLLECTOR };
+    let world = World::on_timetable(cutoff_ms, window_ms);
+    for fault in [Fault::None, Fault::Dead, Fault::Lure] {
+        assert_eq!(Mesh { fault, ..mesh }.run(&world).counted, mesh.meters, "{fault:?}");
+    }
 }
 
 #[test]

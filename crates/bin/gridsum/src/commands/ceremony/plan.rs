@@ -2,7 +2,7 @@
 
 use super::{FIRST_COMMITTEE, FIRST_ROSTER, Folder, review};
 use crate::exposure;
-use crate::mesh::Mesh;
+use crate::mesh::{Mesh, Sending};
 use anyhow::{Context, ensure};
 use gridsum_ceremony::{Card, CeremonyError, Exchange, Flaw, Plan, files};
 use gridsum_client::now_ms;
@@ -77,6 +77,9 @@ pub struct Terms {
     /// They use a gateway that knows its rate
     #[arg(long, requires = "link_kbit_s")]
     link_gateway: bool,
+    /// When they first send
+    #[arg(long, value_name = "WHEN", requires = "link_kbit_s", value_enum, default_value_t)]
+    link_sending: Sending,
     /// How many intervals after its adoption a change takes effect. Also how many may be undecided at once, up to 64 [default: those of three hours, and 12 at least]
     #[arg(long, value_name = "INTERVALS")]
     notice: Option<Interval>,
@@ -152,7 +155,7 @@ impl Terms {
         }
         schedule.window_ms = self.window.map_or(Ok(schedule.window_ms), ms)?;
         let Some((kbit_s, meters)) = self.link_kbit_s.zip(self.link_meters) else { return Ok(schedule) };
-        let mesh = Mesh { kbit_s, meters, has_gateway: self.link_gateway };
+        let mesh = Mesh { kbit_s, meters, has_gateway: self.link_gateway, sending: self.link_sending };
         let schedule = mesh.fit(schedule, self.window.is_some(), self.cutoff.is_some())?;
         mesh.check_notice(schedule.interval_ms, notice)?;
         Ok(schedule)
