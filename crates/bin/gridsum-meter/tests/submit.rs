@@ -319,7 +319,6 @@ fn request_and_response_remove_old_receipts_and_readings() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: old-receipt-is-not-verified")]
 fn a_saved_reading_is_still_called_saved_after_two_handovers() {
     let mut world = World::new();
     for interval in [10, 30] {
@@ -332,8 +331,7 @@ fn a_saved_reading_is_still_called_saved_after_two_handovers() {
     *site.answers.lock().unwrap() = Answers::Hint(Notice::Unknown);
     let again = site
         .output(&format!("submit --gateway {} --no-direct --timeout 4 --interval 5 --wh 420", site.gateway));
-    assert!(matches!(again.status.code(), Some(0 | 3)), "{again:?}");
-    assert!(again.status.success(), "known issue: old-receipt-is-not-verified");
+    assert!(again.status.success(), "{again:?}");
 }
 
 #[test]

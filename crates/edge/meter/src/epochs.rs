@@ -12,7 +12,7 @@ pub(crate) const LOOKS_BACK: bool = cfg!(feature = "early-committee");
 
 pub(crate) struct Epochs {
     /// The fingerprint of the committee that the meter was told to trust.
-    root: Hash,
+    pub root: Hash,
     /// The newest committee's first interval. A handover is adopted ahead of that.
     pub from: Interval,
     pub previous: Shared<Committee>,
@@ -60,11 +60,19 @@ impl Epochs {
     pub fn adopt(&mut self, store: &mut RecordStore<impl Storage>, handover: Handover) -> Result<(), Error> {
         let from = handover.verify(&self.newest, self.from).or(Err(Error::Committee))?;
         let next = Committee::new(handover.committee).or(Err(Error::Committee))?;
+        self.keep_previous(store);
         drop(self.announced.take());
         self.is_predecessor = false;
         // The new committee is used even if the write fails, because readings must not be dealt to the old keys.
         (self.from, self.previous) = (from, core::mem::replace(&mut self.newest, Shared::new(next)));
         Ok(store.write(Record::Epochs, &(self.root, from, self.previous.file(), self.newest.file()))?)
+    }
+
+    /// Offers the storage the committee that is about to make room. A failure must not hold up the next one.
+    fn keep_previous(&self, store: &mut RecordStore<impl Storage>) {
+        if self.previous.terms().epoch != self.newest.terms().epoch {
+            let _ = store.storage.keep_committee(&self.previous, self.from, self.root);
+        }
     }
 
     pub fn at(&self, interval: Interval) -> &Shared<Committee> {
@@ -139,6 +147,7 @@ impl Epochs {
     ) -> Result<(), Error> {
         let earliest = announcement.verify_announcement(&self.newest, self.from).or(Err(Error::Committee))?;
         let next = Shared::new(Committee::new(announcement.committee).or(Err(Error::Committee))?);
+        self.keep_previous(store);
         (self.previous, self.announced) = (self.newest.clone(), Some((earliest, next.clone())));
         Ok(store.write(Record::Epochs, &(self.root, self.from, self.newest.file(), next.file(), earliest))?)
     }

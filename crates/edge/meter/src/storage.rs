@@ -5,6 +5,7 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use gridsum_crypto::hash_secret;
 use gridsum_protocol::billing::SignedCalendar;
+use gridsum_protocol::committee::Committee;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::wire::{self, VERSION};
 use zeroize::Zeroizing;
@@ -25,6 +26,12 @@ pub trait Storage {
     /// Is called with each verified receipt before its reading is marked as settled. A storage that has room may keep
     /// it.
     fn keep_receipt(&mut self, _: &Receipt) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    /// Is called before the meter forgets a committee, with the first interval that is not that one's, and the fingerprint of
+    /// the trusted committee that led to it. A storage that keeps receipts may keep it to verify them.
+    fn keep_committee(&mut self, _: &Committee, _until: Interval, _root: Hash) -> Result<(), StorageError> {
         Ok(())
     }
 
@@ -177,6 +184,15 @@ impl<T> Found<T> {
 }
 
 impl<S: Storage> Storage for &mut S {
+    fn keep_committee(
+        &mut self,
+        committee: &Committee,
+        until: Interval,
+        root: Hash,
+    ) -> Result<(), StorageError> {
+        (**self).keep_committee(committee, until, root)
+    }
+
     fn read(&mut self, record: Record) -> Result<Option<Vec<u8>>, StorageError> {
         (**self).read(record)
     }
