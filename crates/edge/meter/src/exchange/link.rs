@@ -38,9 +38,13 @@ pub struct SharedLink {
 }
 
 impl SharedLink {
-    /// The fullest that a timetable has room for. Only the ratio of its two figures matters.
+    /// The fullest that a timetable has room for, where readings need a quarter of all that is sent. Only the ratio
+    /// of its two figures matters.
     pub(crate) fn fullest(schedule: &Schedule) -> Self {
-        Self { kbit_s: 8 * RESPREAD_READING_BYTES, meters: sending_ms(schedule) as u32 }
+        Self {
+            kbit_s: 8 * RESPREAD_READING_BYTES,
+            meters: sending_ms(schedule).min(schedule.interval_ms / 4) as u32,
+        }
     }
 
     /// How long it takes to carry so many bytes for each of its meters. That is taken to be under 50 days.

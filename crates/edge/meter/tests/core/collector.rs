@@ -27,6 +27,8 @@ struct Case {
     /// The window and the cutoff.
     timetable_ms: (u64, u64),
     dead: u16,
+    /// Whether a meter runs only from its moment in the window until its reading has an outcome, as `submit` does.
+    submits: bool,
     /// The meters boot at random within this time.
     boots_ms: u64,
     /// No operator answers from the first of these times to the second.
@@ -42,6 +44,7 @@ const TENTH: Case = Case {
     queue_ms: 10_000,
     timetable_ms: (96_000, CUTOFF_MS),
     dead: 2,
+    submits: false,
     boots_ms: 0,
     outage: (0, 0),
     last: LAST,
@@ -68,20 +71,43 @@ enum Step {
 
 struct Home {
     device: Device<Flash>,
+    flash: Flash,
+    is_off: bool,
     secret: [u8; 32],
     dealers: BTreeMap<u32, Dealer>,
     counted: BTreeSet<Interval>,
     alarm: UnixMs,
 }
 
+fn config(secret: [u8; 32]) -> Config {
+    Config::new(7, Class::Household, MeterSecret::from_bytes(secret))
+}
+
+fn boot(
+    world: &World,
+    flash: &Flash,
+    secret: [u8; 32],
+    link: Option<SharedLink>,
+    rng: &mut StdRng,
+) -> Device<Flash> {
+    let meter = Meter::open(flash.clone(), config(secret), world.trusted()).unwrap();
+    Device::new(meter, Network { link, ..Network::default() }, rng.random())
+}
+
 impl Home {
     fn new(world: &World, link: Option<SharedLink>, rng: &mut StdRng) -> Self {
         let (secret, mut flash) = (rng.random(), Flash::default());
-        let config = Config::new(7, Class::Household, MeterSecret::from_bytes(secret));
-        Meter::format(&mut flash, &config, None).unwrap();
-        let meter = Meter::open(flash, config, world.trusted()).unwrap();
-        let device = Device::new(meter, Network { link, ..Network::default() }, rng.random());
-        Self { device, secret, dealers: BTreeMap::new(), counted: BTreeSet::new(), alarm: 0 }
+        Meter::format(&mut flash, &config(secret), None).unwrap();
+        let device = boot(world, &flash, secret, link, rng);
+        Self {
+            device,
+            flash,
+            is_off: false,
+            secret,
+            dealers: BTreeMap::new(),
+            counted: BTreeSet::new(),
+            alarm: 0,
+        }
     }
 
     /// What an honest operator says to it.
@@ -144,7 +170,9 @@ fn play(case: Case) -> Outcome {
         Vec::from_iter((0..link.meters).map(|_| Home::new(&world, is_known.then_some(link), &mut rng)));
     let samples = (0..homes.len()).flat_map(|index| {
         let boot = rng.random_range(0..=case.boots_ms);
-        (0..=last).map(move |it| Reverse((close(it).max(boot), index, Step::Sample)))
+        let at =
+            move |interval| if case.submits { close(interval) + boot } else { close(interval).max(boot) };
+        (0..=last).map(move |it| Reverse((at(it), index, Step::Sample)))
     });
     let (mut agenda, mut free_us, mut settled) = (BinaryHeap::from_iter(samples), 0, 0);
     let mut offered = BTreeMap::new();
@@ -163,11 +191,18 @@ fn play(case: Case) -> Outcome {
         };
         let home = &mut homes[index];
         match step {
+            Step::Sample if case.submits => {
+                home.device = boot(&world, &home.flash, home.secret, is_known.then_some(link), &mut rng);
+                home.device.meter().post(now, now / INTERVAL_MS, 420).unwrap();
+                home.device.send_only(now / INTERVAL_MS);
+                home.is_off = false;
+            }
             Step::Sample => {
                 let sample =
                     Sample { at_ms: now, uptime_ms: now, import_wh: now / 7_001, export_wh: 0, device: 1 };
                 home.device.meter().sample(now, sample).unwrap();
             }
+            _ if home.is_off => continue,
             Step::Alarm => {}
             Step::Request(port, _) if port <= case.dead || (outage.0..outage.1).contains(&now) => {}
             Step::Request(port, datagram) => {
@@ -184,13 +219,18 @@ fn play(case: Case) -> Outcome {
                 agenda.extend(at.map(|at| Reverse((at, index, Step::Request(it.to.port, it.datagram)))));
             }
         }
-        let events = std::iter::from_fn(|| home.device.poll_event());
-        settled += events.filter(|it| matches!(it, Event::Settled { interval: 2.., .. })).count();
+        while let Some(event) = home.device.poll_event() {
+            settled += usize::from(matches!(event, Event::Settled { interval: 2.., .. }));
+            match event {
+                Event::Handover { .. } if case.submits => home.device.send_only(now / INTERVAL_MS),
+                _ => home.is_off = case.submits,
+            }
+        }
         if std::mem::replace(&mut home.alarm, home.device.poll_timeout()) != home.alarm {
-            agenda.push(Reverse((home.alarm, index, Step::Alarm)));
+            agenda.push(Reverse((home.alarm.max(now), index, Step::Alarm)));
         }
     }
-    assert!(!is_known || homes.iter_mut().all(|it| it.device.meter().epoch() == 1));
+    assert!(case.submits || homes.iter_mut().all(|it| it.device.meter().epoch() == 1 || last < LAST));
     // A meter needs its first interval to learn how finely its register counts.
     let lost = (2..=last)
         .map(|interval| (interval, homes.iter().filter(|it| !it.counted.contains(&interval)).count()));
@@ -247,6 +287,15 @@ fn meters_that_are_not_told_lose_nothing_before_they_have_met_any_trouble() {
     let Outcome { lost, .. } = play(Case { is_known: false, boots_ms: 800_000, seed: 3, last: 6, ..TENTH });
     assert!(lost.keys().all(|&interval| interval == 2), "{lost:?}");
     assert!(lost.is_empty(), "known issue: untold-meters-learn-late");
+}
+
+#[test]
+#[should_panic(expected = "known issue: submit-meets-rotation-unprepared")]
+fn meters_that_run_only_for_each_reading_lose_none_to_a_rotation() {
+    let link = SharedLink { kbit_s: 15, meters: 60 };
+    let Outcome { lost, .. } = play(Case { link, submits: true, boots_ms: 96_000, last: 24, ..TENTH });
+    assert!(lost.keys().all(|&interval| interval >= 14), "{lost:?}");
+    assert!(lost.is_empty(), "known issue: submit-meets-rotation-unprepared, {lost:?}");
 }
 
 /// Each start asks for handovers. The link is too empty to be thin, and its queue has made all operators look silent.
