@@ -8,6 +8,7 @@ use gridsum_protocol::billing::SignedCalendar;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::wire::{self, VERSION};
+use gridsum_protocol::{Hash, Interval};
 use zeroize::Zeroizing;
 
 const CHECKSUM_BYTES: usize = 16;
