@@ -51,6 +51,6 @@ When an outage of three hours hides a handover from a whole mesh, all of its met
 ## Cost
 
 - A meter on a link of its own follows a handover some 20 minutes after it hears of it, or an hour by a mesh's timetable. If that is too late, the first refusal makes it hurry.
-- After an outage that has left it without the time, it asks one operator every 10 s, and faster towards the cutoff. A link that comes back in the last seconds may then be too late for that reading.
+- After an outage that has left it without the time, it asks one operator every 10 s, and faster towards the cutoff. A link that comes back only after the close may then be too late for that reading.
 - After trouble, old receipts come 100 s apart by the default timetable. By that of the fullest mesh they come 6 minutes apart, and new ones up to two minutes after the cutoff.
 - The code takes 2.3 KB of a Cortex-M0's flash, of which 1.8 were saved elsewhere.
