@@ -8,6 +8,6 @@
 
 **Fix.** The uplink asks for the announcement itself, and passes on the denial that a datagram would have brought.
 
-**Test.** `a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor`.
+**Test.** `a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor`. On real programs, the case that showed it now saves every reading by HTTP too.
 
 **Cost.** By HTTP, an announcement is fetched with each question for a handover while it waits.
