@@ -588,6 +588,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
 - [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
+- [submit-meets-rotation-unprepared](bug-submit-meets-rotation-unprepared.md): on a tight link, `submit` meets each rotation unprepared.
 - [submit-retry-still-misdated](bug-submit-retry-still-misdated.md): three kinds of exit code 3 still let a retry pass for a later reading.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
