@@ -128,6 +128,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
 - [dropout-makes-reading-late](bug-dropout-makes-reading-late.md): a source that dropped out at a close made its reading late.
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
+- [early-enrolment-misses-contract](bug-early-enrolment-misses-contract.md): a meter that was enrolled a little early got the standard tariff.
 - [early-file-fails-by-http](bug-early-file-fails-by-http.md): by HTTP, a meter does not find its committee's predecessor.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
 - [early-reports-wait-longest](bug-early-reports-wait-longest.md): in a backlog, a report whose checker was its relay, or was absent, went to the back.
@@ -209,6 +210,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
 - [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
 - [gaps-fill-profile](bug-gaps-fill-profile.md) (a limit): with short intervals, frequent gaps shorten what a meter remembers.
+- [gaps-in-abstentions](bug-gaps-in-abstentions.md): five gaps in the first form of abstentions.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
 - [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
@@ -268,6 +270,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [leap-passes-for-return](bug-leap-passes-for-return.md): a leap ends the watch for a dip's return.
 - [leap-unnames-large-home](bug-leap-unnames-large-home.md): a sound home beyond its class was no longer named.
 - [leavers-token-to-former-url](bug-leavers-token-to-former-url.md): the token of an operator that has left goes to every URL that it ever had.
+- [liar-fills-a-rounds-queue](bug-liar-fills-a-rounds-queue.md): a liar's messages could take gigabytes while a round was held up.
 - [liar-paces-history](bug-liar-paces-history.md): one liar set the pace of the history.
 - [liar-spoils-next-authority](bug-liar-spoils-next-authority.md): a liar's part of the file of authorities could hide its neighbour's.
 - [liars-choose-round-trip](bug-liars-choose-round-trip.md): liars lengthened their own turns by answering late.
@@ -339,6 +342,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [noise-opens-breaker](bug-noise-opens-breaker.md): one flipped bit passed for an open breaker.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
+- [odd-intervals-miscount-hours](bug-odd-intervals-miscount-hours.md): the SQL views miscounted intervals that do not divide an hour.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
 - [office-mixes-deployments](bug-office-mixes-deployments.md): after a second ceremony for the same meters, the office gave the old deployment's totals.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
@@ -362,6 +366,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
 - [one-other-receipt-fails-audit](bug-one-other-receipt-fails-audit.md): a sound receipt of another interval fails an audit.
 - [open-overflows-stack](bug-open-overflows-stack.md): the Cortex-M4's firmware reset as it opened its meter.
+- [original-passes-for-first-anchor](bug-original-passes-for-first-anchor.md): the original of a copied anchor passed for the first anchor.
 - [other-dates-remove-at-once](bug-other-dates-remove-at-once.md): a removal with its date in another spelling held at once.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
 - [other-receipt-fails-audit](bug-other-receipt-fails-audit.md): two sound receipts failed an audit.
@@ -578,10 +583,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [stuck-interval-stops-pruning](bug-stuck-interval-stops-pruning.md): nothing was pruned after a stuck interval.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
 - [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
+- [submit-meets-rotation-unprepared](bug-submit-meets-rotation-unprepared.md): on a tight link, `submit` meets each rotation unprepared.
 - [submit-retry-still-misdated](bug-submit-retry-still-misdated.md): three kinds of exit code 3 still let a retry pass for a later reading.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
@@ -632,6 +639,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unsent-end-blocks-recovery](bug-unsent-end-blocks-recovery.md): a node that lost its disk just at a cutoff could not recover.
 - [unset-date-swaps-at-once](bug-unset-date-swaps-at-once.md): a database's empty date made `roster sync` swap a meter at once.
 - [untold-meters-fill-link](bug-untold-meters-fill-link.md): meters that are not told of their thin link can fill it for good.
+- [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 - [untold-pace-shows-load](bug-untold-pace-shows-load.md) (a limit): samples at each change show the load, unless the meter is told of them.
 - [untold-workers-refuse-district](bug-untold-workers-refuse-district.md): with several workers, silent disowned meters could cost a district its total.
 - [unusable-copy-of-keys](bug-unusable-copy-of-keys.md): a worker vouched for keys that it could not use.
