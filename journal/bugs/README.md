@@ -441,6 +441,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
 - [renamed-district-shortens-area](bug-renamed-district-shortens-area.md): a range across a renaming gave short areas as whole.
 - [renaming-halves-settlement](bug-renaming-halves-settlement.md): a renamed district got a false loss, and lost its series.
+- [renaming-refuses-totals](bug-renaming-refuses-totals.md): while a district is being renamed, its totals can be refused.
 - [renewal-not-retried](bug-renewal-not-retried.md): a renewed certificate that could not be read was not tried again.
 - [repeat-makes-full-office-ready](bug-repeat-makes-full-office-ready.md): a statement that is sent again makes an office on a full disk ready.
 - [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
