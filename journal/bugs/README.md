@@ -210,6 +210,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
 - [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
 - [gaps-fill-profile](bug-gaps-fill-profile.md) (a limit): with short intervals, frequent gaps shorten what a meter remembers.
+- [gaps-in-abstentions](bug-gaps-in-abstentions.md): five gaps in the first form of abstentions.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
 - [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
@@ -269,6 +270,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [leap-passes-for-return](bug-leap-passes-for-return.md): a leap ends the watch for a dip's return.
 - [leap-unnames-large-home](bug-leap-unnames-large-home.md): a sound home beyond its class was no longer named.
 - [leavers-token-to-former-url](bug-leavers-token-to-former-url.md): the token of an operator that has left goes to every URL that it ever had.
+- [liar-fills-a-rounds-queue](bug-liar-fills-a-rounds-queue.md): a liar's messages could take gigabytes while a round was held up.
 - [liar-paces-history](bug-liar-paces-history.md): one liar set the pace of the history.
 - [liar-spoils-next-authority](bug-liar-spoils-next-authority.md): a liar's part of the file of authorities could hide its neighbour's.
 - [liars-choose-round-trip](bug-liars-choose-round-trip.md): liars lengthened their own turns by answering late.
@@ -364,6 +366,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
 - [one-other-receipt-fails-audit](bug-one-other-receipt-fails-audit.md): a sound receipt of another interval fails an audit.
 - [open-overflows-stack](bug-open-overflows-stack.md): the Cortex-M4's firmware reset as it opened its meter.
+- [original-passes-for-first-anchor](bug-original-passes-for-first-anchor.md): the original of a copied anchor passed for the first anchor.
 - [other-dates-remove-at-once](bug-other-dates-remove-at-once.md): a removal with its date in another spelling held at once.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
 - [other-receipt-fails-audit](bug-other-receipt-fails-audit.md): two sound receipts failed an audit.
@@ -438,6 +441,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
 - [renamed-district-shortens-area](bug-renamed-district-shortens-area.md): a range across a renaming gave short areas as whole.
 - [renaming-halves-settlement](bug-renaming-halves-settlement.md): a renamed district got a false loss, and lost its series.
+- [renaming-refuses-totals](bug-renaming-refuses-totals.md): while a district is being renamed, its totals can be refused.
 - [renewal-not-retried](bug-renewal-not-retried.md): a renewed certificate that could not be read was not tried again.
 - [repeat-makes-full-office-ready](bug-repeat-makes-full-office-ready.md): a statement that is sent again makes an office on a full disk ready.
 - [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
@@ -580,10 +584,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [stuck-interval-stops-pruning](bug-stuck-interval-stops-pruning.md): nothing was pruned after a stuck interval.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
 - [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
+- [submit-meets-rotation-unprepared](bug-submit-meets-rotation-unprepared.md): on a tight link, `submit` meets each rotation unprepared.
 - [submit-retry-still-misdated](bug-submit-retry-still-misdated.md): three kinds of exit code 3 still let a retry pass for a later reading.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
