@@ -248,6 +248,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
 - [invoice-of-other-household](bug-invoice-of-other-household.md): after a move, the manual's steps gave each household the other's invoice.
 - [journal-beside-database](bug-journal-beside-database.md): by default, the office's journal was lost with its database.
+- [json-404-passes-for-denial](bug-json-404-passes-for-denial.md): another server's JSON 404 passes for a denial.
 - [json-feed-skips](bug-json-feed-skips.md): `feed --json` lost the lines in its pipe.
 - [json-feed-skips-on-socket](bug-json-feed-skips-on-socket.md): `feed --json` loses lines on a socket.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
@@ -530,6 +531,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-answer-voids-voucher](bug-slow-answer-voids-voucher.md): one slow answer from an anchor stops totals after a reboot.
 - [slow-audit](bug-slow-audit.md): on a slow link two liars could hold an audit until the stubs were pruned.
 - [slow-backlog-at-start](bug-slow-backlog-at-start.md): a backlog that drains slowly at the start is dated by its arrival.
+- [slow-backlog-in-mid-run](bug-slow-backlog-in-mid-run.md): a backlog that drained slowly was dated by its arrival.
 - [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md): with a dongle at 30 s, one bad telegram or a restart cost two intervals.
 - [slow-holder-answers-too-late](bug-slow-holder-answers-too-late.md): a holder with slow jobs only answered requests that had been given up.
 - [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
@@ -621,6 +623,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [undercut-boundary-billed](bug-undercut-boundary-billed.md): a sample that the next one showed to be too high was billed as exact.
 - [unenrolled-days-charged](bug-unenrolled-days-charged.md): days before enrolment were charged.
 - [unenrolled-time-believed](bug-unenrolled-time-believed.md): a key was believed for time in which it was not enrolled.
+- [uneven-signs-silence-meter](bug-uneven-signs-silence-meter.md): uneven signs of life silence a meter.
 - [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
 - [unheard-amendment-billed](bug-unheard-amendment-billed.md): an office that could not hear of amendments billed a thief's statement as exact.
 - [unheard-seal](bug-unheard-seal.md): a restored operator acks beyond a seal that only liars heard.
