@@ -6,7 +6,7 @@
 
 **Cause.** Only a later start counted as a break. That is enough for a written cell, which no earlier run can have. But the note stands for an unwritten one.
 
-**Fix.** An anchor that seems to have started over 2 s before the noted one, by either clock, is not the first. Two copies of one disk that start within about 2 s of each other, before the ceremony, still look alike.
+**Fix.** An anchor that seems to have started over 2 s before the noted one, by either clock, is not the first. Copies that start closer together [are told apart by name](bug-twin-anchors-look-alike.md).
 
 **Test.** `two_blank_machines_help_to_no_second_total_whichever_anchors_they_have` has six more plans, in which the first machine has the original.
 

@@ -46,11 +46,18 @@ impl Cells {
     /// Answers a request as it came from the network, unless it is not authentic. `up_ms` is the age of the process.
     ///
     /// The answer must not leave before these cells are on disk.
-    pub fn answer(&mut self, key: &Key, request: &[u8], up_ms: u64, now_ms: UnixMs) -> Option<Vec<u8>> {
+    pub fn answer(
+        &mut self,
+        key: &Key,
+        request: &[u8],
+        run: u64,
+        up_ms: u64,
+        now_ms: UnixMs,
+    ) -> Option<Vec<u8>> {
         Some(match Call::open(key, request)? {
             Call::Cell(call) => {
                 let (outcome, _) = self.obey(call);
-                seal_answer(&Answer { outcome, about: self.about(up_ms, now_ms) }, key, request)
+                seal_answer(&Answer { outcome, about: self.about(run, up_ms, now_ms) }, key, request)
             }
             Call::Shelf { owner, order, .. } => {
                 seal_answer(&self.shelf.obey(owner, order).unwrap_or(Reply::Nothing), key, request)
@@ -72,8 +79,8 @@ impl Cells {
             .map(|(topic, cell)| (*topic, cell))
     }
 
-    pub(crate) fn about(&self, up_ms: u64, now_ms: UnixMs) -> About {
-        About { store: self.id, up_ms, now_ms, was_damaged: self.was_damaged }
+    pub(crate) fn about(&self, run: u64, up_ms: u64, now_ms: UnixMs) -> About {
+        About { store: self.id, run, up_ms, now_ms, was_damaged: self.was_damaged }
     }
 
     /// Carries out a request, and returns the change that it made, if any.

@@ -53,7 +53,8 @@ impl Transport for InMemory {
                 std::future::pending::<()>().await;
             }
             let _ = self.is_paused.subscribe().wait_for(|is_paused| !is_paused).await;
-            let answer = self.cells.lock().answer(&self.key, &request, self.up_ms.load(Ordering::Relaxed), 0);
+            let answer =
+                self.cells.lock().answer(&self.key, &request, 0, self.up_ms.load(Ordering::Relaxed), 0);
             answer.ok_or_else(|| io::Error::other("it has another key"))
         })
     }

@@ -77,6 +77,8 @@ fn subject(request: &[u8]) -> &[u8] {
 pub struct About {
     /// The name of its store.
     pub store: StoreId,
+    /// A random name of its process, which one that started from a copy of its disk does not share.
+    pub run: u64,
     /// For how long its process has run. Its memory cannot have been restored from a disk in that time.
     pub up_ms: u64,
     /// What its wall clock showed.

@@ -66,7 +66,7 @@ impl Server {
                 .or_else(|_| QuotaServer::bind_private((Ipv4Addr::LOCALHOST, 0).into())),
         };
         let (metrics, began) = (Arc::new(ServerMetrics::new()), Instant::now());
-        let mut keeper = Keeper { key, store, cells, metrics, began };
+        let mut keeper = Keeper { key, store, cells, metrics, began, run: rand::random() };
         keeper.take_stock();
         let shelf = Shelf::new(Folder::at(data_dir.join("shelf")), shelf_bytes);
         Ok(Self { listener, admin: admin.context("cannot serve the metrics")?, keeper, shelf })
@@ -136,6 +136,7 @@ struct Keeper {
     metrics: Arc<ServerMetrics>,
     /// By a clock that stands while the machine is suspended. One that counted that time would hide a return to an old image.
     began: Instant,
+    run: u64,
 }
 
 impl Keeper {
@@ -156,7 +157,7 @@ impl Keeper {
             }
             self.take_stock();
             let up_ms = self.began.elapsed().as_millis() as u64;
-            let about = self.cells.about(up_ms, gridsum_clock::wall_ms());
+            let about = self.cells.about(self.run, up_ms, gridsum_clock::wall_ms());
             for (sealed, outcome, back) in answers {
                 self.metrics.requests.with_label_values(&[label(&outcome)]).inc();
                 let _ = back.send(seal_answer(&Answer { outcome, about }, &self.key, &sealed));

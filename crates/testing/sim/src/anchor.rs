@@ -122,7 +122,8 @@ impl Anchor {
             log::count("anchor.calls", 1);
             let ahead_ms = |fault| if let AnchorFault::Ahead { ms } = fault { ms } else { 0 };
             let wall_ms = now + faults.into_iter().map(ahead_ms).sum::<u64>();
-            let answer = self.server.cells.answer(&key(), &call.request, now - self.server.started, wall_ms);
+            let Server { cells, started } = &mut self.server;
+            let answer = cells.answer(&key(), &call.request, *started, now - *started, wall_ms);
             let _ = call.answer.send(answer.expect("a node's request is authentic"));
         }
         &self.server.cells
@@ -136,7 +137,13 @@ pub(crate) fn first(plan: &Plan, host: usize) -> Option<FirstAnchor> {
     };
     let is_new = plan.is_newcomer(host) || plan.faults.iter().any(is_first_boot);
     let now_ms = ORIGIN_MS - 60_000;
-    let about = About { store: FIRST_STORE, up_ms: now_ms - FIRST_START_MS, now_ms, was_damaged: false };
+    let about = About {
+        store: FIRST_STORE,
+        run: FIRST_START_MS,
+        up_ms: now_ms - FIRST_START_MS,
+        now_ms,
+        was_damaged: false,
+    };
     (is_new && plan.anchors == Anchors::Kept).then(|| FirstAnchor::of(about))
 }
 

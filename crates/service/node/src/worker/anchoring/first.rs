@@ -19,12 +19,13 @@ const FORMAT: u8 = 1;
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct FirstAnchor {
     store: StoreId,
+    run: u64,
     whole: Whole,
 }
 
 impl FirstAnchor {
     /// What a damaged note counts as, since another copy of it may be sound.
-    const UNKNOWN: Self = Self { store: [0; 16], whole: Whole::NONE };
+    const UNKNOWN: Self = Self { store: [0; 16], run: 0, whole: Whole::NONE };
 
     /// For a simulator: the anchor that has just said this, to a machine with the same clock.
     pub fn of(about: About) -> Self {
@@ -42,7 +43,7 @@ impl FirstAnchor {
     }
 
     fn seen(seen: Sighting) -> Self {
-        Self { store: seen.about.store, whole: Whole::new(seen.answered, seen) }
+        Self { store: seen.about.store, run: seen.about.run, whole: Whole::new(seen.answered, seen) }
     }
 
     /// Where the note is kept.
@@ -75,8 +76,11 @@ impl FirstAnchor {
     ///
     /// The noted anchor may be a copy of one that runs on. That lacks any cell that was written since, but not an unwritten one.
     pub(super) fn unused(&self, read: &Read, seen: Sighting) -> Option<Whole> {
-        let is_noted = read.about.store == self.store && !self.whole.began_after(seen);
-        (is_noted && read.cell.version == 0).then_some(self.whole)
+        (self.is_noted(seen) && read.cell.version == 0).then_some(self.whole)
+    }
+
+    fn is_noted(&self, seen: Sighting) -> bool {
+        (seen.about.store, seen.about.run) == (self.store, self.run) && !self.whole.began_after(seen)
     }
 
     /// Whether a cell has gone on from this note without a break.
@@ -90,11 +94,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_copy_that_started_half_a_second_apart_is_not_the_noted_run() {
+        let noted = About { store: [3; 16], run: 1, up_ms: 9_000, now_ms: 1_000_000, was_damaged: false };
+        let (note, about) = (FirstAnchor::of(noted), About { run: 2, up_ms: 9_500, ..noted });
+        let is_noted =
+            |about: About| note.is_noted(Sighting { asked: about.now_ms, about, answered: about.now_ms });
+        assert_eq!([noted, about].map(is_noted), [true, false]);
+    }
+
+    #[test]
     fn a_note_ends_with_its_term_and_a_damaged_one_holds_for_good_and_fits_no_anchor() {
         let folder = tempfile::tempdir().unwrap();
         let key = folder.path().join("operator.key");
         assert!(FirstAnchor::beside(&key).is_none());
-        let about = About { store: [3; 16], up_ms: 9_000, now_ms: 1_000_000, was_damaged: false };
+        let about = About { store: [3; 16], run: 1, up_ms: 9_000, now_ms: 1_000_000, was_damaged: false };
         let judge = |bytes: &[u8]| {
             std::fs::write(FirstAnchor::file_beside(&key), bytes).unwrap();
             let (note, end) = (FirstAnchor::beside(&key).unwrap(), about.now_ms + TERM_MS);
