@@ -12,15 +12,17 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-const KEPT: [&str; 6] = [
+const KEPT: [&str; 8] = [
     "etc/tls/certificate.pem",
     "etc/tls/key.pem",
     "etc/tls/ca-key.pem",
     "etc/authorities.pem",
     "lib/keys/anchor.key",
     "lib/keys/calendars/96",
+    "lib/keys/epoch-1-card.public",
+    "lib/keys/epoch-1-signature.public",
 ];
-const LEFT_OUT: [&str; 7] = [
+const LEFT_OUT: [&str; 9] = [
     "lib/keys/approved-rows/0-00.rows",
     "lib/keys/epoch-0-00.key.before-restore",
     "lib/data/store/votes-3",
@@ -28,6 +30,8 @@ const LEFT_OUT: [&str; 7] = [
     "lib/keys/ceremony.key",
     "lib/keys/calendars/not-restored",
     "etc/register.csv",
+    "lib/keys/epoch-2-card.public",
+    "lib/keys/epoch-2-contribution.public",
 ];
 /// These are kept too, but only if they are sound.
 const CHECKED: [&str; 2] = ["lib/roster.bin", "lib/keys/epoch-1-00.key"];

@@ -179,11 +179,6 @@ fn has_metric(it: &Deployment, admin: &Port, line: &str) -> bool {
 #[test]
 fn the_check_fails_for_keys_that_were_backed_up_before_the_last_handover() {
     let mut it = Deployment::start();
-    let copy = |it: &Deployment, from, to| {
-        let _ = std::fs::remove_dir_all(it.path(to));
-        let copied = std::process::Command::new("cp").arg("-a").args([it.path(from), it.path(to)]).status();
-        assert!(copied.unwrap().success());
-    };
     let check = |it: &Deployment, code| it.run(code, "node --check --config op3/node.toml");
     copy(&it, "op3/keys", "backup");
     it.ceremony("epoch1", &FOUR, 1, "--after epoch0");
@@ -194,8 +189,29 @@ fn the_check_fails_for_keys_that_were_backed_up_before_the_last_handover() {
     it.kill_node((3, 0));
     copy(&it, "backup", "op3/keys");
     std::fs::remove_dir_all(it.path("op3/data")).unwrap();
-    assert!(check(&it, 1).contains("the operators have adopted epoch 1"));
+    assert!(check(&it, 1).contains("the operators have announced or adopted epoch 1"));
     it.start_node((3, 0));
     eventually("the adoption", || it.keys(3).adopted().unwrap().is_some());
     assert!(check(&it, 1).contains("it lacks the secrets of epoch 1"));
+}
+
+#[test]
+fn the_check_fails_for_keys_that_were_backed_up_before_an_announcement() {
+    let mut it = Deployment::start();
+    copy(&it, "op3/keys", "backup");
+    it.ceremony("epoch1", &FOUR, 1, "--after epoch0");
+    eventually("the announcement", || {
+        [1, 2].iter().all(|&operator| it.keys(operator).adopted().unwrap().is_some())
+    });
+    // The other two cannot adopt the handover.
+    it.kill_node((3, 0));
+    it.kill_node((4, 0));
+    copy(&it, "backup", "op3/keys");
+    assert!(it.run(1, "node --check --config op3/node.toml").contains("announced or adopted epoch 1"));
+}
+
+fn copy(it: &Deployment, from: &str, to: &str) {
+    let _ = std::fs::remove_dir_all(it.path(to));
+    let copied = std::process::Command::new("cp").arg("-a").args([it.path(from), it.path(to)]).status();
+    assert!(copied.unwrap().success());
 }

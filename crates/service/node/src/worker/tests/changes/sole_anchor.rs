@@ -1,13 +1,15 @@
-//! What a worker tells the signer of calendars about its anchor. There are three peers, so two are `2f`.
+//! What a worker makes of an anchor that vouches, and what it tells the signer of calendars. There are three peers, so two are `2f`.
 
-use super::{Scene, rehearsal};
+use super::{INTERVAL_MS, Scene, rehearsal};
 use crate::worker::Parts;
+use crate::worker::anchoring::Lapse;
 use crate::{Life, Participation};
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Runner as _, Supervisor};
-use gridsum_anchor::{Client, InMemory, Key, Owner};
+use gridsum_aggregator::Remembered;
+use gridsum_anchor::{Client, InMemory, Key, Owner, Stamp, Topic};
 use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::{Hash, UnixMs};
+use gridsum_protocol::{Hash, UnixMs, wire};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -63,6 +65,34 @@ fn a_boot_holds_its_claim_back_from_when_peers_clear_it_until_it_reaches_its_anc
         it.anchor.set_paused(false);
         it.scene.wait(500).await;
         assert_eq!(state(&it), (false, true));
+    });
+}
+
+/// The last write of the process that lost the log lands between the recovery's read and its write.
+#[test]
+fn a_recovery_whose_write_is_refused_begins_again() {
+    Runner::default().start(async |context| {
+        let scene = Spare::noted(context).await.0.scene;
+        let (anchor, mut lost) = (&scene.worker.services.anchor, Remembered::default());
+        lost.note_entry(Hash([1; 32]));
+        let (client, cell) = (anchor.client.as_ref().unwrap(), wire::encode_versioned(&lost.cell()));
+        let write = async |from| client.write(Topic::Interval(2), from, cell.clone(), 0).await.unwrap().stamp;
+        let stamp = write(Stamp::NONE).await;
+        for interval in 0..2 {
+            scene.publish(interval, None).await;
+        }
+        let comes_to = async |is_there: fn(Option<Lapse>) -> bool, within_ms: u64| {
+            let end = scene.worker.now() + within_ms;
+            while !is_there(anchor.lapse(2)) && scene.worker.now() < end {
+                scene.wait(10).await;
+            }
+            is_there(anchor.lapse(2))
+        };
+        assert!(comes_to(|it| matches!(it, Some(Lapse::Following(..))), 16 * INTERVAL_MS).await);
+        write(stamp).await;
+        assert!(comes_to(|it| matches!(it, Some(Lapse::Refused(_))), 2_000).await);
+        scene.wait(12_000).await;
+        assert!(anchor.lapse(2).is_none() && scene.worker.rounds.get(2).is_some());
     });
 }
 
