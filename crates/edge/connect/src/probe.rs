@@ -21,7 +21,7 @@ pub async fn by_datagram(url: &str) -> Result<(), String> {
     ask(url, QUESTION).await.map(drop)
 }
 
-/// Whether the worker there says that an epoch has been adopted. Nothing is verified.
+/// Whether the worker there says that an epoch has been adopted, or with [`Wanted::ANNOUNCEMENT`], announced. Nothing is verified.
 pub async fn knows_epoch(url: &str, epoch: u32) -> Result<bool, String> {
     Ok(matches!(ask(url, Wanted { epoch, ..QUESTION }).await?, Response::Piece { total: 1.., .. }))
 }

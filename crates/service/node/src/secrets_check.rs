@@ -6,6 +6,7 @@ use futures::future::join_all;
 use gridsum_ceremony::KeyFolder;
 use gridsum_connect::probe;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::datagram::Wanted;
 
 const REMEDY: &str = "restore keys/ from a newer backup, or make new secrets with `gridsum ceremony rotate`";
 
@@ -21,9 +22,12 @@ pub(crate) async fn check(keys: &KeyFolder, first: &Committee) -> anyhow::Result
         return Ok(());
     }
     let next = newest.terms().epoch.saturating_add(1);
+    let (is_adopted, is_announced) =
+        futures::join!(is_known(newest, next), is_known(newest, next | Wanted::ANNOUNCEMENT));
     ensure!(
-        !has_handed_over(newest).await,
-        "the operators have adopted epoch {next}, and the key folder has nothing of it; if you are still a member, {REMEDY}"
+        !is_adopted && !is_announced,
+        "the operators have {} epoch {next}, and the key folder has nothing of it; if you are still a member, {REMEDY}",
+        if is_adopted { "adopted" } else { "announced" }
     );
     for committee in committees.iter().filter(|committee| committee.operator_of(&identity).is_some()) {
         let lacks = || format!("it lacks the secrets of epoch {}; {REMEDY}", committee.terms().epoch);
@@ -32,10 +36,10 @@ pub(crate) async fn check(keys: &KeyFolder, first: &Committee) -> anyhow::Result
     Ok(())
 }
 
-/// Whether more of a committee's operators say so than can be lying. Datagrams need no certificate authority.
-async fn has_handed_over(committee: &Committee) -> bool {
-    let next = committee.terms().epoch.saturating_add(1);
+/// Whether more of a committee's operators have a handover or an announcement than can be lying. Datagrams need no
+/// certificate authority.
+async fn is_known(committee: &Committee, epoch: u32) -> bool {
     let leads = committee.terms().members.iter().filter_map(|member| member.workers.first());
-    let answers = join_all(leads.map(|lead| probe::knows_epoch(&lead.url, next))).await;
+    let answers = join_all(leads.map(|lead| probe::knows_epoch(&lead.url, epoch))).await;
     answers.iter().filter(|knows| **knows == Ok(true)).count() >= committee.threshold().witnesses()
 }

@@ -189,7 +189,7 @@ fn the_check_fails_for_keys_that_were_backed_up_before_the_last_handover() {
     it.kill_node((3, 0));
     copy(&it, "backup", "op3/keys");
     std::fs::remove_dir_all(it.path("op3/data")).unwrap();
-    assert!(check(&it, 1).contains("the operators have announced or adopted epoch 1"));
+    assert!(check(&it, 1).contains("the operators have adopted epoch 1"));
     it.start_node((3, 0));
     eventually("the adoption", || it.keys(3).adopted().unwrap().is_some());
     assert!(check(&it, 1).contains("it lacks the secrets of epoch 1"));
@@ -207,7 +207,9 @@ fn the_check_fails_for_keys_that_were_backed_up_before_an_announcement() {
     it.kill_node((3, 0));
     it.kill_node((4, 0));
     copy(&it, "backup", "op3/keys");
-    assert!(it.run(1, "node --check --config op3/node.toml").contains("announced or adopted epoch 1"));
+    assert!(
+        it.run(1, "node --check --config op3/node.toml").contains("the operators have announced epoch 1")
+    );
 }
 
 fn copy(it: &Deployment, from: &str, to: &str) {
