@@ -50,6 +50,8 @@ pub enum Kind {
 pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Vec<Entry>> {
     let (folder, keys) = (folder_of(&config.key_file), KeyFolder::around(&config.key_file));
     let mut found = files_in(folder, |name| !is_passing(name))?;
+    let unsigned = keys.unsigned_rotation_files();
+    found.retain(|file| !unsigned.contains(file));
     for within in [folder.join(APPROVALS), keys.signed_calendars()].iter().filter(|it| it.exists()) {
         found.extend(files_in(within, |name| !is_passing(name))?);
     }

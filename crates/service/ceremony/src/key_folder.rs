@@ -252,6 +252,16 @@ impl KeyFolder {
         self.folder().join(format!("epoch-{epoch}-{}.public", file.name()))
     }
 
+    /// The cards and contributions of rotations that this operator has yet to sign. They only mislead the others in a
+    /// folder that lacks the rotation's key.
+    pub fn unsigned_rotation_files(&self) -> Vec<PathBuf> {
+        let epochs = self.list("public").map(|(epoch, _)| epoch);
+        let unsigned = epochs.filter(|epoch| !self.rotation_file(*epoch, RotationFile::Signature).exists());
+        let files =
+            |epoch| [RotationFile::Card, RotationFile::Contribution].map(|it| self.rotation_file(epoch, it));
+        unsigned.flat_map(files).collect()
+    }
+
     /// Notes a committee in a node's verified history. A worker that is behind does not undo another's note.
     pub fn note_adopted(&self, committee: &Committee) -> anyhow::Result<()> {
         let path = self.path(committee.terms(), "adopted");
