@@ -24,7 +24,7 @@
 - **Months of running.** Cells go with the floor, the store is written anew, and the calendars' cell is bounded.
 - **Rotations and further workers** keep their cells, since those are named by the operator's identity and the slice. No handover was attacked.
 
-Three things remain. An anchor that loses under 2 s, or whose hypervisor winds its uptime on, cannot be told from one that ran on. A recovery that begins by itself is not begun again by the same process if its write is refused.
+Three things remain. An anchor that loses under 2 s, or whose hypervisor winds its uptime on, cannot be told from one that ran on. A recovery that begins by itself is not begun again by the same process if its write is refused, [which has since shown and been fixed](bugs/bug-recovery-not-retried.md).
 And a node that is killed between writing a vote and syncing it, and then loses power, might find its anchor ahead and sit that interval out.
 
 ## The tests that were changed

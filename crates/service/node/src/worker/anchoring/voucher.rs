@@ -59,7 +59,6 @@ impl<E: Runtime> Voucher<E> {
 
     async fn keep_cell(&self, context: &E, client: Client) {
         let mut last: Option<(Machine, MonotonicMs)> = None;
-        let mut recovering = None;
         loop {
             let (machine, now) = (self.machine(), self.services.monotonic_ms());
             let is_due = last.is_none_or(|(before, at)| before != machine || now >= at + RENEW_MS);
@@ -74,7 +73,7 @@ impl<E: Runtime> Voucher<E> {
                 *self.services.anchor.whole.lock() = whole;
                 self.services.anchor.is_broken_off.fetch_or(is_broken && whole.is_some(), SeqCst);
                 last = Some((machine, now));
-                recovering = self.recover(recovering).await;
+                self.recover().await;
             }
             self.services.participation.note_sole_anchor(self.sole_since());
             self.look_for_silences(&client).await;
@@ -107,22 +106,19 @@ impl<E: Runtime> Voucher<E> {
         }
     }
 
-    /// Starts to recover an interval that holds up later ones, unless it has `begun` to. Returns the last that it began.
+    /// Starts to recover an interval that holds up later ones. A recovery that has been refused begins again, since a write
+    /// of the process that lost the log may have landed meanwhile.
     ///
     /// It waits so long because its lane will end without the reports that it has lost, and liars could use that lane to
     /// leave out a reading that two slow honest peers hold.
-    async fn recover(&self, begun: Option<Interval>) -> Option<Interval> {
-        let Some(interval) = self.withheld.borrow().holding_up.filter(|it| Some(*it) != begun) else {
-            return begun;
-        };
-        let Err(why) = follow(&self.services, &self.membership, interval).await else {
-            return Some(interval);
-        };
-        tracing::warn!(
-            interval,
-            "it holds up later intervals, and only `gridsum rejoin --accept-risk` can end that: {why}"
-        );
-        begun
+    async fn recover(&self) {
+        let Some(interval) = self.withheld.borrow().holding_up else { return };
+        if let Err(why) = follow(&self.services, &self.membership, interval).await {
+            tracing::warn!(
+                interval,
+                "it holds up later intervals, and only `gridsum rejoin --accept-risk` can end that: {why}"
+            );
+        }
     }
 
     fn machine(&self) -> Machine {
