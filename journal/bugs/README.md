@@ -96,6 +96,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [damaged-totals-denied](bug-damaged-totals-denied.md): a mirror denied totals that waited for their repair.
 - [data-folder-elsewhere](bug-data-folder-elsewhere.md): the guide's separate filesystem did not work with the units.
 - [database-taken-for-file](bug-database-taken-for-file.md): `--database` took whatever it did not know for a file.
+- [dated-line-hides-later-line](bug-dated-line-hides-later-line.md): a dated line that stayed in the file hid its meter's later line.
 - [dated-line-undoes-move](bug-dated-line-undoes-move.md): a sync dropped a meter's move beside its dated swap.
 - [dated-removal-hides-enrolment](bug-dated-removal-hides-enrolment.md): `roster sync` never enrolled a new meter that also had a dated removal.
 - [dated-rows-hold-late](bug-dated-rows-hold-late.md): rows with over three dates in a notice held late, and `roster sync` said nothing.
@@ -127,6 +128,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
 - [dropout-makes-reading-late](bug-dropout-makes-reading-late.md): a source that dropped out at a close made its reading late.
 - [dropped-worker-never-retires](bug-dropped-worker-never-retires.md): a dropped worker that had fallen behind kept its secrets.
+- [early-enrolment-misses-contract](bug-early-enrolment-misses-contract.md): a meter that was enrolled a little early got the standard tariff.
 - [early-file-fails-by-http](bug-early-file-fails-by-http.md): by HTTP, a meter does not find its committee's predecessor.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
 - [early-reports-wait-longest](bug-early-reports-wait-longest.md): in a backlog, a report whose checker was its relay, or was absent, went to the back.
@@ -278,6 +280,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [live-outlasts-feed](bug-live-outlasts-feed.md): the status stayed `live` without a feed.
 - [logs-name-meters](bug-logs-name-meters.md) (a limit): a few errors name single meters.
 - [lone-holder-dropped](bug-lone-holder-dropped.md): a reading that reached only one far operator was left out.
+- [lone-line-put-off-is-silent](bug-lone-line-put-off-is-silent.md): a meter's only line was put off after its adoption, and nothing was said.
 - [long-busy-delays-receipt](bug-long-busy-delays-receipt.md): overloaded nodes keep a direct meter from its receipt for over a minute.
 - [long-calendar-approved](bug-long-calendar-approved.md): operators approve a calendar that no meter can hold.
 - [long-lane-spoils-proposals](bug-long-lane-spoils-proposals.md): in an overlap, one liar's long lane made honest proposals malformed.
@@ -337,6 +340,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [noise-opens-breaker](bug-noise-opens-breaker.md): one flipped bit passed for an open breaker.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
+- [odd-intervals-miscount-hours](bug-odd-intervals-miscount-hours.md): the SQL views miscounted intervals that do not divide an hour.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
 - [office-mixes-deployments](bug-office-mixes-deployments.md): after a second ceremony for the same meters, the office gave the old deployment's totals.
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
@@ -438,6 +442,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [repeat-makes-full-office-ready](bug-repeat-makes-full-office-ready.md): a statement that is sent again makes an office on a full disk ready.
 - [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
 - [replaced-report-not-repeated](bug-replaced-report-not-repeated.md): where the cutoff is longer than an interval, a lost datagram could cost a reading.
+- [replanned-device-drops-old-key](bug-replanned-device-drops-old-key.md): another device for an adopted swap ended the key of the one on the wall.
 - [reports-dropped-at-start](bug-reports-dropped-at-start.md): a node that restarted with a wrong clock gave up an interval's reports.
 - [reports-outlive-totals](bug-reports-outlive-totals.md): a node that missed a close kept its whole reports for two hours.
 - [request-keeps-readings](bug-request-keeps-readings.md): a meter behind a head-end kept its readings for a year.
@@ -493,6 +498,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [series-misses-bills](bug-series-misses-bills.md) (a limit): the final series alone does not add up to the bills.
 - [series-refused-intervals](bug-series-refused-intervals.md): a refused total was filled in with the band's mean.
 - [service-variables-stop-node](bug-service-variables-stop-node.md): a Kubernetes Service named gridsum-node stops the node.
+- [service-withdraws-put-off-row](bug-service-withdraws-put-off-row.md): the service took back the row that its own advice asked for.
 - [set-aside-returns](bug-set-aside-returns.md): a new journal brought back a statement that had been replaced.
 - [shallow-reset](bug-shallow-reset.md) (a limit): a register that is put back to an earlier value loses the energy in between.
 - [share-accuses-district](bug-share-accuses-district.md): honest meters were called under-stated after several blank stays.
@@ -574,6 +580,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
 - [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
@@ -627,12 +634,14 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unsent-end-blocks-recovery](bug-unsent-end-blocks-recovery.md): a node that lost its disk just at a cutoff could not recover.
 - [unset-date-swaps-at-once](bug-unset-date-swaps-at-once.md): a database's empty date made `roster sync` swap a meter at once.
 - [untold-meters-fill-link](bug-untold-meters-fill-link.md): meters that are not told of their thin link can fill it for good.
+- [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 - [untold-pace-shows-load](bug-untold-pace-shows-load.md) (a limit): samples at each change show the load, unless the meter is told of them.
 - [untold-workers-refuse-district](bug-untold-workers-refuse-district.md): with several workers, silent disowned meters could cost a district its total.
 - [unusable-copy-of-keys](bug-unusable-copy-of-keys.md): a worker vouched for keys that it could not use.
 - [unusable-key-moves-deadline](bug-unusable-key-moves-deadline.md): forgeries in the name of a meter that has no pads held up every node.
 - [unwitnessed-words](bug-unwitnessed-words.md): a snapshot from within an interval can hide the last acks or votes.
 - [upgrade-signs-totals-twice](bug-upgrade-signs-totals-twice.md): an upgrade from data format 2 gave an empty interval two signed roots.
+- [upgraded-sync-cuts-swap-short](bug-upgraded-sync-cuts-swap-short.md): just after its upgrade, `roster sync` cut a swap's overlap short.
 - [upload-cut-short](bug-upload-cut-short.md): an upload that a pause cuts short is late as a whole.
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.

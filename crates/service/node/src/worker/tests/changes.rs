@@ -1,5 +1,6 @@
 //! What one worker makes of changes, with the test in the place of the utility and of the other operators.
 
+mod abstaining;
 mod skipping;
 mod sole_anchor;
 mod spares;
@@ -89,34 +90,34 @@ fn no_rows_are_signed_for_while_three_adopted_changes_do_not_hold_yet() {
 }
 
 #[test]
-fn a_stolen_key_gets_a_fourth_turn_and_no_fifth() {
+fn no_number_of_stolen_keys_gives_a_worker_more_seats_in_a_stall() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
-        assert_eq!(it.keep_applying(false, 0..3).await, [0, 1, 2]);
-        assert_eq!(it.keep_applying(true, 3..13).await, [3, 12]);
+        assert_eq!(it.keep_applying(true, 0..10).await, Vec::from_iter(0..10));
+        it.wait(13 * INTERVAL_MS).await;
+        assert_eq!(it.worker.membership.terms_needed(it.worker.now()), [0, 12, 13, 14, 15].into());
     });
 }
 
 #[test]
-fn a_stolen_key_does_not_take_the_turn_of_an_announced_handover() {
+fn a_stolen_key_does_not_wait_for_an_announced_handover() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
         let announcement = it.history().step_towards(&it.successor().sign().unwrap());
         it.certify(Motion { interval: 0, head: announcement.place(), last: announcement.digest() }).await;
         it.publish(0, Some(announcement.digest())).await;
         it.send(AmendmentMessage::Amendment(Arc::new(announcement))).await;
-        assert_eq!(it.keep_applying(true, 1..7).await, [1, 2, 3]);
+        assert_eq!(it.keep_applying(true, 1..7).await, [1, 2, 3, 4, 5, 6]);
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: second-stolen-key-waits")]
 fn a_second_stolen_key_in_a_notice_waits_for_no_turn() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
         assert_eq!(it.keep_applying(false, 0..3).await, [0, 1, 2]);
         assert_eq!(it.keep_applying(true, 3..4).await, [3]);
-        assert_eq!(it.keep_applying(true, 4..5).await, [4], "known issue: second-stolen-key-waits");
+        assert_eq!(it.keep_applying(true, 4..5).await, [4]);
     });
 }
 
@@ -327,6 +328,7 @@ struct Scene {
 #[derive(Default)]
 struct Signed {
     backed: Mutex<Vec<Motion>>,
+    abstained: Mutex<Vec<Interval>>,
     /// The change in each of its proposals.
     proposed: Mutex<Vec<Option<Hash>>>,
     /// Its requests for outlines and totals, and whom each is for.
@@ -338,6 +340,10 @@ impl Transport for Signed {
         match Envelope::decode(&bytes) {
             Ok(Envelope::Amendment(AmendmentMessage::Waiting(waiting))) => {
                 self.backed.lock().extend(waiting.backings.iter().map(|(motion, _)| *motion));
+            }
+            Ok(Envelope::Amendment(AmendmentMessage::Abstentions(it))) => {
+                let own = it.signatures.iter().find(|it| it.operator == Operator(1));
+                self.abstained.lock().extend(own.map(|_| it.interval));
             }
             Ok(Envelope::Round(_, Message::Proposal(it))) => self.proposed.lock().push(it.amendment),
             Ok(
@@ -418,6 +424,7 @@ impl Scene {
         let (last, committee) = (run[0].digest(), self.committee.clone());
         self.grounds.confirm(Some(Confirmation {
             application: application.digest(),
+            head,
             ground: Ground::Register,
             is_urgent,
         }));
