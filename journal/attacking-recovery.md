@@ -33,5 +33,6 @@ None has been reproduced, and none has a test.
 - A node that is still fetching skipped totals votes for no change. If one is certified and two others then withhold their votes, only a view that this node leads can decide. That may be the seventh, about 12 s after the cutoff: within the reference deadline, but not within 10 s. Before, such a node had no round at all.
 - With countersignatures, only one honest worker need have heard a slice's decision when the totals are signed. If two liars then fall silent, and it loses its disk before a peer hears it or its anchor has the list, too few are left to decide again. That slice has more than two faults, but three honest signers used to hold its list. [This is fixed.](bugs/bug-countersigned-slice-lost.md)
 - With several workers and `retention.lists` under 32, a worker that is behind by more than that, and too little to skip, may keep asking peers that hold only summaries. It would stand still until it is 32 intervals behind. The default is 192 at least.
+  This was later played on real processes, and did not show. With two workers, `retention.lists = 2` and intervals of 2 s, a worker came back 13 intervals behind, to peers that had restarted and dropped its requests. Twice it had all totals within 1.2 s of hearing its own lead, which keeps them whole. Long intervals, in which the order of heartbeats changes less, were not played.
 
 [The changed tests](replaced-tests.md#the-shelf-skipping-and-many-districts) have their own record.

@@ -21,6 +21,8 @@ const RETRY: Duration = Duration::from_millis(100);
 /// How long a node waits for an answer before it asks again.
 const PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_STORE: StoreId = [0; 16];
+/// When each host's anchor started, long before the run.
+const FIRST_START_MS: u64 = 60_000;
 
 /// A request on its way. It arrives even if its sender has died meanwhile.
 pub(crate) struct Call {
@@ -55,7 +57,7 @@ impl Server {
 impl Default for Anchor {
     fn default() -> Self {
         Self {
-            server: Server { cells: Cells::new(FIRST_STORE), started: 0 },
+            server: Server { cells: Cells::new(FIRST_STORE), started: FIRST_START_MS },
             unread: Vec::new(),
             kept: BTreeMap::new(),
         }
@@ -85,6 +87,10 @@ impl Anchor {
                     Server::blank(0, rng)
                 };
             }
+            AnchorFault::Original => {
+                self.take_snapshot(index);
+                self.server = Server { cells: Cells::new(FIRST_STORE), started: 0 };
+            }
             AnchorFault::Kill
             | AnchorFault::Pause
             | AnchorFault::Slow { .. }
@@ -97,7 +103,9 @@ impl Anchor {
         let now_ms = elapsed_ms(&network.context);
         match fault {
             AnchorFault::Kill => self.server.started = ORIGIN_MS + now_ms,
-            AnchorFault::Replace { .. } => self.server = self.kept.remove(&index).expect("it has struck"),
+            AnchorFault::Replace { .. } | AnchorFault::Original => {
+                self.server = self.kept.remove(&index).expect("it has struck")
+            }
             _ => self.unread.drain(..).for_each(|call| network.schedule(now_ms, Event::Call(call))),
         }
     }
@@ -128,7 +136,7 @@ pub(crate) fn first(plan: &Plan, host: usize) -> Option<FirstAnchor> {
     };
     let is_new = plan.is_newcomer(host) || plan.faults.iter().any(is_first_boot);
     let now_ms = ORIGIN_MS - 60_000;
-    let about = About { store: FIRST_STORE, up_ms: now_ms, now_ms, was_damaged: false };
+    let about = About { store: FIRST_STORE, up_ms: now_ms - FIRST_START_MS, now_ms, was_damaged: false };
     (is_new && plan.anchors == Anchors::Kept).then(|| FirstAnchor::of(about))
 }
 

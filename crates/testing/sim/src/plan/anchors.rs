@@ -220,8 +220,8 @@ impl Plan {
 
     /// A blank machine starts just before or after interval 0 opens, and hears one side. Another blank one then hears the
     /// other. They have one anchor, which runs on, or goes back between them, without or with its memory. Or the first has
-    /// its own behind the same address: a copy, or a blank one that has been up all along too.
-    pub fn two_first_starts(seed: u64, is_first_late: bool) -> [Self; 5] {
+    /// its own behind the same address: a copy, its original, or a blank one that has been up all along too.
+    pub fn two_first_starts(seed: u64, is_first_late: bool) -> [Self; 6] {
         let mut draft = Self::draft(seed);
         (draft.plan.anchors, draft.plan.schedule.interval_ms) = (Anchors::Kept, 70_000);
         draft.plan.schedule.first_close_ms += 3_000;
@@ -234,7 +234,15 @@ impl Plan {
         draft.plan.lost_keepers = 1;
         let restored = |with_memory| Some((AnchorFault::Restore { since_ms: 1, with_memory }, back_ms, 0));
         let own = |is_copy| Some((AnchorFault::Replace { is_copy }, 0, back_ms));
-        [None, restored(false), restored(true), own(true), own(false)].map(|fault| {
+        [
+            None,
+            restored(false),
+            restored(true),
+            own(true),
+            own(false),
+            Some((AnchorFault::Original, 0, back_ms)),
+        ]
+        .map(|fault| {
             let plan = draft.plan.clone().without_blame_for_returns();
             fault.into_iter().fold(plan, |plan, (fault, at_ms, lasts_ms)| {
                 plan.with_anchor_fault(hosts, fault, at_ms, lasts_ms)

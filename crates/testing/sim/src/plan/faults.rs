@@ -111,6 +111,8 @@ pub(crate) enum Effect {
 /// What befalls a host's anchor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum AnchorFault {
+    /// Its address leads to the anchor from whose disk it was made before the ceremony, which has run on.
+    Original,
     /// It refuses every call, and restarts when the fault ends.
     Kill,
     /// It answers every call, however old, when the fault ends.
@@ -171,7 +173,7 @@ impl Effect {
             Self::Anchor(AnchorFault::Slow { .. } | AnchorFault::Late { .. }) => "fault.slow_anchors",
             Self::Anchor(AnchorFault::Ahead { .. }) => "fault.skewed_anchors",
             Self::Anchor(AnchorFault::Restore { .. }) => "fault.restored_anchors",
-            Self::Anchor(AnchorFault::Replace { .. }) => "fault.replaced_anchors",
+            Self::Anchor(AnchorFault::Replace { .. } | AnchorFault::Original) => "fault.replaced_anchors",
             Self::Busy { .. } => "fault.busy_readers",
             Self::FullDisk => "fault.full_disks",
             Self::FailingSyncs => "fault.failing_syncs",

@@ -72,8 +72,11 @@ impl FirstAnchor {
     }
 
     /// The run that has missed nothing, if this is the worker's cell in its store, and no machine has written it.
-    pub(super) fn unused(&self, read: &Read) -> Option<Whole> {
-        (read.about.store == self.store && read.cell.version == 0).then_some(self.whole)
+    ///
+    /// The noted anchor may be a copy of one that runs on. That lacks any cell that was written since, but not an unwritten one.
+    pub(super) fn unused(&self, read: &Read, seen: Sighting) -> Option<Whole> {
+        let is_noted = read.about.store == self.store && !self.whole.began_after(seen);
+        (is_noted && read.cell.version == 0).then_some(self.whole)
     }
 
     /// Whether a cell has gone on from this note without a break.

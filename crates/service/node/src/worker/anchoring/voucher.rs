@@ -132,11 +132,12 @@ impl<E: Runtime> Voucher<E> {
     }
 
     /// What the cell holds, if it names one of this record's lives. The first anchor's begins with none.
-    fn own(&self, read: &Read) -> Option<Acquaintance> {
+    fn own(&self, read: &Read, seen: Sighting) -> Option<Acquaintance> {
         let Services { anchor, participation: record, .. } = &*self.services;
         let first = anchor.first_at(self.services.now()).filter(|_| record.is_blank());
-        let unused =
-            first.and_then(|it| it.unused(read)).map(|whole| Acquaintance { life: Life::default(), whole });
+        let unused = first
+            .and_then(|it| it.unused(read, seen))
+            .map(|whole| Acquaintance { life: Life::default(), whole });
         Acquaintance::of(read).or(unused).filter(|it| record.has_had(it.life))
     }
 
@@ -154,7 +155,7 @@ impl<E: Runtime> Voucher<E> {
             let (read, seen) = Sighting::read(client, Topic::Machine, || self.services.now()).await;
             if seen.is_prompt() {
                 prompt += 1;
-                if prompt == READS_MAX || !self.own(&read).is_some_and(|it| it.whole.is_unclear(seen)) {
+                if prompt == READS_MAX || !self.own(&read, seen).is_some_and(|it| it.whole.is_unclear(seen)) {
                     return Some((read, seen));
                 }
             } else if std::mem::replace(&mut was_slow, true) {
@@ -168,7 +169,7 @@ impl<E: Runtime> Voucher<E> {
     async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
         let (read, seen) = self.read(client).await?;
         self.note_use(read.about, Acquaintance::of(&read));
-        let (own, now) = (self.own(&read), seen.answered);
+        let (own, now) = (self.own(&read, seen), seen.answered);
         let unbroken = own.filter(|it| it.whole.has_answered(seen.start()) && !is_broken);
         let unbroken = unbroken.filter(|it| self.services.participation.is_latest(it.life));
         self.services.participation.note_anchor_as_left(unbroken.is_some());

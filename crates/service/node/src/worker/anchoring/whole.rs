@@ -40,6 +40,11 @@ impl Whole {
         start.iter().zip(self.started_by).all(|(start, limit)| *start <= limit)
     }
 
+    /// Whether an answer came from a run that had started before this one.
+    pub fn began_after(&self, seen: Sighting) -> bool {
+        seen.start().iter().zip(self.started_by).any(|(start, limit)| start + 2 * START_SLACK_MS < limit)
+    }
+
     /// Whether it depends on the moment at which the answer was made.
     pub fn is_unclear(&self, seen: Sighting) -> bool {
         self.has_answered(seen.about.start(seen.asked)) && !self.has_answered(seen.start())

@@ -1,0 +1,13 @@
+# The original of a copied anchor passed for the first anchor
+
+**Fixed.** If the anchor that a ceremony met was made from the disk of another that ran on, each could vouch for a blank machine. Beside two liars and a partition, that gave two totals.
+
+**Found by** an independent reading of [the first anchor](../first-anchor.md).
+
+**Cause.** Only a later start counted as a break. That is enough for a written cell, which no earlier run can have. But the note stands for an unwritten one.
+
+**Fix.** An anchor that seems to have started over 2 s before the noted one, by either clock, is not the first. Two copies of one disk that start within about 2 s of each other, before the ceremony, still look alike.
+
+**Test.** `two_blank_machines_help_to_no_second_total_whichever_anchors_they_have` has six more plans, in which the first machine has the original.
+
+**Cost.** If either clock steps back by over 2 s between the ceremony and the first start, that start needs five peers.
