@@ -13,7 +13,7 @@ use crate::worker::{Membership, Services};
 use crate::{Life, Runtime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_anchor::{About, Client, Read, Topic};
-use gridsum_protocol::{Interval, UnixMs, wire};
+use gridsum_protocol::{UnixMs, wire};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;

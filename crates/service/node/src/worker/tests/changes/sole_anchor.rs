@@ -84,7 +84,7 @@ fn a_recovery_whose_write_is_refused_begins_again() {
         let comes_to = async |is_there: fn(Option<Lapse>) -> bool, within_ms: u64| {
             let end = scene.worker.now() + within_ms;
             while !is_there(anchor.lapse(2)) && scene.worker.now() < end {
-                scene.wait(10).await;
+                scene.wait(1).await;
             }
             is_there(anchor.lapse(2))
         };
