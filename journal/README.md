@@ -121,6 +121,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Inherited settings](inherited-settings.md): one place for an operator's tokens and certificate.
 - [Rows that wait](waiting-rows.md), and how the next change keeps them.
 - [Carrying rows](carried-rows.md) past the operators' own amendments.
+- [Months](months.md) of rotations and changes, in the check of the promises.
 - [Totals into a control room](the-feed.md): fresh and complete as two streams, Modbus, and a page for 34,000 districts.
 - [Districts from the network](districts-from-the-network.md): why 63 meters, and what a second plan would show.
 - [What a page does not know](what-a-page-does-not-know.md): a failed fetch, a missing total and an old one.
@@ -193,6 +194,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [contradictions-resolved](contradictions-resolved.md): where the manual contradicted itself, and what shortening it dropped.
 - [limits-judged-again](limits-judged-again.md): the limits, judged again.
 - [waiting-meters](waiting-meters.md): meters that only wait give way to first copies.
+- [Keeping hidden branches from being decided, which was not enough](heavy-seals.md).
 - [Presumed links: any meter may be on a full one](presumed-links.md).
 - [Abstentions: going on past an interval that is stuck](abstentions.md).
 - [The first anchor](first-anchor.md).

@@ -319,7 +319,6 @@ fn request_and_response_remove_old_receipts_and_readings() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: old-receipt-is-not-verified")]
 fn a_saved_reading_is_still_called_saved_after_two_handovers() {
     let mut world = World::new();
     for interval in [10, 30] {
@@ -332,12 +331,10 @@ fn a_saved_reading_is_still_called_saved_after_two_handovers() {
     *site.answers.lock().unwrap() = Answers::Hint(Notice::Unknown);
     let again = site
         .output(&format!("submit --gateway {} --no-direct --timeout 4 --interval 5 --wh 420", site.gateway));
-    assert!(matches!(again.status.code(), Some(0 | 3)), "{again:?}");
-    assert!(again.status.success(), "known issue: old-receipt-is-not-verified");
+    assert!(again.status.success(), "{again:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: early-file-fails-by-http")]
 fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
     let mut world = World::new();
     world.hand_over(10);
@@ -366,8 +363,5 @@ fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
     );
     let asked = String::from_iter(told.try_iter());
     assert!(asked.contains("/v1/relay"), "{asked}");
-    assert!(
-        asked.contains(&format!("/v1/epochs/{} ", 1 + Wanted::PREDECESSOR)),
-        "known issue: early-file-fails-by-http"
-    );
+    assert!(asked.contains(&format!("/v1/epochs/{} ", 1 + Wanted::PREDECESSOR)), "{asked}");
 }
