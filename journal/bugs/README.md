@@ -59,6 +59,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [ceremony-forgets-options](bug-ceremony-forgets-options.md): the ceremony is given a certificate and a register, and tells the node of neither.
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
+- [check-misses-announcement](bug-check-misses-announcement.md): the check passed keys that lacked an announced epoch.
 - [check-passes-any-estimate](bug-check-passes-any-estimate.md): a home's check passed any estimate.
 - [check-passes-without-secrets](bug-check-passes-without-secrets.md): the check passes a node that lacks its epoch's secrets.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
@@ -429,6 +430,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
 - [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.
 - [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
+- [recovery-not-retried](bug-recovery-not-retried.md): a recovery that was refused once stopped all totals.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
 - [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
@@ -464,6 +466,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
 - [restore-revives-approvals](bug-restore-revives-approvals.md): a restore brought back an approval that had been taken back.
 - [restored-before-shelved](bug-restored-before-shelved.md) (a limit): an anchor gives back only what is on its shelf.
+- [restored-card-fails-rotation](bug-restored-card-fails-rotation.md): a restored card failed the rotation for everyone.
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md) (a limit): a meter that is restored across a boot can sign twice.
 - [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
 - [restored-signers-forget-totals](bug-restored-signers-forget-totals.md): totals that only liars and restored machines held are served by nobody.
