@@ -59,6 +59,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [ceremony-forgets-options](bug-ceremony-forgets-options.md): the ceremony is given a certificate and a register, and tells the node of neither.
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
+- [check-misses-announcement](bug-check-misses-announcement.md): the check passed keys that lacked an announced epoch.
 - [check-passes-any-estimate](bug-check-passes-any-estimate.md): a home's check passed any estimate.
 - [check-passes-without-secrets](bug-check-passes-without-secrets.md): the check passes a node that lacks its epoch's secrets.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
@@ -210,6 +211,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
 - [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
 - [gaps-fill-profile](bug-gaps-fill-profile.md) (a limit): with short intervals, frequent gaps shorten what a meter remembers.
+- [gaps-in-abstentions](bug-gaps-in-abstentions.md): five gaps in the first form of abstentions.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
 - [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
@@ -247,6 +249,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
 - [invoice-of-other-household](bug-invoice-of-other-household.md): after a move, the manual's steps gave each household the other's invoice.
 - [journal-beside-database](bug-journal-beside-database.md): by default, the office's journal was lost with its database.
+- [json-404-passes-for-denial](bug-json-404-passes-for-denial.md): another server's JSON 404 passes for a denial.
 - [json-feed-skips](bug-json-feed-skips.md): `feed --json` lost the lines in its pipe.
 - [json-feed-skips-on-socket](bug-json-feed-skips-on-socket.md): `feed --json` loses lines on a socket.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
@@ -269,6 +272,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [leap-passes-for-return](bug-leap-passes-for-return.md): a leap ends the watch for a dip's return.
 - [leap-unnames-large-home](bug-leap-unnames-large-home.md): a sound home beyond its class was no longer named.
 - [leavers-token-to-former-url](bug-leavers-token-to-former-url.md): the token of an operator that has left goes to every URL that it ever had.
+- [liar-fills-a-rounds-queue](bug-liar-fills-a-rounds-queue.md): a liar's messages could take gigabytes while a round was held up.
 - [liar-paces-history](bug-liar-paces-history.md): one liar set the pace of the history.
 - [liar-spoils-next-authority](bug-liar-spoils-next-authority.md): a liar's part of the file of authorities could hide its neighbour's.
 - [liars-choose-round-trip](bug-liars-choose-round-trip.md): liars lengthened their own turns by answering late.
@@ -364,6 +368,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md) (a limit): six operators cannot renew the keys without the seventh.
 - [one-other-receipt-fails-audit](bug-one-other-receipt-fails-audit.md): a sound receipt of another interval fails an audit.
 - [open-overflows-stack](bug-open-overflows-stack.md): the Cortex-M4's firmware reset as it opened its meter.
+- [original-passes-for-first-anchor](bug-original-passes-for-first-anchor.md): the original of a copied anchor passed for the first anchor.
 - [other-dates-remove-at-once](bug-other-dates-remove-at-once.md): a removal with its date in another spelling held at once.
 - [other-deployment](bug-other-deployment.md): a node takes another deployment's data folder for its own.
 - [other-receipt-fails-audit](bug-other-receipt-fails-audit.md): two sound receipts failed an audit.
@@ -425,6 +430,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
 - [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.
 - [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
+- [recovery-not-retried](bug-recovery-not-retried.md): a recovery that was refused once stopped all totals.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
 - [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
@@ -438,6 +444,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
 - [renamed-district-shortens-area](bug-renamed-district-shortens-area.md): a range across a renaming gave short areas as whole.
 - [renaming-halves-settlement](bug-renaming-halves-settlement.md): a renamed district got a false loss, and lost its series.
+- [renaming-refuses-totals](bug-renaming-refuses-totals.md): while a district is being renamed, its totals can be refused.
 - [renewal-not-retried](bug-renewal-not-retried.md): a renewed certificate that could not be read was not tried again.
 - [repeat-makes-full-office-ready](bug-repeat-makes-full-office-ready.md): a statement that is sent again makes an office on a full disk ready.
 - [replaced-key-heard-late](bug-replaced-key-heard-late.md): a thief's statement outlasted the change of key.
@@ -459,6 +466,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
 - [restore-revives-approvals](bug-restore-revives-approvals.md): a restore brought back an approval that had been taken back.
 - [restored-before-shelved](bug-restored-before-shelved.md) (a limit): an anchor gives back only what is on its shelf.
+- [restored-card-fails-rotation](bug-restored-card-fails-rotation.md): a restored card failed the rotation for everyone.
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md) (a limit): a meter that is restored across a boot can sign twice.
 - [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
 - [restored-signers-forget-totals](bug-restored-signers-forget-totals.md): totals that only liars and restored machines held are served by nobody.
@@ -526,6 +534,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-answer-voids-voucher](bug-slow-answer-voids-voucher.md): one slow answer from an anchor stops totals after a reboot.
 - [slow-audit](bug-slow-audit.md): on a slow link two liars could hold an audit until the stubs were pruned.
 - [slow-backlog-at-start](bug-slow-backlog-at-start.md): a backlog that drains slowly at the start is dated by its arrival.
+- [slow-backlog-in-mid-run](bug-slow-backlog-in-mid-run.md): a backlog that drained slowly was dated by its arrival.
 - [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md): with a dongle at 30 s, one bad telegram or a restart cost two intervals.
 - [slow-holder-answers-too-late](bug-slow-holder-answers-too-late.md): a holder with slow jobs only answered requests that had been given up.
 - [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
@@ -580,10 +589,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
+- [stuck-interval-stops-pruning](bug-stuck-interval-stops-pruning.md): nothing was pruned after a stuck interval.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
 - [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
+- [submit-meets-rotation-unprepared](bug-submit-meets-rotation-unprepared.md): on a tight link, `submit` meets each rotation unprepared.
 - [submit-retry-still-misdated](bug-submit-retry-still-misdated.md): three kinds of exit code 3 still let a retry pass for a later reading.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
@@ -603,6 +614,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [trailers-fill-memory](bug-trailers-fill-memory.md): HTTP/2 trailers took a server to gigabytes.
 - [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
 - [trial-restore-needs-folder](bug-trial-restore-needs-folder.md): a trial restore failed if its folder's name ended in a dot.
+- [twin-anchors-look-alike](bug-twin-anchors-look-alike.md): two copies of one anchor could both pass for the first.
 - [two-devices-split-passes](bug-two-devices-split-passes.md): a device and its replacement split the honest operators.
 - [two-signers-restored](bug-two-signers-restored.md): two restored key folders vouched for each other's calendars.
 - [unbounded-rounds](bug-unbounded-rounds.md): a long notice opens rounds until no thread is left.
@@ -615,6 +627,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [undercut-boundary-billed](bug-undercut-boundary-billed.md): a sample that the next one showed to be too high was billed as exact.
 - [unenrolled-days-charged](bug-unenrolled-days-charged.md): days before enrolment were charged.
 - [unenrolled-time-believed](bug-unenrolled-time-believed.md): a key was believed for time in which it was not enrolled.
+- [uneven-signs-silence-meter](bug-uneven-signs-silence-meter.md): uneven signs of life silence a meter.
 - [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
 - [unheard-amendment-billed](bug-unheard-amendment-billed.md): an office that could not hear of amendments billed a thief's statement as exact.
 - [unheard-seal](bug-unheard-seal.md): a restored operator acks beyond a seal that only liars heard.

@@ -13,7 +13,7 @@ use crate::worker::{Membership, Services};
 use crate::{Life, Runtime};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_anchor::{About, Client, Read, Topic};
-use gridsum_protocol::{Interval, UnixMs, wire};
+use gridsum_protocol::{UnixMs, wire};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -59,7 +59,6 @@ impl<E: Runtime> Voucher<E> {
 
     async fn keep_cell(&self, context: &E, client: Client) {
         let mut last: Option<(Machine, MonotonicMs)> = None;
-        let mut recovering = None;
         loop {
             let (machine, now) = (self.machine(), self.services.monotonic_ms());
             let is_due = last.is_none_or(|(before, at)| before != machine || now >= at + RENEW_MS);
@@ -74,7 +73,7 @@ impl<E: Runtime> Voucher<E> {
                 *self.services.anchor.whole.lock() = whole;
                 self.services.anchor.is_broken_off.fetch_or(is_broken && whole.is_some(), SeqCst);
                 last = Some((machine, now));
-                recovering = self.recover(recovering).await;
+                self.recover().await;
             }
             self.services.participation.note_sole_anchor(self.sole_since());
             self.look_for_silences(&client).await;
@@ -107,22 +106,19 @@ impl<E: Runtime> Voucher<E> {
         }
     }
 
-    /// Starts to recover an interval that holds up later ones, unless it has `begun` to. Returns the last that it began.
+    /// Starts to recover an interval that holds up later ones. A recovery that has been refused begins again, since a write
+    /// of the process that lost the log may have landed meanwhile.
     ///
     /// It waits so long because its lane will end without the reports that it has lost, and liars could use that lane to
     /// leave out a reading that two slow honest peers hold.
-    async fn recover(&self, begun: Option<Interval>) -> Option<Interval> {
-        let Some(interval) = self.withheld.borrow().holding_up.filter(|it| Some(*it) != begun) else {
-            return begun;
-        };
-        let Err(why) = follow(&self.services, &self.membership, interval).await else {
-            return Some(interval);
-        };
-        tracing::warn!(
-            interval,
-            "it holds up later intervals, and only `gridsum rejoin --accept-risk` can end that: {why}"
-        );
-        begun
+    async fn recover(&self) {
+        let Some(interval) = self.withheld.borrow().holding_up else { return };
+        if let Err(why) = follow(&self.services, &self.membership, interval).await {
+            tracing::warn!(
+                interval,
+                "it holds up later intervals, and only `gridsum rejoin --accept-risk` can end that: {why}"
+            );
+        }
     }
 
     fn machine(&self) -> Machine {
@@ -136,11 +132,12 @@ impl<E: Runtime> Voucher<E> {
     }
 
     /// What the cell holds, if it names one of this record's lives. The first anchor's begins with none.
-    fn own(&self, read: &Read) -> Option<Acquaintance> {
+    fn own(&self, read: &Read, seen: Sighting) -> Option<Acquaintance> {
         let Services { anchor, participation: record, .. } = &*self.services;
         let first = anchor.first_at(self.services.now()).filter(|_| record.is_blank());
-        let unused =
-            first.and_then(|it| it.unused(read)).map(|whole| Acquaintance { life: Life::default(), whole });
+        let unused = first
+            .and_then(|it| it.unused(read, seen))
+            .map(|whole| Acquaintance { life: Life::default(), whole });
         Acquaintance::of(read).or(unused).filter(|it| record.has_had(it.life))
     }
 
@@ -158,7 +155,7 @@ impl<E: Runtime> Voucher<E> {
             let (read, seen) = Sighting::read(client, Topic::Machine, || self.services.now()).await;
             if seen.is_prompt() {
                 prompt += 1;
-                if prompt == READS_MAX || !self.own(&read).is_some_and(|it| it.whole.is_unclear(seen)) {
+                if prompt == READS_MAX || !self.own(&read, seen).is_some_and(|it| it.whole.is_unclear(seen)) {
                     return Some((read, seen));
                 }
             } else if std::mem::replace(&mut was_slow, true) {
@@ -172,7 +169,7 @@ impl<E: Runtime> Voucher<E> {
     async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
         let (read, seen) = self.read(client).await?;
         self.note_use(read.about, Acquaintance::of(&read));
-        let (own, now) = (self.own(&read), seen.answered);
+        let (own, now) = (self.own(&read, seen), seen.answered);
         let unbroken = own.filter(|it| it.whole.has_answered(seen.start()) && !is_broken);
         let unbroken = unbroken.filter(|it| self.services.participation.is_latest(it.life));
         self.services.participation.note_anchor_as_left(unbroken.is_some());
