@@ -124,8 +124,10 @@ impl TimePoller {
             self.next_source = if self.is_protracted { self.next_source.min(now + longest_ms) } else { 0 };
         }
         self.is_protracted |= self.rounds > 1 && deadline.is_none();
-        let spared_link =
-            network.link_to_spare(committee.schedule(), deadline.is_some() && !self.is_protracted);
+        // A gateway may be the only route that works, and must not wait for the turns of all the operators.
+        let is_patient =
+            self.is_protracted && (network.link.is_some() || network.gateways.is_empty() || !network.direct);
+        let spared_link = network.link_to_spare(committee.schedule(), deadline.is_some() && !is_patient);
         while self.sources_left > 0 && self.next_source <= now {
             let index = sources - self.sources_left;
             self.sources_left -= 1;

@@ -519,6 +519,18 @@ fn a_lost_outbox_does_not_end_that_doubt() {
     assert!(first <= 3 && second == 0, "right, and heard: {first}, {second}");
 }
 
+/// A firewall keeps it from the operators.
+#[test]
+fn a_gateway_that_is_back_after_the_close_is_asked_for_the_time_again() {
+    for back_ms in [15_000, 32_000] {
+        let mut life = Life::new(ROUTES[2]);
+        let path =
+            |it: Exchange| (it.port == GATEWAY && it.true_ms >= close(2) + back_ms).then_some((0, it.honest));
+        life.run(close(2) + 60_000, path);
+        life.assert_on_time([2]);
+    }
+}
+
 /// In an outage, a gateway goes on giving the last times that it had.
 #[test]
 fn an_outage_marks_no_hours() {
