@@ -194,6 +194,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [contradictions-resolved](contradictions-resolved.md): where the manual contradicted itself, and what shortening it dropped.
 - [limits-judged-again](limits-judged-again.md): the limits, judged again.
 - [waiting-meters](waiting-meters.md): meters that only wait give way to first copies.
+- [A thin link's spare room goes to second copies](second-copies.md).
 - [Keeping hidden branches from being decided, which was not enough](heavy-seals.md).
 - [Presumed links: any meter may be on a full one](presumed-links.md).
 - [Abstentions: going on past an interval that is stuck](abstentions.md).

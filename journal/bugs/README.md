@@ -40,6 +40,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [blank-last-stay](bug-blank-last-stay.md): a household's last stay is estimated for good if it is blank.
 - [blank-spare](bug-blank-spare.md): a spare with no record passes for a first start.
 - [blank-stay-drops-energy](bug-blank-stay-drops-energy.md): the energy of a blank stay was never billed.
+- [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
 - [boot-clears-unconfirmed-clock](bug-boot-clears-unconfirmed-clock.md): a boot kept a wrong clock's earlier stays from being marked.
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
 - [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
@@ -86,6 +87,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [crowd-outnumbers-places](bug-crowd-outnumbers-places.md) (a limit): a crowd of thousands closes readers that wait for a mirror.
 - [csv-quote-silences-meter](bug-csv-quote-silences-meter.md): one quotation mark in a CSV silenced a meter for days.
 - [cut-down-invoice-called-wrong](bug-cut-down-invoice-called-wrong.md): a home's check called an honest estimate wrong.
+- [cut-off-gateway-dies-with-parcels](bug-cut-off-gateway-dies-with-parcels.md): a gateway that reaches no operator, and then dies, loses the parcels that it has deferred.
 - [cut-off-node-denies-totals](bug-cut-off-node-denies-totals.md): a node that is cut off denies totals.
 - [cut-telegram-stales-next-by-tcp](bug-cut-telegram-stales-next-by-tcp.md): from a slow socket, half a telegram costs the next one too.
 - [cutoff-outlasts-notice](bug-cutoff-outlasts-notice.md): with a cutoff longer than the notice no node is ever ready.
@@ -257,6 +259,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [keyless-statement-pushed-out](bug-keyless-statement-pushed-out.md): meters were called on while they held the only statement for a key that was left out.
 - [killed-feed-leaves-figure](bug-killed-feed-leaves-figure.md): a killed feed leaves a good figure beyond a bridge.
 - [killed-restore-locks-keys](bug-killed-restore-locks-keys.md): a restore that was killed could not be run again.
+- [lab-window-is-half-the-cutoff](bug-lab-window-is-half-the-cutoff.md): the lab's timetable had another window than its meshes.
 - [last-digit](bug-last-digit.md) (a limit): among meters that count in tens, a total ends in one home's last digit.
 - [last-resort-too-late](bug-last-resort-too-late.md): a lying relay and a slow network kept out readings that were sent in time.
 - [late-answer-spins-meter](bug-late-answer-spins-meter.md): a relay's answer just after the last resort had begun kept a meter awake.
@@ -546,6 +549,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-servers-keep-their-turns](bug-slow-servers-keep-their-turns.md): liars that served true handovers slowly made a meter late that slept through many.
 - [slow-start](bug-slow-start.md): a start waits for the whole filesystem.
 - [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.
+- [slow-time-search-skips-gateway](bug-slow-time-search-skips-gateway.md): a slow search for the time passed over the only route.
 - [slower-lone-holder](bug-slower-lone-holder.md): a reading that only a much slower operator holds is left out.
 - [slowest-links-audit](bug-slowest-links-audit.md) (a limit): on a link under 2 Mbit/s two liars can still outlast the stubs.
 - [slowest-receipt](bug-slowest-receipt.md): after a backlog, two liars can hold a receipt up for a further minute.
