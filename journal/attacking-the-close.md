@@ -14,7 +14,7 @@ Both touch only an unsaved reading that reached one or two operators, and both a
 
 | trial | result |
 |---|---|
-| Before the fixes, 384 closes on the round's bench, with a lone report, random delays of up to 480 ms and up to two kills | 381 counted it. Three had no total. The bench cannot replace a leader that dies, which is the likely cause. They were not traced. |
+| Before the fixes, 384 closes on the round's bench, with a lone report, random delays of up to 480 ms and up to two kills | 381 counted it. Three had no total. The bench cannot replace a leader that dies, which is the likely cause. They were not traced. Later, 10 closes on real processes, each with a lone report, slow syncs and one or two kills, all counted it within 4.2 s. That is too few to rule out 3 in 384, and no link was delayed. |
 | A proxy between real links flips a byte, replays a message, puts an old body behind a new length, or skips a message, under each cipher | Each ends the connection, and nothing is delivered. It is now a test. |
 | With the fixes: the round's 208 tests, the links' 14, three trials of load and 60 fresh seeds | All pass. |
 | `far-rush`, `farther-rush`, `far-holder` and `dying-at-cutoff` on real nodes, with the fixes, seed 0 and a debug build, once each | Every promise is kept. The totals took 4.0, 8.5, 8.3 and 0.9 s from the cutoff. |

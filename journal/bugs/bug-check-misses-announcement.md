@@ -8,6 +8,6 @@
 
 **Fix.** It asks for the announcement too, and fails if `f + 1` have either.
 
-**Test.** `the_check_fails_for_keys_that_were_backed_up_before_an_announcement`.
+**Test.** `the_check_fails_for_keys_that_were_backed_up_before_an_announcement`. On real processes the check of the first case now exits with 1.
 
 **Cost.** One more datagram to each operator.

@@ -8,6 +8,6 @@
 
 **Fix.** It begins one every 10 s, for as long as the interval is sat out and holds up later ones. Each starts from a new read that the anchor vouches for, as a repeated `rejoin` does.
 
-**Test.** `a_recovery_whose_write_is_refused_begins_again`.
+**Test.** `a_recovery_whose_write_is_refused_begins_again`. On real processes the first case now has its totals after 13 s.
 
 **Cost.** Two live clones may take such an interval from each other more than once, until one has voted. Each first follows all that the other has said.
