@@ -772,3 +772,17 @@ Checkers who wrote none of these fixes read their changes to existing tests. The
 | `two_blank_machines_…` in the simulator, which is new | It passes over one complaint that its three faults excuse. The judge keeps only its first, so such a plan is checked only for two totals. It should waive that one rule. It now asks for two honest holders of the reports in place of three, and passes over nothing. |
 | `an_anchor_stands_in_for_peers_of_a_node_that_moved_long_ago` | It plays an easier case, and sets `sole_since` by hand. Nothing tested how that is worked out. Now `after_a_reboot_the_anchor_is_the_sole_one_again_once_two_peers_knew_of_no_stranger` and the tests beside it do, and the claim that is held back too. |
 | The empty home | It was an expected failure, and now accepts a wait of four weeks. |
+
+## The fixes since fa67e018
+
+Someone who wrote none of them read the changes up to dd1674eb. All others are as strict.
+
+| test or promise | verdict |
+|---|---|
+| The two bursts of `shared_links.rs` | **Weaker, and mended.** Their cutoffs had grown with the planner's. The old cases are [expected failures again](bugs/bug-full-mesh-needs-late-cutoff.md). |
+| The promise of an answer within 60 s | **Softened, and restored.** It had excused presumed links, which is [an open bug](bugs/bug-presumed-link-delays-receipts.md). |
+| The liar of `notes.rs` | **Weaker.** It has two tags and not seven. After a stall of 3 s a liar still gets honest tags, which M2 would count, and no test shows that. |
+| `never_started` in the promise check, and `two_blank_machines_…` | **They cover less.** Every first start now has `anchor.first`, so a folder without it is no longer checked for a second total. Both ways should be played. |
+| `wanted.rs` of the register | It no longer covers the turns of a sync that is run once. |
+| `later_files.rs` | The old case was wrong. The new one no longer demands that the refusal is no denial. |
+| The tests of turns, and the notice in the lab's test of billing | The old ones pinned bugs. |

@@ -6,12 +6,14 @@ This is the state of version 0.3.0, which is not yet released. [Promises](../doc
 
 All work has gone on correctness. Independent tests of 3acd3b40 found about eighty bugs, and the limits that had a fix left to try [became open bugs again](limits-judged-again.md). [Each has an entry](bugs/README.md), and [the README](../README.md#known-issues) lists those that are open.
 
-These designs changed: [answers that last](lasting-answers.md), [one root across an upgrade](one-root-across-an-upgrade.md), [two anchors](two-anchors.md), [a salvaged list](salvaging-a-list.md), [backlogs at a meter](backlogs.md), [retries of `submit`](retries-of-submit.md), [an early committee file](early-committee-file.md), [waiting meters](waiting-meters.md), [first copies first](first-copies-first.md), [lasting overlaps](lasting-overlaps.md) and [a mass disowning](mass-disowning.md).
+These designs changed: [answers that last](lasting-answers.md), [one root across an upgrade](one-root-across-an-upgrade.md), [two anchors](two-anchors.md), [a salvaged list](salvaging-a-list.md), [backlogs at a meter](backlogs.md), [retries of `submit`](retries-of-submit.md), [an early committee file](early-committee-file.md), [waiting meters](waiting-meters.md), [first copies first](first-copies-first.md), [lasting overlaps](lasting-overlaps.md), [a mass disowning](mass-disowning.md), [abstentions](abstentions.md), [the first anchor](first-anchor.md), [carried rows](carried-rows.md), [presumed links](presumed-links.md) and [second copies](second-copies.md).
 
 Tests of the fixes found many more, of two kinds above all:
 
 - **A cost that an entry admitted was itself a bug.** [One look at a feed](bugs/bug-one-look-stales-feed.md) is an example. A cost that plain use meets needs a test like any other fault.
 - **A fix covered the input that had shown the bug, and not its kind:** a pipe but not [a socket](bugs/bug-json-feed-skips-on-socket.md), or one of [a broker's two limits](bugs/bug-part-outgrows-payload-limit.md).
+
+Both cures for late totals had flaws that their own simulator plans and models had passed. A reader who had not written them found those in minutes: [five in abstentions](bugs/bug-gaps-in-abstentions.md), and [two totals by the first anchor](bugs/bug-original-passes-for-first-anchor.md).
 
 ### What the fixes cost at two million meters
 

@@ -11,3 +11,5 @@
 **Test.** `an_audit_outlasts_a_mirror_that_cuts_each_download_four_times`, which was an expected failure.
 
 **Cost.** A liar can make an audit that fails anyway take two minutes more.
+
+**Rerun.** The siege itself has not been played again.

@@ -519,6 +519,21 @@ fn a_lost_outbox_does_not_end_that_doubt() {
     assert!(first <= 3 && second == 0, "right, and heard: {first}, {second}");
 }
 
+#[test]
+#[should_panic(expected = "known issue: presumed-link-delays-receipts")]
+fn after_a_stall_an_untold_meter_has_all_its_receipts_within_a_minute() {
+    let mut life = Life::new(ROUTES[0]);
+    life.run(close(6) + 400_000, |it| is_for_time(&it).then_some((0, it.honest)));
+    let mut answered = Vec::new();
+    life.run(close(9), |it| {
+        answered
+            .extend(matches!(&it.honest, Response::Receipt(old) if old.interval <= 6).then_some(it.true_ms));
+        honest(it)
+    });
+    assert!(answered.len() >= 4, "{answered:?}");
+    assert!(answered[3] - answered[0] <= 60_000, "known issue: presumed-link-delays-receipts");
+}
+
 /// A firewall keeps it from the operators.
 #[test]
 fn a_gateway_that_is_back_after_the_close_is_asked_for_the_time_again() {

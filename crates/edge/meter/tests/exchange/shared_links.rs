@@ -82,6 +82,30 @@ fn a_burst_beside_liars_that_lure_reports_needs_150_kbit_s_or_160_if_notes_are_s
     assert!(it.counted >= 1_800 && it.unanswered == 0 && busy_ms > 100_000, "{it:?}");
 }
 
+#[test]
+#[should_panic(expected = "known issue: full-mesh-needs-late-cutoff")]
+fn a_cutoff_of_110_s_loses_none_of_a_burst() {
+    let mesh =
+        Mesh { burst_ms: 8_000, fault: Fault::Lure, ack_ms: 1_200, end_ms: 110_000, ..Mesh::COLLECTOR };
+    let world = World::on_timetable(110_000, 96_000);
+    for seed in 0..60 {
+        assert_eq!(
+            Mesh { seed, ..mesh }.run(&world).counted,
+            mesh.meters,
+            "known issue: full-mesh-needs-late-cutoff"
+        );
+    }
+}
+
+/// Meters with signs of life all send in these twelve seconds.
+#[test]
+#[should_panic(expected = "known issue: full-mesh-needs-late-cutoff")]
+fn nor_of_twelve_seconds_halfway_to_it() {
+    let mesh = Mesh { first_ms: 59_583, burst_ms: 12_000, end_ms: 110_000, ..Mesh::COLLECTOR };
+    let it = mesh.run(&World::on_timetable(110_000, 96_000));
+    assert_eq!(it.counted, mesh.meters, "known issue: full-mesh-needs-late-cutoff");
+}
+
 /// That is the timetable of `gridsum mesh --sending at-once`.
 #[test]
 fn the_planned_link_loses_none_of_such_a_burst_on_any_seed() {
