@@ -209,6 +209,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [fractional-steps](bug-fractional-steps.md): a coarse register whose step is no whole number of Wh passed as cover.
 - [frozen-across-downtime](bug-frozen-across-downtime.md): a thaw just after a missed boundary leaves the earlier week unmarked.
 - [full-disk-pages-nobody](bug-full-disk-pages-nobody.md): a full disk silenced every alert.
+- [full-mesh-needs-late-cutoff](bug-full-mesh-needs-late-cutoff.md): a full mesh loses readings, or has late totals.
 - [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md): a stay that lay in a gap was marked exact.
 - [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
 - [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
@@ -353,6 +354,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [office-output-panics](bug-office-output-panics.md): the office's commands panicked on a full disk.
 - [office-ready-on-full-disk](bug-office-ready-on-full-disk.md): an office that could store nothing was ready.
 - [office-refused-by-pgbouncer](bug-office-refused-by-pgbouncer.md): a default PgBouncer refuses the office.
+- [office-retries-roster-late](bug-office-retries-roster-late.md): the office asked for the roster again only after 20 s.
 - [office-token-never-sent](bug-office-token-never-sent.md): an office that needed a token got no statement.
 - [offset-steps](bug-offset-steps.md): a coarse register with an odd offset passed as cover.
 - [old-backup-loses-statements](bug-old-backup-loses-statements.md): a statement that no meter holds any more is lost with the database.
@@ -409,6 +411,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [postponed-visit-goes-unnamed](bug-postponed-visit-goes-unnamed.md): a visit that was put off by some hours went unnamed.
 - [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
 - [power-cut-keeps-false-intervals](bug-power-cut-keeps-false-intervals.md): a power cut kept a meter from taking back what retired keys had spent.
+- [presumed-link-delays-receipts](bug-presumed-link-delays-receipts.md): a presumed link delays receipts.
 - [private-lists-give-no-rejection](bug-private-lists-give-no-rejection.md): with private lists, a change of any row took the late rejection from every meter.
 - [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
 - [proxy-404-ends-history](bug-proxy-404-ends-history.md): a proxy's 404 passed for an operator's denial.
