@@ -29,7 +29,7 @@ The wrong guess was that 100,001 meters are out of a utility's reach. One that r
 
 The last changes no message. The decision still fixes one set of discounts, so operators who answer differently cannot split a total: the third highest of five sealers' counts stands, as always. Each node goes by its own register alone, so liars cannot make it wait. Reports already wait on disk for a round that cannot open.
 
-**What counts as a mass** is the meters that are new since the last accepted check, so one confirmation lasts. A register that worsens by under 5% at each check never waits, and its meters are simply discounted, which is the safe side. Planned devices count, since otherwise an export that called all meters planned would refuse every total. They can no longer buy cover, as nothing does.
+**What counts as a mass** is the meters that are new since the last accepted check, so one confirmation lasts. In [a small town](bugs/bug-small-town-does-not-wait.md), most of the roster is enough. A register that worsens by under 5% at each check never waits, and its meters are simply discounted, which is the safe side. Planned devices count, since otherwise an export that called all meters planned would refuse every total. They can no longer buy cover, as nothing does.
 
 **The confirmation** is the renaming of one file, and no command. It is atomic, it outlasts a restart, and it names exactly the meters that the node found. To delete the file is no answer.
 

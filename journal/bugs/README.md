@@ -208,6 +208,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [former-row-takes-place](bug-former-row-takes-place.md): liars choose the replaced device's reading.
 - [fractional-steps](bug-fractional-steps.md): a coarse register whose step is no whole number of Wh passed as cover.
 - [frozen-across-downtime](bug-frozen-across-downtime.md): a thaw just after a missed boundary leaves the earlier week unmarked.
+- [full-annex-refuses-district](bug-full-annex-refuses-district.md): full-annex-refuses-district: a lead can name only so many of other slices' disowned meters.
 - [full-disk-pages-nobody](bug-full-disk-pages-nobody.md): a full disk silenced every alert.
 - [full-mesh-needs-late-cutoff](bug-full-mesh-needs-late-cutoff.md): a full mesh loses readings, or has late totals.
 - [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md): a stay that lay in a gap was marked exact.
@@ -499,6 +500,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [route-grows-long](bug-route-grows-long.md): an operator that had once been near was never taken to be far.
 - [running-meter-cut-in-vacancy](bug-running-meter-cut-in-vacancy.md): a meter that runs on through a vacancy is billed too little.
 - [samples-pace-reports](bug-samples-pace-reports.md): samples that came at each change showed the load in a report's timing.
+- [sat-out-interval-refuses-district](bug-sat-out-interval-refuses-district.md): a stuck interval that was sat out could have a safe district refused.
 - [scattered-depot-meters](bug-scattered-depot-meters.md): a few disowned meters in each of many districts filled the pool.
 - [second-anchor-gives-two-totals](bug-second-anchor-gives-two-totals.md): an earlier anchor vouched for a node whose spare had served with another.
 - [second-reboot-stalls](bug-second-reboot-stalls.md): a second reboot stalled an interval, though the anchor had stayed up.

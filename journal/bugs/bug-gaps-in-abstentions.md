@@ -12,6 +12,6 @@
 | Disowned meters were counted under the stuck interval's roster for the whole stall, so districts could be refused for keys that had long been replaced. | A stuck interval holds that count back only until the worker's lane has ended. | `disowned_meters_are_counted_under_a_stuck_intervals_roster_only_until_its_lane_has_ended` |
 | Only four terms after the stuck interval's got a seat, so five changes within a notice stopped all totals again. | A term that is wholly published leaves its seat. | `terms_that_have_passed_beyond_a_stuck_interval_leave_their_seats_to_later_ones` |
 
-**What is left.** A worker that sits the stuck interval out may yet begin its lane there, so it keeps the older count. Beside two liars that can still refuse such a district.
+**What was left.** A worker that sat the stuck interval out [kept the older count](bug-sat-out-interval-refuses-district.md).
 
 **Cost.** Up to one more seat in such a stall.

@@ -1,6 +1,8 @@
 # unnamed-disowned-refuse-district: silent disowned meters are discounted where workers cannot name them
 
-**Open.** A safe district can be refused for good if three operators' workers hear nothing from their leads. A further worker that hears nothing from its lead before it seals takes any listed meter to be disowned. If three of a slice's five sealers do, or one beside two liars, silent disowned meters are discounted. A district that lists under 90% may then be refused as `disowned` though its total was safe. Keep first workers running, and have the utility apply to remove those meters.
+**Fixed.** A safe district could be refused for good if three operators' workers heard nothing from their leads. Such a worker takes any listed meter to be disowned. If three of a slice's five sealers did, or one beside two liars, silent disowned meters were discounted.
+
+**Fix.** The lead's own lane now names the other slices' disowned meters, in [an annex](../annexes.md), and each worker tells its lead which meters were silent. So the ruling needs no word from a lead to its workers. [An annex can be full](bug-full-annex-refuses-district.md). What follows is the earlier work.
 
 **How it showed.** It is what is left of [silent-disowned-refuse-district](bug-silent-disowned-refuse-district.md). At first it held for every slice but the lead's.
 
@@ -16,12 +18,11 @@
 | A worker had over 200,000 disowned meters. | The list goes in pieces. The worker names nothing until it has every piece of one list. |
 | A slice had over 2,097,152 meters. | The bitmap goes in several batches. Every meter of a missing one may be disowned. |
 
-What is left is a lead that is down or cut off from the round's opening until its worker seals, or that has lost its log, or the part of it that follows its declaration. A lead that disowns nothing may also be too late if its own slice has no report at all, since its lane then begins only at the cutoff.
+That left a lead that is down or cut off from the round's opening until its worker seals, or that has lost its log, or the part of it that follows its declaration. A lead that disowns nothing may also be too late if its own slice has no report at all, since its lane then begins only at the cutoff.
 And a worker of over 524,288 meters whose log is torn between two batches of names never writes the rest.
 It fails on the safe side. To wait for the lead would let its failure stop its other workers too. To take silence for "none" would let meters in a depot be cover again.
-The lead's lane could name every slice's meters, and ask its workers after the decision which are listed. That adds a trip to every close, and was not built.
 
-**Test.** `silent_meters_cost_no_total_where_three_workers_never_hear_from_their_leads` is expected to fail. Each of these fails with its mend taken out:
+**Test.** `silent_meters_cost_no_total_where_three_workers_never_hear_from_their_leads` failed without the annex. Each of these fails with its mend taken out:
 
 - `workers_that_are_told_only_after_their_first_reports_still_name_the_meters` and `a_worker_that_is_told_between_its_end_and_its_seal_still_names_the_meters`
 - `a_lead_that_restarts_tells_what_its_lane_began_with`
@@ -47,6 +48,4 @@ One liar that declares something makes all further workers write a bit for each 
 Only read: the bounds on what liars can make others fetch and store, and names that take several full batches. Python reads no lanes and no evidence, and the model has no disowned meters, so neither needs a change.
 The fuzz targets compile, but their liars neither declare nor name meters, and nor do the simulator's.
 
-**Closed as a limit.** An operator counts among the two faults while its register is false, while it lacks its pads or its lead worker, and while a retired key of its own is not destroyed. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `silent_meters_cost_no_total_where_three_workers_never_hear_from_their_leads` became `silent_meters_cost_no_total_even_where_three_workers_never_hear_from_their_leads`.
-
-**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.
+For a time it was closed as a limit, which [an independent reading did not uphold](../limits-judged-again.md#not-upheld).

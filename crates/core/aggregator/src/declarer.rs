@@ -4,7 +4,7 @@
 //! those in the round's log for its later runs. So no worker can name an older register than its lead did.
 //! Nothing waits for this. A worker that is not told before it seals names nothing, and vouches for no meter.
 
-use crate::discounts::{self, Disowned};
+use crate::discounts::{self, Disowned, Renamed};
 use crate::lanes::Lanes;
 use crate::message::{DISOWNED_METERS_MAX, DisownedPiece, Message};
 use crate::params::{DISOWNED_RETRIES_MAX, DISOWNED_RETRY_METERS};
@@ -18,6 +18,8 @@ use std::sync::Arc;
 pub(crate) struct Declarer {
     /// What the register disowns now. Only a lead worker uses it.
     pub disowned: Arc<Disowned>,
+    /// The districts that it has under other names.
+    pub renamed: Arc<Renamed>,
     /// What a lead worker tells each of the others.
     for_workers: BTreeMap<Slice, Telling>,
     /// What any other worker has been told, until its lane has it.
@@ -44,7 +46,11 @@ struct Told {
 impl Declarer {
     /// The batches that begin a lead worker's lane. The caller must write them at once, and then call [`Self::note_declared`].
     pub fn declare(&self, seat: &Seat) -> Vec<Body> {
-        if seat.me.slice == 0 { discounts::declaration(&self.disowned, &seat.roster) } else { Vec::new() }
+        if seat.me.slice != 0 {
+            return Vec::new();
+        }
+        let is_afar = |meter| seat.committee.slice_of(meter) != 0;
+        discounts::declaration(&self.disowned, &self.renamed, &seat.roster, is_afar)
     }
 
     /// Sets aside each other worker's part of what has just been declared. It follows the declaration in the log, so no
@@ -123,7 +129,7 @@ impl Declarer {
 }
 
 /// There is always one. A roster has too few meters for their count to overflow.
-fn pieces(meters: &[MeterId]) -> Vec<DisownedPiece> {
+pub(crate) fn pieces(meters: &[MeterId]) -> Vec<DisownedPiece> {
     let list = wire::digest("gridsum/1 disowned", &meters);
     let parts = Vec::from_iter(meters.chunks(DISOWNED_METERS_MAX).chain(meters.is_empty().then_some(meters)));
     let count = parts.len().try_into().unwrap_or(u16::MAX);

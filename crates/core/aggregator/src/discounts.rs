@@ -3,26 +3,36 @@
 //! Registers differ, so no operator acts on its own. Each lead worker writes what it knows at the start of its lane, and the
 //! decisions then fix the figures. Nothing is voted on, so a difference can stall nothing.
 //!
-//! There are two bounds on how many of a district's listed meters are disowned, and its discount is the lower. The lead
-//! workers' [`counts`] are of the whole district, listed or not. [`listed`] leaves out the silent meters, as far
-//! as lanes name the disowned ones. Another worker than the lead knows them only if its lead has told it.
+//! There are two bounds on how many of a district's listed meters are disowned, and its discount is the lower. What the lead
+//! workers have [`Declared`] is of the whole district, less the meters that are known to be silent. [`listed`] is of one
+//! slice, as far as its lanes name the disowned ones. Another worker than the lead knows them only if its lead has told it.
 
 use crate::lanes::{KnownBatch, Lanes};
 use crate::{Context, Table};
-use gridsum_protocol::MeterId;
-use gridsum_protocol::lane::{Batch, Body, Declaration, Names, Proposal, Slot, set_slots};
+use gridsum_protocol::cover::Discount;
+use gridsum_protocol::lane::{Annex, Batch, Body, Declaration, Names, Proposal, Slot, set_slots};
 use gridsum_protocol::list::List;
 use gridsum_protocol::slice_roster::SliceRoster;
+use gridsum_protocol::{MeterId, Threshold};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The enrolled meters that an operator's register disowns, by the name of their district.
 pub type Disowned = BTreeMap<String, BTreeSet<MeterId>>;
 
-/// The batches in which a lead worker says so, if it has anything to say.
-pub(crate) fn declaration(disowned: &Disowned, roster: &SliceRoster) -> Vec<Body> {
-    let districts = (0..).zip(roster.districts());
-    let named =
-        Vec::from_iter(districts.filter_map(|(index, it)| Some((index, it, disowned.get(&it.name)?))));
+/// The districts that an operator's register has whole, but under other names. Each is renamed, or else all of it lies in a
+/// depot. Either way its meters hide its own homes, but they may hide nobody in the pool.
+pub type Renamed = BTreeSet<String>;
+
+/// The batches in which a lead worker says so, if it has anything to say. `is_afar` tells the meters of other slices.
+pub(crate) fn declaration(
+    disowned: &Disowned,
+    renamed: &Renamed,
+    roster: &SliceRoster,
+    is_afar: impl Fn(MeterId) -> bool,
+) -> Vec<Body> {
+    let (districts, none) = ((0..).zip(roster.districts()), BTreeSet::new());
+    let meters_of = |name| disowned.get(name).or(renamed.contains(name).then_some(&none));
+    let named = Vec::from_iter(districts.filter_map(|(index, it)| Some((index, it, meters_of(&it.name)?))));
     let counts = named.iter().map(|(index, _, meters)| (*index, meters.len().try_into().unwrap_or(u32::MAX)));
     let slots = named.iter().flat_map(|(_, district, meters)| {
         meters.iter().filter_map(|&meter| roster.slot(meter)).filter(|slot| district.slots.contains(slot))
@@ -32,18 +42,83 @@ pub(crate) fn declaration(disowned: &Disowned, roster: &SliceRoster) -> Vec<Body
     }
     let first = Declaration::new(counts.collect(), slots.clone(), roster.meters().len());
     let rest = first.bitmap.is_empty().then(|| Names::of(slots, roster.meters().len()));
-    [Body::Disowned(first)].into_iter().chain(rest.into_iter().flatten().map(Body::Named)).collect()
+
+    let marked = named.iter().filter(|(_, it, _)| renamed.contains(&it.name)).map(|(index, ..)| *index);
+    let meters = named.iter().flat_map(|(index, _, meters)| meters.iter().map(|meter| (*index, *meter)));
+    let annex = Annex::new(&Vec::from_iter(marked), meters.filter(|(_, meter)| is_afar(*meter)), &first);
+    let first =
+        if annex == Annex::default() { Body::Disowned(first) } else { Body::Annexed(first, annex.into()) };
+    [first].into_iter().chain(rest.into_iter().flatten().map(Body::Named)).collect()
 }
 
-/// For each district, the middle one of the decided sealers' counts.
-pub(crate) fn counts(proposal: &Proposal, lanes: &Lanes, districts: usize, cx: &Context) -> Vec<u64> {
-    let mut counts = vec![Vec::new(); districts];
-    for declaration in proposal.seals.iter().filter_map(|seal| declared(seal, lanes)) {
-        for (district, count) in &declaration.counts {
-            counts.get_mut(*district as usize).into_iter().for_each(|all| all.push(*count));
+/// What the lead workers whose seals are decided have said.
+#[derive(Default)]
+pub(crate) struct Declared(Vec<Sealer>);
+
+struct Sealer {
+    /// By district, how many meters it disowns that may be listed.
+    counts: Vec<u32>,
+    /// The district of each meter of the leads' slice that it disowns, and that is silent.
+    silent: Vec<u32>,
+    /// See [`Annex::meters`].
+    afar: Vec<(u32, MeterId)>,
+    renamed: BTreeSet<u32>,
+}
+
+impl Declared {
+    pub fn new(proposal: &Proposal, lanes: &Lanes, table: &Table, roster: &SliceRoster) -> Self {
+        let of_sealer = |seal: &Batch| {
+            let (first, mut counts) = (own_branch(seal, lanes).last()?, vec![0; roster.districts().len()]);
+            for (district, count) in &first.disowned()?.counts {
+                counts.get_mut(*district as usize).into_iter().for_each(|it| *it = *count);
+            }
+            // A meter whose piece is missing may not be in the count, so it cannot be taken off it.
+            let bitmap = bitmap(seal, lanes, roster, 0).unwrap_or_default();
+            let silent = slots_in(&bitmap, roster).filter(|slot| !is_listed(*slot, table));
+            let silent = silent.map(|slot| roster.district_of(slot) as u32).collect();
+            let Annex { renamed, meters } = first.annex().cloned().unwrap_or_default();
+            Some(Sealer { counts, silent, afar: meters, renamed: set_slots(&renamed).collect() })
+        };
+        Self(proposal.seals.iter().filter_map(of_sealer).collect())
+    }
+
+    /// Without an annex, silent meters stay in the counts. So a decision that an earlier program made keeps its ruling.
+    pub fn has_annex(&self) -> bool {
+        self.0.iter().any(|sealer| !sealer.afar.is_empty() || !sealer.renamed.is_empty())
+    }
+
+    /// Takes each sealer's silent meters off its own count. Liars could otherwise pair one register's count with another's meters.
+    pub fn leave_out_silent(&mut self, is_silent: impl Fn(MeterId) -> bool) {
+        for Sealer { counts, silent, afar, .. } in &mut self.0 {
+            let afar = afar.drain(..).filter(|(_, meter)| is_silent(*meter)).map(|(district, _)| district);
+            for district in silent.drain(..).chain(afar) {
+                counts.get_mut(district as usize).into_iter().for_each(|it| *it = it.saturating_sub(1));
+            }
         }
     }
-    counts.into_iter().map(|counts| middle(counts, cx).into()).collect()
+
+    /// A district's discount, given the sum of the slices' figures from [`listed`].
+    pub fn discount(&self, district: usize, listed: u64, threshold: Threshold) -> Discount {
+        let middle = |figure: &dyn Fn(&Sealer) -> u32| {
+            u64::from(middle(self.0.iter().map(figure).collect(), threshold))
+        };
+        let is_renamed = |sealer: &Sealer| sealer.renamed.contains(&(district as u32));
+        let own = middle(&|sealer| sealer.counts[district]).min(listed);
+        // The slices' figures take a renamed district's meters for cover, so they are no bound in the pool.
+        let pooled = match self.0.iter().any(is_renamed) {
+            true => middle(&|sealer| if is_renamed(sealer) { u32::MAX } else { sealer.counts[district] }),
+            false => own,
+        };
+        Discount { own, pooled }
+    }
+}
+
+/// This slice's meters that are not on the list, in rising order.
+pub(crate) fn silent(table: &Table, roster: &SliceRoster) -> Vec<MeterId> {
+    let silent = (0..).zip(roster.meters()).filter(|(slot, _)| !is_listed(*slot, table));
+    let mut meters = Vec::from_iter(silent.map(|(_, row)| row.meter));
+    meters.sort_unstable();
+    meters
 }
 
 /// For each district, the middle one of how many of this slice's listed meters the decided sealers may disown.
@@ -56,26 +131,32 @@ pub(crate) fn listed(
     cx: &Context,
 ) -> Vec<u32> {
     let all = || list.districts().iter().map(|(part, _)| part.count).collect();
-    let is_listed = |&slot: &Slot| {
-        let slots = [slot].into_iter().chain(table.twin(slot));
-        slots.flat_map(|slot| table.keys_of(slot)).any(|key| table.inclusion(key).listed)
-    };
     let of_sealer = |seal: &Batch| {
         let mut counts = vec![0; roster.districts().len()];
-        let bitmap = match declared(seal, lanes) {
-            // A lead that declares nothing disowns nothing. Another worker may just not have been told.
-            None if cx.scope.slice == 0 => return counts,
-            Some(first) if !first.bitmap.is_empty() => Some(first.bitmap.clone()),
-            _ => named(seal, lanes, roster.meters().len()),
-        };
-        let Some(bitmap) = bitmap else { return all() };
-        let slots = set_slots(&bitmap).filter(|&slot| (slot as usize) < roster.meters().len());
-        slots.filter(is_listed).for_each(|slot| counts[roster.district_of(slot)] += 1);
+        // A lead that declares nothing disowns nothing. Another worker may just not have been told.
+        if cx.scope.slice == 0 && declared(seal, lanes).is_none() {
+            return counts;
+        }
+        // Where a piece is missing, every meter may be disowned.
+        let Some(bitmap) = bitmap(seal, lanes, roster, u8::MAX) else { return all() };
+        let slots = slots_in(&bitmap, roster).filter(|slot| is_listed(*slot, table));
+        slots.for_each(|slot| counts[roster.district_of(slot)] += 1);
         counts
     };
     let sealers = Vec::from_iter(proposal.seals.iter().map(of_sealer));
-    let of_district = |index: usize| middle(sealers.iter().map(|counts| counts[index]).collect(), cx);
+    let of_district =
+        |index: usize| middle(sealers.iter().map(|counts| counts[index]).collect(), cx.threshold);
     (0..roster.districts().len()).map(of_district).collect()
+}
+
+fn is_listed(slot: Slot, table: &Table) -> bool {
+    let slots = [slot].into_iter().chain(table.twin(slot));
+    slots.flat_map(|slot| table.keys_of(slot)).any(|key| table.inclusion(key).listed)
+}
+
+/// A liar's last few bits may be beyond the slice.
+fn slots_in(bitmap: &[u8], roster: &SliceRoster) -> impl Iterator<Item = Slot> {
+    set_slots(bitmap).filter(|&slot| (slot as usize) < roster.meters().len())
 }
 
 /// What a seal's lane begins with.
@@ -83,11 +164,14 @@ fn declared<'a>(seal: &Batch, lanes: &'a Lanes) -> Option<&'a Declaration> {
     own_branch(seal, lanes).last()?.disowned()
 }
 
-/// The bitmap that a seal's lane has in pieces, if it has any. Where a piece is missing, every meter may be disowned.
-fn named(seal: &Batch, lanes: &Lanes, meters: usize) -> Option<Vec<u8>> {
+/// The bitmap that a seal's lane has, whole or in pieces. Each byte that no piece gives is `missing`.
+fn bitmap(seal: &Batch, lanes: &Lanes, roster: &SliceRoster, missing: u8) -> Option<Vec<u8>> {
+    if let Some(first) = declared(seal, lanes).filter(|first| !first.bitmap.is_empty()) {
+        return Some(first.bitmap.clone());
+    }
     let mut whole = None;
     for names in own_branch(seal, lanes).filter_map(KnownBatch::names) {
-        let whole = whole.get_or_insert_with(|| vec![u8::MAX; meters.div_ceil(8)]);
+        let whole = whole.get_or_insert_with(|| vec![missing; roster.meters().len().div_ceil(8)]);
         whole.get_mut(names.offset as usize..names.end())?.copy_from_slice(&names.bitmap);
     }
     whole
@@ -100,9 +184,9 @@ fn own_branch<'a>(seal: &Batch, lanes: &'a Lanes) -> impl Iterator<Item = &'a Kn
 }
 
 /// It lies between two honest operators' figures. Those that are missing are 0.
-fn middle(mut figures: Vec<u32>, cx: &Context) -> u32 {
+fn middle(mut figures: Vec<u32>, threshold: Threshold) -> u32 {
     figures.sort_unstable_by(|a, b| b.cmp(a));
-    figures.get(cx.threshold.witnesses() - 1).copied().unwrap_or(0)
+    figures.get(threshold.witnesses() - 1).copied().unwrap_or(0)
 }
 
 #[cfg(test)]
@@ -118,7 +202,12 @@ mod tests {
         let row = |meter| Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
         let roster = Roster::new((0..=last).map(|meter| ("Harbour", row(meter)))).expect("it is sound");
         let roster = SliceRoster::new(&roster, |_| true);
-        let bodies = declaration(&[("Harbour".to_owned(), [3, 600_000, last].into())].into(), &roster);
+        let bodies = declaration(
+            &[("Harbour".to_owned(), [3, 600_000, last].into())].into(),
+            &Renamed::new(),
+            &roster,
+            |_| false,
+        );
 
         assert_eq!(bodies[0], Body::Disowned(Declaration { counts: vec![(0, 3)], bitmap: Vec::new() }));
         let mut whole = Vec::new();

@@ -117,9 +117,13 @@ pub enum Message {
     Disowned(DisownedPiece),
     /// From a lead worker to another of its operator's: asks for its tally again, from this piece on.
     WantTally(u16),
+    /// From a worker to its own operator's lead: its meters that are not on the list, in rising order.
+    Silent(DisownedPiece),
+    /// From a lead worker to another of its operator's: asks for this piece of those.
+    WantSilent(u16),
 }
 
-/// Part of the list of one worker's disowned meters.
+/// Part of the list of one worker's disowned meters, or of its silent ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DisownedPiece {
     /// The digest of the whole list.

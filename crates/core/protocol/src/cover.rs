@@ -38,23 +38,30 @@ impl Rule {
     ///
     /// Those hide nobody, so a set is opened only if it would have cover without them.
     pub fn apply_discounting(self, districts: impl IntoIterator<Item = (Count, u64)>) -> Ruling {
-        let rest = |(count, disowned): (Count, u64)| {
-            (count, Count { counted: count.counted.saturating_sub(disowned), ..count })
-        };
-        let (counts, rests): (Vec<_>, Vec<_>) = districts.into_iter().map(rest).unzip();
-        let fates = self.apply(counts.iter().copied()).fates;
-        let pool = rests
-            .iter()
-            .zip(&fates)
-            .filter(|(rest, fate)| matches!(fate, Fate::Pooled(_)) && self.is_covered(**rest));
-        let pool_holds = self.is_enough(pool.map(|(rest, _)| *rest).sum());
-        let is_barred = |count: Count, rest: Count, fate: &Fate| match fate {
-            Fate::Published => self.alone(rest).is_err(),
-            Fate::Pooled(_) => rest != count && !(pool_holds && self.is_covered(rest)),
+        self.apply_discounts(
+            districts.into_iter().map(|(count, it)| (count, Discount { own: it, pooled: it })),
+        )
+    }
+
+    /// The same where some meters may be cover for their own district, and for no other.
+    pub fn apply_discounts(self, districts: impl IntoIterator<Item = (Count, Discount)>) -> Ruling {
+        let rest =
+            |count: Count, discount| Count { counted: count.counted.saturating_sub(discount), ..count };
+        let rests =
+            |(count, it): (Count, Discount)| (count, rest(count, it.own), rest(count, it.pooled.max(it.own)));
+        let districts = Vec::from_iter(districts.into_iter().map(rests));
+        let fates = self.apply(districts.iter().map(|(count, ..)| *count)).fates;
+        let districts = districts.iter().zip(&fates);
+        let pool = districts
+            .clone()
+            .filter(|((.., pooled), fate)| matches!(fate, Fate::Pooled(_)) && self.is_covered(*pooled));
+        let pool_holds = self.is_enough(pool.map(|((.., pooled), _)| *pooled).sum());
+        let is_barred = |(count, own, pooled): (Count, Count, Count), fate: &Fate| match fate {
+            Fate::Published => self.alone(own).is_err(),
+            Fate::Pooled(_) => pooled != count && !(pool_holds && self.is_covered(own)),
             Fate::Withheld(_) => false,
         };
-        let districts = counts.into_iter().zip(rests).zip(&fates);
-        self.apply_barring(districts.map(|((count, rest), fate)| (count, is_barred(count, rest, fate))))
+        self.apply_barring(districts.map(|(district, fate)| (district.0, is_barred(*district, fate))))
     }
 
     /// The same for readers, which see only whether a district is refused as [`Refusal::Disowned`]. Such a one is in no
@@ -159,6 +166,15 @@ fn refusal(statement: &Statement) -> Option<Refusal> {
     .0.as_deref().unwrap_or("the system")
 )]
 pub struct Breach(pub Option<String>);
+
+/// How many of a district's listed meters give no cover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Discount {
+    /// To its own homes.
+    pub own: u64,
+    /// To the other districts of the pool.
+    pub pooled: u64,
+}
 
 /// The meters of one district in one interval, or of several districts together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

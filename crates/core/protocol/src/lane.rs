@@ -3,7 +3,7 @@
 use crate::committee::Committee;
 use crate::keys::{Signature, SigningKey};
 use crate::roster::DISTRICTS_MAX;
-use crate::{Hash, Interval, Operator, ProposalDigest, ReportId, Slice, Threshold, wire};
+use crate::{Hash, Interval, MeterId, Operator, ProposalDigest, ReportId, Slice, Threshold, wire};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The most entries in one batch.
@@ -11,6 +11,9 @@ pub const BATCH_ENTRIES_MAX: usize = 8192;
 
 /// The most meters in a slice whose [`Declaration`] can name the disowned ones. It is then about as large as any batch.
 pub const NAMED_SLOTS_MAX: usize = 1 << 21;
+
+/// What a [`Declaration`]'s counts and its [`Annex`]'s meters may take together. The batch then fits in a message.
+const ANNEXED_BYTES_MAX: usize = 3 << 19;
 
 /// So many bytes of [`Names`] count as one entry. So a liar's branch is no larger with them than with reports.
 const NAMES_BYTES_PER_ENTRY: usize = 8;
@@ -94,11 +97,12 @@ impl Batch {
             Body::End | Body::Booted => true,
             Body::Seal(heads) => heads.len() == threshold.size(),
             Body::Lost(lost) => lost.iter().all(|&slot| (slot as usize) < slots),
-            Body::Disowned(Declaration { counts, bitmap }) => {
+            Body::Disowned(declaration) => self.previous.batches == 0 && declaration.is_well_formed(meters),
+            Body::Annexed(declaration, annex) => {
                 self.previous.batches == 0
-                    && (bitmap.is_empty() || bitmap.len() == Declaration::bitmap_bytes(meters))
-                    && counts.is_sorted_by(|a, b| a.0 < b.0)
-                    && counts.last().is_some_and(|(district, _)| (*district as usize) < DISTRICTS_MAX)
+                    && declaration.is_well_formed(meters)
+                    && annex.renamed.len() <= DISTRICTS_MAX / 8
+                    && annex.meters.len() <= Annex::room_beside(declaration)
             }
             Body::Named(names) => !names.bitmap.is_empty() && names.end() <= meters.div_ceil(8),
         };
@@ -157,6 +161,8 @@ pub enum Body {
     Booted,
     /// Which meters are disowned, where the lane's first batch does not say. It counts if the author's seal reaches it.
     Named(Names),
+    /// In the place of [`Body::Disowned`], from a lead worker that has more to say.
+    Annexed(Declaration, Box<Annex>),
 }
 
 impl Body {
@@ -164,7 +170,7 @@ impl Body {
     pub fn entries(&self) -> usize {
         match self {
             Self::Attested { passes, fails } => passes.len() + fails.len(),
-            Self::End | Self::Seal(_) | Self::Disowned(_) | Self::Booted => 1,
+            Self::End | Self::Seal(_) | Self::Disowned(_) | Self::Annexed(..) | Self::Booted => 1,
             Self::Lost(slots) => slots.len(),
             Self::Named(names) => (names.bitmap.len() / NAMES_BYTES_PER_ENTRY).max(1),
         }
@@ -173,7 +179,10 @@ impl Body {
     /// What its entries take, at most.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Disowned(it) => size_of_val(&it.counts[..]) + it.bitmap.len(),
+            Self::Disowned(it) => it.bytes(),
+            Self::Annexed(it, annex) => {
+                it.bytes() + annex.renamed.len() + annex.meters.len() * Annex::METER_BYTES
+            }
             Self::Named(names) => names.bitmap.len(),
             _ => self.entries() * size_of::<Entry>(),
         }
@@ -201,8 +210,44 @@ impl Declaration {
         (!self.bitmap.is_empty()).then(|| set_slots(&self.bitmap))
     }
 
+    fn is_well_formed(&self, meters: usize) -> bool {
+        (self.bitmap.is_empty() || self.bitmap.len() == Self::bitmap_bytes(meters))
+            && self.counts.is_sorted_by(|a, b| a.0 < b.0)
+            && self.counts.last().is_some_and(|(district, _)| (*district as usize) < DISTRICTS_MAX)
+    }
+
+    fn bytes(&self) -> usize {
+        size_of_val(&self.counts[..]) + self.bitmap.len()
+    }
+
     fn bitmap_bytes(meters: usize) -> usize {
         if meters <= NAMED_SLOTS_MAX { meters.div_ceil(8) } else { 0 }
+    }
+}
+
+/// What a lead worker adds to its [`Declaration`]. They are one batch, so that no torn log keeps one without the other.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Annex {
+    /// A bit for each district, lowest first, set if the register has all of it under another name.
+    pub renamed: Vec<u8>,
+    /// Disowned meters of the other slices, each with the district in whose count it is.
+    pub meters: Vec<(u32, MeterId)>,
+}
+
+impl Annex {
+    const METER_BYTES: usize = size_of::<u32>() + size_of::<MeterId>();
+
+    /// Marks these districts, and takes as many of these meters as fit beside the declaration.
+    pub fn new(renamed: &[u32], meters: impl Iterator<Item = (u32, MeterId)>, beside: &Declaration) -> Self {
+        let bytes = renamed.iter().max().map_or(0, |last| *last as usize / 8 + 1);
+        Self {
+            renamed: bitmap(renamed.iter().copied(), bytes),
+            meters: meters.take(Self::room_beside(beside)).collect(),
+        }
+    }
+
+    fn room_beside(declaration: &Declaration) -> usize {
+        ANNEXED_BYTES_MAX.saturating_sub(size_of_val(&declaration.counts[..])) / Self::METER_BYTES
     }
 }
 

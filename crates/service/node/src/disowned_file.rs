@@ -5,10 +5,11 @@
 //!
 //! What has been accepted has a copy beside the keys. Without it, all would be a new mass after the loss of the data folder.
 
-use gridsum_aggregator::Disowned;
+use crate::worker::{Discounted, Discounts};
+use gridsum_aggregator::{Disowned, Renamed};
 use gridsum_files::Draft;
 use gridsum_protocol::label::Label;
-use gridsum_protocol::{Hash, wire};
+use gridsum_protocol::{Hash, Interval, wire};
 use gridsum_register::{RosterCheck, is_mass_disowning};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -25,9 +26,9 @@ pub(crate) struct Disownings {
     data_dir: PathBuf,
     copy: PathBuf,
     /// What its lanes say.
-    pub accepted: Disowned,
+    pub accepted: Discounts,
     /// What the register says, if that is a mass more.
-    pub unconfirmed: Option<Disowned>,
+    pub unconfirmed: Option<Discounts>,
     is_saved: bool,
 }
 
@@ -35,8 +36,9 @@ impl Disownings {
     pub fn open(data_dir: &Path, key_file: &Path) -> Self {
         let (own, copy) = (data_dir.join(NAME), key_file.with_file_name(COPY_NAME));
         let sound = [&own, &copy].map(|path| read(path));
-        let unchecked = || wire::decode_versioned(&std::fs::read(&own).ok()?).ok();
-        let accepted: Disowned =
+        let unchecked =
+            || wire::decode_versioned::<Disowned>(&std::fs::read(&own).ok()?).ok().map(Discounts::from);
+        let accepted: Discounts =
             sound.iter().flatten().next().cloned().or_else(unchecked).unwrap_or_default();
         let waiting = data_dir.join(UNCONFIRMED_NAME);
         let unconfirmed = waiting.exists().then(|| read(&waiting).unwrap_or_default());
@@ -47,9 +49,9 @@ impl Disownings {
     }
 
     /// Takes what a check of a roster of so many meters has found.
-    pub fn take(&mut self, found: Disowned, enrolled: u64) {
+    pub fn take(&mut self, found: Discounts, enrolled: u64) {
         self.look_for_confirmation();
-        if is_mass_disowning(&self.accepted, &found, enrolled) {
+        if is_mass_disowning(&self.accepted.all.disowned, &found.all.disowned, enrolled) {
             if self.unconfirmed.is_none() {
                 tracing::error!("{UNCONFIRMED}");
             }
@@ -77,9 +79,7 @@ impl Disownings {
 
     /// Returns whether they are written. If not, the next check tries again.
     fn save(&self) -> bool {
-        let write = |path: &Path, disowned: &Disowned| {
-            Draft::with(path, 0o600, &wire::encode_versioned(&(disowned, checksum(disowned))))?.replace()
-        };
+        let write = |path: &Path, discounts| Draft::with(path, 0o600, &encode(discounts))?.replace();
         let waiting = self.data_dir.join(UNCONFIRMED_NAME);
         let written =
             write(&self.data_dir.join(NAME), &self.accepted).and_then(|()| match &self.unconfirmed {
@@ -103,14 +103,35 @@ impl Disownings {
 pub(crate) const UNCONFIRMED: &str = "the register newly disowns over 5% of all meters, so no interval is begun; \
     put the register right, or if it is, rename disowned-meters.unconfirmed in the data folder to disowned-meters";
 
-fn checksum(disowned: &Disowned) -> Hash {
-    wire::digest("gridsum/1 file of disowned meters", disowned)
+const CHECKSUM: &str = "gridsum/1 file of disowned meters";
+
+/// The meters, and then whatever else there is to say. A checksum ends it.
+fn encode(Discounts { all, later }: &Discounts) -> Vec<u8> {
+    fn checked(contents: impl borsh::BorshSerialize) -> Vec<u8> {
+        wire::encode_versioned(&(&contents, wire::digest(CHECKSUM, &contents)))
+    }
+    match later.as_ref().map(|(from, it)| (from, &*it.disowned, &*it.renamed)) {
+        None if all.renamed.is_empty() => checked(&*all.disowned),
+        later => checked((&*all.disowned, &*all.renamed, later)),
+    }
 }
 
 /// None unless the file is there, and has the right checksum.
-fn read(path: &Path) -> Option<Disowned> {
-    let (disowned, sum): (Disowned, Hash) = wire::decode_versioned(&std::fs::read(path).ok()?).ok()?;
-    (checksum(&disowned) == sum).then_some(disowned)
+fn read(path: &Path) -> Option<Discounts> {
+    fn checked<T: borsh::BorshSerialize + borsh::BorshDeserialize>(bytes: &[u8]) -> Option<T> {
+        let (contents, sum): (T, Hash) = wire::decode_versioned(bytes).ok()?;
+        (wire::digest(CHECKSUM, &contents) == sum).then_some(contents)
+    }
+    let bytes = std::fs::read(path).ok()?;
+    checked::<Disowned>(&bytes).map(Discounts::from).or_else(|| {
+        let (disowned, renamed, later): (_, _, Option<(Interval, _, _)>) = checked(&bytes)?;
+        let both = |disowned: Disowned, renamed: Renamed| Discounted {
+            disowned: disowned.into(),
+            renamed: renamed.into(),
+        };
+        let later = later.map(|(from, disowned, renamed)| (from, both(disowned, renamed)));
+        Some(Discounts { all: both(disowned, renamed), later })
+    })
 }
 
 fn remove(path: &Path) -> std::io::Result<()> {
@@ -144,7 +165,7 @@ mod tests {
     fn start(folder: &Path) -> Disownings {
         std::fs::create_dir_all(folder.join("data")).unwrap();
         let mut it = Disownings::open(&folder.join("data"), &folder.join("operator.key"));
-        it.take(mass(), 3000);
+        it.take(mass().into(), 3000);
         it
     }
 
@@ -162,7 +183,19 @@ mod tests {
             let mut bytes = std::fs::read(&file).unwrap();
             bytes[at] ^= 16;
             std::fs::write(file, bytes).unwrap();
-            assert_eq!(Disownings::open(&data, &folder.join("operator.key")).accepted, mass());
+            assert_eq!(Disownings::open(&data, &folder.join("operator.key")).accepted, mass().into());
+        }
+    }
+
+    #[test]
+    fn renamed_districts_and_the_meters_beyond_a_stuck_interval_outlast_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
+        let all = Discounted { disowned: mass().into(), renamed: Renamed::from(["Hill".into()]).into() };
+        for later in [None, Some((7, Discounted { disowned: Default::default(), ..all.clone() }))] {
+            let found = Discounts { all: all.clone(), later };
+            open().take(found.clone(), 100_000);
+            assert_eq!(open().accepted, found);
         }
     }
 
@@ -172,6 +205,6 @@ mod tests {
         std::fs::create_dir(folder.path().join("data")).unwrap();
         std::fs::write(folder.path().join("data").join(NAME), wire::encode_versioned(&mass())).unwrap();
         assert!(start(folder.path()).unconfirmed.is_none());
-        assert_eq!(read(&folder.path().join(COPY_NAME)), Some(mass()));
+        assert_eq!(read(&folder.path().join(COPY_NAME)), Some(mass().into()));
     }
 }

@@ -8,15 +8,17 @@ use crate::disowned_file::{self, Disownings};
 use crate::first_roster::FirstRoster;
 use crate::register_source::RegisterSource;
 use crate::runtime::Context;
-use crate::worker::{Applied, Confirmation, MembershipWriter, Worker};
+use crate::worker::{Applied, Confirmation, Discounted, Discounts, MembershipWriter, Worker};
 use bytes::Bytes;
 use gridsum_protocol::amendment::{Amendment, Change, Overlap};
 use gridsum_protocol::application::Opinion;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::history::History;
+use gridsum_protocol::roster::Roster;
 use gridsum_protocol::{Hash, Interval, MeterId, wire};
 use gridsum_register::{
-    ApprovalFolder, Assessment, Basis, Case, Ceiling, Register, Review, RosterCheck, RowChange, assess,
+    ApprovalFolder, Assessment, Basis, Case, Ceiling, Register, Renamings, Review, RosterCheck, RowChange,
+    assess,
 };
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -46,7 +48,7 @@ pub(crate) struct Registrar {
     checked: Option<((Hash, Option<Interval>), Instant)>,
     disowned: Disownings,
     /// How many amendments were in force at that check, if those that were still to come would leave fewer disowned.
-    disowned_until: Option<u64>,
+    disowned_until: Option<[u64; 2]>,
     /// What the last assessment was made from.
     assessed: Option<Inputs>,
     /// The end of the history when its rows were last counted, and how many the first roster has.
@@ -71,6 +73,33 @@ pub(crate) struct RegistrarStatus {
     pub roster: Arc<RosterCheck>,
     /// Why the roster could not be read for that.
     pub roster_error: Option<String>,
+}
+
+/// How many amendments are [`in_force`].
+#[derive(Clone, Copy)]
+pub(crate) struct InForce {
+    /// In the oldest interval whose lane may yet begin.
+    oldest: u64,
+    /// Beyond the intervals that are stuck.
+    unstuck: u64,
+    /// The first interval beyond them.
+    unstuck_from: Interval,
+}
+
+impl InForce {
+    pub fn new(
+        history: &History,
+        undeclared: Interval,
+        unstuck_from: Interval,
+        now: Option<Interval>,
+    ) -> Self {
+        let [oldest, unstuck] = [undeclared, unstuck_from].map(|from| in_force(history, from, now));
+        Self { oldest, unstuck, unstuck_from }
+    }
+
+    fn counts(self) -> [u64; 2] {
+        [self.oldest, self.unstuck]
+    }
 }
 
 /// When any of these changes, the application is assessed again.
@@ -131,8 +160,9 @@ impl Registrar {
                 let applied = worker.amendments.applied();
                 let interval = worker.membership.last_opened(worker.now());
                 let configuration = worker.membership.configuration();
+                let undeclared = worker.first_undeclared(&configuration);
                 let in_force =
-                    in_force(&configuration.history, worker.first_undeclared(&configuration), interval);
+                    InForce::new(&configuration.history, undeclared, configuration.foreseen, interval);
                 (worker.membership.slice(), applied, configuration.history, interval, in_force)
             };
             while let Some((slice, applied, history, interval, in_force)) = worker.upgrade().map(look) {
@@ -185,13 +215,13 @@ impl Registrar {
         self.findings.send_modify(|findings| findings.ceiling = ceiling);
     }
 
-    fn is_check_due(&self, history: &History, in_force: u64) -> bool {
+    fn is_check_due(&self, history: &History, in_force: InForce) -> bool {
         let findings = self.findings.borrow();
         let period = if *findings.roster == RosterCheck::default() { CHECK_PERIOD } else { RECHECK_PERIOD };
         let is_stale = |((head, _), time): (_, Instant)| {
             head != history.next_place().previous || time.elapsed() >= period
         };
-        let has_changed = self.disowned_until.is_some_and(|count| count != in_force);
+        let has_changed = self.disowned_until.is_some_and(|counts| counts != in_force.counts());
         findings.roster_error.is_some()
             || self.disowned.unconfirmed.is_some()
             || has_changed
@@ -204,24 +234,18 @@ impl Registrar {
         &mut self,
         history: &History,
         interval: Option<Interval>,
-        in_force: u64,
+        in_force: InForce,
         writer: &MembershipWriter,
     ) {
         let is_done = self.checked.is_some_and(|((_, checked_in), _)| checked_in == interval);
         let Some(register) = self.register.as_ref().filter(|_| !is_done) else { return };
         self.checked = Some(((history.next_place().previous, interval), Instant::now()));
-        let rule = history.committee_chain().newest().terms().rule();
         let check = self.first_roster.read().map_err(|error| format!("{error:#}")).map(|first| {
-            let last = history.registry(&first, u64::MAX);
-            let newest = RosterCheck::of(&last, register, rule);
-            // A meter whose removal is adopted is still counted until the notice has run out.
-            let earlier = Vec::from_iter(earlier_rosters(history, in_force).into_iter().map(|count| {
-                let earlier = history.registry(&first, count);
-                RosterCheck::of(&earlier, register, rule).follow_moves(&earlier, &last)
-            }));
-            let disowned = newest.discounts(&earlier);
-            self.disowned_until = (disowned != newest.discounts(None)).then_some(in_force);
-            self.disowned.take(disowned, last.sizes().values().sum());
+            let (newest, discounts, enrolled) = check_rosters(history, &first, register, in_force);
+            let is_lasting =
+                *discounts.all.disowned == newest.discounts(None) && discounts.all.renamed.is_empty();
+            self.disowned_until = (!is_lasting).then_some(in_force.counts());
+            self.disowned.take(discounts, enrolled);
             disowned_file::write_list(&self.data_dir, &newest);
             newest
         });
@@ -328,6 +352,43 @@ impl Registrar {
         assessment.review.register_error = self.findings.borrow().register_error.clone();
         Ok(assessment)
     }
+}
+
+/// Holds every roster that may still count against the register. Returns the check of the newest, what lanes are to say, and
+/// how many meters the newest has.
+pub(crate) fn check_rosters(
+    history: &History,
+    first: &Roster,
+    register: &Register,
+    counts: InForce,
+) -> (RosterCheck, Discounts, u64) {
+    let (rule, last) = (history.committee_chain().newest().terms().rule(), history.registry(first, u64::MAX));
+    let newest = RosterCheck::of(&last, register, rule);
+    let since = |in_force| {
+        let (mut earlier, mut renamings) = (Vec::new(), Renamings::default());
+        // A meter whose removal is adopted is still counted until the notice has run out.
+        for count in earlier_rosters(history, in_force) {
+            let registry = history.registry(first, count);
+            earlier.push(RosterCheck::of(&registry, register, rule).follow_moves(&registry, &last));
+            renamings.add(&registry, register);
+        }
+        let mut checks = [vec![newest.clone()], earlier].concat();
+        // A roster between two of these could have a home of one beside a depot of the other.
+        if checks.len() > 1 {
+            renamings.add(&last, register);
+            checks.iter_mut().for_each(|check| check.spare_only(&renamings));
+        }
+        let renamed = checks.iter().flat_map(RosterCheck::renamed).map(str::to_owned);
+        Discounted {
+            disowned: checks[0].discounts(&checks[1..]).into(),
+            renamed: Arc::new(renamed.collect()),
+        }
+    };
+    // A worker that sits a stuck interval out may yet begin its lane there. That roster must not cost later intervals their cover.
+    let from = (counts.unstuck > counts.oldest).then_some(counts.unstuck_from);
+    let discounts =
+        Discounts { all: since(counts.oldest), later: from.map(|from| (from, since(counts.unstuck))) };
+    (newest, discounts, last.sizes().values().sum())
 }
 
 /// How many amendments hold in the oldest interval whose lanes may not all have begun: the first that is undeclared,

@@ -9,6 +9,7 @@ use crate::plan::{Anchors, Effect, Plan};
 use crate::record::KeptRecord;
 use crate::socket::{self, Socket};
 use crate::stock::{self, Pick, Stock};
+use crate::town;
 use crate::town::Term;
 use crate::{amending, anchor, liar, log, tcp};
 use bytes::Bytes;
@@ -16,7 +17,7 @@ use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use gridsum_aggregator::{Counters, Phase, Progress};
 use gridsum_anchor::Owner;
 use gridsum_node::net::{Inbox, Links};
-use gridsum_node::worker::{MembershipWriter, Parts, Worker, WorkerIdentity};
+use gridsum_node::worker::{Discounted, Discounts, MembershipWriter, Parts, Worker, WorkerIdentity};
 use gridsum_node::{BackgroundPool, Cores, Retention};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::PublicKey;
@@ -410,6 +411,14 @@ impl Host {
             served: BTreeSet::new(),
             counters: BTreeMap::new(),
         });
+        if self.plan.has_registers {
+            let disowned = town::SILENT_DISOWNED.chain([town::DISOWNED]).collect();
+            let all = Discounted {
+                disowned: Arc::new([(town::DISTRICTS[0].0.into(), disowned)].into()),
+                renamed: Arc::new([town::DISTRICTS[town::RENAMED].0.into()].into()),
+            };
+            membership_writer.disown(Discounts { all, later: None });
+        }
         if self.plan.amendment_to.is_some() {
             amending::start(machine, self, &worker, membership_writer);
         }

@@ -258,9 +258,12 @@ pub(crate) fn dawdle(bytes: Bytes) -> Bytes {
 
 fn step(batch: &Batch) -> Cue {
     match batch.body {
-        Body::Attested { .. } | Body::Lost(_) | Body::Disowned(_) | Body::Booted | Body::Named(_) => {
-            Cue::Pass
-        }
+        Body::Attested { .. }
+        | Body::Lost(_)
+        | Body::Disowned(_)
+        | Body::Annexed(..)
+        | Body::Booted
+        | Body::Named(_) => Cue::Pass,
         Body::End => Cue::End,
         Body::Seal(_) => Cue::Seal,
     }

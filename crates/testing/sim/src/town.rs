@@ -11,6 +11,11 @@ pub(crate) const DISTRICTS: [(&str, Range<MeterId>); 4] =
     [("Abbey", 0..54), ("Brook", 54..84), ("Croft", 84..107), ("Dale", 107..109)];
 /// More meters of Abbey, which never report. With them it needs 51 meters, where 50 would otherwise do.
 pub(crate) const SILENT: Range<MeterId> = 1000..1148;
+/// Where operators have registers, those disown these, and one of Abbey's meters that reports.
+pub(crate) const SILENT_DISOWNED: Range<MeterId> = 1020..1148;
+pub(crate) const DISOWNED: MeterId = 2;
+/// They have the district at this position under another name.
+pub(crate) const RENAMED: usize = 3;
 /// Of the meters that report, the first roster has those below this number.
 pub(crate) const METERS: MeterId = NEWCOMER;
 
@@ -66,10 +71,20 @@ impl Term {
 
     /// Given each district's counted meters, the sets of districts whose sums may be known: each that has cover by
     /// itself, and then the pool if that has.
-    pub fn openable(self, counted: &[Vec<MeterId>]) -> (Vec<usize>, Option<Vec<usize>>) {
+    pub fn openable(self, counted: &[Vec<MeterId>], has_registers: bool) -> (Vec<usize>, Option<Vec<usize>>) {
         let count = |district: usize| counted[district].len();
         let covered = (0..DISTRICTS.len()).filter(|&district| 4 * count(district) >= self.sizes()[district]);
-        let (alone, pool): (Vec<_>, Vec<_>) = covered.partition(|&district| count(district) >= 50);
+        let (mut alone, mut pool): (Vec<_>, Vec<_>) = covered.partition(|&district| count(district) >= 50);
+        if has_registers {
+            let homes =
+                |district: usize| counted[district].iter().filter(|meter| **meter != DISOWNED).count();
+            let is_covered = |district: usize| 4 * homes(district) >= self.sizes()[district];
+            alone.retain(|&district| is_covered(district) && homes(district) >= 50);
+            pool.retain(|&district| is_covered(district));
+            if pool.iter().filter(|it| **it != RENAMED).map(|it| homes(*it)).sum::<usize>() < 50 {
+                pool.clear();
+            }
+        }
         (alone, (pool.iter().map(|&district| count(district)).sum::<usize>() >= 50).then_some(pool))
     }
 

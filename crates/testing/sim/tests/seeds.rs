@@ -3,8 +3,8 @@
 #![allow(clippy::unwrap_used)]
 
 use gridsum_sim::{
-    ACCIDENT_SEEDS, AIMED_SEEDS, HANDOVER_SEEDS, Plan, RELAY_SEEDS, STALL_SEEDS, THIN_LINK_SEEDS, campaign,
-    run,
+    ACCIDENT_SEEDS, AIMED_SEEDS, DEAD_WORKER_SEEDS, HANDOVER_SEEDS, Plan, REGISTER_SEEDS, RELAY_SEEDS,
+    STALL_SEEDS, THIN_LINK_SEEDS, campaign, run,
 };
 use rayon::prelude::*;
 use std::collections::BTreeMap;
@@ -211,6 +211,13 @@ fn meters_on_a_thin_link_are_counted_or_told_despite_lying_relays() {
 #[test]
 fn two_lying_relays_and_one_overtaking_copy_do_not_make_a_receipt_late() {
     assert_eq!(run(&Plan::from_seed(3_000_800_089), false).violation, None);
+}
+
+#[test]
+fn registers_cost_only_the_totals_that_lack_cover_with_one_worker_or_with_dead_ones() {
+    let (ordinary, dead) = (REGISTER_SEEDS.start, REGISTER_SEEDS.start + DEAD_WORKER_SEEDS.start);
+    play(ordinary..ordinary + 40, &["totals.pools_opened", "totals.refused_as_disowned"]);
+    play(dead..dead + 12, &["totals.districts_opened"]);
 }
 
 fn play(seeds: Range<u64>, paths: &[&str]) {

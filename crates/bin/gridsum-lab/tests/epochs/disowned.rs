@@ -107,14 +107,14 @@ fn workers_hear_from_their_leads_which_meters_are_disowned_and_discount_only_tho
     assert!(too_few.is_barred(), "{too_few:?}");
 }
 
-/// The registers suddenly disown 1,099 of 1,100 meters, and all of those report. Returns that interval's statement, once the
+/// The registers suddenly disown all but one of so many meters, and all of those report. Returns that interval's statement, once the
 /// operators have restarted, and then done this.
-fn after_a_mass_disowning(answer: impl Fn(&Deployment)) -> Statement {
+fn after_a_mass_disowning(meters: u64, answer: impl Fn(&Deployment)) -> Statement {
     let rows = |meters: RangeInclusive<u64>| String::from_iter(meters.map(|it| row(it, "Harbour", it)));
-    let mut it = Deployment::found(&FOUR, rows(1..=1100), "--interval 4s --cutoff 8s --notice 6");
-    let gone = String::from_iter((1..1100).map(|meter| format!("{meter},,,,,removed\n")));
-    it.write("sound.csv", rows(1..=1100));
-    it.write("register.csv", gone + &rows(1100..=1100));
+    let mut it = Deployment::found(&FOUR, rows(1..=meters), "--interval 4s --cutoff 8s --notice 6");
+    let gone = String::from_iter((1..meters).map(|meter| format!("{meter},,,,,removed\n")));
+    it.write("sound.csv", rows(1..=meters));
+    it.write("register.csv", gone + &rows(meters..=meters));
     FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
     let start = |it: &mut Deployment| {
         FOUR.iter().for_each(|&operator| it.start_node((operator, 0)));
@@ -127,7 +127,7 @@ fn after_a_mass_disowning(answer: impl Fn(&Deployment)) -> Statement {
     start(&mut it);
 
     let (committee, interval) = (it.committee("epoch0"), it.next_interval() + 2);
-    let reports = reports(&committee, interval, own_keys(1..=1100));
+    let reports = reports(&committee, interval, own_keys(1..=meters));
     std::thread::scope(|scope| {
         scope.spawn(|| it.deliver(&committee, reports));
         let overdue = committee.schedule().cutoff(interval) + 3_000;
@@ -141,7 +141,7 @@ fn after_a_mass_disowning(answer: impl Fn(&Deployment)) -> Statement {
 
 #[test]
 fn totals_wait_in_a_mass_disowning_and_show_no_home_once_the_operators_confirm_it() {
-    let one_home = after_a_mass_disowning(|it| {
+    let one_home = after_a_mass_disowning(1100, |it| {
         for operator in FOUR {
             let file = it.path(&format!("op{operator}/data/disowned-meters"));
             std::fs::rename(file.with_extension("unconfirmed"), file).unwrap();
@@ -152,7 +152,41 @@ fn totals_wait_in_a_mass_disowning_and_show_no_home_once_the_operators_confirm_i
 
 #[test]
 fn a_bad_export_that_all_operators_share_costs_no_total_and_no_reading_once_it_is_mended() {
-    let whole =
-        after_a_mass_disowning(|it| std::fs::rename(it.path("sound.csv"), it.path("register.csv")).unwrap());
+    let whole = after_a_mass_disowning(1100, |it| {
+        std::fs::rename(it.path("sound.csv"), it.path("register.csv")).unwrap()
+    });
     assert_eq!((whole.counted, whole.wh()), (1100, Some((1..=1100).sum())));
+}
+
+#[test]
+fn nor_does_it_in_a_small_town() {
+    let whole = after_a_mass_disowning(60, |it| {
+        std::fs::rename(it.path("sound.csv"), it.path("register.csv")).unwrap()
+    });
+    assert_eq!((whole.counted, whole.wh()), (60, Some((1..=60).sum())));
+}
+
+#[test]
+fn a_district_that_the_registers_have_renamed_has_its_totals_and_hides_no_other_districts_home() {
+    let rows = |name| String::from_iter((1..=60).map(|it| row(it, name, it))) + &row(61, "Hill", 61);
+    let mut it = Deployment::found(&FOUR, rows("Harbour"), "--interval 2s --cutoff 2s --notice 6");
+    it.write("register.csv", rows("Port"));
+    FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
+    start(&mut it);
+    eventually("the checks", || {
+        FOUR.iter().all(|&operator| metric(&it, operator, "gridsum_meters_disowned") == 60)
+    });
+    assert_eq!(statement_of(&it, 1..=60).wh(), Some((1..=60).sum()));
+
+    FOUR.iter().for_each(|&operator| it.kill_node((operator, 0)));
+    std::fs::remove_file(it.path("register.csv")).unwrap();
+    start(&mut it);
+    let committee = it.committee("epoch0");
+    eventually("an interval with every report on time", || {
+        let interval = it.next_interval();
+        it.deliver(&committee, reports(&committee, interval, own_keys(12..=61)));
+        let statements = it.publication(interval).statements;
+        assert_eq!(statements[2].wh(), None, "49 meters that may be in a depot and one home have a total");
+        (statements[0].counted, statements[1].counted) == (49, 1)
+    });
 }

@@ -17,11 +17,12 @@ pub(crate) use opening::{Heard, Step, StepOutcome};
 pub(crate) use salvage::Salvage;
 
 use crate::lanes::Lanes;
-use crate::message::{Message, PIECE_DISTRICTS, Status, Tally};
-use crate::params::{DRAFT_LEAD_MS, TALLY_REPLY_PIECES};
+use crate::message::{DisownedPiece, Message, PIECE_DISTRICTS, Status, Tally};
+use crate::params::{DISOWNED_RETRIES_MAX, DRAFT_LEAD_MS, TALLY_REPLY_PIECES};
 use crate::reports::{Key, ReportIndex, Table};
 use crate::{
-    Action, Context, Counted, Handled, Misbehaviour, Peer, Phase, Seat, Task, Uptime, discounts, ensure,
+    Action, Context, Counted, Handled, Misbehaviour, Peer, Phase, Seat, Task, Uptime, declarer, discounts,
+    ensure,
 };
 use draft::Draft;
 use gridsum_protocol::OperatorSet;
@@ -50,6 +51,8 @@ pub(crate) struct Totals {
     reconciliation: Option<Reconciliation>,
     /// By district, how many of the listed meters may be disowned.
     disowned: Vec<u32>,
+    /// The meters that are not listed, for the lead worker.
+    silent: Vec<DisownedPiece>,
     /// Once the sums match the list, the pieces of the tally that are yet to be made.
     untallied: Option<Range<usize>>,
     /// Those that have been sent to the lead worker, which may ask for them again.
@@ -73,6 +76,7 @@ impl Totals {
             draft: Draft::new(seat.roster.clone()),
             reconciliation: None,
             disowned: Vec::new(),
+            silent: Vec::new(),
             untallied: None,
             tally: BTreeMap::new(),
             repeats: None,
@@ -155,13 +159,20 @@ impl Totals {
         let mismatched = table.mismatched().map(|key| (key, passers[key.0 as usize])).collect();
         self.reconciliation = Some(Reconciliation::new(finished, sums, table));
         if let Some(opening) = &mut self.opening {
-            let disowned = discounts::counts(decided, lanes, self.seat.roster.districts().len(), cx);
-            opening.note_decision(disowned, decided.amendment);
+            let declared = discounts::Declared::new(decided, lanes, table, &self.seat.roster);
+            opening.note_decision(declared, decided.amendment);
             if self.is_from_format_2 {
                 opening.layout = Layout::after_format_2(&self.seat, decided, lanes);
             }
         }
         Some(mismatched)
+    }
+
+    /// Sends the lead worker a piece of the meters that are not listed, if the list is decided.
+    pub fn send_silent(&self, piece: u16, cx: &mut Context) {
+        if let Some(piece) = self.silent.get(usize::from(piece)) {
+            cx.act(Action::Send(vec![Peer { operator: cx.me, slice: 0 }], Message::Silent(piece.clone())));
+        }
     }
 
     /// Takes a report that has come to be on disk since the list was drawn up.
@@ -199,6 +210,11 @@ impl Totals {
             cx.act(Action::Counted(Counted { list: reconciled.list(), listed: log.listed(table) }));
             let pieces = if self.is_salvaged { 0 } else { piece_count(self.seat.roster.districts().len()) };
             self.untallied = Some(0..pieces);
+            if self.opening.is_none() && !self.is_salvaged {
+                self.silent = declarer::pieces(&discounts::silent(table, &self.seat.roster));
+                // The lead may need them, and its requests may not get through.
+                self.send_silent(0, cx);
+            }
         }
         // A lone piece has nothing to run beside, so it would only lose time in the queue for a core.
         let is_small = self.seat.roster.districts().len() <= PIECE_DISTRICTS;
@@ -225,6 +241,10 @@ impl Totals {
                 .into_iter()
                 .for_each(|piece| send_to_lead(piece, cx));
             (*due, *count) = (cx.now() + cx.tuning.retry_ms, *count + 1);
+            if count.is_multiple_of(DISOWNED_RETRIES_MAX) {
+                let piece = *count / DISOWNED_RETRIES_MAX % self.silent.len().max(1);
+                self.send_silent(piece as u16, cx);
+            }
         }
     }
 

@@ -484,3 +484,42 @@ fn a_second_workers_old_register_does_not_undo_its_leads_discount() {
     assert!(is_barred_in_second_slice(false));
     assert!(is_barred_in_second_slice(true));
 }
+
+/// The totals of these districts, on the seals of operators 1 to 5. Some registers have the first district under another name,
+/// and some disown so many of its meters.
+fn with_renaming(
+    districts: &[usize],
+    renamers: &[u8],
+    counts: [u64; 7],
+    reporting: Range<usize>,
+) -> Publication {
+    let mut bench = Bench::new(districts);
+    disown(&mut bench, counts);
+    for &operator in renamers {
+        bench.node(operator).round.as_mut().expect("it is up").set_renamed(Arc::new(["D0".into()].into()));
+    }
+    (bench.node(6).round, bench.node(7).round) = (None, None);
+    bench.send_own_numbers(reporting);
+    bench.finish()
+}
+
+#[test]
+fn a_renamed_district_has_its_total_and_its_place_in_a_pool_that_has_cover_without_it() {
+    assert_eq!(with_renaming(&[50], ALL, [0; 7], 0..50).statements[0].wh(), Some((0..50).sum()));
+    assert_eq!(with_renaming(&[10, 25, 25], ALL, [0; 7], 0..60).statements[3].wh(), Some((0..60).sum()));
+}
+
+/// Operators 1 and 2 side with the utility. A register that lacks one of the meters sees no renaming, and disowns the rest.
+#[test]
+fn a_district_that_may_have_gone_whole_to_a_depot_hides_no_home_in_the_pool() {
+    for (renamers, counts) in [(&[3, 4, 5][..], [0; 7]), (&[3], [0, 0, 0, 48, 48, 0, 0])] {
+        let totals = with_renaming(&[49, 1], renamers, counts, 0..50);
+        assert!(totals.statements[0].is_barred() && totals.statements[2].wh().is_none(), "{renamers:?}");
+    }
+}
+
+#[test]
+fn two_liars_that_call_a_district_renamed_cost_the_pool_nothing_even_beside_silent_disowned_meters() {
+    let totals = with_renaming(&[40, 20], &[1, 2], [10; 7], 10..60);
+    assert_eq!(totals.statements[2].wh(), Some((10..60).sum()));
+}

@@ -4,7 +4,7 @@ use crate::bench::{Bench, CUTOFF_MS};
 use gridsum_aggregator::message::{DISOWNED_METERS_MAX, DisownedPiece, Message};
 use gridsum_aggregator::{Event, Misbehaviour, Peer, Phase, Record};
 use gridsum_protocol::Operator;
-use gridsum_protocol::lane::{Batch, Body, Declaration};
+use gridsum_protocol::lane::{Annex, Batch, Body, Declaration};
 use gridsum_protocol::totals::Statement;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -26,7 +26,12 @@ pub struct Workers {
 
 impl Workers {
     pub fn new() -> Self {
-        let [mut leads, mut seconds] = [0, 1].map(|slice| Bench::of_slice(&[200], slice, 2));
+        Self::of(&[200])
+    }
+
+    /// These districts must have 200 meters in all.
+    fn of(districts: &[usize]) -> Self {
+        let [mut leads, mut seconds] = [0, 1].map(|slice| Bench::of_slice(districts, slice, 2));
         for bench in [&mut leads, &mut seconds] {
             (bench.node(6).round, bench.node(7).round) = (None, None);
         }
@@ -299,7 +304,6 @@ fn no_torn_log_makes_cover_of_a_disowned_meter_or_forks_a_lane() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: unnamed-disowned-refuse-district")]
 fn silent_meters_cost_no_total_even_where_three_workers_never_hear_from_their_leads() {
     let is_barred = |cut| {
         let mut workers = Workers { cut, ..Workers::new() };
@@ -307,7 +311,93 @@ fn silent_meters_cost_no_total_even_where_three_workers_never_hear_from_their_le
         workers.close(40..90).is_barred()
     };
     assert!(!is_barred(&[4, 5]));
-    assert!(!is_barred(&[3, 4, 5]), "known issue: unnamed-disowned-refuse-district");
+    assert!(!is_barred(&[3, 4, 5]));
+}
+
+/// The leads of operators 1 and 2 begin their lanes with this count, and name these meters of the second slice.
+fn lie_as_leads(workers: &mut Workers, count: u32, named: &[usize]) {
+    for liar in [1, 2] {
+        let (seat, first) = (
+            workers.leads.node(liar).seat.clone(),
+            Declaration { counts: vec![(0, count)], bitmap: Vec::new() },
+        );
+        let meters = named.iter().map(|it| (0, workers.meters[*it])).chain([(u32::MAX, workers.meters[0])]);
+        let annex = Annex::new(&[0, 77], meters, &first).into();
+        let body = Body::Annexed(first, annex);
+        let (first, _) =
+            Batch::sign(&seat.scope(0), seat.me.operator, Default::default(), body, &seat.secrets.signing);
+        workers.leads.node(liar).ledger.push(Record::Followed(first));
+        workers.leads.restart(liar);
+    }
+}
+
+#[test]
+fn where_no_worker_is_told_two_lying_leads_can_neither_raise_a_discount_nor_lower_it() {
+    for (count, named) in [(0, vec![]), (40, vec![0; 99]), (u32::MAX, vec![]), (60, Vec::from_iter(30..90))] {
+        for (reporting, wh) in [(30..90, Some(60)), (30..89, None)] {
+            let mut workers = Workers::new();
+            workers.leads.link = |_, _, message| !matches!(message, Message::Disowned(_));
+            workers.disown(&[3, 4, 5], 0..40);
+            lie_as_leads(&mut workers, count, &named);
+            assert_eq!(workers.close(reporting).wh(), wh, "{count}");
+        }
+    }
+}
+
+/// Each register disowns ten listed meters. Operator 3's count is the lowest, and operator 5's has most that are silent.
+#[test]
+fn no_count_is_lowered_by_the_silent_meters_of_another_register() {
+    let mut workers = Workers::new();
+    workers.leads.link = |_, _, message| !matches!(message, Message::Disowned(_));
+    [(3, 30), (4, 15), (5, 0)]
+        .into_iter()
+        .for_each(|(operator, first)| workers.disown(&[operator], first..40));
+    lie_as_leads(&mut workers, 0, &Vec::from_iter(0..30));
+    assert!(workers.close(30..89).is_barred());
+}
+
+#[test]
+fn a_lead_that_has_missed_the_silent_meters_asks_for_them_or_is_sent_them_again() {
+    for (cut, wait_ms) in [(&[][..], 1_000), (&UP, 6_000)] {
+        let mut workers = Workers { cut: &UP, ..Workers::new() };
+        workers.disown(&UP, 0..40);
+        workers.send(40..90);
+        workers.seconds.link = |_, _, message| !matches!(message, Message::Silent(_));
+        workers.run_until(CUTOFF_MS + 2_000);
+        assert!(UP.iter().all(|&operator| workers.leads.progress(operator).phase == Phase::Opening));
+        workers.cut = cut;
+        workers.seconds.link = |_, _, _| true;
+        workers.run_until(CUTOFF_MS + 2_000 + wait_ms);
+        assert_eq!(workers.finish().wh(), Some(50));
+    }
+}
+
+/// Other meters have taken all the room in the leads' lanes.
+#[test]
+#[should_panic(expected = "known issue: full-annex-refuses-district")]
+fn nor_do_silent_meters_cost_a_total_there_if_the_registers_disown_more_than_a_lead_can_name() {
+    let is_barred = |others: u64| {
+        let mut workers = Workers { cut: &UP, ..Workers::of(&[1, 199]) };
+        workers.meters.retain(|meter| *meter > 0);
+        let meters = workers.meters[..40].iter().copied().collect();
+        let disowned = Arc::new(
+            [("D0".to_owned(), (1_000..1_000 + others).collect()), ("D1".to_owned(), meters)].into(),
+        );
+        for operator in UP {
+            workers
+                .leads
+                .node(operator)
+                .round
+                .as_mut()
+                .expect("it is up")
+                .set_disowned(Arc::clone(&disowned));
+        }
+        workers.send(40..90);
+        workers.run_until(CUTOFF_MS + 500);
+        workers.leads.finish().statements[1].is_barred()
+    };
+    assert!(!is_barred(250_000));
+    assert!(!is_barred(280_000), "known issue: full-annex-refuses-district");
 }
 
 #[test]

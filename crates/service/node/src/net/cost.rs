@@ -90,8 +90,8 @@ fn round_cost_us(message: &Message) -> u64 {
         // Checking and adding up are jobs, and happen once for each piece.
         Message::Sums(_, sums) => SIGNATURE + sums.shares.len() / 4,
         Message::Tally(tally) => tally.districts() / 4,
-        Message::WantTally(_) => 10_000,
-        Message::Disowned(piece) => piece.meters.len() / 64,
+        Message::WantTally(_) | Message::WantSilent(_) => 10_000,
+        Message::Disowned(piece) | Message::Silent(piece) => piece.meters.len() / 64,
         Message::Fork(_) | Message::Endorsed(..) => 2 * SIGNATURE,
         Message::Status(_) | Message::WantProposal(_) => 0,
     };

@@ -21,7 +21,7 @@ use gridsum_protocol::committee::WORKERS_MAX;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::keys::{Endorsement, Signature};
 use gridsum_protocol::lane::{
-    BATCH_ENTRIES_MAX, Body, Declaration, Entry, Head, NAMED_SLOTS_MAX, Names, Proposal,
+    Annex, BATCH_ENTRIES_MAX, Body, Declaration, Entry, Head, NAMED_SLOTS_MAX, Names, Proposal,
 };
 use gridsum_protocol::list::{Listed, Part};
 use gridsum_protocol::report::REPORT_BYTES_MAX;
@@ -106,6 +106,9 @@ fn largest_of_round(kind: Message) -> Vec<Message> {
         Message::Disowned(piece) => {
             Message::Disowned(DisownedPiece { meters: vec![0; DISOWNED_METERS_MAX], ..piece })
         }
+        Message::Silent(piece) => {
+            Message::Silent(DisownedPiece { meters: vec![0; DISOWNED_METERS_MAX], ..piece })
+        }
         Message::Certificate(_) => Message::Certificate(vote()),
         Message::Tally(_) => {
             // A tally's fields are private. If they change, this no longer decodes.
@@ -124,6 +127,7 @@ fn largest_of_round(kind: Message) -> Vec<Message> {
         | Message::Backfill { .. }
         | Message::Fork(_)
         | Message::WantTally(_)
+        | Message::WantSilent(_)
         | Message::WantProposal(_)) => fixed,
     }]
 }
@@ -134,6 +138,10 @@ fn largest_body(kind: Body) -> Vec<Body> {
         fixed @ (Body::End | Body::Booted) => fixed,
         Body::Seal(_) => Body::Seal(heads()),
         Body::Disowned(_) => Body::Disowned(declaration()),
+        Body::Annexed(..) => {
+            let annex = Annex::new(&[DISTRICTS_MAX as u32 - 1], std::iter::repeat((0, 0)), &declaration());
+            Body::Annexed(declaration(), annex.into())
+        }
         Body::Named(_) => return Names::of(std::iter::empty(), NAMED_SLOTS_MAX).map(Body::Named).collect(),
         Body::Lost(_) => Body::Lost(vec![0; BATCH_ENTRIES_MAX]),
     }]

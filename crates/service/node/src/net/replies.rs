@@ -127,13 +127,13 @@ impl Envelope {
     ///
     /// The exceptions are listed, so that a new kind of message is paced by default. This worker's own requests and
     /// forwards have congestion windows of their own. The answers to a forward are bounded by its sender's budget in
-    /// the inbox. A tally and the disowned meters go only to this operator's own workers.
+    /// the inbox. A tally and the disowned or silent meters go only to this operator's own workers.
     pub(super) fn is_reply(&self) -> bool {
-        use Message::{Backfill, Disowned, Fetch, Pull, Tally, WantIds, WantTally};
+        use Message::{Backfill, Disowned, Fetch, Pull, Silent, Tally, WantIds, WantSilent, WantTally};
         !matches!(
             self,
             Self::Round(_, Pull { .. } | Backfill { .. } | Fetch { .. } | WantIds { .. } | Tally(_))
-                | Self::Round(_, Disowned(_) | WantTally(_))
+                | Self::Round(_, Disowned(_) | Silent(_) | WantSilent(_) | WantTally(_))
                 | Self::Relay(_)
         )
     }

@@ -4,8 +4,8 @@
 //! they adopted a change. A *term* is a run of intervals with the same committee and roster. It is named by its first
 //! interval, and has one seat.
 
-use super::{Confirmation, Preparation};
-use gridsum_aggregator::{Disowned, Peer, Seat};
+use super::{Confirmation, Discounted, Discounts, Preparation};
+use gridsum_aggregator::{Peer, Seat};
 use gridsum_protocol::committee::{self, Committee};
 use gridsum_protocol::datagram::{Response, Wanted};
 use gridsum_protocol::history::{COMING_TERMS_MAX, History};
@@ -109,7 +109,7 @@ pub(super) struct Grounds {
     pub coming_seats: Vec<Arc<Seat>>,
     pub confirmation: Option<Confirmation>,
     /// What its operator's register disowns, by district.
-    pub disowned: Arc<Disowned>,
+    pub discounts: Discounts,
     pub awaits_confirmation: bool,
 }
 
@@ -184,9 +184,9 @@ impl Membership {
         self.grounds.borrow().awaits_confirmation
     }
 
-    /// Which meters the operator's register disowns, in each district.
-    pub(crate) fn disowned(&self) -> Arc<Disowned> {
-        self.grounds.borrow().disowned.clone()
+    /// Which meters the operator's register disowns in an interval.
+    pub(crate) fn discounted(&self, interval: Interval) -> Discounted {
+        self.grounds.borrow().discounts.of(interval).clone()
     }
 
     /// The committee in charge of an interval, as far as this worker knows.

@@ -2,9 +2,9 @@
 //! has approved.
 
 use super::membership::Grounds;
-use super::{Confirmation, Preparation};
+use super::{Confirmation, Discounts, Preparation};
 use crate::net::Outbox;
-use gridsum_aggregator::{Disowned, Seat};
+use gridsum_aggregator::Seat;
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use std::collections::BTreeMap;
@@ -52,8 +52,8 @@ impl MembershipWriter {
     }
 
     /// Says how many meters are to give no cover, in the intervals whose lanes have yet to begin.
-    pub fn disown(&self, disowned: Disowned) {
-        self.grounds.send_modify(|grounds| grounds.disowned = Arc::new(disowned));
+    pub fn disown(&self, discounts: Discounts) {
+        self.grounds.send_modify(|grounds| grounds.discounts = discounts);
     }
 
     /// Says whether a mass disowning waits for the operator. Meanwhile no round opens, and reports wait on disk.

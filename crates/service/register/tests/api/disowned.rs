@@ -5,7 +5,7 @@ use gridsum_protocol::amendment::Change;
 use gridsum_protocol::application::Objection::*;
 use gridsum_protocol::cover::Count;
 use gridsum_protocol::registry::Registry;
-use gridsum_register::{Basis, Register, RosterCheck};
+use gridsum_register::{Basis, Register, Renamings, RosterCheck};
 use std::ops::Range;
 
 fn rows(meters: Range<u64>, district: &'static str, keys: u8) -> Vec<Row> {
@@ -188,20 +188,23 @@ fn no_share_of_all_meters_in_depots_is_cover_in_a_district_that_is_nearly_whole(
 }
 
 #[test]
-fn a_mass_is_over_a_thousand_meters_and_a_twentieth_of_the_roster_that_were_not_disowned_before() {
+fn a_mass_is_most_of_the_roster_or_over_a_thousand_meters_and_a_twentieth_that_were_not_disowned_before() {
     let named = |meters: u64| [("Harbour".to_owned(), (0..meters).collect())].into();
     let is_mass =
         |(before, now, enrolled)| gridsum_register::is_mass_disowning(&named(before), &named(now), enrolled);
-    assert_eq!([(0, 1_000, 1_000), (0, 2_000, 40_000), (1, 2_001, 40_000)].map(is_mass), [false; 3]);
+    assert_eq!(
+        [(0, 500, 1_000), (0, 1_000, 3_000), (0, 2_000, 40_000), (1, 2_001, 40_000)].map(is_mass),
+        [false; 4]
+    );
     assert_eq!([(0, 1_001, 1_001), (0, 2_001, 40_000), (9_000, 11_001, 40_000)].map(is_mass), [true; 3]);
+    assert_eq!([(0, 501, 1_000), (0, 1_001, 3_000)].map(is_mass), [true; 2]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: small-town-does-not-wait")]
 fn a_whole_town_is_a_mass_however_small() {
     let all = [("Harbour".to_owned(), (0..900).collect())].into();
     let waits = gridsum_register::is_mass_disowning(&Default::default(), &all, 900);
-    assert!(waits, "known issue: small-town-does-not-wait");
+    assert!(waits);
 }
 
 #[test]
@@ -231,8 +234,47 @@ fn demand_no_cover(mut operator: Operator, register: &Register) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: renaming-refuses-totals")]
 fn a_district_that_the_register_has_only_renamed_keeps_its_cover() {
     let found = check(&Operator::new(&[("Harbour", 100)]), &register(&rows(0..100, "Port", OWN_KEYS)));
-    assert!(found.discounts(None).is_empty(), "known issue: renaming-refuses-totals");
+    assert!(found.discounts(None).is_empty());
+    assert_eq!(Vec::from_iter(found.renamed()), ["Harbour"]);
+}
+
+#[test]
+fn removed_meters_and_other_keys_give_a_renamed_district_no_cover() {
+    let register =
+        register(&[removals(0..3), rows(3..6, "Port", 2), rows(6..100, "Port", OWN_KEYS)].concat());
+    let found = check(&Operator::new(&[("Harbour", 100)]), &register);
+    assert_eq!(found.discounts(None), [("Harbour".to_owned(), (0..6).collect())].into());
+}
+
+#[test]
+fn a_district_is_not_renamed_if_one_home_may_be_apart_from_the_rest_or_they_have_joined_other_meters() {
+    let operator = Operator::new(&[("Harbour", 100), ("Hill", 100)]);
+    let joined = [rows(99..100, "Depot", OWN_KEYS), rows(1000..1001, "Depot", OWN_KEYS)].concat();
+    for rest in [
+        vec![],
+        rows(99..100, "Harbour", OWN_KEYS),
+        rows(99..100, "Harbour", 2),
+        rows(99..100, "Port", OWN_KEYS),
+        joined,
+    ] {
+        let found = check(&operator, &register(&[rows(0..99, "Depot", OWN_KEYS), rest].concat()));
+        assert!(found.discounts(None)["Harbour"].len() >= 99 && found.renamed().next().is_none());
+    }
+}
+
+/// One change brings a home into the district, and the next takes the others out. Between the two it would be among them.
+#[test]
+fn nor_is_it_if_another_roster_that_still_counts_has_such_a_home() {
+    let mut operator = Operator::new(&[("Harbour", 100), ("Hill", 100)]);
+    let moves = [rows(0..100, "Depot", OWN_KEYS), rows(1000..1001, "Harbour", OWN_KEYS)].concat();
+    let (register, before) = (register(&moves), operator.roster());
+    let (mut found, mut renamings) = (check(&operator, &register), Renamings::default());
+    operator.adopted.extend(pieces(&moves).into_iter().map(Change::Roster));
+    for (roster, is_spared) in [(before, true), (operator.roster(), false)] {
+        renamings.add(&Registry::new(&roster), &register);
+        found.spare_only(&renamings);
+        assert_eq!(!found.discounts(None).contains_key("Harbour"), is_spared);
+    }
 }

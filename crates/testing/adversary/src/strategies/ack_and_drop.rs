@@ -21,9 +21,12 @@ impl Attack for AckAndDrop {
 
     fn retell(&mut self, plot: &mut Plot, _: Interval, _: Operator, body: Body) -> Vec<Body> {
         match body {
-            Body::Attested { .. } | Body::Lost(_) | Body::Disowned(_) | Body::Booted | Body::Named(_) => {
-                Vec::new()
-            }
+            Body::Attested { .. }
+            | Body::Lost(_)
+            | Body::Disowned(_)
+            | Body::Annexed(..)
+            | Body::Booted
+            | Body::Named(_) => Vec::new(),
             Body::End => vec![Body::End],
             Body::Seal(_) => vec![Body::Seal(plot.empty_heads())],
         }

@@ -99,7 +99,7 @@ impl Batch {
                 Body::Attested { passes: names(passes, seat), fails: names(fails, seat) }
             }
             // To the model it is a batch that says nothing of any report.
-            lane::Body::Disowned(_) | lane::Body::Named(_) => {
+            lane::Body::Disowned(_) | lane::Body::Annexed(..) | lane::Body::Named(_) => {
                 Body::Attested { passes: Vec::new(), fails: Vec::new() }
             }
             lane::Body::End => Body::End,

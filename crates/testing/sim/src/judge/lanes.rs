@@ -50,8 +50,12 @@ fn attests_twice(branch: &[&Batch]) -> bool {
         |entries: &[Entry], slots: &mut BTreeSet<_>| entries.iter().any(|it| !slots.insert(it.slot));
     branch.iter().any(|batch| match &batch.body {
         Body::Attested { passes, fails } => repeats(passes, &mut passed) || repeats(fails, &mut failed),
-        Body::End | Body::Seal(_) | Body::Lost(_) | Body::Disowned(_) | Body::Booted | Body::Named(_) => {
-            false
-        }
+        Body::End
+        | Body::Seal(_)
+        | Body::Lost(_)
+        | Body::Disowned(_)
+        | Body::Annexed(..)
+        | Body::Booted
+        | Body::Named(_) => false,
     })
 }

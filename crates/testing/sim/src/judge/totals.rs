@@ -211,8 +211,9 @@ impl Judge {
     pub(super) fn check_totals(&self, interval: Interval, counted: &BTreeSet<Pick>) {
         let sum = |set: &[Pick]| set.iter().map(|pick| self.stock.report(*pick).wh).sum::<i64>();
         let term = self.term(interval);
-        let (districts, opened) = (by_district(term, counted), openable(term, counted));
-        let (alone, pool) = term.openable(&meters_of(&districts));
+        let (districts, opened) =
+            (by_district(term, counted), openable(term, counted, self.plan.has_registers));
+        let (alone, pool) = term.openable(&meters_of(&districts), self.plan.has_registers);
         let total = |(district, set): (usize, &Vec<Pick>)| {
             (set.len() as u64, alone.contains(&district).then(|| sum(set)))
         };
@@ -249,6 +250,10 @@ impl Judge {
         }
         let is_dark = |statement: &&Statement| statement.counted >= 50 && statement.wh().is_none();
         log::count("totals.intervals", 1);
+        log::count(
+            "totals.refused_as_disowned",
+            statements.iter().filter(|it| it.is_barred()).count() as u64,
+        );
         log::count("totals.districts_opened", alone.len() as u64);
         log::count("totals.pools_opened", u64::from(pool.is_some()));
         log::count("totals.refused_at_49", districts.iter().filter(|set| set.len() == 49).count() as u64);
@@ -257,9 +262,9 @@ impl Judge {
 }
 
 /// The sets whose sums may be known: each district that has cover, and then the pool if that has.
-pub(super) fn openable(term: Term, counted: &BTreeSet<Pick>) -> Vec<Vec<Pick>> {
+pub(super) fn openable(term: Term, counted: &BTreeSet<Pick>, has_registers: bool) -> Vec<Vec<Pick>> {
     let districts = by_district(term, counted);
-    let (alone, pool) = term.openable(&meters_of(&districts));
+    let (alone, pool) = term.openable(&meters_of(&districts), has_registers);
     let sets = alone.into_iter().map(|district| vec![district]).chain(pool);
     sets.map(|set| set.into_iter().flat_map(|district| districts[district].clone()).collect()).collect()
 }

@@ -185,7 +185,7 @@ impl Judge {
 
     /// Partial sums must be over exactly the sets that the final list allows.
     pub(super) fn check_sums(&self, interval: Interval, counted: &BTreeSet<Pick>) {
-        let sets = openable(self.term(interval), counted);
+        let sets = openable(self.term(interval), counted, self.plan.has_registers);
         for (_, operator, shares) in self.wire.lock().sums.iter().filter(|(during, ..)| *during == interval) {
             log::count("privacy.sums_checked", shares.len() as u64);
             if !sets.iter().map(|set| self.sum(*operator, set).to_bytes()).eq(shares.iter().copied()) {
@@ -202,7 +202,7 @@ impl Judge {
         let mut sets: Vec<_> = self.readings.lock().picks().map(|pick| vec![pick]).collect();
         for interval in self.published() {
             let (term, Some(counted)) = (self.term(interval), self.counted(interval)) else { continue };
-            let allowed = openable(term, &counted);
+            let allowed = openable(term, &counted, self.plan.has_registers);
             for district in by_district(term, &counted) {
                 let on = |slice| district.iter().filter(move |pick| self.stock.slice_of(pick.meter) == slice);
                 let parts = (0..self.plan.workers).map(|slice| on(slice).copied().collect::<Vec<_>>());

@@ -8,22 +8,26 @@
 mod piece;
 mod sets;
 mod signatures;
+mod silent;
 mod steps;
 mod tallies;
 
 pub(crate) use steps::{Step, StepOutcome};
 
 use super::{Layout, piece_count};
-use crate::message::{Message, PIECE_DISTRICTS, Tally};
+use crate::discounts::Declared;
+use crate::message::{DisownedPiece, Message, PIECE_DISTRICTS, Tally};
 use crate::params::SUMS_REMINDER_PIECES;
 use crate::{Action, Context, Handled, Misbehaviour, Peer, Phase, Seat, Uptime, ensure};
+use gridsum_protocol::cover::{Fate, Ruling};
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::sums::PartialSums;
-use gridsum_protocol::totals::{Statement, Summary};
+use gridsum_protocol::totals::{Refusal, Statement, Summary};
 use gridsum_protocol::{Hash, Operator, OperatorSet, Slice};
 use piece::Piece;
 use sets::Sets;
 use signatures::Signatures;
+use silent::Silent;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use tallies::Tallies;
@@ -37,8 +41,10 @@ pub(crate) struct Opening {
     /// Whether it has had to ask since a piece last came.
     is_tally_overdue: bool,
     amendment: Option<Hash>,
-    /// By district, how many meters are disowned, whether listed or not.
-    disowned: Vec<u64>,
+    declared: Declared,
+    silent: Silent,
+    /// Whether the tallies alone would have a district refused, which the silent meters may yet save.
+    needs_silent: bool,
     pub layout: Layout,
     /// Made once every tally is in.
     sets: Option<Sets>,
@@ -71,7 +77,9 @@ impl Opening {
             tallies_due: None,
             is_tally_overdue: false,
             amendment: None,
-            disowned: vec![0; districts],
+            declared: Declared::default(),
+            silent: Silent::new(seat.committee.slices()),
+            needs_silent: false,
             layout: Layout::usual(&seat),
             sets: None,
             additions: VecDeque::new(),
@@ -85,14 +93,21 @@ impl Opening {
     }
 
     /// Takes what the decision of the lead's own slice fixes. That is before it has its tally.
-    pub fn note_decision(&mut self, disowned: Vec<u64>, amendment: Option<Hash>) {
-        (self.disowned, self.amendment) = (disowned, amendment);
+    pub fn note_decision(&mut self, declared: Declared, amendment: Option<Hash>) {
+        (self.declared, self.amendment) = (declared, amendment);
     }
 
     /// Takes a piece of the tally of another of this operator's workers.
     pub fn receive_tally(&mut self, slice: Slice, tally: Tally, cx: &Context) -> Handled {
         ensure((1..self.seat.committee.slices()).contains(&slice), Misbehaviour::Misdirected)?;
         self.add_tally(slice, tally, cx)
+    }
+
+    /// Takes a piece of such a worker's silent meters.
+    pub fn receive_silent(&mut self, slice: Slice, piece: DisownedPiece, cx: &mut Context) -> Handled {
+        self.silent.add(slice, piece)?;
+        self.ask_for_silent(|it| it == slice, cx);
+        Ok(())
     }
 
     /// Takes a peer's shares. They are checked later, since this operator may not have its own sets yet.
@@ -149,8 +164,10 @@ impl Opening {
 
     /// Does all that has become possible and takes no curve arithmetic.
     pub fn advance(&mut self, cx: &mut Context) {
-        if let Some(tallies) = self.tallies.take_if(|tallies| tallies.is_complete()) {
-            self.begin(tallies, cx);
+        if let Some(ruling) = self.rule(cx)
+            && let Some(tallies) = self.tallies.take()
+        {
+            self.begin(tallies, &ruling, cx);
         }
         self.ask_for_tallies(cx);
         self.countersign(cx);
@@ -209,14 +226,40 @@ impl Opening {
                 self.is_tally_overdue = true;
                 cx.act(Action::Send(vec![Peer { operator: cx.me, slice }], Message::WantTally(piece)));
             }
+            self.is_tally_overdue |= self.needs_silent;
+            self.ask_for_silent(|_| true, cx);
         }
     }
 
+    fn ask_for_silent(&self, is_due: impl Fn(Slice) -> bool, cx: &mut Context) {
+        for (slice, piece) in self.silent.gaps().filter(|(slice, _)| self.needs_silent && is_due(*slice)) {
+            cx.act(Action::Send(vec![Peer { operator: cx.me, slice }], Message::WantSilent(piece)));
+        }
+    }
+
+    /// Applies the rule on cover, once all that it needs is in. The decisions alone fix what that is, and so the ruling.
+    fn rule(&mut self, cx: &mut Context) -> Option<Ruling> {
+        let tallies = self.tallies.as_ref().filter(|tallies| tallies.is_complete())?;
+        if !self.needs_silent {
+            let ruling = sets::ruling(&self.seat, tallies, &self.declared);
+            if !self.declared.has_annex() || !ruling.fates.contains(&Fate::Withheld(Refusal::Disowned)) {
+                return Some(ruling);
+            }
+            self.needs_silent = true;
+            self.ask_for_silent(|_| true, cx);
+        }
+        if self.silent.gaps().next().is_some() {
+            return None;
+        }
+        self.declared
+            .leave_out_silent(|meter| self.silent.contains(self.seat.committee.slice_of(meter), meter));
+        Some(sets::ruling(&self.seat, tallies, &self.declared))
+    }
+
     /// Works out which sets may be opened, and has this operator's share of each sent to all peers.
-    fn begin(&mut self, tallies: Tallies, cx: &Context) {
+    fn begin(&mut self, tallies: Tallies, ruling: &Ruling, cx: &Context) {
         assert!(self.sets.is_none(), "an operator releases one set of shares in an interval");
-        let (sets, tallies) =
-            (Sets::new(&self.seat, &tallies, &self.disowned, self.layout), Arc::new(tallies));
+        let (sets, tallies) = (Sets::new(&self.seat, &tallies, ruling, self.layout), Arc::new(tallies));
         self.pieces.truncate(piece_count(sets.sets.len()));
         let mut chunks = sets.sets.chunks(PIECE_DISTRICTS);
         let add = |piece| Step::Add {

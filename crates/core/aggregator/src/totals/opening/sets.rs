@@ -2,9 +2,10 @@
 
 use super::tallies::Tallies;
 use crate::Seat;
+use crate::discounts::Declared;
 use crate::totals::Layout;
 use gridsum_crypto::{Share, scalar_to_i64};
-use gridsum_protocol::cover::{Count, Fate};
+use gridsum_protocol::cover::{Count, Fate, Ruling};
 use gridsum_protocol::totals::{Outcome, Refusal, Statement};
 
 /// Meters whose sum is opened as one.
@@ -32,19 +33,23 @@ pub(super) struct Sets {
     shifts: Vec<i64>,
 }
 
+/// What the rule on cover makes of whole tallies.
+pub(super) fn ruling(seat: &Seat, tallies: &Tallies, declared: &Declared) -> Ruling {
+    let of_district = |index: usize| {
+        let listed = tallies.of(index).map(|slice| u64::from(slice.disowned)).sum();
+        (count(seat, tallies, index), declared.discount(index, listed, seat.threshold()))
+    };
+    seat.committee.terms().rule().apply_discounts((0..seat.roster.districts().len()).map(of_district))
+}
+
+fn count(seat: &Seat, tallies: &Tallies, district: usize) -> Count {
+    let counted = tallies.of(district).map(|slice| u64::from(slice.part.count)).sum();
+    Count { counted, ..seat.roster.districts()[district].count }
+}
+
 impl Sets {
-    /// `disowned` has, by district, how many meters are disowned, whether listed or not.
-    pub fn new(seat: &Seat, tallies: &Tallies, disowned: &[u64], layout: Layout) -> Self {
+    pub fn new(seat: &Seat, tallies: &Tallies, ruling: &Ruling, layout: Layout) -> Self {
         let districts = seat.roster.districts();
-        let count = |index: usize| Count {
-            counted: tallies.of(index).map(|slice| u64::from(slice.part.count)).sum(),
-            ..districts[index].count
-        };
-        let discount = |index: usize| {
-            disowned[index].min(tallies.of(index).map(|slice| u64::from(slice.disowned)).sum())
-        };
-        let counts = (0..districts.len()).map(|index| (count(index), discount(index)));
-        let ruling = seat.committee.terms().rule().apply_discounting(counts);
         let refused =
             |reason: Option<_>| Outcome::Refused { reason: reason.unwrap_or(Refusal::TooFewMeters) };
 
@@ -56,7 +61,7 @@ impl Sets {
             statements.push(Statement::new(
                 Some(&district.name),
                 refused(fate.refusal()),
-                count(index),
+                count(seat, tallies, index),
                 list,
             ));
             match fate {

@@ -147,6 +147,38 @@ fn disowned_meters_are_counted_under_a_stuck_intervals_roster_only_until_its_lan
     });
 }
 
+/// Meter 1's row has ended since. It gives no cover in the stuck interval, in which this worker may yet begin its lane.
+#[test]
+fn the_rows_of_a_stuck_interval_that_is_sat_out_are_disowned_in_no_interval_beyond_it() {
+    use crate::registrar::{InForce, check_rosters};
+    use gridsum_protocol::roster::Class::Household;
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let motion = it.apply(0, 1).await;
+        it.certify(motion).await;
+        it.publish(0, Some(motion.last)).await;
+        let key = gridsum_crypto::Point([1; 32]);
+        let row = gridsum_protocol::roster::Enrolment {
+            meter: 1,
+            class: Household,
+            signing_key: key,
+            exchange_key: key,
+        };
+        let csv = "meter,district,class,signing_key,exchange_key,status\n1,,,,,removed\n";
+        let (first, register) = (
+            Roster::new([("Harbour", row)]).unwrap(),
+            gridsum_register::Register::parse(csv.as_bytes()).unwrap(),
+        );
+
+        let (history, stuck, beyond) = (it.history(), 1, 100);
+        let (_, discounts, _) =
+            check_rosters(&history, &first, &register, InForce::new(&history, stuck, beyond, Some(beyond)));
+        it.grounds.disown(discounts);
+        let disowned = |interval| it.worker.membership.discounted(interval).disowned.len();
+        assert_eq!([stuck, beyond, beyond + 1].map(disowned), [1, 0, 0]);
+    });
+}
+
 #[test]
 fn terms_that_have_passed_beyond_a_stuck_interval_leave_their_seats_to_later_ones() {
     Runner::default().start(async |context| {
