@@ -122,11 +122,28 @@ pub(super) struct MembershipSenders {
     pub configuration: watch::Sender<Configuration>,
     pub peers: watch::Sender<Peers>,
     /// For the `supervisor`.
-    pub oldest_live: watch::Sender<Interval>,
+    pub oldest_live: OldestLive,
     /// These three are for [`super::MembershipWriter`].
     pub seats: watch::Sender<BTreeMap<Interval, Arc<Seat>>>,
     pub approved: watch::Sender<Vec<Arc<Committee>>>,
     pub grounds: watch::Sender<Grounds>,
+}
+
+/// The writing end of [`Membership::oldest_live`]. The peers depend on that, and change with it in one step.
+pub(super) struct OldestLive {
+    interval: watch::Sender<Interval>,
+    peers: watch::Sender<Peers>,
+}
+
+impl OldestLive {
+    pub fn publish(&self, membership: &Membership, oldest: Interval) {
+        if oldest != membership.oldest_live() {
+            self.peers.send_if_modified(|peers| {
+                self.interval.send_replace(oldest);
+                membership.refresh(peers)
+            });
+        }
+    }
 }
 
 impl Membership {
@@ -136,7 +153,8 @@ impl Membership {
         let history = Arc::new(History::new(first.clone()));
         let configuration =
             watch::Sender::new(Configuration { history, settled: 0, foreseen: 0, stuck: Vec::new() });
-        let (peers, oldest_live, seats, approved, grounds) = Default::default();
+        let (peers, interval, seats, approved, grounds) = Default::default();
+        let oldest_live = OldestLive { interval, peers: watch::Sender::clone(&peers) };
         let owners = MembershipSenders { configuration, peers, oldest_live, seats, approved, grounds };
         let membership = Self {
             key: Arc::new(key.clone()),
@@ -146,7 +164,7 @@ impl Membership {
             outgoing: outgoing.clone(),
             configuration: owners.configuration.subscribe(),
             peers: owners.peers.subscribe(),
-            oldest_live: owners.oldest_live.subscribe(),
+            oldest_live: owners.oldest_live.interval.subscribe(),
             seats: owners.seats.subscribe(),
             approved: owners.approved.subscribe(),
             grounds: owners.grounds.subscribe(),
@@ -352,13 +370,19 @@ impl Membership {
         self.committees_from(interval).into_iter().find_map(|c| self.place_in(&c).map(|me| (c, me)))
     }
 
+    /// Brings the peers up to date, and says whether they changed. It is called under their channel's lock, so that an
+    /// older view never overwrites a newer.
+    pub(super) fn refresh(&self, peers: &mut Peers) -> bool {
+        std::mem::replace(peers, self.peers_wanted()) != *peers
+    }
+
     /// The workers that this one should have links with: its neighbours in the present committee and in all later ones.
     ///
     /// Links span epochs so that a newcomer can learn the history from those that it is about to join. A retired worker
     /// keeps them too, as it may be the only one with the totals that its successors start from. Inside an operator they
     /// outlast an epoch by one, since a worker that was dropped erases its secrets only once its lead has given it the
     /// last totals.
-    pub(super) fn peers_wanted(&self) -> Peers {
+    fn peers_wanted(&self) -> Peers {
         let (oldest, mut peers) = (self.oldest_live(), BTreeMap::new());
         let (key, slice) = (self.key.public(), self.slice());
         let history = self.configuration().history;

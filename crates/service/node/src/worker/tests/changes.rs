@@ -174,6 +174,27 @@ fn a_restart_just_after_an_epochs_last_totals_keeps_its_secrets_for_that_round()
     });
 }
 
+/// Whoever sees that the old secrets are gone may rely on it that those who left are shut out.
+#[test]
+fn an_operator_that_has_left_is_no_peer_from_the_moment_at_which_its_epochs_secrets_may_go() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::start(context, Participation::default()).await;
+        let (mut next, leaver) = (it.successor(), it.committee.terms().members[6].workers[0].link_key);
+        next.terms.members[6].workers[0].link_key = rehearsal(2).terms.members[6].workers[0].link_key;
+        it.hand_over(&next.sign().unwrap()).await;
+        let boundary = it.committee.terms().notice_intervals;
+        assert!(it.worker.membership.is_peer(&leaver));
+        let is_over = async {
+            while it.worker.membership.oldest_live() < boundary {
+                it.wait(1).await;
+            }
+            assert!(!it.worker.membership.is_peer(&leaver));
+        };
+        let publishing = futures::future::join_all((1..boundary).map(|interval| it.publish(interval, None)));
+        futures::future::join(publishing, is_over).await;
+    });
+}
+
 /// The second worker has fallen behind, and can learn from nobody else that its epoch is over.
 #[test]
 fn a_lead_still_serves_the_worker_that_was_dropped_when_their_epoch_has_ended() {
