@@ -260,7 +260,6 @@ def hear_the_rest(room):
     until(lambda: room.heard("end"))
 
 
-@known_issue("dot-splits-topic")
 def test_no_name_puts_a_dot_in_a_topic(room, past):
     (room.folder / "areas.csv").write_text("district,substation\nDistrict 003,St. Anne\n")
     room.broker()
@@ -268,7 +267,7 @@ def test_no_name_puts_a_dot_in_a_topic(room, past):
     room.feed(past, room.mqtt, "--areas=areas.csv")
     until(lambda: room.heard("district/District 004"))
     [topic] = {it["topic"] for it in map(json.loads, room.lines("heard")) if "/substation/" in it["topic"]}
-    demand("." not in topic, f"RabbitMQ makes two levels of {topic}")
+    assert topic == "gridsum/substation/St%2E Anne", "RabbitMQ would make two levels of a dot"
 
 
 def test_new_points_leave_the_control_rooms_own_columns(room, past):

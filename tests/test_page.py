@@ -15,7 +15,7 @@ from conftest import GRIDSUM, LAN_HOST, ROOT, run_demo
 from gridsum.hashing import merkle_root
 from gridsum.totals import Statement
 from playwright.sync_api import expect
-from python.support import Cabal, vector
+from python.support import DENIAL, Cabal, vector
 
 PUBLICATIONS = re.compile(r"/v1/intervals/\d+$")
 HISTORIES = re.compile(r"/v1/signed-totals")
@@ -184,7 +184,7 @@ def test_a_page_that_is_not_pinned_keeps_its_history_through_a_handover(page, co
             "intervals/17": new.publish(statements, interval=17),
             "epochs/1": old.hand_over(new, 5),
         }.get(route.request.url.split("/v1/")[1])
-        route.fulfill(status=200 if body else 404, json=body or {}, headers={"Access-Control-Allow-Origin": "*"})
+        route.fulfill(status=200 if body else 404, json=body or DENIAL, headers={"Access-Control-Allow-Origin": "*"})
 
     page.route("**/v1/**", answer)
     page.goto(committee.urls[0])
@@ -235,7 +235,7 @@ def test_the_page_goes_over_to_a_committee_at_other_addresses(page, committee):
             f"intervals/{latest}": cabal.publish(statements, interval=latest),
             "epochs/1": old.hand_over(new, 5),
         }.get(route.request.url.split("/v1/")[1])
-        route.fulfill(status=200 if body else 404, json=body or {}, headers={"Access-Control-Allow-Origin": "*"})
+        route.fulfill(status=200 if body else 404, json=body or DENIAL, headers={"Access-Control-Allow-Origin": "*"})
 
     page.route("**/config.json", lambda route: route.fulfill(json={"committee": old.file}))
     page.route("**/v1/**", answer)
@@ -271,7 +271,7 @@ def stand_in(page, committee, cabal, latest, handovers, statements=None):
             f"intervals/{interval}/total": total,
             "epochs/1": handovers.get(index),
         }.get(path)
-        route.fulfill(status=200 if body else 404, json=body or {}, headers={"Access-Control-Allow-Origin": "*"})
+        route.fulfill(status=200 if body else 404, json=body or DENIAL, headers={"Access-Control-Allow-Origin": "*"})
 
     page.route("**/config.json", lambda route: route.fulfill(json={"committee": cabal.file}))
     page.route("**/v1/**", answer)

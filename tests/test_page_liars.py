@@ -14,7 +14,7 @@ from gridsum.encoding import VERSION, sequence, u8, u32, u64
 from gridsum.hashing import digest, merkle_root
 from gridsum.totals import Statement
 from playwright.sync_api import expect
-from python.support import Cabal, vector
+from python.support import DENIAL, Cabal, vector
 from test_page import at_interval_100, town
 
 HONEST, LIARS = range(1, 6), (6, 7)
@@ -77,6 +77,7 @@ class Operators:
                 self.send_header("Content-Type", "application/json")
                 self.send_header("Content-Encoding", "gzip")
                 self.end_headers()
+                body = DENIAL if body is None else body
                 with suppress(OSError):
                     self.wfile.write(gzip.compress(json.dumps(body, separators=(",", ":")).encode(), 1))
                 outer.asked[operator, path] += 1

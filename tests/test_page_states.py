@@ -10,7 +10,7 @@ import requests
 from conftest import GRIDSUM_LAB, PAST_GAP
 from known_issues import demand, known_issue
 from playwright.sync_api import expect
-from python.support import Cabal, history, vector
+from python.support import DENIAL, STRANGERS_404S, Cabal, history, vector
 
 PUBLICATIONS = re.compile(r"/v1/intervals/\d+$")
 HISTORIES = re.compile(r"/v1/signed-totals")
@@ -108,7 +108,9 @@ def test_two_operators_word_makes_no_gap_while_the_others_fail(page, past, failu
             liars.append(node)
         if node in liars:
             is_history = HISTORIES.search(route.request.url)
-            route.fulfill(status=200 if is_history else 404, json={"totals": []}, headers=ANY_ORIGIN)
+            route.fulfill(
+                status=200 if is_history else 404, json={"totals": []} if is_history else DENIAL, headers=ANY_ORIGIN
+            )
         elif failure == "abort":
             route.abort()
         else:
@@ -165,7 +167,7 @@ def test_totals_from_before_the_pinned_committee_are_not_called_unpublished(page
             "intervals/17": new.publish(statements, interval=17),
             "signed-totals": {"totals": [{"proof": {"signed": old.sign(interval=16)}}]},
         }.get(path)
-        route.fulfill(status=200 if body else 404, json=body or {}, headers=ANY_ORIGIN)
+        route.fulfill(status=200 if body else 404, json=body or DENIAL, headers=ANY_ORIGIN)
 
     page.route("**/config.json", lambda route: route.fulfill(json={"committee": new.file}))
     page.route("**/v1/**", answer)
@@ -189,7 +191,7 @@ def test_totals_from_before_the_pinned_committee_are_shown_once_three_operators_
     def answer(route):
         origin, path = route.request.url.split("?")[0].split("/v1/")
         body = (whole if origin in new.committee.urls()[:servers] else recent).get(f"/v1/{path}")
-        route.fulfill(status=200 if body else 404, json=body or {}, headers=ANY_ORIGIN)
+        route.fulfill(status=200 if body else 404, json=body or DENIAL, headers=ANY_ORIGIN)
 
     page.route("**/config.json", lambda route: route.fulfill(json={"committee": new.file}))
     page.route("**/v1/**", answer)
@@ -372,9 +374,11 @@ def test_a_page_that_could_not_start_tries_again_by_itself(page, past):
     expect(page.locator(".system data")).to_be_visible(timeout=90_000)
 
 
-def test_a_proxys_plain_404_is_a_failed_fetch_and_no_denial(page, past):
+@pytest.mark.parametrize("body", STRANGERS_404S, ids=["nginx", "FastAPI", "Spring"])
+def test_a_proxys_plain_404_is_a_failed_fetch_and_no_denial(page, past, body):
+    kind = "text/html" if body.startswith(b"<") else "application/problem+json"
     lost = re.compile(r"/v1/signed-totals|/v1/intervals/500$")
-    page.route(lost, lambda route: route.fulfill(status=404, content_type="text/html", headers=ANY_ORIGIN))
+    page.route(lost, lambda route: route.fulfill(status=404, content_type=kind, body=body, headers=ANY_ORIGIN))
     page.goto(f"{past.page}/#interval=500")
     for part in (".system .absence", ".system .caption", ".days"):
         expect(page.locator(part)).to_contain_text(re.compile("Could not fetch|No total"))

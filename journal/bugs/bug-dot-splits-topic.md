@@ -1,11 +1,13 @@
-# A dot splits a topic
+# A dot split a topic
 
-**Open.** RabbitMQ makes two levels of a name with a dot, so `gridsum/substation/+` never gets `St. Anne`. Subscribe with `#`.
+**Fixed.** RabbitMQ made two levels of a name with a dot, so `gridsum/substation/+` never got `St. Anne`.
 
 **Found by** an independent test of the connectors against real servers.
 
-**Cause.** `escaped` leaves dots.
+**Cause.** `escaped` left dots, at which RabbitMQ parts its routing keys.
 
-**A fix to try.** Encode them. That changes those topics for every broker's subscribers, so it needs a step in the changelog.
+**Fix.** They are percent-encoded, for every broker. MQTT does not say which broker answers, and one may be bridged to RabbitMQ.
 
-**Test.** `test_no_name_puts_a_dot_in_a_topic`, which is expected to fail.
+**Test.** `test_no_name_puts_a_dot_in_a_topic`.
+
+**Cost.** A subscription that spells out a name with a dot must change. The changelog has that step.

@@ -105,6 +105,15 @@ def set_clock(monkeypatch, closed, after_ms=100_000):
     monkeypatch.setattr(clock, "now_ms", lambda: now_ms)
 
 
+DENIAL = {"title": "Not Found", "status": 404, "detail": "there is no such thing"}
+# As nginx, FastAPI and Spring answer.
+STRANGERS_404S = [
+    b"<h1>Not Found</h1>",
+    b'{"detail": "Not Found"}',
+    json.dumps({**DENIAL, "type": "about:blank", "instance": "/v1"}).encode(),
+]
+
+
 class Network(requests.Session):
     """Answers each request with `serve(origin, path, request)`: bytes, JSON, a status with bytes, or None for a 404."""
 
@@ -122,7 +131,7 @@ class _Served(requests.adapters.BaseAdapter):
         url = urlsplit(request.url)
         body = self.serve(f"{url.scheme}://{url.netloc}", url.path, request)
         response = requests.Response()
-        body = (404, {"detail": "there is no such thing"}) if body is None else body
+        body = (404, DENIAL) if body is None else body
         response.status_code, body = body if isinstance(body, tuple) else (200, body)
         response.raw = io.BytesIO(body if isinstance(body, bytes) else json.dumps(body).encode())
         return response

@@ -9,7 +9,7 @@ from gridsum.amendments import Adoption
 from gridsum.history import History
 from gridsum.registry import derive
 from gridsum.roster import DISTRICTS_MAX, Enrolment, MeterClass, Roster
-from support import Cabal, Network, history, serving, set_clock, vector
+from support import STRANGERS_404S, Cabal, Network, history, serving, set_clock, vector
 
 FIRST = Roster.decode(bytes.fromhex(vector("roster")["bytes"]))
 ROWS = FIRST.districts[0].meters
@@ -170,10 +170,11 @@ def test_the_history_ends_only_where_a_quorum_says_so():
 
 
 @pytest.mark.parametrize("lost", ["/v1/adoptions/", "/v1/epochs/"])
-def test_proxies_that_have_lost_a_route_deny_no_amendment_and_no_handover(lost):
+@pytest.mark.parametrize("body", STRANGERS_404S)
+def test_proxies_that_have_lost_a_route_deny_no_amendment_and_no_handover(lost, body):
     interval = Interval(notice_intervals=1)
     bodies = interval.bodies()
-    network = Network(lambda _url, path, _: (404, b"<h1>Not Found</h1>") if lost in path else bodies.get(path))
+    network = Network(lambda _url, path, _: (404, body) if lost in path else bodies.get(path))
     with pytest.raises(Stale):
         Client(interval.cabal.committee, session=network).audit(5)
 

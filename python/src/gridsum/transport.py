@@ -26,7 +26,6 @@ _HEDGE_S = 1.0
 # A large answer gets more time. Below the first rate the next operator is asked; below the second this one is dropped.
 _BYTES_PER_S_USUAL = 10_000_000
 _BYTES_PER_S_MIN = 500_000
-_NO_DETAIL = "with no explanation"
 
 
 @dataclass(frozen=True)
@@ -51,8 +50,11 @@ class Answer:
 
     @property
     def is_denial(self) -> bool:
-        """A node says why. A proxy's own 404 shows nothing."""
-        return self.status == 404 and _detail(self.body) != _NO_DETAIL
+        """Only a node's 404 shows anything. Other servers' errors have fewer members, or more."""
+        if self.status != 404:
+            return False
+        problem = _problem(self.body)
+        return isinstance(problem.pop("detail", None), str) and problem == {"title": "Not Found", "status": 404}
 
 
 class Transport:
@@ -167,8 +169,14 @@ def unavailable(request: Request, troubles: Sequence[str]) -> Unavailable:
     return Unavailable("\n  ".join((f"too few operators gave a good answer to {request.path}:", *sorted(troubles))))
 
 
-def _detail(problem: bytes) -> str:
+def _problem(body: bytes) -> dict[str, object]:
     try:
-        return repr(json.loads(problem)["detail"])
-    except (ValueError, LookupError, TypeError, RecursionError):
-        return _NO_DETAIL
+        problem = json.loads(body)
+    except (ValueError, RecursionError):
+        return {}
+    return problem if isinstance(problem, dict) else {}
+
+
+def _detail(body: bytes) -> str:
+    problem = _problem(body)
+    return repr(problem["detail"]) if "detail" in problem else "with no explanation"

@@ -346,7 +346,11 @@ fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
         tell.send(format!("{} ", uri.path())).unwrap();
         let status =
             if uri.path() == "/v1/relay" { StatusCode::UNPROCESSABLE_ENTITY } else { StatusCode::NOT_FOUND };
-        (status, serde_json::json!({ "detail": Notice::WrongEpoch.to_string() }).to_string())
+        let (title, detail) = (status.canonical_reason(), Notice::WrongEpoch.to_string());
+        (
+            status,
+            serde_json::json!({ "title": title, "status": status.as_u16(), "detail": detail }).to_string(),
+        )
     };
     let runtime = tokio::runtime::Runtime::new().unwrap();
     listener.set_nonblocking(true).unwrap();

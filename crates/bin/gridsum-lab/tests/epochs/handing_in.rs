@@ -42,7 +42,7 @@ async fn the_utility_waits_until_no_quorum_can_deny_an_adoption() {
         let (asked, served) = (Arc::new(AtomicU64::new(0)), served.clone());
         let answer = async move || {
             if asked.fetch_add(1, Relaxed) < denials {
-                return (StatusCode::NOT_FOUND, r#"{"detail":"not yet"}"#);
+                return (StatusCode::NOT_FOUND, r#"{"title":"Not Found","status":404,"detail":"not yet"}"#);
             }
             served.fetch_add(1, Relaxed);
             (StatusCode::OK, "")

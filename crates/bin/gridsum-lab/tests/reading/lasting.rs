@@ -58,15 +58,17 @@ async fn proxies_that_have_lost_their_route_end_no_history() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: json-404-passes-for-denial")]
 async fn nor_does_a_strange_server_whose_404_has_a_detail() {
-    let stand_ins = StandIns::new().await;
-    let committee = stand_ins.committee("first", None);
-    stand_ins.serve(|_, _, _| {
-        std::future::ready((StatusCode::NOT_FOUND, r#"{"detail":"Not Found"}"#).into_response())
-    });
-    let history = reader(&committee).complete(no_history(&committee)).await;
-    assert!(history.is_err(), "known issue: json-404-passes-for-denial");
+    // As FastAPI and Spring answer.
+    for body in [
+        r#"{"detail":"Not Found"}"#,
+        r#"{"type":"about:blank","title":"Not Found","status":404,"detail":"No endpoint","instance":"/v1"}"#,
+    ] {
+        let stand_ins = StandIns::new().await;
+        let committee = stand_ins.committee("first", None);
+        stand_ins.serve(move |_, _, _| std::future::ready((StatusCode::NOT_FOUND, body).into_response()));
+        assert!(reader(&committee).complete(no_history(&committee)).await.is_err(), "{body}");
+    }
 }
 
 /// Three operators serve it, and answer first. Two of them may be liars who will deny it next time.

@@ -379,7 +379,7 @@ pub fn seed(meter: MeterId) -> [u8; 32] {
 
 /// How a node says that it has no such thing.
 const DENIAL: (axum::http::StatusCode, &str) =
-    (axum::http::StatusCode::NOT_FOUND, r#"{"detail":"404 Not Found"}"#);
+    (axum::http::StatusCode::NOT_FOUND, r#"{"title":"Not Found","status":404,"detail":"404 Not Found"}"#);
 
 fn operators(served: Arc<RwLock<Served>>) -> Router {
     type Shared = State<Arc<RwLock<Served>>>;

@@ -1,7 +1,7 @@
 //! Reading a response from a server that may send too much, or too slowly.
 
 use super::Failure;
-use crate::server_text::detail;
+use crate::server_text::{denial, detail};
 use bytes::Bytes;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -34,10 +34,11 @@ impl Body {
             return Ok(Self { response, bytes_left: bytes_max, time_left: PATIENCE });
         }
         let problem = Self { response, bytes_left: PROBLEM_BYTES_MAX, time_left: PATIENCE }.all().await;
-        // A node says why it denies. A proxy that has lost its route does not, and knows nothing of what is published.
-        Err(match (status.as_u16(), problem.ok().and_then(|bytes| detail(&bytes))) {
-            (404, Some(detail)) => Failure::Absent(detail),
-            (code, detail) => Failure::Refused(code, detail.unwrap_or_else(|| status.to_string())),
+        let problem = problem.unwrap_or_default();
+        // A proxy that has lost its route, or another server at the address, knows nothing of what is published.
+        Err(match (status.as_u16(), denial(&problem)) {
+            (404, Some(reason)) => Failure::Absent(reason),
+            (code, _) => Failure::Refused(code, detail(&problem).unwrap_or_else(|| status.to_string())),
         })
     }
 

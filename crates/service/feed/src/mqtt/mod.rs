@@ -330,11 +330,12 @@ fn cut_into_parts(figures: &[Figure], bytes_max: usize) -> serde_json::Result<Ve
 }
 
 /// A name as one level of a topic. What would part levels, match others, or make a broker hang up is percent-encoded.
+/// RabbitMQ parts levels at dots too.
 fn escaped(name: &str) -> String {
     let is_noncharacter = |c| matches!(c, '\u{fdd0}'..='\u{fdef}') || u32::from(c) & 0xfffe == 0xfffe;
     let mut level = String::with_capacity(name.len());
     for c in name.chars() {
-        if matches!(c, '/' | '+' | '#' | '%') || c.is_control() || is_noncharacter(c) {
+        if matches!(c, '/' | '.' | '+' | '#' | '%') || c.is_control() || is_noncharacter(c) {
             level.extend(c.to_string().bytes().map(|byte| format!("%{byte:02X}")));
         } else {
             level.push(c);

@@ -52,18 +52,11 @@ export class Source {
     const response = await fetch(this.url + path, { headers, signal: AbortSignal.timeout(patienceMs), cache: "no-store" });
     this.hasAnswered = true;
     if (!OPEN_TO_ALL.test(path)) this.isLocked = response.status === 401;
-    // A node denies in JSON. A proxy that has lost its route does not, and knows nothing of what is published.
-    const mayDeny = MAY_BE_NO_NODE.test(path) || response.headers.get("content-type")?.includes("json");
-    if (mayDeny && [404, 410].includes(response.status)) return null;
+    if (await denies(response, path)) return null;
     if (!response.ok) throw new Error(response.status === 401 ? "it wants a token" : `it answers ${response.status}`);
-    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     const isBarred = performance.now() - this.#wastedAt < DISFAVOUR_MS;
     const limit = isBarred ? Math.min(charactersMax, SHORT_CHARACTERS) : charactersMax;
-    let text = "";
-    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-      text += chunk.value;
-      if (text.length > limit) await reader.cancel();
-    }
+    const text = await readUpTo(response, limit);
     if (text.length > limit) throw limit < charactersMax ? new Error("its last long answer was of no use") : new Endless("it is endless");
     if (text.length > SHORT_CHARACTERS) {
       if (countValues(text) >= charactersMax / CHARACTERS_PER_VALUE) throw new Endless("it is endless");
@@ -112,3 +105,22 @@ export function parse(text) {
 }
 
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** The body's text, which is cut off soon after `limit` characters. */
+async function readUpTo(response, limit) {
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let text = "";
+  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+    text += chunk.value;
+    if (text.length > limit) await reader.cancel();
+  }
+  return text;
+}
+
+/** Only a node knows what is published. Other servers' errors have fewer members than its three, or more. */
+async function denies(response, path) {
+  const name = { 404: "Not Found", 410: "Gone" }[response.status];
+  if (!name || MAY_BE_NO_NODE.test(path)) return Boolean(name);
+  const { title, status, detail, ...more } = (await readUpTo(response, SHORT_CHARACTERS).then(JSON.parse).catch(() => null)) ?? {};
+  return title === name && status === response.status && typeof detail === "string" && !Object.keys(more).length;
+}
