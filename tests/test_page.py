@@ -116,7 +116,7 @@ def test_a_node_serves_the_page_over_plain_http_and_a_new_interval_arrives(page,
     assert not page.evaluate("isSecureContext")
     await_next_interval(page)
     assert_shows_what_was_signed(page, committee)
-    expect(page.locator(".aggregators")).to_contain_text("7 of 7 up")
+    expect(page.locator(".aggregators")).to_contain_text("7 of 7 up ·")
     expect(page.locator(".refusals")).to_contain_text("Too small")
     expect(page.locator(".fingerprint")).to_contain_text("not pinned")
     expect(page.get_by_role("alert")).to_have_count(0)
@@ -338,6 +338,8 @@ def test_an_outage_raises_an_alarm_and_a_small_district_does_not(page, committee
     expect(page.locator("header .state")).to_have_text("Readings missing" if alarm else "Live")
     expect(page.get_by_role("alert")).to_have_text([re.compile(alarm, re.DOTALL)] if alarm else [])
     expect(page.locator(".refusals li")).to_contain_text(["Readings missing"] * (counted == 0) + ["Too small"])
+    page.evaluate("location.hash = 'interval=99'")
+    expect(page.locator("header .state")).to_contain_text("Not the latest")
 
 
 def test_days_and_their_downloads_are_those_of_the_api(browser, past):
@@ -445,12 +447,12 @@ def test_totals_stay_exact_while_a_visitor_crashes_two_aggregators_and_makes_the
     with run_demo(tmp_path) as demo:
         page.goto(demo.page)
         page.get_by_role("button", name="Crash 6 and 7").click()
-        expect(page.locator(".aggregators")).to_contain_text("5 of 7 up")
+        expect(page.locator(".aggregators")).to_contain_text("5 of 7 up ·")
         await_next_interval(page)
         expect(page.locator(".system .facts")).to_contain_text("exact")
 
         # The lying lasts only three intervals, which must not be spent on starting up.
-        expect(page.locator(".aggregators")).to_contain_text("7 of 7 up")
+        expect(page.locator(".aggregators")).to_contain_text("7 of 7 up ·")
         page.get_by_role("button", name="Make them lie").click()
         victims = page.locator("[data-operator='6'], [data-operator='7']")
         expect(victims.get_by_text("Caught lying")).not_to_have_count(0)

@@ -148,3 +148,14 @@ def test_the_alarm_of_an_outage_counts_the_meters_that_the_system_leaves_out(pag
     page.goto(past.page)
     system, alarm = statements(past, NOON)[None], page.get_by_role("alert").filter(has_text="Readings are missing")
     assert f" {system['enrolled'] - system['counted']:,} meters" in alarm.inner_text()
+
+
+def test_a_long_name_fits_a_phone_and_opening_its_row_keeps_the_focus(page, past, tmp_path):
+    file, name = tmp_path / "areas.csv", "W" * 60
+    file.write_text("district,region\n" + "".join(f"District 00{it},{name}\n" for it in range(1, 5)))
+    page.set_viewport_size({"width": 360, "height": 740})
+    open_hosted(page, past, file, "view=table")
+    page.locator(".districts tbody").get_by_role("button", name=name).press("Enter")
+    expect(page.get_by_role("navigation")).to_contain_text(name)
+    expect(page.locator("#districts-title")).to_be_focused()
+    assert page.evaluate("document.documentElement.scrollWidth") <= 360

@@ -8,7 +8,6 @@ from datetime import UTC, date, datetime, timedelta
 import pytest
 import requests
 from conftest import GRIDSUM_LAB, PAST_GAP
-from known_issues import demand, known_issue
 from playwright.sync_api import expect
 from python.support import DENIAL, STRANGERS_404S, Cabal, history, vector
 
@@ -394,11 +393,17 @@ def test_the_demos_history_is_saved_with_the_times_of_the_api(page, committee):
     assert any(it["start_utc"] == first["start_utc"] and it["end_utc"] == first["end_utc"] for it in rows), first
 
 
-@known_issue("small-page-faults")
 def test_a_reload_keeps_the_view_of_the_districts(page, past):
     page.goto(past.page)
     page.get_by_role("button", name="Table").click()
     page.get_by_role("button", name="3 days").click()
     expect(page).to_have_url(re.compile("span="))
     page.reload()
-    demand(page.get_by_role("button", name="Table").get_attribute("aria-pressed") == "true", "it shows tiles again")
+    expect(page.get_by_role("button", name="Table")).to_have_attribute("aria-pressed", "true")
+
+
+def test_nodes_that_answer_are_up_even_if_they_are_not_ready(page, past):
+    status = {"next": 0, "now_ms": 0, "intervals": [], "peers": [], "trouble": "too few peers"}
+    page.route("**/v1/status", lambda route: route.fulfill(json=status, headers=ANY_ORIGIN))
+    page.goto(past.page)
+    expect(page.locator("#aggregators-title")).to_contain_text(re.compile(r"(\d) of \1 up, \1 not ready"))

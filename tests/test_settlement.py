@@ -341,3 +341,54 @@ def test_a_failing_band_and_an_invoice_without_energy_are_not_passed_over(page, 
     page.goto(week.url)
     expect(page.locator("tr.whole .tag")).to_have_text(["A band fails"] * 2)
     expect(page.get_by_label("Billed on statements")).to_contain_text("1 invoice without energy")
+
+
+def test_odd_searches_and_filters_are_not_blamed_on_the_office(page, week):
+    page.goto(f"{week.url}#district=Atlantis")
+    expect(page.locator(".invoices")).to_contain_text("No invoices: no district had this name")
+    find(page, ".")
+    expect(page.locator(".bills")).to_contain_text("is not a meter's id")
+    find(page, meter := week.meter("dead"))
+    find(page, " ")
+    page.get_by_label("District of the invoices").select_option("Hill")
+    expect(page).to_have_url(re.compile(f"district=Hill.*meter={meter}"))
+
+
+def test_a_token_in_curly_quotes_is_not_known(page, week):
+    (week.folder / "quoted.toml").write_text(week.gridsum("token typist --out typist.token").stdout)
+    with week.view("--tariff tariff.toml --config quoted.toml") as (url, _):
+        page.goto(url)
+        page.get_by_label("Token").fill("\N{LEFT DOUBLE QUOTATION MARK}a guess\N{RIGHT DOUBLE QUOTATION MARK}")
+        with page.expect_response("**/v1/periods"):
+            page.keyboard.press("Enter")
+        expect(page.get_by_role("alert")).to_contain_text("not known")
+
+
+def test_on_a_phone_a_chosen_bill_comes_into_sight_with_the_focus_and_no_alarm_covers_it(page, week):
+    alter(page, OVERVIEW, lambda it: it["balances"][0].update(over_class_meters="1001 1002"))
+    page.set_viewport_size({"width": 360, "height": 500})
+    page.goto(week.url)
+    page.locator(".invoices tbody button").first.click()
+    expect(page.locator(".bills")).to_be_focused()
+    expect(page.locator(".bills")).to_be_in_viewport()
+    expect(page.get_by_role("alert")).to_contain_text("Over class")
+    expect(page.get_by_role("alert")).not_to_be_in_viewport()
+
+
+def test_a_failed_download_is_not_blamed_on_an_office_that_answers_again(page, week):
+    page.route("**/files/*", lambda route: route.abort(), times=1)
+    page.goto(week.url)
+    page.get_by_role("button", name="reconciliation.csv").click()
+    expect(page.locator(".downloads")).to_contain_text("try the download once more")
+    expect(page.get_by_role("alert")).to_have_count(0)
+
+
+def test_a_damaged_total_blocks_no_bill_that_the_command_prints(week):
+    with closing(sqlite3.connect(week.folder / "office.sqlite")) as original:
+        original.execute("VACUUM INTO ?", [str(week.folder / "damaged.sqlite")])
+    with closing(sqlite3.connect(week.folder / "damaged.sqlite")) as copy, copy:
+        copy.execute("UPDATE totals SET net_wh = net_wh + 1 WHERE interval_number = 50")
+    with week.view("--tariff tariff.toml --database damaged.sqlite") as (url, _):
+        assert requests.get(url + OVERVIEW, timeout=PATIENCE_S).status_code == 500
+        answer = requests.get(f"{url}{OVERVIEW}/meters/{(meter := week.meter('solar'))}", timeout=PATIENCE_S)
+        assert answer.json() == week.invoices(meter)

@@ -1,14 +1,26 @@
 # Small faults of the pages
 
-**Open.** The two pages have a dozen small faults of wording, focus and layout, of which none changes a figure.
-
-- **Control room.** A reload loses the view. With three nodes paused it says "0 of 7 up". In an outage, an earlier interval is not called "Not the latest". On a phone a long name widens the page. Enter on an area's row drops the focus.
-- **Settlement.** Lists stop at 200 rows. One damaged total blocks a bill that the command prints. A token with curly quotes, or a search for ".", gives "the office does not answer". An empty search opens the first meter's bill. "The download failed" stays. A filter for a district that a period lacks shows an error. On a phone an alarm can cover the bill, and a chosen bill stays out of sight. It takes 199 Tabs from a row to its bill.
+**Fixed.** The two pages had a dozen small faults of wording, focus and layout, of which none changed a figure.
 
 **Found by** an independent test of the pages in Chromium.
 
-**Cause.** Each has its own.
+| fault | cause | now |
+|---|---|---|
+| A reload lost the view. | It was not in the address. | It is. |
+| With three nodes paused: "0 of 7 up". | Only ready nodes were counted. | "4 of 7 up, 4 not ready" |
+| In an outage, an earlier interval was not called "Not the latest". | The outage's words won. | Both are said. |
+| A long name widened a phone's page. | Buttons did not wrap. | They do. |
+| Enter on an area's row dropped the focus. | The row went away. | The heading takes it. |
+| One damaged total blocked every bill. | A bill came only from a period that had been reconciled. | It is then worked out by itself, as the command does. |
+| A token in curly quotes, or a search for ".", gave "the office does not answer". | The browser refused the header, or took the dot for a step in the path. | Each is called wrong. |
+| An empty search opened the first bill. | It cleared the choice. | It does nothing. |
+| "The download failed" stayed. | Nothing but another download cleared it. | It says when the office answers again. |
+| A filter for a district that a period lacks was an error. | Its 404 passed for a failed fetch. | "No invoices" |
+| On a phone an alarm covered the bill. | All alarms stuck to the top. | There only the mark of old figures does. |
+| A chosen bill stayed out of sight, 199 Tabs away. | The focus stayed on the row. | It goes to the bill. |
 
-**A fix to try.** None has been tried.
+**Not changed.** A list still shows its first 200 invoices. It always said so, and now says where the rest are. Paging through two million would be a new feature.
 
-**Test.** `test_a_reload_keeps_the_view_of_the_districts`, which is expected to fail. The others have none.
+**Tests.** The last five of `tests/test_settlement.py`, the last of `tests/test_page_areas.py`, `test_a_reload_keeps_the_view_of_the_districts`, `test_nodes_that_answer_are_up_even_if_they_are_not_ready`, and the test of an outage in `tests/test_page.py`.
+
+**Cost.** While a period cannot be reconciled, each bill works out its estimates anew.

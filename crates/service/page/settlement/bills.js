@@ -6,13 +6,19 @@ import { html } from "../static/vendor/preact.js";
 import { save, useAnswer } from "./office.js";
 import { DISPLAYS, ESTIMATES, Standing, Tag, clock, days, money } from "./words.js";
 
+/** The focus goes with it, which also brings it into sight. */
+export function openBill(choose, meter) {
+  choose({ meter });
+  document.querySelector(".bills").focus();
+}
+
 /** It is in the top bar, since the tables between there and the bill have hundreds of stops for the Tab key. */
 export function MeterSearch({ choose }) {
   const find = (event) => {
     event.preventDefault();
-    choose({ meter: event.target.meter.value.trim() });
+    const meter = event.target.meter.value.trim();
     event.target.reset();
-    document.querySelector(".bills").focus();
+    if (meter) openBill(choose, meter);
   };
   return html`
     <form class="search" onSubmit=${find}>
@@ -22,7 +28,10 @@ export function MeterSearch({ choose }) {
 }
 
 export function Bills({ day, meter }) {
-  const answer = useAnswer(meter && `/${day}/meters/${encodeURIComponent(meter)}`);
+  // A browser takes these for steps in a path, however they are encoded.
+  const isStep = [".", ".."].includes(meter);
+  const fetched = useAnswer(meter && !isStep ? `/${day}/meters/${encodeURIComponent(meter)}` : null);
+  const answer = isStep ? { error: { status: 400, message: `"${meter}" is not a meter's id` } } : fetched;
   const standing = [400, 404].includes(answer.error?.status)
     ? html`<p class="empty" role="status">No bill: ${answer.error.message}.</p>`
     : html`<${Standing} answer=${answer} subject=${`the bill of meter ${meter}`} />`;

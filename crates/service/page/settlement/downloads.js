@@ -7,12 +7,14 @@ const FILES = {
   "reconciliation.csv": "By district and band",
 };
 
-export function Downloads({ day, hasInvoices }) {
-  const [{ busy, error }, setState] = useState({});
+/** `answeredMs` is when the office last answered anything. */
+export function Downloads({ day, hasInvoices, answeredMs }) {
+  const [{ busy, error, failedMs }, setState] = useState({});
   const start = (name) => {
     setState({ busy: name });
-    download(day, name).then(() => setState({}), (error) => setState({ error }));
+    download(day, name).then(() => setState({}), (error) => setState({ error, failedMs: Date.now() }));
   };
+  const isBack = error && !error.status && answeredMs > failedMs;
   return html`
     <section class="card downloads">
       <h2>Downloads</h2>
@@ -22,7 +24,8 @@ export function Downloads({ day, hasInvoices }) {
           <span class="muted note">${contents}</span>
         </div>
       `)}
-      ${error && html`<p class="bad" role="alert">The download failed: ${error.message}.</p>`}
+      ${isBack && html`<p class="muted" role="status">The office answers again, so try the download once more.</p>`}
+      ${error && !isBack && html`<p class="bad" role="alert">The download failed: ${error.message}.</p>`}
     </section>
   `;
 }

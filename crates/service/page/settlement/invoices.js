@@ -2,6 +2,7 @@
 
 import { count } from "../static/app/view/format.js";
 import { html, useState } from "../static/vendor/preact.js";
+import { openBill } from "./bills.js";
 import { useAnswer } from "./office.js";
 import { ESTIMATES, Standing, Tag, money } from "./words.js";
 
@@ -28,7 +29,9 @@ export function Invoices({ day, all, districts, district, meter, choose }) {
           `)}
         </div>
       </div>
-      ${district && html`<${Standing} answer=${answer} subject=${`the invoices of ${district}`} />`}
+      ${answer.error?.status === 404
+        ? html`<p class="empty" role="status">No invoices: ${answer.error.message}.</p>`
+        : district && html`<${Standing} answer=${answer} subject=${`the invoices of ${district}`} />`}
       ${pile?.count === 0 && html`<p class="empty">There are none.</p>`}
       ${pile?.count > 0 &&
       html`<div class="scroll" tabindex="0"><table>
@@ -36,7 +39,7 @@ export function Invoices({ day, all, districts, district, meter, choose }) {
         <tbody>
           ${pile.first.map((it) => html`
             <tr aria-current=${it.meter === meter}>
-              <th scope="row"><button class="link" onClick=${() => choose({ meter: it.meter })}>${it.meter}</button></th>
+              <th scope="row"><button class="link" onClick=${() => openBill(choose, it.meter)}>${it.meter}</button></th>
               <td class="left">${it.district}</td>
               <td class="left">${it.basis in ESTIMATES ? html`<${Tag} tone="warn">${ESTIMATES[it.basis][0]}<//>` : "Statement"}</td>
               <td>${money(it.total)}</td>
@@ -44,6 +47,7 @@ export function Invoices({ day, all, districts, district, meter, choose }) {
           `)}
         </tbody>
       </table></div>`}
+      ${pile?.first.length < pile?.count && html`<p class="muted note">For the rest, choose a district, find a meter or download all.</p>`}
     </section>
   `;
 }

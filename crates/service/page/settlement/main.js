@@ -75,7 +75,7 @@ function Period({ period, isMarked, choices, choose }) {
       </div>
       <div class="side">
         <${Bills} day=${day} meter=${meter} />
-        ${overview && html`<${Downloads} day=${day} hasInvoices=${Boolean(invoices)} />`}
+        ${overview && html`<${Downloads} day=${day} hasInvoices=${Boolean(invoices)} answeredMs=${answer.cameMs} />`}
       </div>
     </div>
   `;

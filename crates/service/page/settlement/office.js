@@ -23,7 +23,8 @@ const locate = (path) => new URL(`../v1/periods${path}`, location);
 
 /** Gives the `body` of the answer, as "json" or "blob". Fails with the office's own words, and its `status` if it answered. */
 async function ask(path, body, patienceMs) {
-  const headers = token ? { authorization: `Bearer ${token}` } : {};
+  // No header can hold some characters, such as curly quotes. No true token has them, so the office may as well refuse.
+  const headers = token && /^[ -~]+$/.test(token) ? { authorization: `Bearer ${token}` } : {};
   const signal = AbortSignal.timeout(Math.ceil(patienceMs));
   const response = await fetch(locate(path), { headers, signal }).catch(() => null);
   if (response?.ok) return response[body]().catch(() => Promise.reject(new Error("the office's answer was cut off")));

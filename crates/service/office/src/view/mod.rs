@@ -124,7 +124,12 @@ async fn bills(
     Path((day, meter)): Path<(Date, String)>,
 ) -> Result<Json<Vec<Bill>>, Problem> {
     let meter = meter.parse::<Label>().map_err(|why| Problem::bad_request(why.to_string()))?;
-    let settlement = &state.settled(day).await?.settlement.with_latest_moves().await.map_err(failure)?;
+    let settlement = match state.settled(day).await {
+        Ok(settled) => settled.settlement.with_latest_moves().await,
+        // What spoils the reconciliation, such as a damaged total, need not touch this bill.
+        Err(_) => Settlement::open(&state.store, Some(state.first_day(day).await?)).await,
+    };
+    let settlement = &settlement.map_err(failure)?;
     let bills = settlement.invoices_of(meter.0, &state.tariff(settlement).await?).await.map_err(failure)?;
     match bills.is_empty() {
         true => Err(Problem::not_found(format!("meter {meter} was not enrolled during this period"))),

@@ -10,7 +10,8 @@ export function Aggregators({ feed, publication }) {
   // An earlier committee's numbers may be other operators'.
   const signers = publication && feed.committeeChain.at(publication.interval) === committee ? publication.signers : [];
   const conditions = feed.members.map((member) => condition(feed, member));
-  const up = feed.members.filter((member) => member.status && !member.status.trouble).length;
+  const up = feed.members.filter((member) => member.status).length;
+  const unready = feed.members.filter((member) => member.status?.trouble).length;
   const offences = [...feed.offences.values()].filter((offence) => offence.committee === committee);
   const row = (member, index) => html`
     <${Aggregator} key=${member.url} member=${member} condition=${conditions[index]}
@@ -20,7 +21,7 @@ export function Aggregators({ feed, publication }) {
   return html`
     <section class="card aggregators" aria-labelledby="aggregators-title">
       <h2 id="aggregators-title">
-        Aggregators <span>${up} of ${feed.members.length} up · totals need ${committee.quorum}</span>
+        Aggregators <span>${up} of ${feed.members.length} up${unready > 0 && `, ${unready} not ready`} · totals need ${committee.quorum}</span>
       </h2>
       <ul>${feed.members.map(row)}</ul>
     </section>

@@ -1,6 +1,6 @@
 // The page's layout, and what the viewer has chosen to look at.
 
-import { html, useMemo, useState } from "../../vendor/preact.js";
+import { html, useMemo } from "../../vendor/preact.js";
 import { addUpAreas } from "../data/areas.js";
 import { freshness } from "../data/freshness.js";
 import { outage } from "../data/outage.js";
@@ -10,7 +10,7 @@ import { Area, NoArea } from "./area.js";
 import { Days } from "./days.js";
 import { DemoBar } from "./demo.js";
 import { District, Refusals } from "./district.js";
-import { Districts, TILES_MAX } from "./districts.js";
+import { Districts, FORMS, TILES_MAX } from "./districts.js";
 import { usePublication } from "./fetching.js";
 import { count, coverage, duration, plural, someOf } from "./format.js";
 import { Header, useTheme } from "./header.js";
@@ -56,7 +56,8 @@ function Panels(props) {
   const select = (district) => choose({ district, area: null });
   const areas = useMemo(() => new Map(publication && addUpAreas(tree, publication).map((area) => [area.id, area])), [publication]);
   const area = areas.get(choices.area);
-  const [form, setForm] = useState(districts.length > TILES_MAX && tree.length === 0 ? "table" : "load");
+  const usualForm = districts.length > TILES_MAX && tree.length === 0 ? "table" : "load";
+  const form = FORMS.some(([it]) => it === choices.view) ? choices.view : usualForm;
   const changes = useChanges(feed, timeline, stretch.interval, Boolean(publication) && (Boolean(area) || ["usual", "table"].includes(form)));
   const visit = (interval, from = stretch.from) =>
     choose(interval === null || interval >= feed.latest.interval ? { interval: null, from: null } : { interval, from });
@@ -66,7 +67,7 @@ function Panels(props) {
     <${Nodes} ...${view} />
     ${wanted !== undefined &&
     html`
-      <${Districts} ...${view} ...${changes} areas=${areas} area=${area} form=${form} setForm=${setForm} />
+      <${Districts} ...${view} ...${changes} areas=${areas} area=${area} form=${form} />
       <div class="side"><${area ? Area : choices.area ? NoArea : District} ...${view} ...${changes} area=${area} /><${Refusals} ...${view} /></div>
       <${Days} ...${view} />
       <div class="side"><${Liars} ...${view} /></div>

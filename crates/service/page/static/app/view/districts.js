@@ -1,6 +1,6 @@
 // All the districts, or the areas of one level, as a map of tiles or as a table.
 
-import { html, useEffect, useMemo, useState } from "../../vendor/preact.js";
+import { html, useEffect, useMemo, useRef, useState } from "../../vendor/preact.js";
 import { lineage } from "../data/areas.js";
 import { Choice } from "./controls.js";
 import { ABSENCES } from "./fetching.js";
@@ -13,13 +13,13 @@ import { Treemap } from "./treemap.js";
 export const TILES_MAX = 1000;
 /** The best match is chosen at each key. The others are drawn once the typing pauses. */
 const TYPING_MS = 120;
-const FORMS = [["load", "Load"], ["usual", "Against usual"], ["coverage", "Coverage"], ["table", "Table"]];
+export const FORMS = [["load", "Load"], ["usual", "Against usual"], ["coverage", "Coverage"], ["table", "Table"]];
 
 const fold = (text) => text.normalize("NFD").replace(/\p{Mark}/gu, "").toLowerCase();
 const title = (level) => level[0].toUpperCase() + level.slice(1);
 
 export function Districts({ feed, timeline, stretch, publication, absence, name, select, ...view }) {
-  const { areas, area, choices, choose, form, setForm, changeOf, note } = view;
+  const { areas, area, choices, choose, form, changeOf, note } = view;
   const [query, setQuery] = useState("");
   const [order, setOrder] = useState({ column: 1, sign: -1 });
   // Without the interval's totals, the latest give the names to search.
@@ -48,10 +48,13 @@ export function Districts({ feed, timeline, stretch, publication, absence, name,
   };
 
   const open = (id) => choose({ within: id, area: id, level: null });
+  // An area's row goes when it is opened, and would take the keyboard's place with it.
+  const heading = useRef();
+  const enter = ({ id }) => (isTable && heading.current.focus(), open(id));
   const [pick, point, chosen] =
     level === "district"
       ? [(total) => select(total.district), (total) => select(total.district), area ? null : name]
-      : [({ id }) => open(id), ({ id }) => choose({ area: id }), area?.level === level ? area.district : null];
+      : [enter, ({ id }) => choose({ area: id }), area?.level === level ? area.district : null];
   const tiled = totals.length > TILES_MAX ? matches : totals;
   const isTable = form === "table" || tiled.length > TILES_MAX || tiled.length === 0;
   const shared = { timeline, terms: committee.terms, changeOf, chosen, select: pick };
@@ -67,7 +70,7 @@ export function Districts({ feed, timeline, stretch, publication, absence, name,
   return html`
     <section class="card districts" aria-labelledby="districts-title">
       <div class="heading">
-        <h2 id="districts-title">
+        <h2 id="districts-title" tabindex="-1" ref=${heading}>
           ${title(level)}s <span role="status">${publication && text && `${count(matches.length)} of `}${publication && count(totals.length)}</span>
           <span>${publication && "· "}${timeline.label(stretch.interval)}</span>
         </h2>
@@ -75,7 +78,7 @@ export function Districts({ feed, timeline, stretch, publication, absence, name,
           <${Icon} name="search" />
           <input type="search" placeholder="Find a district" aria-label="Find a district" value=${query} onInput=${search} />
         </label>
-        <${Choice} label="View" options=${FORMS} value=${form} onChange=${setForm} />
+        <${Choice} label="View" options=${FORMS} value=${form} onChange=${(form) => choose({ view: form })} />
       </div>
       ${areas.size > 0 &&
       html`<div class="heading">

@@ -18,7 +18,7 @@ export function Header({ feed, state, isOutage, isPast, pin, theme, toggleTheme 
   const groups = trusted.fingerprint.match(/.{4}/g);
   const [tone, word] =
     (state === "waiting" && !feed.statuses.length && ["bad", "No node answers"]) ||
-    (state === "live" && isOutage && ["bad", "Readings missing"]) ||
+    (state === "live" && isOutage && ["bad", isPast ? "Not the latest · readings missing" : "Readings missing"]) ||
     (state === "live" && isPast && ["warn", "Not the latest"]) ||
     STATES[state];
   const pinned = new URL(location);
