@@ -179,8 +179,8 @@ fn a_restart_just_after_an_epochs_last_totals_keeps_its_secrets_for_that_round()
 fn an_operator_that_has_left_is_no_peer_from_the_moment_at_which_its_epochs_secrets_may_go() {
     Runner::default().start(async |context| {
         let mut it = Scene::start(context, Participation::default()).await;
-        let (mut next, leaver) = (it.successor(), it.committee.terms().members[6].workers[0].link_key);
-        next.terms.members[6].workers[0].link_key = rehearsal(2).terms.members[6].workers[0].link_key;
+        let (mut next, leaver) = (it.successor(), it.committee.terms().members[3].workers[0].link_key);
+        next.terms.members[3].workers[0].link_key = rehearsal(2).terms.members[3].workers[0].link_key;
         it.hand_over(&next.sign().unwrap()).await;
         let boundary = it.committee.terms().notice_intervals;
         assert!(it.worker.membership.is_peer(&leaver));
