@@ -12,7 +12,8 @@ use gridsum_protocol::datagram::{Request, Response, Subject};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::note::SavedTag;
 use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::{Hash, Interval, Operator, ReportId, Threshold, coap};
+use gridsum_protocol::ticket::TicketKey;
+use gridsum_protocol::{Hash, Interval, MeterId, Operator, ReportId, Threshold, coap};
 use rand_core::SeedableRng;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, UNIX_EPOCH};
@@ -73,7 +74,20 @@ struct Meter {
 
 struct Marks(Arc<RelayMarks>);
 
+/// Holds all of an interval's reports, or none.
+struct Holds(bool);
+
+impl Custodian for Holds {
+    fn needs_no_copy(&self, _: MeterId, _: Option<TicketKey>) -> bool {
+        self.0
+    }
+}
+
 impl Host for Marks {
+    fn custodian(&self, interval: Interval) -> impl Custodian {
+        Holds(interval == 0)
+    }
+
     fn committee(&self, _: Interval) -> Arc<Committee> {
         KEYS.1.clone()
     }

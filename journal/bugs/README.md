@@ -276,6 +276,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [leap-misjudged](bug-leap-misjudged.md): a restart forgot a leap, and a wrong second sample was believed.
 - [leap-passes-for-return](bug-leap-passes-for-return.md): a leap ends the watch for a dip's return.
 - [leap-unnames-large-home](bug-leap-unnames-large-home.md): a sound home beyond its class was no longer named.
+- [leaver-outlasts-its-secrets](bug-leaver-outlasts-its-secrets.md): an operator that had left was still a peer once the old secrets were gone.
 - [leavers-token-to-former-url](bug-leavers-token-to-former-url.md): the token of an operator that has left goes to every URL that it ever had.
 - [liar-fills-a-rounds-queue](bug-liar-fills-a-rounds-queue.md): a liar's messages could take gigabytes while a round was held up.
 - [liar-paces-history](bug-liar-paces-history.md): one liar set the pace of the history.
