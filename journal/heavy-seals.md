@@ -1,6 +1,6 @@
 # Keeping hidden branches from being decided, which was not enough
 
-**Current.** Nothing of this is in the product, and [farther-haul](bugs/bug-farther-haul.md) is still open.
+**Current.** Nothing of this is in the product, and [farther-haul](bugs/bug-farther-haul.md) is still open. [Overlapping laps](overlapping-laps.md) later mended most of it.
 
 **Problem.** Liars choose how much a far operator must fetch before it can sign. The cure that was proposed is for seals to name only heads that five operators have signed, so that no hidden branch is decided.
 

@@ -121,6 +121,17 @@ pub enum Message {
     Silent(DisownedPiece),
     /// From a lead worker to another of its operator's: asks for this piece of those.
     WantSilent(u16),
+    /// A [`Message::Backfill`] that leaves out the newest batches too, since they are on their way.
+    Deeper {
+        /// The head.
+        head: Head,
+        /// The reply begins with the batch that takes the branch to this many entries.
+        entries: u32,
+        /// How many of the branch's first batches to leave out.
+        after: u32,
+        /// How much to send, and how.
+        order: Order,
+    },
 }
 
 /// Part of the list of one worker's disowned meters, or of its silent ones.
@@ -159,6 +170,7 @@ impl Message {
                 | Self::WantIds { .. }
                 | Self::Pull { .. }
                 | Self::Backfill { .. }
+                | Self::Deeper { .. }
         )
     }
 

@@ -110,6 +110,9 @@ pub(crate) const SHORT_BRANCH_FLOORS: usize = 16;
 /// The least and the most that one holder is then asked for, in times [`Tuning::window_floor_bytes`]. By default the most
 /// is the longest reply that a peer gives.
 pub(crate) const RACE_WINDOW_FLOORS: [usize; 2] = [4, 192];
+/// A holder whose window is the most is asked for the next part after this long, even before it has replied. A shorter time
+/// would exceed its share of the asker's thread, and its replies would be dropped.
+pub(crate) const RACE_SPACING_MS_MIN: u64 = 1_250;
 /// A holder is asked again after this long without its whole reply: twice the round trip of the farthest link, and a margin.
 pub(crate) const RACE_LAP_MS_MAX: u64 = 10_000;
 /// The longest that one peer is waited for. Slower replies say more about a pause than about a link.

@@ -80,6 +80,9 @@ fn round_cost_us(message: &Message) -> u64 {
                 (BACKFILL_RUNS_MAX * RUN_BATCHES_MAX).min(order.bytes as usize / size_of::<Entry>());
             (BATCH_ENTRIES_MAX + entries) / 8 + batches.min(head.batches as usize) / 4
         }
+        &Message::Deeper { head, after, order, .. } => {
+            round_cost_us(&Message::Backfill { head, after, order }) as usize + head.batches as usize / 4
+        }
         Message::Fetch { entries, .. } => 4 * entries.len(),
         Message::Reports { reports, .. } => reports.len(),
         Message::Proposal(proposal) => {

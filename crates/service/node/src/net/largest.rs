@@ -125,6 +125,7 @@ fn largest_of_round(kind: Message) -> Vec<Message> {
         Message::Endorsed(_, signature) => Message::Endorsed(summary(&[]), signature),
         fixed @ (Message::Pull { .. }
         | Message::Backfill { .. }
+        | Message::Deeper { .. }
         | Message::Fork(_)
         | Message::WantTally(_)
         | Message::WantSilent(_)

@@ -129,11 +129,13 @@ impl Envelope {
     /// forwards have congestion windows of their own. The answers to a forward are bounded by its sender's budget in
     /// the inbox. A tally and the disowned or silent meters go only to this operator's own workers.
     pub(super) fn is_reply(&self) -> bool {
-        use Message::{Backfill, Disowned, Fetch, Pull, Silent, Tally, WantIds, WantSilent, WantTally};
+        use Message::{
+            Backfill, Deeper, Disowned, Fetch, Pull, Silent, Tally, WantIds, WantSilent, WantTally,
+        };
         !matches!(
             self,
             Self::Round(_, Pull { .. } | Backfill { .. } | Fetch { .. } | WantIds { .. } | Tally(_))
-                | Self::Round(_, Disowned(_) | Silent(_) | WantSilent(_) | WantTally(_))
+                | Self::Round(_, Deeper { .. } | Disowned(_) | Silent(_) | WantSilent(_) | WantTally(_))
                 | Self::Relay(_)
         )
     }

@@ -8,10 +8,14 @@ const FLOOR: usize = size_of::<Entry>();
 
 /// A rig that has lacked a decided branch for a second, in each of these lanes. Nothing is asked in turn.
 fn lacking(lanes: &[u8]) -> Rig {
+    lacking_up_to(lanes, head(100, 100))
+}
+
+fn lacking_up_to(lanes: &[u8], top: Head) -> Rig {
     let mut rig = Rig { is_decided: true, ..Rig::new() };
     rig.cx.tuning.window_floor_bytes = FLOOR;
     let mut heads = vec![Head::default(); 7];
-    lanes.iter().for_each(|&author| heads[Operator(author).index()] = head(100, 100));
+    lanes.iter().for_each(|&author| heads[Operator(author).index()] = top);
     let (seal, name) = branch(7, [Body::Seal(heads)]).remove(0);
     rig.sync.lanes.backfill.add(name, &seal, &rig.lanes);
     rig.sync.lanes.backfill.need(&[name]);
@@ -114,4 +118,54 @@ fn a_long_branch_of_tiny_batches_is_served_in_one_reply_whose_last_run_has_the_n
         other => panic!("{other:?}"),
     };
     assert_eq!(rig.sent().into_iter().map(shape).collect::<Vec<_>>(), [(0, 512), (0, 512), (4, 76)]);
+}
+
+/// Peer 2 has a branch of so many batches, and takes 4 s to reply. Returns when all has come, and how many batches it sent.
+fn fetch_from_afar(batches: usize, is_lost: impl Fn(usize) -> bool) -> (u64, usize) {
+    let (mut holder, lane) = (Rig::new(), branch(7, vec![Body::End; batches]));
+    lane.iter().for_each(|(batch, head)| holder.lanes.keep(*head, batch));
+    let (mut rig, mut replies, mut sent) = (lacking_up_to(&[7], lane[batches - 1].1), Vec::new(), 0);
+    for now in (1_000..200_000).step_by(250) {
+        rig.cx.clock.set(now);
+        for (index, (due, reply)) in replies.iter().enumerate() {
+            let Message::Run { request, batches } = reply else { panic!("{reply:?}") };
+            if *due == now && !is_lost(index) {
+                // The rig's slice is too small for such a lane, so the batches that are vouched for are kept here.
+                for (batch, head) in batches.iter().map(|form| &lane[form.place().1 as usize]) {
+                    if rig.sync.lanes.backfill.lacks(head) {
+                        rig.lanes.keep(*head, batch);
+                        rig.sync.lanes.backfill.advance(&rig.lanes);
+                    }
+                }
+                let spare = Form::Whole(lane[1].0.clone());
+                rig.hear(2, Message::Run { request: *request, batches: vec![spare; batches.len()] }).unwrap();
+                sent += batches.len();
+            }
+        }
+        if rig.lanes.get(&lane[0].1).is_some() {
+            return (now, sent);
+        }
+        for (peer, request) in rig.run_to(now) {
+            if let Message::Backfill { order, .. } | Message::Deeper { order, .. } = request
+                && peer == 2
+                && order.bytes as usize > FLOOR
+            {
+                holder.hear(3, request).unwrap();
+                replies.extend(holder.sent().into_iter().map(|(_, reply)| (now + 4_000, reply)));
+            }
+        }
+    }
+    panic!("the branch never came");
+}
+
+/// Three laps bring 87 batches, and eleven more the rest. One after another they would take 57 s. Each reply ends with the next one's first batch.
+#[test]
+fn a_far_holder_is_asked_for_each_next_part_while_the_last_is_on_its_way() {
+    assert_eq!(fetch_from_afar(2_017, |_| false), (31_250, 2_027));
+}
+
+#[test]
+fn a_part_that_is_lost_is_asked_for_again_once_the_next_has_come() {
+    let (took_ms, sent) = fetch_from_afar(2_017, |reply| reply == 5);
+    assert!(took_ms <= 31_250 + 2 * 4_000 && sent > 2_017, "{took_ms} {sent}");
 }
