@@ -144,7 +144,7 @@ pub(crate) fn first(plan: &Plan, host: usize) -> Option<FirstAnchor> {
         now_ms,
         was_damaged: false,
     };
-    (is_new && plan.anchors == Anchors::Kept).then(|| FirstAnchor::of(about))
+    (is_new && plan.has_first_anchors && plan.anchors == Anchors::Kept).then(|| FirstAnchor::of(about))
 }
 
 /// A process's way to its anchor.

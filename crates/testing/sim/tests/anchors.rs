@@ -223,7 +223,7 @@ fn beside_absent_operators_boots_that_are_cut_short_need_nobody() {
 #[test]
 fn two_blank_machines_help_to_no_second_total_whichever_anchors_they_have() {
     let plans = (0..3).flat_map(|seed| [false, true].map(|is_late| Plan::two_first_starts(seed, is_late)));
-    Vec::from_iter(plans.flatten())
+    Vec::from_iter(plans.flatten().flat_map(|plan| [plan.clone().without_first_anchors(), plan]))
         .into_par_iter()
         .for_each(|plan| assert_eq!(run(&plan, false).violation, None, "{plan}"));
 }

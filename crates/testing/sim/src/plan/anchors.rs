@@ -250,6 +250,11 @@ impl Plan {
         })
     }
 
+    /// The same plan, in which the ceremony met no anchor.
+    pub fn without_first_anchors(self) -> Self {
+        Self { has_first_anchors: false, ..self }
+    }
+
     /// The same plan, in which every anchor has restarted since the ceremony.
     pub fn with_restarted_anchors(self) -> Self {
         let hosts = self.everyone();
