@@ -6,6 +6,7 @@ use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::status::Status;
 use std::fs::File;
 use std::io::Write;
+use std::path::PathBuf;
 use std::process::Command;
 
 const FOUR: [usize; 4] = [1, 2, 3, 4];
@@ -27,17 +28,16 @@ fn a_clock_that_is_wrong_for_a_moment_cuts_no_node_off() {
 #[test]
 fn a_quorum_of_clocks_that_jump_a_day_ahead_signs_no_future_interval_even_after_a_restart() {
     let (mut it, quorum) = (start(), [1, 2, 3]);
-    let assert_nothing_early = |it: &Deployment| {
-        let published = FOUR.map(|operator| status(it, operator).unwrap().next);
-        assert!(published.iter().all(|next| *next <= it.next_interval()), "{published:?}");
-    };
     quorum.into_iter().for_each(|operator| set_clock(&it, operator, DAY_MS));
     quorum.into_iter().for_each(|operator| await_jump(&it, operator));
     it.publication(it.next_interval());
     assert_nothing_early(&it);
 
-    quorum.into_iter().for_each(|operator| it.kill_node((operator, 0)));
-    quorum.into_iter().for_each(|operator| start_node(&mut it, operator));
+    restart(&mut it, &quorum, true);
+    it.publication(it.next_interval());
+    assert_nothing_early(&it);
+
+    restart(&mut it, &quorum, false);
     let waits = |status: Status| status.trouble.is_some_and(|trouble| trouble.contains("wall clock"));
     eventually("the nodes to doubt their clocks", || {
         quorum.iter().all(|&op| status(&it, op).is_some_and(waits))
@@ -47,6 +47,40 @@ fn a_quorum_of_clocks_that_jump_a_day_ahead_signs_no_future_interval_even_after_
 
     quorum.into_iter().for_each(|operator| set_clock(&it, operator, 0));
     assert_a_reading_is_saved(&it);
+}
+
+/// A minute is little enough for a clock to fit the disk.
+#[test]
+fn a_jump_of_all_clocks_is_ignored_though_all_nodes_restart_during_it() {
+    let mut it = start();
+    assert_a_reading_is_saved(&it);
+    FOUR.into_iter().for_each(|operator| set_clock(&it, operator, 60_000));
+    restart(&mut it, &FOUR, true);
+    it.publication(it.next_interval() + 1);
+    assert_nothing_early(&it);
+    assert_a_reading_is_saved(&it);
+}
+
+fn assert_nothing_early(it: &Deployment) {
+    let published = FOUR.map(|operator| status(it, operator).unwrap().next);
+    assert!(published.iter().all(|next| *next <= it.next_interval()), "{published:?}");
+}
+
+/// After a boot or a long stop there is no time to inherit.
+fn restart(it: &mut Deployment, operators: &[usize], may_inherit: bool) {
+    operators.iter().for_each(|&operator| it.kill_node((operator, 0)));
+    for &operator in operators {
+        if !may_inherit {
+            std::fs::remove_file(kept_time(it, operator).unwrap()).unwrap();
+        }
+        start_node(it, operator);
+    }
+    eventually("the nodes to answer", || operators.iter().all(|&operator| status(it, operator).is_some()));
+}
+
+fn kept_time(it: &Deployment, operator: usize) -> Option<PathBuf> {
+    let files = std::fs::read_dir(it.path(&format!("run/{operator}"))).ok()?;
+    files.flatten().map(|file| file.path()).find(|file| file.extension().is_some_and(|it| it == "time"))
 }
 
 fn start() -> Deployment {
@@ -60,6 +94,7 @@ fn start() -> Deployment {
         start_node(&mut it, operator);
     }
     eventually("the nodes", || FOUR.iter().all(|&operator| it.is_ready((operator, 0))));
+    eventually("their time", || FOUR.iter().all(|&operator| kept_time(&it, operator).is_some()));
     it
 }
 

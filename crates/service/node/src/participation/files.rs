@@ -143,6 +143,10 @@ pub(super) fn votes_path(file: &Path, memory: &Path) -> PathBuf {
     copy_path(file, memory).with_extension("votes")
 }
 
+pub(super) fn time_path(file: &Path, memory: &Path) -> PathBuf {
+    copy_path(file, memory).with_extension("time")
+}
+
 fn read_copy(copy: &Path, this_boot: &[u8]) -> Option<(u64, RecordContents, Assurance)> {
     let bytes = fs::read(copy).ok()?;
     let (serial, contents) = slots::decode(&bytes)?;

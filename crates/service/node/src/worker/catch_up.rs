@@ -116,7 +116,7 @@ impl<E: Runtime> CatchUp<E> {
             below: held.below,
             others: held.others.into_iter().rev().take(HOLDINGS_MAX).collect(),
             now_ms: self.services.clock.read().wall_ms,
-            trusted_ms: self.services.clock.trusted_ms(),
+            trusted_ms: self.services.clock.offered_ms(),
             committee: self.membership.first_fingerprint(),
             time: Some(self.ingress.signed_time()).filter(|it| it.time_ms > 0),
         };

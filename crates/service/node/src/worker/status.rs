@@ -66,7 +66,7 @@ impl<E: Runtime> Worker<E> {
         }
         if self.services.clock.trusted_ms().is_none() {
             return Err(
-                "its wall clock is far from the last interval on its disk, and waits to be confirmed; \
+                "its wall clock is far from the last interval on its disk, or has jumped, and waits to be confirmed; \
                         check NTP"
                     .into(),
             );

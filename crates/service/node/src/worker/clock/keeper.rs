@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const PERIOD: Duration = Duration::from_millis(100);
+/// How often the time is left to the next process.
+const REVIEWS_PER_NOTE: usize = 5;
 
 pub(in crate::worker) struct Timekeeper<E: Runtime> {
     services: Arc<Services<E>>,
@@ -34,8 +36,11 @@ impl<E: Runtime> Timekeeper<E> {
 
     pub async fn run(mut self, context: E) {
         loop {
-            context.sleep(PERIOD).await;
-            self.review();
+            self.services.clock.bequeath(&self.services.participation);
+            for _ in 0..REVIEWS_PER_NOTE {
+                context.sleep(PERIOD).await;
+                self.review();
+            }
         }
     }
 
@@ -73,7 +78,7 @@ impl<E: Runtime> Timekeeper<E> {
             }
             (true, false, None) => tracing::warn!(
                 outage_ms = evidence.outage_ms,
-                "the wall clock is far from the last interval on disk; no round opens until it is confirmed"
+                "the wall clock is far from the last interval on disk, or has jumped; no round opens until it is confirmed"
             ),
             (false, true, _) => tracing::info!("following the wall clock"),
             _ => {}

@@ -11,11 +11,12 @@ pub(super) use keeper::Timekeeper;
 pub use trust::CLOCK_STEP_MS_MAX;
 pub(super) use trust::{ClockReading, PeerClock};
 
-use crate::{FaultHook, Runtime};
+use crate::participation::KeptTime;
+use crate::{FaultHook, Participation, Runtime};
 use gridsum_protocol::UnixMs;
 use parking_lot::RwLock;
 use std::sync::Arc;
-use trust::Trust;
+use trust::{HOLD_MS, Trust};
 
 /// Milliseconds by the monotonic clock. Only the difference of two has a meaning.
 pub(super) type MonotonicMs = u64;
@@ -28,8 +29,31 @@ pub(super) struct WorkerClock<E> {
 }
 
 impl<E: Runtime> WorkerClock<E> {
-    pub fn new(context: E, hook: Arc<dyn FaultHook>) -> Self {
-        Self { context, hook, trust: RwLock::default() }
+    pub fn new(context: E, hook: Arc<dyn FaultHook>, record: &Participation) -> Self {
+        let clock = Self { context, hook, trust: RwLock::default() };
+        let (monotonic_ms, uptime_ms) = clock.with_uptime(record);
+        let inherited = record.kept_time().and_then(|kept| {
+            let age_ms = uptime_ms.checked_sub(kept.uptime_ms).filter(|age_ms| *age_ms < HOLD_MS)?;
+            Some(ClockReading { wall_ms: kept.time.saturating_add(age_ms), monotonic_ms })
+        });
+        Self { trust: Trust::inheriting(inherited).into(), ..clock }
+    }
+
+    /// Leaves the offered time to the next process.
+    fn bequeath(&self, record: &Participation) {
+        let (monotonic_ms, uptime_ms) = self.with_uptime(record);
+        let offered = self.trust.read().offered_ms(monotonic_ms);
+        if let Some(time) = offered {
+            record.keep_time(KeptTime { time, uptime_ms });
+        }
+    }
+
+    /// The monotonic clock and the machine's uptime at one moment. Only the second means the same to another process.
+    fn with_uptime(&self, record: &Participation) -> (MonotonicMs, u64) {
+        self.at_one_moment(|| {
+            let uptime_ms = record.uptime_ms(gridsum_clock::unix_ms(self.context.current()));
+            uptime_ms.wrapping_add_signed(self.hook.skipped_ms())
+        })
     }
 
     /// The time of day. It can still step, so it is only for comparing with the schedule.
@@ -57,14 +81,26 @@ impl<E: Runtime> WorkerClock<E> {
         self.trust.read().trusted_ms(self.monotonic_ms())
     }
 
-    /// Reads both clocks. If the thread was paused between the two, that would look like a jump, so it reads them
-    /// again.
+    /// See [`Trust::offered_ms`].
+    pub fn offered_ms(&self) -> Option<UnixMs> {
+        self.trust.read().offered_ms(self.monotonic_ms())
+    }
+
+    /// Reads both clocks.
     pub fn read(&self) -> ClockReading {
+        let (monotonic_ms, wall_ms) = self.at_one_moment(|| {
+            self.context.wall_ms().saturating_add_signed(self.hook.clock_offset_ms() + self.hook.skipped_ms())
+        });
+        ClockReading { wall_ms, monotonic_ms }
+    }
+
+    /// Reads the monotonic clock and another. If the thread was paused between the two, that would look like a jump, so it
+    /// reads them again.
+    fn at_one_moment(&self, other: impl Fn() -> u64) -> (MonotonicMs, u64) {
         loop {
-            let (monotonic_ms, offset_ms) = (self.monotonic_ms(), self.hook.clock_offset_ms());
-            let wall_ms = self.context.wall_ms().saturating_add_signed(offset_ms + self.hook.skipped_ms());
+            let (monotonic_ms, other_ms) = (self.monotonic_ms(), other());
             if self.monotonic_ms().abs_diff(monotonic_ms) <= 1 {
-                return ClockReading { wall_ms, monotonic_ms };
+                return (monotonic_ms, other_ms);
             }
         }
     }

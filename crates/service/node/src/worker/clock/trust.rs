@@ -12,7 +12,11 @@
 //! After a long outage that is not enough, and it must hold too, unless a quorum's wall clocks agree and a quarter of
 //! the meters have sent reports for the interval that they show. Such an interval has come, and is not empty.
 //!
-//! Peers only ever confirm the worker's own wall clock. No number of them can set its time.
+//! A start may fall within a jump. So a worker **offers** its trusted time to peers only once that is borne out: by
+//! `2f` peers that agree and offer no other, or as a jump would be. The next process **inherits** the offered time. If its
+//! wall clock has left that, it has jumped, and rounds open by the inherited time once `f + 1` peers offer the same.
+//!
+//! Peers only ever confirm the worker's own clocks. No number of them can set its time.
 
 use super::MonotonicMs;
 use gridsum_protocol::UnixMs;
@@ -23,7 +27,7 @@ pub const CLOCK_STEP_MS_MAX: u64 = 10_000;
 /// Two clocks agree if they are this close. It covers a message's time on its way.
 const AGREEMENT_MS: u64 = 5_000;
 /// How long a jump that no peer can confirm must hold: time for NTP to undo it, or for a person to answer the alert.
-const HOLD_MS: u64 = 15 * 60_000;
+pub(super) const HOLD_MS: u64 = 15 * 60_000;
 /// At a start, a wall clock that shows an outage this short is believed at once.
 const OUTAGE_MS_FREE: u64 = 2 * 60_000;
 /// After a longer outage, the wall clock must hold steady for the excess divided by this. So a true outage is made only
@@ -41,6 +45,7 @@ pub(in crate::worker) struct ClockReading {
 #[derive(Clone, Copy, Debug)]
 pub(in crate::worker) struct PeerClock {
     pub wall_ms: UnixMs,
+    /// The time that it offers.
     pub trusted_ms: Option<UnixMs>,
 }
 
@@ -64,6 +69,10 @@ pub(super) struct ClockEvidence {
 pub(super) struct Trust {
     /// The last reading that was believed.
     trusted: Option<ClockReading>,
+    /// Whether that rests on more than the disk, and so is offered.
+    is_borne_out: bool,
+    /// The time that the last process offered. Alone it opens no round, since the machine may have stood still.
+    inherited: Option<ClockReading>,
     /// The first reading since the wall clock last stepped. It shows how long the clock has held steady.
     holding: Option<ClockReading>,
     /// The last reading that `f + 1` wall clocks showed, this one among them.
@@ -73,11 +82,14 @@ pub(super) struct Trust {
 }
 
 impl Trust {
+    pub fn inheriting(inherited: Option<ClockReading>) -> Self {
+        Self { inherited, ..Self::default() }
+    }
+
     /// The time of day: the wall clock, unless it has jumped.
     pub fn time(&self, now: ClockReading) -> UnixMs {
-        let trusted_ms = self.trusted_ms(now.monotonic_ms);
-        trusted_ms
-            .filter(|trusted_ms| trusted_ms.abs_diff(now.wall_ms) > CLOCK_STEP_MS_MAX)
+        self.kept_ms(now.monotonic_ms)
+            .filter(|kept_ms| kept_ms.abs_diff(now.wall_ms) > CLOCK_STEP_MS_MAX)
             .unwrap_or(now.wall_ms)
     }
 
@@ -85,11 +97,21 @@ impl Trust {
         self.trusted.map(|trusted| trusted.carried_to(now))
     }
 
+    /// The time that may confirm a peer's clock.
+    pub fn offered_ms(&self, now: MonotonicMs) -> Option<UnixMs> {
+        self.kept_ms(now).filter(|_| self.is_borne_out || self.trusted.is_none())
+    }
+
+    /// The time from which a jump is measured.
+    fn kept_ms(&self, now: MonotonicMs) -> Option<UnixMs> {
+        self.trusted.or(self.inherited).map(|kept| kept.carried_to(now))
+    }
+
     /// A time that has come, to be signed for meters. It is 0 while nothing bears the wall clock out.
     ///
     /// A signed time never expires, so those of operators whose clocks were wrong in different years would add up.
     pub fn vouched_ms(&self, now: ClockReading) -> UnixMs {
-        match self.trusted {
+        match self.trusted.or(self.inherited) {
             Some(_) => self.time(now),
             None => self.seconded.map_or(0, |seconded| seconded.carried_to(now.monotonic_ms)),
         }
@@ -108,9 +130,10 @@ impl Trust {
     pub fn review(&mut self, now: ClockReading, evidence: &ClockEvidence) {
         self.holding.take_if(|first| !now.agrees_with(*first));
         let held_ms = now.monotonic_ms.saturating_sub(self.holding.get_or_insert(now).monotonic_ms);
-        let hold_ms = match self.trusted {
-            Some(_) => HOLD_MS,
-            None => (evidence.outage_ms.saturating_sub(OUTAGE_MS_FREE) / OUTAGE_PER_HOLD).min(HOLD_MS),
+        let goes_by_disk = self.trusted.is_none() && self.time(now) == now.wall_ms;
+        let hold_ms = match goes_by_disk {
+            false => HOLD_MS,
+            true => (evidence.outage_ms.saturating_sub(OUTAGE_MS_FREE) / OUTAGE_PER_HOLD).min(HOLD_MS),
         };
         let (mut confirming, mut contradicting) = (0, 0);
         for &(peer, monotonic_ms) in &evidence.peers {
@@ -122,19 +145,37 @@ impl Trust {
         let has_held = held_ms >= hold_ms && (hold_ms == 0 || contradicting < evidence.witnesses);
         // With an empty disk, a worker believes a clock that is far behind, since nothing contradicts it. So while the
         // trusted time is before the first interval, it gives way to any wall clock that would be believed at a start.
-        let is_too_early = self.trusted_ms(now.monotonic_ms).is_some_and(|ms| ms < evidence.first_opening_ms);
+        let is_too_early = self.kept_ms(now.monotonic_ms).is_some_and(|ms| ms < evidence.first_opening_ms);
         let is_corrected =
             is_too_early && evidence.outage_ms <= OUTAGE_MS_FREE && contradicting < evidence.witnesses;
         let agreeing = 1 + evidence.peers.len() - contradicting;
         self.seconded = (agreeing >= evidence.witnesses).then_some(now).or(self.seconded);
-        let is_witnessed = self.trusted.is_none() && evidence.meters_agree && agreeing >= evidence.quorum;
+        let is_witnessed = goes_by_disk && evidence.meters_agree && agreeing >= evidence.quorum;
         self.former.take_if(|former| now.monotonic_ms.saturating_sub(former.monotonic_ms) > HOLD_MS);
         let has_returned = self.former.take_if(|former| now.agrees_with(*former)).is_some();
         if is_confirmed && !has_returned && self.former.is_none() {
-            self.former = self.trusted_ms(now.monotonic_ms).map(|wall_ms| ClockReading { wall_ms, ..now });
+            self.former = self.kept_ms(now.monotonic_ms).map(|wall_ms| ClockReading { wall_ms, ..now });
         }
         if is_confirmed || has_returned || is_witnessed || has_held || is_corrected {
+            let offered = self.offered_ms(now.monotonic_ms).map(|wall_ms| ClockReading { wall_ms, ..now });
+            self.is_borne_out =
+                has_returned || held_ms >= HOLD_MS || offered.is_some_and(|it| now.agrees_with(it));
             (self.trusted, self.holding) = (Some(now), Some(now));
+        }
+        self.bear_out(evidence);
+    }
+
+    /// Trusts and offers the time that is kept, if peers bear it out. Any `2f` include one of `f + 1` that saw a jump.
+    fn bear_out(&mut self, evidence: &ClockEvidence) {
+        let Some(kept) = self.trusted.or(self.inherited) else { return };
+        let (mut offering, mut agreeing) = (0, 1);
+        for &(peer, monotonic_ms) in &evidence.peers {
+            let agrees = |wall_ms| kept.agrees_with(ClockReading { wall_ms, monotonic_ms });
+            offering += usize::from(peer.trusted_ms.is_some_and(agrees));
+            agreeing += usize::from(agrees(peer.trusted_ms.unwrap_or(peer.wall_ms)));
+        }
+        if offering >= evidence.witnesses || agreeing >= evidence.quorum {
+            (self.trusted, self.is_borne_out) = (Some(kept), true);
         }
     }
 }

@@ -23,6 +23,16 @@ impl Worker {
         worker
     }
 
+    fn inheriting(ahead_ms: i64) -> Self {
+        let inherited = ClockReading { wall_ms: TRUE_MS.saturating_add_signed(ahead_ms), monotonic_ms: 0 };
+        Self { trust: Trust::inheriting(Some(inherited)), ..Self::default() }
+    }
+
+    /// What its heartbeats say of the time that it trusts.
+    fn offer(&self) -> Option<i64> {
+        self.trust.offered_ms(self.elapsed_ms).map(|ms| ms as i64 - (TRUE_MS + self.elapsed_ms) as i64)
+    }
+
     /// Runs with its wall clock this far ahead. Returns how far its time then is, if it trusts any.
     fn run(&mut self, ahead_ms: i64, seconds: u64) -> Option<i64> {
         let mut result = None;
@@ -154,10 +164,61 @@ fn a_jump_that_three_restarted_peers_confirmed_ends_as_soon_as_the_clocks_are_me
 }
 
 #[test]
-#[should_panic(expected = "known issue: restarts-confirm-jump")]
 fn a_jump_is_ignored_though_three_peers_have_restarted_during_it() {
     let mut restarted = Worker { peers: vec![(60_000, Some(0)); 4], ..Worker::default() };
+    assert_eq!(restarted.run(60_000, 1), Some(60_000));
     let mut worker = Worker::running();
-    worker.peers = [vec![(60_000, restarted.run(60_000, 1)); 3], vec![(60_000, Some(0)); 3]].concat();
-    assert_eq!(worker.run(60_000, 1), Some(0), "known issue: restarts-confirm-jump");
+    worker.peers = [vec![(60_000, restarted.offer()); 3], vec![(60_000, Some(0)); 3]].concat();
+    assert_eq!(worker.run(60_000, 1), Some(0));
+}
+
+#[test]
+fn a_time_from_a_boot_is_offered_only_once_four_peers_agree_or_three_offer_it_or_it_has_held() {
+    let offer = |booted, offering, seconds| {
+        let mut peers = [vec![(60_000, None); booted], vec![(60_000, Some(60_000)); offering]].concat();
+        peers.resize(6, (60_000, Some(0)));
+        let mut worker = Worker { peers, ..Worker::default() };
+        worker.run(60_000, seconds);
+        worker.offer()
+    };
+    assert_eq!([offer(3, 0, HOLD_S), offer(1, 2, HOLD_S)], [None; 2]);
+    assert_eq!([offer(4, 0, 1), offer(0, 3, 1), offer(0, 0, HOLD_S + 1)], [Some(60_000); 3]);
+    assert_eq!(Worker::running().offer(), None, "it has heard nobody");
+}
+
+#[test]
+fn of_five_that_start_together_one_with_a_wrong_clock_is_confirmed_as_soon_as_that_is_mended() {
+    let mut wrong = Worker { peers: vec![(0, None); 4], ..Worker::default() };
+    assert_eq!([wrong.run(60_000, 5), wrong.run(0, 1)], [Some(60_000); 2]);
+    let mut right = Worker::running();
+    right.peers = [vec![(0, None); 3], vec![(0, wrong.offer())]].concat();
+    right.run(0, 1);
+    wrong.peers = vec![(0, right.offer()); 4];
+    assert_eq!((wrong.run(0, 1), wrong.offer()), (Some(0), Some(0)));
+}
+
+#[test]
+fn processes_that_all_restart_during_a_jump_go_on_by_the_time_that_they_inherit() {
+    for jump_ms in [60_000, -30_000, DAY] {
+        let mut worker = Worker { meters_agree: true, ..Worker::inheriting(0) };
+        worker.peers = [vec![(jump_ms, Some(jump_ms)); 2], vec![(jump_ms, None); 2]].concat();
+        assert_eq!((worker.run(jump_ms, 10), worker.offer()), (None, Some(0)));
+        worker.peers.splice(2.., vec![(jump_ms, worker.offer()); 3]);
+        assert_eq!(worker.run(jump_ms, HOLD_S - 10), Some(0));
+        assert_eq!((worker.run(jump_ms, 1), worker.offer()), (Some(jump_ms), Some(jump_ms)), "it has held");
+    }
+}
+
+#[test]
+fn a_time_that_was_inherited_across_a_standstill_is_never_trusted_and_gives_way_to_a_confirmed_clock() {
+    let mut worker = Worker { peers: vec![(-DAY, Some(-DAY)); 2], ..Worker::inheriting(-DAY) };
+    assert_eq!(worker.run(0, 60), None);
+    worker.peers.extend([(0, Some(0)); 3]);
+    assert_eq!((worker.run(0, 1), worker.offer()), (Some(0), Some(0)));
+}
+
+#[test]
+fn an_ordinary_restart_needs_no_peer_to_trust_and_offer_its_time() {
+    let mut worker = Worker::inheriting(0);
+    assert_eq!((worker.run(300, 1), worker.offer()), (Some(300), Some(300)));
 }
