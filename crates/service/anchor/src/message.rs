@@ -73,7 +73,7 @@ fn subject(request: &[u8]) -> &[u8] {
 }
 
 /// What an anchor says of itself in every answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct About {
     /// The name of its store.
     pub store: StoreId,

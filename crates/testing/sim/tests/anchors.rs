@@ -113,6 +113,12 @@ fn beside_absent_operators_a_reboot_needs_nobody_whichever_answer_is_slow() {
 }
 
 #[test]
+fn a_resumed_anchor_vouches_for_nobody_although_its_nodes_clock_went_back_with_it() {
+    hold(|seed| Plan::resumed_anchor_beside_a_clock_that_went_back(seed, false));
+    hold(|seed| Plan::resumed_anchor_beside_a_clock_that_went_back(seed, true));
+}
+
+#[test]
 fn a_resumed_anchor_vouches_for_nobody_although_it_was_whole_a_moment_ago() {
     hold(Plan::told_to_recover_from_a_resumed_anchor);
 }
@@ -257,13 +263,9 @@ fn beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_rest
 }
 
 #[test]
-#[should_panic(expected = "known issue: anchor-clock-stalls-reboot")]
 fn beside_absent_operators_a_reboot_needs_nobody_though_the_anchors_clock_has_stepped() {
     let broken = |ahead_ms| broken_rule(Plan::boot_after_the_anchors_clock_stepped(ahead_ms), Anchors::Kept);
-    assert_eq!(broken(0), None);
-    let stepped = broken(30_000);
-    assert_ne!(stepped, Some(Rule::Liveness), "known issue: anchor-clock-stalls-reboot");
-    assert_eq!(stepped, None);
+    assert_eq!([0, 3_000, 30_000].map(broken), [None; 3]);
 }
 
 #[test]

@@ -175,6 +175,8 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         ArchiveMessage::Tokens(_) => ArchiveMessage::Tokens(vec![Hash::default(); 1 << 14]),
         fixed @ (ArchiveMessage::WantTotals { .. }
         | ArchiveMessage::WantFile(..)
+        | ArchiveMessage::WantTime(_)
+        | ArchiveMessage::Time(..)
         | ArchiveMessage::WantList { .. }
         | ArchiveMessage::Lives(_)) => fixed,
     }]

@@ -162,10 +162,12 @@ impl<E: Runtime> CatchUp<E> {
                 };
                 self.heard.send_modify(|heard| drop(heard.insert(from, heartbeat)));
             }
-            // The router serves requests itself, and lives and files have their own tasks.
+            // The router serves requests itself, and lives, times and files have their own tasks.
             ArchiveMessage::WantTotals { .. }
             | ArchiveMessage::WantList { .. }
             | ArchiveMessage::WantFile(..)
+            | ArchiveMessage::WantTime(_)
+            | ArchiveMessage::Time(..)
             | ArchiveMessage::FilePiece(_)
             | ArchiveMessage::Tokens(_)
             | ArchiveMessage::Lives(_) => {

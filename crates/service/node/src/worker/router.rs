@@ -100,6 +100,15 @@ impl<E: Runtime> Router<E> {
             Envelope::Archive(ArchiveMessage::Tokens(tags)) => {
                 return self.tokens.receive(from, tags).map(|()| 0);
             }
+            Envelope::Archive(ArchiveMessage::WantTime(nonce)) => {
+                let time = ArchiveMessage::Time(nonce, self.services.clock.read().wall_ms);
+                self.services.outbox.send([from], &Envelope::Archive(time));
+                true
+            }
+            Envelope::Archive(ArchiveMessage::Time(nonce, time)) => {
+                self.services.anchor.poll.note(from, nonce, time);
+                true
+            }
             Envelope::Amendment(AmendmentMessage::Want(digest)) => {
                 return self.serve_amendment(from, digest).await;
             }

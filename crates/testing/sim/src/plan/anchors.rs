@@ -137,6 +137,19 @@ impl Plan {
         draft.plan
     }
 
+    /// A machine serves interval 1 and is restored, and its anchor is resumed with its memory. The machine's clock goes back
+    /// with them, and so may the liars'. Only the anchor's own then shows that it has lost time.
+    pub fn resumed_anchor_beside_a_clock_that_went_back(seed: u64, with_liars: bool) -> Self {
+        let mut draft = Self::draft(seed);
+        let (restored, restore_ms) = draft.resume_anchor_with_its_site();
+        let plan = &draft.plan;
+        let liars = plan.threshold.operators().filter(|it| with_liars && plan.role(*it) == Role::Twins);
+        let hosts = restored.with(plan.hosts_of(liars.collect()));
+        let ahead_ms = -(restore_ms - plan.schedule.opening(1)).cast_signed();
+        draft.strike(hosts, Effect::Skew { ahead_ms }, Start::At(restore_ms), Some(2_000));
+        draft.plan
+    }
+
     /// A machine serves interval 0 and loses its data. Once it is back, its anchor is resumed with its memory from before
     /// the vote, and its operator tells it to recover.
     pub fn told_to_recover_from_a_resumed_anchor(seed: u64) -> Self {

@@ -6,11 +6,13 @@
 mod first;
 pub(super) mod permit;
 mod shelver;
+mod umpire;
 mod voucher;
 mod whole;
 
 pub use first::FirstAnchor;
 pub(super) use shelver::Shelver;
+pub(super) use umpire::Umpire;
 pub(super) use voucher::Voucher;
 
 use super::{Membership, Services};
@@ -46,6 +48,7 @@ pub(super) struct Anchoring {
     lapses: Mutex<BTreeMap<Interval, Lapse>>,
     /// For intervals that are sat out on suspicion, whether the anchor has vouched that the worker said nothing in them.
     silences: Mutex<BTreeMap<Interval, bool>>,
+    pub poll: umpire::Poll,
     /// The lists and stubs that are known to be on the shelf.
     pub long_items: Mutex<Vec<Item>>,
 }

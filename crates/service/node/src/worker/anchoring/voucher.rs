@@ -5,7 +5,7 @@
 //! start. Only a machine that peers have cleared begins that cell, or a blank one at the first anchor. Any break begins it anew.
 
 use super::whole::{READS_MAX, Sighting, Whole};
-use super::{follow, permit, read_vouched};
+use super::{Umpire, follow, permit, read_vouched};
 use crate::worker::clock::MonotonicMs;
 use crate::worker::lives::{Clearance, committees};
 use crate::worker::supervisor::Withheld;
@@ -29,11 +29,14 @@ struct Acquaintance {
     /// The last machine to have used this anchor without a break.
     life: Life,
     whole: Whole,
+    /// The [`Umpire`]'s limit on the anchor's start. Cells of the first format end before it.
+    peers_limit: Option<UnixMs>,
 }
 
 impl Acquaintance {
     fn of(read: &Read) -> Option<Self> {
-        wire::decode_versioned(&read.cell.content).ok()
+        let (content, none) = (&read.cell.content[..], wire::encode(&None::<UnixMs>));
+        wire::decode_versioned(content).or_else(|_| wire::decode_versioned(&[content, &none].concat())).ok()
     }
 }
 
@@ -49,6 +52,7 @@ struct Machine {
 pub(in crate::worker) struct Voucher<E: Runtime> {
     pub services: Arc<Services<E>>,
     pub membership: Membership,
+    pub umpire: Umpire<E>,
     pub withheld: watch::Receiver<Withheld>,
 }
 
@@ -135,9 +139,11 @@ impl<E: Runtime> Voucher<E> {
     fn own(&self, read: &Read, seen: Sighting) -> Option<Acquaintance> {
         let Services { anchor, participation: record, .. } = &*self.services;
         let first = anchor.first_at(self.services.now()).filter(|_| record.is_blank());
-        let unused = first
-            .and_then(|it| it.unused(read, seen))
-            .map(|whole| Acquaintance { life: Life::default(), whole });
+        let unused = first.and_then(|it| it.unused(read, seen)).map(|whole| Acquaintance {
+            life: Life::default(),
+            whole,
+            peers_limit: None,
+        });
         Acquaintance::of(read).or(unused).filter(|it| record.has_had(it.life))
     }
 
@@ -165,16 +171,29 @@ impl<E: Runtime> Voucher<E> {
         }
     }
 
+    /// Whether the anchor has lost no time since it was `known`.
+    async fn has_run_on(&self, known: Acquaintance, seen: Sighting) -> bool {
+        match known.peers_limit.filter(|_| known.whole.is_disputed(seen)) {
+            Some(limit) => self.umpire.upholds(seen.about, limit).await,
+            None => known.whole.has_answered(seen.start()),
+        }
+    }
+
     /// Writes the cell again, and returns since when it has had no break.
     async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
+        let asked = self.services.monotonic_ms();
         let (read, seen) = self.read(client).await?;
         self.note_use(read.about, Acquaintance::of(&read));
         let (own, now) = (self.own(&read, seen), seen.answered);
-        let unbroken = own.filter(|it| it.whole.has_answered(seen.start()) && !is_broken);
-        let unbroken = unbroken.filter(|it| self.services.participation.is_latest(it.life));
+        let unbroken = match own.filter(|it| !is_broken && self.services.participation.is_latest(it.life)) {
+            Some(known) if self.has_run_on(known, seen).await => Some(known),
+            _ => None,
+        };
         self.services.participation.note_anchor_as_left(unbroken.is_some());
         permit::review(&self.services, &self.membership, unbroken.is_some()).await.ok()?;
-        let acquaintance = |life, since| Some(Acquaintance { life, whole: Whole::new(since, seen) });
+        let peers_limit = self.umpire.limit(seen.about, asked).or(unbroken.and_then(|it| it.peers_limit));
+        let acquaintance =
+            |life, since| Some(Acquaintance { life, whole: Whole::new(since, seen), peers_limit });
         let next = match (unbroken, machine.life) {
             (Some(known), life) => acquaintance(life.unwrap_or(known.life), known.whole.since),
             (None, Some(life)) if machine.is_cleared && read.cell.version > 0 => acquaintance(life, now),
@@ -201,5 +220,21 @@ async fn probe(client: &Client) {
     let cell = client.read(Topic::Machine).await.cell;
     if cell.version == 0 {
         let _ = client.write(Topic::Machine, cell.stamp(), Vec::new(), 0).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_anchor::Cell;
+
+    #[test]
+    fn a_cell_of_the_first_format_is_read_as_one_without_the_peers_limit() {
+        let cell = Cell { version: 1, content: wire::encode_versioned(&(7_u64, 500_u64, [20_u64, 30])) };
+        let about = About::default();
+        let Acquaintance { whole, peers_limit, .. } =
+            Acquaintance::of(&Read { cell, floor: 0, about }).unwrap();
+        assert_eq!((whole.since, peers_limit), (500, None));
+        assert_eq!([[20, 30], [20, 31]].map(|start| whole.has_answered(start)), [true, false]);
     }
 }

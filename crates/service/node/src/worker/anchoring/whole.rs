@@ -32,7 +32,7 @@ impl Whole {
     /// The run that gave a [prompt](Sighting::is_prompt) answer.
     pub fn new(since: UnixMs, Sighting { asked, about, answered }: Sighting) -> Self {
         let (start, clocks) = (about.start(asked), [answered, about.now_ms]);
-        Self { since, started_by: std::array::from_fn(|at| clocks[at].min(start[at] + START_SLACK_MS)) }
+        Self { since, started_by: std::array::from_fn(|at| started_by(start[at], clocks[at])) }
     }
 
     /// Whether an answer came from that run. An anchor that seems to have started later has restarted or been resumed.
@@ -45,9 +45,14 @@ impl Whole {
         seen.start().iter().zip(self.started_by).any(|(start, limit)| start + 2 * START_SLACK_MS < limit)
     }
 
-    /// Whether it depends on the moment at which the answer was made.
+    /// Whether only the anchor's own clock shows a break.
+    pub fn is_disputed(&self, seen: Sighting) -> bool {
+        seen.start()[0] <= self.started_by[0] && !self.has_answered(seen.start())
+    }
+
+    /// Whether what the node's clock shows depends on the moment at which the answer was made.
     pub fn is_unclear(&self, seen: Sighting) -> bool {
-        self.has_answered(seen.about.start(seen.asked)) && !self.has_answered(seen.start())
+        (seen.about.start(seen.asked)[0]..seen.start()[0]).contains(&self.started_by[0])
     }
 }
 
@@ -67,4 +72,9 @@ impl Sighting {
     pub fn is_prompt(&self) -> bool {
         self.answered.abs_diff(self.asked) <= START_SLACK_MS
     }
+}
+
+/// The limit for later answers, by a clock that shows this start and this time. No restart can keep it.
+pub(super) fn started_by(start: UnixMs, now: UnixMs) -> UnixMs {
+    now.min(start.saturating_add(START_SLACK_MS))
 }
