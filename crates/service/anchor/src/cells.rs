@@ -2,7 +2,7 @@
 
 use crate::message::{About, Answer, Call, Outcome, Request, Write, seal_answer};
 use crate::shelf::{Memory, Reply, Shelf};
-use crate::{Key, SHELF_MIB};
+use crate::{Key, Post, SHELF_MIB};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::{Hash, Interval, Slice, UnixMs, wire};
@@ -23,6 +23,8 @@ pub type StoreId = [u8; 16];
 pub struct Cells {
     pub(crate) id: StoreId,
     pub(crate) was_damaged: bool,
+    /// Where the process runs that has these cells. It is not on the disk.
+    pub post: Option<Post>,
     workers: BTreeMap<Owner, Worker>,
     bytes: usize,
     /// Only for [`Self::answer`]. A server has its shelf in a folder.
@@ -40,7 +42,7 @@ impl Cells {
     /// A blank anchor.
     pub fn new(id: StoreId) -> Self {
         let shelf = Shelf::new(Memory::default(), SHELF_MIB << 20);
-        Self { id, was_damaged: false, workers: BTreeMap::new(), bytes: 0, shelf }
+        Self { id, was_damaged: false, post: None, workers: BTreeMap::new(), bytes: 0, shelf }
     }
 
     /// Answers a request as it came from the network, unless it is not authentic. `up_ms` is the age of the process.
@@ -80,7 +82,7 @@ impl Cells {
     }
 
     pub(crate) fn about(&self, run: u64, up_ms: u64, now_ms: UnixMs) -> About {
-        About { store: self.id, run, up_ms, now_ms, was_damaged: self.was_damaged }
+        About { store: self.id, run, up_ms, post: self.post, now_ms, was_damaged: self.was_damaged }
     }
 
     /// Carries out a request, and returns the change that it made, if any.

@@ -6,7 +6,7 @@
 
 use crate::key::{Key, MAC_BYTES, Purpose};
 use crate::shelf::{Order, PIECE_BYTES};
-use crate::{Cell, Owner, Refusal, Stamp, StoreId, Topic};
+use crate::{Cell, Owner, Post, Refusal, Stamp, StoreId, Topic};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::{Interval, UnixMs, wire};
 
@@ -81,6 +81,8 @@ pub struct About {
     pub run: u64,
     /// For how long its process has run. Its memory cannot have been restored from a disk in that time.
     pub up_ms: u64,
+    /// Where it runs, if its system can tell.
+    pub post: Option<Post>,
     /// What its wall clock showed.
     pub now_ms: UnixMs,
     /// Whether it has set a damaged store aside, which its operator has not yet removed.

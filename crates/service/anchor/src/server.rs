@@ -54,7 +54,7 @@ impl Server {
         admin_listen: Option<SocketAddr>,
         shelf_bytes: u64,
     ) -> anyhow::Result<Self> {
-        let (store, cells) = Store::open(data_dir)
+        let (store, mut cells) = Store::open(data_dir)
             .with_context(|| format!("cannot use the anchor's folder {}", data_dir.display()))?;
         let listener =
             std::net::TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
@@ -66,6 +66,7 @@ impl Server {
                 .or_else(|_| QuotaServer::bind_private((Ipv4Addr::LOCALHOST, 0).into())),
         };
         let (metrics, began) = (Arc::new(ServerMetrics::new()), Instant::now());
+        cells.post = store.post();
         let mut keeper = Keeper { key, store, cells, metrics, began, run: rand::random() };
         keeper.take_stock();
         let shelf = Shelf::new(Folder::at(data_dir.join("shelf")), shelf_bytes);

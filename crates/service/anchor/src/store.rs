@@ -3,6 +3,7 @@
 //! The header says how much of the file is known to have been synced. A bad record beyond that was cut short by a crash,
 //! and was never answered. One before it is damage.
 
+use crate::Post;
 use crate::cells::{Cells, Change, StoreId};
 use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -32,7 +33,7 @@ pub(crate) struct Store {
     folder: PathBuf,
     file: File,
     length: u64,
-    _lock: File,
+    lock: File,
 }
 
 impl Store {
@@ -68,7 +69,12 @@ impl Store {
             }
         };
         let (file, length) = write_anew(folder, &cells)?;
-        Ok((Self { folder: folder.into(), file, length, _lock: lock }, cells))
+        Ok((Self { folder: folder.into(), file, length, lock }, cells))
+    }
+
+    /// The post of a process that starts now.
+    pub fn post(&self) -> Option<Post> {
+        Post::of(&self.lock)
     }
 
     /// Whether the copy of a damaged file is still there.

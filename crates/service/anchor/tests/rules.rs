@@ -150,6 +150,6 @@ fn a_request_under_another_key_changes_nothing() {
 
 #[test]
 fn neither_clock_hides_what_the_other_says_of_an_anchors_start() {
-    let about = About { store: [0; 16], run: 0, up_ms: 100, now_ms: 1000, was_damaged: false };
+    let about = About { up_ms: 100, now_ms: 1000, ..About::default() };
     assert_eq!([400, 1000, 1300].map(|now_ms| about.start(now_ms)), [[300, 900], [900, 900], [1200, 900]]);
 }

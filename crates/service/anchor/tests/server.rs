@@ -63,6 +63,28 @@ async fn a_write_waits_for_an_anchor_that_restarts_and_finds_it_as_it_was() {
 }
 
 #[tokio::test]
+async fn an_anchor_that_restarts_has_the_same_post_and_a_copy_in_its_place_has_another() {
+    let root = tempfile::tempdir().unwrap();
+    let (folder, moved) = (root.path().join("anchor"), root.path().join("moved"));
+    let meet = async || {
+        let (address, stop) = start(&folder, ANY_PORT);
+        (client(address, 7).read(CELL).await.about, stop)
+    };
+    let (first, stop) = meet().await;
+    stop.await;
+    let (second, _stop) = meet().await;
+    std::fs::rename(&folder, &moved).unwrap();
+    std::fs::create_dir(&folder).unwrap();
+    std::fs::copy(moved.join("cells"), folder.join("cells")).unwrap();
+    let (copy, _stop) = meet().await;
+    assert_eq!([second.store, copy.store], [first.store; 2]);
+    assert_eq!(
+        [second, copy].map(|it| it.post.unwrap().ms_after(first.post.unwrap()).is_some()),
+        [true, false]
+    );
+}
+
+#[tokio::test]
 async fn of_many_copies_that_race_one_wins() {
     let folder = tempfile::tempdir().unwrap();
     let (address, _stop) = start(folder.path(), ANY_PORT);

@@ -6,7 +6,7 @@ use crate::plan::{AnchorFault, Anchors, Effect, Fault, Loss, Plan, Start};
 use crate::{Rng, log};
 use commonware_runtime::Clock;
 use futures::future::BoxFuture;
-use gridsum_anchor::{About, Cells, Client, Key, Owner, StoreId, Transport};
+use gridsum_anchor::{About, Cells, Client, Key, Owner, Post, StoreId, Transport};
 use gridsum_node::worker::FirstAnchor;
 use rand::RngExt;
 use std::collections::BTreeMap;
@@ -21,6 +21,7 @@ const RETRY: Duration = Duration::from_millis(100);
 /// How long a node waits for an answer before it asks again.
 const PATIENCE: Duration = Duration::from_secs(5);
 const FIRST_STORE: StoreId = [0; 16];
+const FIRST_POST: [u8; 16] = [0; 16];
 /// When each host's anchor started, long before the run.
 const FIRST_START_MS: u64 = 60_000;
 
@@ -37,6 +38,10 @@ struct Server {
     cells: Cells,
     /// When its process started. 0 is long before the run.
     started: u64,
+    /// The name of its post. Only a copy or a new one has another.
+    post: [u8; 16],
+    /// The time that its machine has lost by being resumed.
+    lost_ms: u64,
 }
 
 /// The anchor that one host's settings name.
@@ -50,14 +55,19 @@ pub(crate) struct Anchor {
 
 impl Server {
     fn blank(started: u64, rng: &mut Rng) -> Self {
-        Self { cells: Cells::new(rng.random()), started }
+        let store = rng.random();
+        Self::new(store, store, started)
+    }
+
+    fn new(store: StoreId, post: [u8; 16], started: u64) -> Self {
+        Self { cells: Cells::new(store), started, post, lost_ms: 0 }
     }
 }
 
 impl Default for Anchor {
     fn default() -> Self {
         Self {
-            server: Server { cells: Cells::new(FIRST_STORE), started: FIRST_START_MS },
+            server: Server::new(FIRST_STORE, FIRST_POST, FIRST_START_MS),
             unread: Vec::new(),
             kept: BTreeMap::new(),
         }
@@ -71,25 +81,27 @@ impl Anchor {
 
     pub fn strike(&mut self, index: usize, fault: AnchorFault, network: &Network, rng: &mut Rng) {
         let now = ORIGIN_MS + elapsed_ms(&network.context);
+        let other_post = (index as u128 + 1).to_le_bytes();
         match fault {
             AnchorFault::Wipe => self.server = Server::blank(now, rng),
             AnchorFault::Restore { with_memory, since_ms } => {
-                let Some(Server { cells, started }) = self.kept.remove(&index) else { return };
+                let Some(kept) = self.kept.remove(&index) else { return };
                 // Its uptime goes on from the snapshot.
-                let started = if with_memory { started + now - (ORIGIN_MS + since_ms) } else { now };
-                self.server = Server { cells, started };
+                let lost_ms = if with_memory { now - (ORIGIN_MS + since_ms) } else { 0 };
+                let started = if with_memory { kept.started + lost_ms } else { now };
+                self.server = Server { started, lost_ms: kept.lost_ms + lost_ms, ..kept };
             }
             AnchorFault::Replace { is_copy } => {
                 self.take_snapshot(index);
                 self.server = if is_copy {
-                    Server { started: now, ..self.server.clone() }
+                    Server { started: now, post: other_post, ..self.server.clone() }
                 } else {
                     Server::blank(0, rng)
                 };
             }
             AnchorFault::Original => {
                 self.take_snapshot(index);
-                self.server = Server { cells: Cells::new(FIRST_STORE), started: 0 };
+                self.server = Server::new(FIRST_STORE, other_post, 0);
             }
             AnchorFault::Kill
             | AnchorFault::Pause
@@ -122,7 +134,8 @@ impl Anchor {
             log::count("anchor.calls", 1);
             let ahead_ms = |fault| if let AnchorFault::Ahead { ms } = fault { ms } else { 0 };
             let wall_ms = now + faults.into_iter().map(ahead_ms).sum::<u64>();
-            let Server { cells, started } = &mut self.server;
+            let Server { cells, started, post, lost_ms } = &mut self.server;
+            cells.post = Some(Post { name: *post, since_ms: *started - *lost_ms });
             let answer = cells.answer(&key(), &call.request, *started, now - *started, wall_ms);
             let _ = call.answer.send(answer.expect("a node's request is authentic"));
         }
@@ -141,6 +154,7 @@ pub(crate) fn first(plan: &Plan, host: usize) -> Option<FirstAnchor> {
         store: FIRST_STORE,
         run: FIRST_START_MS,
         up_ms: now_ms - FIRST_START_MS,
+        post: Some(Post { name: FIRST_POST, since_ms: FIRST_START_MS }),
         now_ms,
         was_damaged: false,
     };

@@ -229,9 +229,11 @@ fn beside_absent_operators_boots_that_are_cut_short_need_nobody() {
 #[test]
 fn two_blank_machines_help_to_no_second_total_whichever_anchors_they_have() {
     let plans = (0..3).flat_map(|seed| [false, true].map(|is_late| Plan::two_first_starts(seed, is_late)));
-    Vec::from_iter(plans.flatten().flat_map(|plan| [plan.clone().without_first_anchors(), plan]))
-        .into_par_iter()
-        .for_each(|plan| assert_eq!(run(&plan, false).violation, None, "{plan}"));
+    Vec::from_iter(plans.flatten().flat_map(|plan| {
+        [plan.clone().without_first_anchors(), plan.clone().with_restarted_anchors(), plan]
+    }))
+    .into_par_iter()
+    .for_each(|plan| assert_eq!(run(&plan, false).violation, None, "{plan}"));
 }
 
 #[test]
@@ -253,11 +255,20 @@ fn a_first_start_on_time_needs_no_fifth_peer_and_with_one_needs_no_unbroken_anch
     );
 }
 
+#[test]
+fn beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_restarted() {
+    assert_eq!(
+        broken_rule(Plan::timely_first_starts_beside(2).with_restarted_anchors(), Anchors::Kept),
+        None
+    );
+}
+
 /// The anchor might be a copy of the first, which would then vouch for another blank machine.
 #[test]
 #[should_panic(expected = "known issue: forgetful-anchor-waits")]
-fn beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_restarted() {
-    let broken = broken_rule(Plan::timely_first_starts_beside(2).with_restarted_anchors(), Anchors::Kept);
+fn beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_rebooted() {
+    assert_eq!(broken_rule(Plan::timely_first_starts_beside(1).with_rebooted_anchors(), Anchors::Kept), None);
+    let broken = broken_rule(Plan::timely_first_starts_beside(2).with_rebooted_anchors(), Anchors::Kept);
     assert!(matches!(broken, None | Some(Rule::Liveness)), "{broken:?}");
     assert_eq!(broken, None, "known issue: forgetful-anchor-waits");
 }

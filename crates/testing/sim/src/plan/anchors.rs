@@ -274,6 +274,13 @@ impl Plan {
         self.with_anchor_fault(hosts, AnchorFault::Kill, 0, 1)
     }
 
+    /// The same plan, in which every anchor's machine has rebooted since the ceremony. Nothing tells that from a copy.
+    pub fn with_rebooted_anchors(mut self) -> Self {
+        let effect = Effect::Anchor(AnchorFault::Replace { is_copy: true });
+        self.faults.push(Fault { hosts: self.everyone(), effect, start: Start::At(0), lasts_ms: None });
+        self
+    }
+
     fn with_anchor_fault(mut self, hosts: Hosts, fault: AnchorFault, at_ms: u64, lasts_ms: u64) -> Self {
         self.faults.push(Fault {
             hosts,

@@ -3,17 +3,21 @@
 //! An anchor that no machine has used may be a spare's own. But every copy of the key folder names the same run of the
 //! first one, so that may vouch for a blank machine. It is a permit which was given before any start. Hence no blank machine
 //! passes for the first until some machine has used it up: `2f + 1` peers must note one that has another anchor.
+//!
+//! The permit also ends with the run. Only the process that has taken over its [`Post`] can show that, and no copy can.
 
 use super::whole::{Sighting, Whole};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_anchor::{About, Client, Read, StoreId, Topic};
+use gridsum_anchor::{About, Client, Post, Read, StoreId, Topic};
 use gridsum_protocol::{UnixMs, wire};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 /// For how long the note holds. Workers that are added later must not depend on a run that ended long ago.
 const TERM_MS: u64 = 30 * 24 * 3_600_000;
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// It lacks the post.
+const FIRST_FORMAT: u8 = 1;
 
 /// The key folder's note of one run of one anchor.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -21,11 +25,12 @@ pub struct FirstAnchor {
     store: StoreId,
     run: u64,
     whole: Whole,
+    post: Option<Post>,
 }
 
 impl FirstAnchor {
     /// What a damaged note counts as, since another copy of it may be sound.
-    const UNKNOWN: Self = Self { store: [0; 16], run: 0, whole: Whole::NONE };
+    const UNKNOWN: Self = Self { store: [0; 16], run: 0, whole: Whole::NONE, post: None };
 
     /// For a simulator: the anchor that has just said this, to a machine with the same clock.
     pub fn of(about: About) -> Self {
@@ -43,7 +48,12 @@ impl FirstAnchor {
     }
 
     fn seen(seen: Sighting) -> Self {
-        Self { store: seen.about.store, run: seen.about.run, whole: Whole::new(seen.answered, seen) }
+        Self {
+            store: seen.about.store,
+            run: seen.about.run,
+            whole: Whole::new(seen.answered, seen),
+            post: seen.about.post,
+        }
     }
 
     /// Where the note is kept.
@@ -58,8 +68,18 @@ impl FirstAnchor {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
             bytes => bytes.unwrap_or_default(),
         };
-        let note = <(u8, Self)>::deserialize(&mut &bytes[..]).ok().map(|(_, note)| note);
-        Some(note.filter(|it| it.encode() == bytes).unwrap_or(Self::UNKNOWN))
+        Some(Self::decode(&bytes).unwrap_or(Self::UNKNOWN))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (bytes, _) = bytes
+            .split_last_chunk::<{ blake3::OUT_LEN }>()
+            .filter(|(bytes, sum)| blake3::hash(bytes) == **sum)?;
+        match bytes.split_first()? {
+            (&FORMAT, note) => wire::decode(note).ok(),
+            (&FIRST_FORMAT, note) => wire::decode(&[note, &wire::encode(&None::<Post>)].concat()).ok(),
+            _ => None,
+        }
     }
 
     /// The file's bytes, which end with a checksum.
@@ -83,6 +103,17 @@ impl FirstAnchor {
         (seen.about.store, seen.about.run) == (self.store, self.run) && !self.whole.began_after(seen)
     }
 
+    /// Whether the noted run has ended, since another has its post. A machine that has lost time may be a clone.
+    pub(super) fn has_ended(&self, seen: Sighting) -> bool {
+        let later_ms = seen.about.post.zip(self.post).and_then(|(post, noted)| post.ms_after(noted));
+        later_ms.filter(|_| seen.about.store == self.store && seen.about.run != self.run).is_some_and(
+            |later_ms| {
+                let about = About { up_ms: seen.about.up_ms.saturating_add(later_ms), ..seen.about };
+                self.whole.has_answered(Sighting { about, ..seen }.start())
+            },
+        )
+    }
+
     /// Whether a cell has gone on from this note without a break.
     pub(super) fn has_led_to(&self, about: About, whole: Whole) -> bool {
         about.store == self.store && whole.since == self.whole.since
@@ -95,7 +126,7 @@ mod tests {
 
     #[test]
     fn a_copy_that_started_half_a_second_apart_is_not_the_noted_run() {
-        let noted = About { store: [3; 16], run: 1, up_ms: 9_000, now_ms: 1_000_000, was_damaged: false };
+        let noted = About { store: [3; 16], run: 1, up_ms: 9_000, now_ms: 1_000_000, ..About::default() };
         let (note, about) = (FirstAnchor::of(noted), About { run: 2, up_ms: 9_500, ..noted });
         let is_noted =
             |about: About| note.is_noted(Sighting { asked: about.now_ms, about, answered: about.now_ms });
@@ -103,11 +134,31 @@ mod tests {
     }
 
     #[test]
+    fn only_a_later_run_at_the_same_post_on_a_machine_that_has_lost_no_time_ends_the_noted_one() {
+        let post = |name, since_ms| Some(Post { name: [name; 16], since_ms });
+        let noted = About { run: 1, up_ms: 9_000, post: post(1, 500), now_ms: 1_000_000, ..About::default() };
+        let has_ended = |about: About| {
+            FirstAnchor::of(noted).has_ended(Sighting { asked: about.now_ms, about, answered: about.now_ms })
+        };
+        let heir = About { run: 2, up_ms: 1_000, post: post(1, 20_500), now_ms: 1_012_000, ..noted };
+        assert!(has_ended(heir));
+        let (copy, resumed) = (About { post: post(2, 20_500), ..heir }, About { now_ms: 1_015_000, ..heir });
+        assert_eq!([noted, copy, resumed, About { post: None, ..heir }].map(has_ended), [false; 4]);
+    }
+
+    #[test]
+    fn a_note_of_the_first_format_is_read() {
+        let bytes = wire::encode(&(FIRST_FORMAT, [3_u8; 16], 7_u64, 500_u64, [20_u64, 30]));
+        let note = FirstAnchor::decode(&[&bytes[..], blake3::hash(&bytes).as_bytes()].concat()).unwrap();
+        assert_eq!((note.store, note.run, note.whole.since, note.post), ([3; 16], 7, 500, None));
+    }
+
+    #[test]
     fn a_note_ends_with_its_term_and_a_damaged_one_holds_for_good_and_fits_no_anchor() {
         let folder = tempfile::tempdir().unwrap();
         let key = folder.path().join("operator.key");
         assert!(FirstAnchor::beside(&key).is_none());
-        let about = About { store: [3; 16], run: 1, up_ms: 9_000, now_ms: 1_000_000, was_damaged: false };
+        let about = About { store: [3; 16], run: 1, up_ms: 9_000, now_ms: 1_000_000, ..About::default() };
         let judge = |bytes: &[u8]| {
             std::fs::write(FirstAnchor::file_beside(&key), bytes).unwrap();
             let (note, end) = (FirstAnchor::beside(&key).unwrap(), about.now_ms + TERM_MS);

@@ -183,6 +183,7 @@ impl<E: Runtime> Voucher<E> {
     async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
         let asked = self.services.monotonic_ms();
         let (read, seen) = self.read(client).await?;
+        self.services.anchor.first.lock().take_if(|first| first.has_ended(seen));
         self.note_use(read.about, Acquaintance::of(&read));
         let (own, now) = (self.own(&read, seen), seen.answered);
         let unbroken = match own.filter(|it| !is_broken && self.services.participation.is_latest(it.life)) {
