@@ -45,6 +45,21 @@ Steps of up to 10 s are followed at once, because NTP makes them and they can co
 At a start, a fixed wait of 15 minutes would have made every outage of the whole committee cost one more interval. The wait is a thirtieth of the outage that the clock shows,
 so the more intervals a wrong clock would sign away, the longer it must last.
 
+## A start during a jump
+
+[Three nodes that restarted](bugs/bug-restarts-confirm-jump.md) believed their clocks, and confirmed the jump to the rest. So the offset is now kept after all, in memory, and a time that rests on a boot alone is not offered.
+
+| option | verdict |
+|---|---|
+| Three peers that trust another time hold a node back. | Four that had restarted would hold each other to the wrong one. |
+| Withhold the time while three peers offer another. | The first heartbeat leaves before any has come. |
+| **Offer it once four peers agree.** | **Taken.** A peer that offers nothing counts by its wall clock. So a cold start of five, one with a wrong clock, goes on as soon as that is mended. |
+| Open no round until four agree. | It would cover four boots too. But one clock that is 6 s off, beside two absent operators, would stop totals that come today. Not built. |
+| Trust the inherited time at once. | The uptime stands still in a snapshot. The rules on spares would take an old time for the process's start. |
+| **Stamp reports by the inherited time, and open rounds once peers bear it out.** | **Taken.** |
+
+The note lapses after 15 minutes of uptime. Otherwise a stopped committee on machines that had stood still would start by the time of last week.
+
 ## The gateway
 
 A gateway has no peers to ask, and needs none: nothing that it does is final, except to say that a report is late. That was a second loss in the same accident, since every parcel that came during the jump was sent on as late.
@@ -53,5 +68,5 @@ For 15 minutes after a step it now keeps both times, and a parcel is early, old 
 ## What is left
 
 - A wrong time that five operators keep for longer than the wait is believed. An alert pages after one minute.
-- A start believes a clock that is ahead by up to an interval and 2 minutes.
+- A boot believes a clock that is ahead by up to an interval and 2 minutes.
 - A node that restarts between the cutoff and writing its `end`, with a clock that was set back meanwhile, admits again until four lanes have ended. It is then a slow clock, which P7 allows for.

@@ -23,9 +23,23 @@ The third rule is what the earlier cure lacked. A machine that has served has ei
 
 The note lapses after 30 days. Otherwise a worker that is added years later would need five peers, for an anchor that restarted long ago. A damaged note vouches for nobody, and never lapses.
 
+## After a restart
+
+The third rule made a first start on time wait whenever the anchor had restarted. It guards against a noted run that lives on elsewhere. So it can be dropped where that run is known to have ended, if only one anchor can know that.
+
+| sign that the run has ended | why not, or why |
+|---|---|
+| The same store has another run. | So has a copy. |
+| The run writes its end to the store when it stops. | It would cover an orderly reboot. But to stop, copy and start is how a disk is copied, and each copy would clear a blank machine at once. That is [the early spare](bugs/bug-early-spare.md) again. |
+| The same machine id and host name. | A clone has those. |
+| **A later run has locked the same folder, by device and inode, in the same boot.** | Chosen. The kernel gives that lock to one process. The machine's uptime must have kept pace with both clocks, or it may be a clone with its memory. |
+
+The note keeps this *post*, in its format 2. A later run there ends the note, and vouches for no late start, since the folder's files may have been put back. A rebooted anchor has nothing that its copy lacks, so that start still waits.
+`beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_restarted` was an expected failure.
+
 ## Cost
 
-- **A first start on time now waits beside two absent operators, if the anchor has restarted since the ceremony.** It looks like a machine with a copy of the anchor, so either this start or the late one must wait. Now [one rule](bugs/bug-forgetful-anchor-waits.md) covers every start: it needs nobody while the anchor stays up. With five peers it serves, and counts as a machine that has moved.
+- **A first start on time now waits beside two absent operators, if the anchor's machine has rebooted since the ceremony.** It looks like a machine with a copy of the anchor, so either this start or the late one must wait. Now [one rule](bugs/bug-forgetful-anchor-waits.md) covers every start: it needs nobody while the anchor stays up. With five peers it serves, and counts as a machine that has moved.
 - A first start takes two reads and two writes at the anchor before it is cleared.
 - The guide starts the anchor before the ceremony. In the old order there is no note, and all is as before.
 - A key folder that is copied without `anchor.first`, to a machine with another anchor, escapes the third rule. [The limits](../docs/limits.md) already forbid a second anchor.
@@ -33,7 +47,7 @@ The note lapses after 30 days. Otherwise a worker that is added years later woul
 ## Tests
 
 - `beside_two_absent_operators_a_late_first_start_with_an_anchor_gives_totals` has one, three and five late nodes. It was an expected failure.
-- `two_blank_machines_help_to_no_second_total_whichever_anchors_they_have` has 30 plans beside two liars. The first machine is late or on time. The anchor runs on, is restored or is resumed, or the first machine has a copy or one of its own.
+- `two_blank_machines_help_to_no_second_total_whichever_anchors_they_have` has 36 plans beside two liars, each played with the note, without it, and with anchors that have restarted since. The first machine is late or on time. The anchor runs on, is restored or is resumed, or the first machine has a copy or one of its own.
 - `a_first_start_on_time_needs_no_fifth_peer_and_with_one_needs_no_unbroken_anchor`, in which one machine is also rebuilt before the first interval.
 - `a_ceremony_notes_an_anchor_as_the_first_only_before_the_operator_has_a_key`, on real processes.
 

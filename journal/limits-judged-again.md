@@ -56,7 +56,7 @@ An argument is upheld if two cases that need different answers truly look alike,
 | unsynced-report | The reading was not saved, and an operator that crashes is not one of P10's three. |
 | lost-report-stall | It takes a third fault, and costs no saved reading. No disk holds a stall of any length. |
 | coarse-meters-not-counted | Such a meter signs no reading, as is promised, and totals say how many they count. To count it without cover, like a disowned one, would be a feature. |
-| five-wrong-clocks | Five faults, and no other source of time. [Three restarts that confirm a jump](bugs/bug-restarts-confirm-jump.md) are a bug of their own. |
+| five-wrong-clocks | Five faults, and no other source of time. [Three restarts that confirm a jump](bugs/bug-restarts-confirm-jump.md) were a bug of their own. |
 | register-fed-by-utility | Whoever alone says which meters exist can invent them, in any design. Two deployments cannot know of each other. |
 | statistical-hiding | A bound on a statistical distance gives nobody a reading. The bound itself was not derived again. |
 | [slightly-early-reading](bugs/bug-slightly-early-reading.md) | The promise states the 90 s, and no energy is lost. A named interval has no moment to date. |

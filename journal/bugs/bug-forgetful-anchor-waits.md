@@ -1,6 +1,6 @@
 # A node waits if its anchor has restarted too
 
-**Open.** Beside two absent operators, totals wait for them or for a person if a node reboots, or is down for 5 s, while its anchor restarts too. Do not restart both in one interval. The same holds for a node's first start, if [the anchor that its ceremony met](../first-anchor.md) has restarted since.
+**Open.** Beside two absent operators, totals wait for them or for a person if a node reboots, or is down for 5 s, while its anchor restarts too. Do not restart both in one interval. The same holds for a node's first start, if the machine of [the anchor that its ceremony met](../first-anchor.md) has rebooted since or its clock has stepped, or if the anchor has restarted and the start is late.
 
 **Found by** [an independent reading of the limits](../limits-judged-again.md). It is what [reboot-waits](bug-reboot-waits.md) left. The wait is right, and still breaks P6.
 
@@ -9,6 +9,8 @@
 **Why no rule ends it.** Let 2 and 3 be away, and let operator 1 serve an interval with 4, 5, 6 and 7. Let its node and its anchor then be restored to before that, and let it hear only 2, 3, 6 and 7, of whom 6 and 7 lie.
 All that it can read or hear is the same as if both machines had merely rebooted, with 4 and 5 dead. So a rule that serves after the reboots gives a second total after the restores. For a process that was only down, [the spare's proof](bug-move-waits.md) does the same.
 
+**Mended in part.** A first start on time no longer waits if only the anchor's process has restarted. [The first anchor](../first-anchor.md#after-a-restart) had caused that, and says why a reboot must still wait.
+
 **A fix to try.** A memory that does not go back with the two: a counter in hardware, or a second anchor. Neither was built.
 
-**Test.** `beside_absent_operators_a_restart_gives_totals_though_its_anchor_has_forgotten` and `beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_restarted`, which are expected to fail.
+**Test.** `beside_absent_operators_a_restart_gives_totals_though_its_anchor_has_forgotten` and `beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_rebooted`, which are expected to fail.

@@ -1,6 +1,6 @@
 # A jump of the clocks for four seconds lost all readings for 15 minutes
 
-**Fixed.** A node that followed a jump on its peers' word returns at once to its former time, if its wall clock does within 15 minutes. [What happens during the jump is still open.](bug-restarts-confirm-jump.md)
+**Fixed.** A node that followed a jump on its peers' word returns at once to its former time, if its wall clock does within 15 minutes. [What happens during the jump was a bug of its own.](bug-restarts-confirm-jump.md)
 
 **Found by** an independent check of the promises.
 

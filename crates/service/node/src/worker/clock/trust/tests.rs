@@ -222,3 +222,11 @@ fn an_ordinary_restart_needs_no_peer_to_trust_and_offer_its_time() {
     let mut worker = Worker::inheriting(0);
     assert_eq!((worker.run(300, 1), worker.offer()), (Some(300), Some(300)));
 }
+
+#[test]
+#[should_panic(expected = "known issue: boots-follow-jump")]
+fn a_machine_that_boots_does_not_go_by_a_jump_that_three_peers_ignore() {
+    let peers = [vec![(60_000, None); 3], vec![(60_000, Some(0)); 3]].concat();
+    let mut booted = Worker { peers, ..Worker::default() };
+    assert_ne!(booted.run(60_000, 10), Some(60_000), "known issue: boots-follow-jump");
+}
