@@ -44,6 +44,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [boot-clears-unconfirmed-clock](bug-boot-clears-unconfirmed-clock.md): a boot kept a wrong clock's earlier stays from being marked.
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
 - [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
+- [boots-follow-jump](bug-boots-follow-jump.md): four machines that boot during a jump of the clocks drop readings.
 - [breaker-in-words](bug-breaker-in-words.md): a breaker that was `OFF` counted as closed.
 - [bridge-keeps-good-figure](bug-bridge-keeps-good-figure.md): a bridged broker keeps a good figure.
 - [brief-full-disk-ends-run](bug-brief-full-disk-ends-run.md): a disk that was full for a moment ended run.
@@ -440,6 +441,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
 - [recovery-not-retried](bug-recovery-not-retried.md): a recovery that was refused once stopped all totals.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
+- [refilled-anchor-forgets](bug-refilled-anchor-forgets.md): beyond a stuck interval, a replaced anchor was never filled.
 - [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
 - [refused-folder-is-relabelled](bug-refused-folder-is-relabelled.md): a node relabelled a data folder that it then refused.

@@ -5,6 +5,7 @@
 
 mod first;
 pub(super) mod permit;
+mod refill;
 mod shelver;
 mod umpire;
 mod voucher;
@@ -128,6 +129,11 @@ impl Anchoring {
 
     fn note_long_items(&self, shelved: &BTreeSet<Item>) {
         *self.long_items.lock() = shelved.range(Item::List(0)..).copied().collect();
+    }
+
+    /// Since when the anchor has had no break, if that is known.
+    fn whole_since(&self) -> Option<UnixMs> {
+        self.whole.lock().map(|it| it.since)
     }
 
     /// Whether the anchor can be expected to vouch for an interval. Only [`Self::vouches`] lets a worker act.

@@ -41,6 +41,7 @@ impl<E: Runtime> Shelver<E> {
         let (mut shelved, mut asked_ms) = (BTreeSet::new(), None::<MonotonicMs>);
         // Each recent item, with when it is due at the anchor unless it has been dealt with.
         let mut recent = BTreeMap::<Item, Option<MonotonicMs>>::new();
+        let mut whole_since = None;
         loop {
             let now = self.services.monotonic_ms();
             if asked_ms.is_none_or(|asked| now >= asked + INDEX_MS) {
@@ -48,6 +49,12 @@ impl<E: Runtime> Shelver<E> {
                     std::mem::replace(&mut shelved, BTreeSet::from_iter(self.client.shelved().await));
                 if shelved.is_empty() && !before.is_empty() {
                     recent.clear();
+                }
+                // After a break it may have an old disk, or a blank one that has since been given a newer item.
+                if let Some(since) = self.services.anchor.whole_since()
+                    && whole_since.replace(since).is_some_and(|before| before != since)
+                {
+                    recent.retain(|item, _| matches!(item, Item::List(_)) && was_pushed_out(&shelved, *item));
                 }
                 if asked_ms.replace(now).is_none() {
                     recent.extend(

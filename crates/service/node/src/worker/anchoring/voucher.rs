@@ -5,7 +5,7 @@
 //! start. Only a machine that peers have cleared begins that cell, or a blank one at the first anchor. Any break begins it anew.
 
 use super::whole::{READS_MAX, Sighting, Whole};
-use super::{Umpire, follow, permit, read_vouched};
+use super::{Umpire, follow, permit, read_vouched, refill};
 use crate::worker::clock::MonotonicMs;
 use crate::worker::lives::{Clearance, committees};
 use crate::worker::supervisor::Withheld;
@@ -58,7 +58,11 @@ pub(in crate::worker) struct Voucher<E: Runtime> {
 
 impl<E: Runtime> Voucher<E> {
     pub async fn run(self, context: E, client: Client) {
-        futures::join!(self.keep_cell(&context, client), permit::attend(&context, &self.services));
+        futures::join!(
+            self.keep_cell(&context, client.clone()),
+            refill::run(&context, &self.services, &self.membership, &client),
+            permit::attend(&context, &self.services)
+        );
     }
 
     async fn keep_cell(&self, context: &E, client: Client) {

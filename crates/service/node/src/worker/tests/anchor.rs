@@ -3,7 +3,9 @@
 use super::*;
 use crate::gate::Gate;
 use crate::worker::round::cell::{CellWriter, Ground};
-use gridsum_anchor::{Client, InMemory, Key, Owner, Stamp, Topic};
+use gridsum_aggregator::Remembered;
+use gridsum_anchor::{Client, InMemory, Key, Owner, Refusal, Stamp, Topic};
+use gridsum_protocol::wire;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Notes whether a round has said anything.
@@ -74,4 +76,33 @@ fn one_slow_answer_does_not_make_a_round_take_its_anchor_for_a_resumed_one() {
         }
         assert_eq!(starts.lock().unwrap().map(|start| start[0] < began + 2_000), [false, true]);
     });
+}
+
+/// The floor cannot pass interval 0. The worker has finished interval 1, of which the anchor has nothing or only the start.
+#[test]
+fn an_anchor_that_lacks_a_finished_interval_beyond_a_stuck_one_is_made_to_refuse_every_copy_of_the_node() {
+    for is_blank in [true, false] {
+        Runner::default().start(async |context| {
+            let ((seat, _, client), topic) = (anchored(), Topic::Interval(1));
+            let mut snapshot = Remembered::default();
+            snapshot.note_entry(Hash([1; 32]));
+            let early = wire::encode_versioned(&snapshot.cell());
+            if !is_blank {
+                client.write(topic, Stamp::NONE, early.clone(), 0).await.unwrap();
+            }
+            let anchor = Some(client.clone().never_vouching());
+            let parts = Parts { anchor, ..parts(seat.into(), Arc::new(NoLinks)) };
+            parts.participation.note(1, 9, 0).await.unwrap();
+            let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
+            let mut totals = unsigned_totals();
+            totals.signed.summary.interval = 1;
+            worker.services.archive.add_totals(totals);
+            context.sleep(Duration::from_secs(11)).await;
+
+            let held = wire::decode_versioned(&client.read(topic).await.cell.content);
+            assert!(held.is_ok_and(|cell| !snapshot.take_over(&cell)), "a restored disk goes on");
+            let resumed = Stamp { version: 5, hash: Hash([5; 32]) };
+            assert_eq!(client.write(topic, resumed, early, 0).await, Err(Refusal::Changed));
+        });
+    }
 }
