@@ -15,6 +15,7 @@
 //! whatever waits in it.
 
 use crate::clock::ClockReading;
+use crate::rhythm::Rhythm;
 use gridsum_protocol::UnixMs;
 
 /// A sign of life that is read so soon after a hold-up may have waited through it.
@@ -98,6 +99,7 @@ pub(crate) struct SignBacklog {
     /// How many lines have come together with that one, and when the last line did.
     twins: u8,
     line_ms: u64,
+    rhythm: Rhythm,
     hold_up: Option<HoldUp>,
     first_rows: FirstRows,
 }
@@ -128,7 +130,16 @@ struct HoldUp {
 impl SignBacklog {
     pub fn new(interval_ms: u64, tolerance_ms: u64) -> Self {
         let late_ms_max = tolerance_ms.min(interval_ms / LATE_PARTS).max(LATE_MS_MIN);
-        Self { late_ms_max, last: None, twins: 0, line_ms: 0, hold_up: None, first_rows: FirstRows::Awaited }
+        let rhythm = Rhythm::new(late_ms_max, tolerance_ms);
+        Self {
+            late_ms_max,
+            last: None,
+            twins: 0,
+            line_ms: 0,
+            rhythm,
+            hold_up: None,
+            first_rows: FirstRows::Awaited,
+        }
     }
 
     /// Takes the arrival of a row that bears this time.
@@ -145,7 +156,7 @@ impl SignBacklog {
     /// Takes the arrival of a sign that has no time of its own. Says whether it may be dated by that.
     pub fn is_fresh(&mut self, arrival: ClockReading) -> bool {
         let gap_ms = |it: &Self| it.last.map_or(0, |(_, gap_ms)| gap_ms);
-        let (before_ms, is_paced) = (gap_ms(self), self.is_paced(arrival));
+        let (before_ms, is_paced) = (gap_ms(self), self.is_paced(arrival) && !self.rhythm.is_late());
         if let FirstRows::Old { until_ms, .. } = self.first_rows {
             if !is_paced || before_ms.min(gap_ms(self)) < UNHURRIED_MS {
                 return is_paced && arrival.uptime_ms > until_ms;
@@ -165,8 +176,9 @@ impl SignBacklog {
         }
         let gap_ms = if is_burst { 0 } else { gap_ms };
         // The first has no pace by which it could be late.
-        let is_first = self.last.replace((now_ms, gap_ms)).is_none();
-        let has_waited = is_first || now_ms.saturating_sub(resumed_ms) < SETTLE_MS;
+        let has_waited = self.last.is_none() || now_ms.saturating_sub(resumed_ms) < SETTLE_MS;
+        let gap_ms = self.rhythm.even_out(gap_ms).filter(|_| !has_waited).unwrap_or(gap_ms);
+        self.last = Some((now_ms, gap_ms));
         if has_waited || gap_ms.saturating_sub(usual_ms) > self.late_ms_max {
             let (length_ms, pace_ms) =
                 self.hold_up.map_or((CATCHING_UP_MS_MIN, usual_ms), |it| (it.length_ms, it.pace_ms));
@@ -256,12 +268,81 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: uneven-signs-silence-meter")]
     fn signs_whose_gaps_alternate_count_at_one_minute_intervals() {
         let mut backlog = SignBacklog::new(60_000, 30_000);
         let mut arrivals = (2..200).map(|sign| sign / 2 * 10_000 + sign % 2 * 1000);
         let counts = |uptime_ms| backlog.is_fresh(ClockReading { uptime_ms, ..ClockReading::default() });
-        assert!(arrivals.any(counts), "known issue: uneven-signs-silence-meter");
+        assert!(arrivals.any(counts));
+    }
+
+    /// The uptimes of the signs that count at one-minute intervals.
+    fn counted(arrivals: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        let mut backlog = SignBacklog::new(60_000, 30_000);
+        let counts =
+            |&uptime_ms: &u64| backlog.is_fresh(ClockReading { uptime_ms, ..ClockReading::default() });
+        arrivals.into_iter().filter(counts).collect()
+    }
+
+    /// An hour's signs with these gaps, over and over.
+    fn written(gaps_ms: &[u64]) -> Vec<u64> {
+        let times = gaps_ms.iter().cycle().scan(0, |at_ms, gap_ms| {
+            *at_ms += gap_ms;
+            Some(*at_ms)
+        });
+        times.take_while(|&at_ms| at_ms < 3_600_000).collect()
+    }
+
+    const RHYTHMS: [&[u64]; 6] = [
+        &[1000, 9000],
+        &[1000, 19_000],
+        &[10_000, 0, 0, 0],
+        &[10_000, 1, 1, 1, 1, 1, 1, 1, 1, 1],
+        &[9400, 200, 200, 200],
+        &[3000, 500, 9000, 500],
+    ];
+
+    #[test]
+    fn a_sign_of_each_bunch_counts() {
+        for gaps_ms in RHYTHMS {
+            let (counted, round_ms) = (counted(written(gaps_ms)), gaps_ms.iter().sum::<u64>());
+            assert!(counted[0] <= 5 * round_ms, "{gaps_ms:?}");
+            assert!(counted.windows(2).all(|it| it[1] - it[0] <= round_ms), "{gaps_ms:?}");
+            assert!(counted[counted.len() - 1] + round_ms >= 3_600_000, "{gaps_ms:?}");
+        }
+    }
+
+    #[test]
+    fn uneven_signs_that_were_held_up_count_only_once_they_have_caught_up() {
+        for (gaps_ms, draining_ms) in RHYTHMS.iter().flat_map(|it| [0, 100, 500].map(|ms| (it, ms))) {
+            for held_ms in [40_000, 300_000] {
+                let (mut backlog, mut uptime_ms, mut last_ms) = (SignBacklog::new(60_000, 30_000), 0, 0);
+                for written_ms in written(gaps_ms) {
+                    uptime_ms = match written_ms {
+                        ..200_500 => written_ms,
+                        _ if written_ms < uptime_ms => uptime_ms + draining_ms,
+                        _ => written_ms.max(200_500 + held_ms),
+                    };
+                    if backlog.is_fresh(ClockReading { uptime_ms, ..ClockReading::default() }) {
+                        assert!(uptime_ms - written_ms <= 10_000, "{gaps_ms:?} {draining_ms} {held_ms}");
+                        last_ms = uptime_ms;
+                    }
+                }
+                assert!(last_ms > 3_500_000, "{gaps_ms:?} {draining_ms} {held_ms}");
+            }
+        }
+    }
+
+    #[test]
+    fn of_steady_signs_that_are_passed_on_in_bunches_only_the_young_count() {
+        for (apart_ms, any_counts) in [(10_000, true), (25_000, true), (60_000, false)] {
+            let mut backlog = SignBacklog::new(60_000, 30_000);
+            let ages = written(&[2000]).into_iter().filter_map(|written_ms| {
+                let uptime_ms = written_ms.next_multiple_of(apart_ms);
+                let counts = backlog.is_fresh(ClockReading { uptime_ms, ..ClockReading::default() });
+                counts.then_some(uptime_ms - written_ms)
+            });
+            assert_eq!(ages.max().map(|age_ms| age_ms <= 10_000), any_counts.then_some(true), "{apart_ms}");
+        }
     }
 
     #[test]

@@ -27,6 +27,7 @@ mod power_watch;
 mod reader;
 #[cfg(test)]
 mod restart_tests;
+mod rhythm;
 mod sample;
 mod source;
 #[cfg(test)]
