@@ -1,11 +1,13 @@
-# From a slow socket, half a telegram costs the next one too
+# From a slow socket, half a telegram cost the next one too
 
-**Open.** With `--tcp` and one telegram in 30 s, half a telegram just before a close has the next one skipped too, which costs two readings. Have the dongle pass on every telegram.
+**Fixed.** With `--tcp` and one telegram in 30 s, half a telegram just before a close had the next one skipped too, which cost two readings.
 
-**Found by** an independent check of the meter's fixes. It is left over from [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md).
+**Found by** an independent check of the meter's fixes. It was left over from [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md).
 
-**Cause.** The cut shows only as the next telegram begins, which by then may be a minute old. Only MQTT is opened anew in a lull.
+**Cause.** The cut showed only as the next telegram began, which by then might have been a minute old. Only MQTT was opened anew in a lull.
 
-**Tried.** Nothing was built. A socket could be opened anew after 2 s of silence too.
+**Fix.** That rule now holds for sockets and ports too. Their lull is 5 s and not 2, so that TCP can send a lost piece again.
 
-**Test.** `half_a_telegram_from_a_slow_socket_does_not_make_the_next_stale` is expected to fail.
+**Test.** `half_a_telegram_from_a_slow_socket_does_not_make_the_next_stale`. As an expected failure it gave both telegrams in one read after 60 s, which is just how a backlog looks, and must stay refused. It now has the 30 s between them.
+
+**Cost.** One connection for each telegram of a dongle with 12 s or more between them. Such a telegram is lost if it stalls for 5 s.

@@ -14,4 +14,4 @@ A timer at the tolerance would have reconnected just as the next telegram came. 
 
 **Rerun.** Eight real meters read Mosquitto, with a damaged, lost or cut telegram or a restart just before a close. Seven lost that reading before, and none does now. Only this run covers the new subscription.
 
-**Cost.** One connection to the broker for each telegram of a slow dongle. [A damaged digit](bug-bad-digit-takes-neighbour.md) and [a cut telegram by TCP](bug-cut-telegram-stales-next-by-tcp.md) are left.
+**Cost.** One connection to the broker for each telegram of a slow dongle. See also [a damaged digit](bug-bad-digit-takes-neighbour.md) and [a cut telegram by TCP](bug-cut-telegram-stales-next-by-tcp.md).

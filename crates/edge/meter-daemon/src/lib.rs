@@ -19,6 +19,7 @@ mod late_moves;
 mod lines;
 #[cfg(test)]
 mod load_tests;
+mod lull;
 mod mqtt;
 pub mod p1;
 mod pace;

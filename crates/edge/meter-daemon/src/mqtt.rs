@@ -1,5 +1,6 @@
 //! Telegrams from an MQTT broker, where a P1 dongle publishes them.
 
+use crate::lull::UntilLull;
 use crate::p1::Framer;
 use rumqttc::{Client, Connection, Event, MqttOptions, Packet, QoS, SubscribeReasonCode};
 use std::collections::VecDeque;
@@ -12,13 +13,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(150);
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 /// Four times the longest telegram that is read.
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
-/// A message that was waited for so long is a slow dongle's.
-const SLOW_WAIT_MIN: Duration = Duration::from_secs(12);
-/// So much silence after it shows that its telegram is over.
+/// The pieces of one telegram are closer together than this.
 const LULL_AFTER: Duration = Duration::from_secs(2);
-/// The error that a subscription gives then. It is the moment to subscribe anew, so that the telegram after a lost one is
-/// not taken to have waited.
-pub(crate) const LULL: ErrorKind = ErrorKind::StaleNetworkFileHandle;
 
 /// A topic whose messages are raw telegrams: each a whole one, or any piece of the serial stream.
 #[derive(Clone, Debug)]
@@ -47,7 +43,10 @@ impl Topic {
         }
         let (client, connection) = Client::new(options, 1);
         client.subscribe(&self.name, QoS::AtMostOnce).or(Err(io::Error::other("that is no topic's name")))?;
-        Ok(Subscription { _client: client, connection, unread: VecDeque::new(), is_slow: false })
+        let mut messages = Subscription { _client: client, connection, unread: VecDeque::new() };
+        Ok(UntilLull::new(SILENCE_MAX, LULL_AFTER, move |buffer, patience| {
+            messages.read_within(buffer, patience)
+        }))
     }
 }
 
@@ -57,17 +56,14 @@ struct Subscription {
     _client: Client,
     connection: Connection,
     unread: VecDeque<u8>,
-    is_slow: bool,
 }
 
-impl Read for Subscription {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let (patience, silence) =
-            if self.is_slow { (LULL_AFTER, LULL) } else { (SILENCE_MAX, ErrorKind::TimedOut) };
+impl Subscription {
+    fn read_within(&mut self, buffer: &mut [u8], patience: Duration) -> io::Result<usize> {
         let began = Instant::now();
         while self.unread.is_empty() {
             let event = self.connection.recv_timeout(patience.saturating_sub(began.elapsed()));
-            match event.or(Err(silence))?.map_err(io::Error::other)? {
+            match event.or(Err(ErrorKind::TimedOut))?.map_err(io::Error::other)? {
                 // A retained message may be days old.
                 Event::Incoming(Packet::Publish(message)) if !message.retain => {
                     self.unread.extend(&message.payload);
@@ -84,7 +80,6 @@ impl Read for Subscription {
                 _ => {}
             }
         }
-        self.is_slow |= began.elapsed() >= SLOW_WAIT_MIN;
         self.unread.read(buffer)
     }
 }
