@@ -1,11 +1,21 @@
-# A damaged digit without a checksum costs a sound telegram too
+# A damaged digit without a checksum can cost a sound telegram too
 
-**Open.** With neither checksums nor parity bits, a damaged digit also costs the sound telegram beside it, and so a reading or two if a dongle passes on only one in 20 or 30 s. Have the dongle pass on every telegram.
+**Open.** With neither checksums nor parity bits, a damaged digit that contradicts only one telegram beside it costs that one too, and so a reading or two if a dongle passes on only one in 20 or 30 s. Have the dongle pass on every telegram.
 
 **How it showed.** An independent test of the clients saw it once at each pace, beside [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md).
 
 **Cause.** Of two telegrams that contradict each other, either may be the wrong one.
 
-**Tried.** Nothing was built. A further telegram often shows which it is, but at that pace it comes after the cutoff.
+**Fixed in part.** One that two others contradict is no longer anyone's neighbour. A sample must still lie between two others.
 
-**Test.** `a_damaged_digit_costs_only_its_own_telegram` is expected to fail.
+| registers | the sound neighbour is used |
+|---|---|
+| 102, **903**, 104, 105 | yes, as soon as ever |
+| 105, 106, **7**, 108 | yes, one telegram later. That can be too late for the interval that it ends, but not for the one that it starts. |
+| 110, 128, 125, 140 | no |
+
+In the last row 120 may have become 128, or 135 may have become 125, and no later telegram tells which. To use either would sign what the register never showed.
+
+**Test.** `a_damaged_digit_costs_only_its_own_telegram` fails without the fix. It takes the place of a test that demanded the loss of both neighbours. `a_slightly_damaged_digit_costs_only_its_own_telegram` is expected to fail.
+
+**Cost.** None.
