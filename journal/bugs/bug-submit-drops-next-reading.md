@@ -8,4 +8,7 @@
 
 **Tried.** Nothing more was built. [Each other rule](../retries-of-submit.md) counts a retry twice, or shows whether two readings are equal.
 
+**No whole fix is possible.** Two scripts run `submit --wh 1000`, get exit code 3, and run it again after the next close. One means a retry, and the other a new reading. Their folders, clocks and commands are the same, so one is counted twice or the other loses its reading.
+To send only another value as new would spare most such readings. But the public list would then tell whoever dropped one answer whether two readings are equal, which for an empty home is 0.
+
 **Test.** `a_script_that_never_retries_loses_only_the_reading_that_met_an_outage` is expected to fail.

@@ -456,3 +456,17 @@ fn a_meter_that_runs_on_through_a_vacancy_is_billed_all_that_it_took_while_enrol
     let bill = billed(&town, 1, 0);
     assert!(bill.ends_with(" 384 0"), "known issue: running-meter-cut-in-vacancy: {bill}");
 }
+
+/// The first household took 576 kWh, of which the display shows a quarter.
+#[test]
+#[should_panic(expected = "known issue: display-lacks-ratio")]
+fn a_display_without_its_ratio_moves_no_energy_to_the_next_household() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, ..] = weeks(&town);
+    town.send(&town.open_office(), [stated(&a, 1)]);
+    town.write("moves.csv", "meter,day\n1,2025-11-02\n");
+    town.run(0, "moves moves.csv");
+    record(&town, 0, "", "1,2025-10-27,0,0,2025-11-02,144,0");
+    let bills = billed(&town, 1, 0);
+    assert!(bills.contains(" 96 0"), "known issue: display-lacks-ratio: {bills}");
+}
