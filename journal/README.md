@@ -192,6 +192,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [backlogs](backlogs.md): input that has waited.
 - [early-committee-file](early-committee-file.md): a meter whose committee has yet to take over.
 - [retries-of-submit](retries-of-submit.md): telling a retry from the next reading.
+- [following-the-class](following-the-class.md): how a meter follows a row that changes its class.
 - [contradictions-resolved](contradictions-resolved.md): where the manual contradicted itself, and what shortening it dropped.
 - [limits-judged-again](limits-judged-again.md): the limits, judged again.
 - [waiting-meters](waiting-meters.md): meters that only wait give way to first copies.

@@ -1,15 +1,14 @@
-# The advice for a meter over its class silenced it
+# Enrolling a meter as industrial silenced it
 
-**Fixed.** The manual, the office and its page said to enrol such a meter as industrial. After the overlap, all its readings were then refused.
+**Fixed.** If only a household's row was made industrial, all its readings were refused after the overlap.
 
 **Found by** an independent test of the clients.
 
-**Cause.** `gridsum-meter` keeps the class with its key, and the roster also takes a new class under the same key, as firmware may use.
+**Cause.** `gridsum-meter` kept the class with its key, and the roster also takes a new class under the same key, as firmware may use.
 
-**Fix.** All of them now advise a new key, by the runbook for a swap. We did not let `init` change a key's class: a reading that waits would be signed again in the other class, which is two reports for one interval.
+**Fix.** At first only the advice changed, to a new key. The meter now [follows the roster](../following-the-class.md) when a report is refused for its class, and signs that reading anew.
+[It does not go below its key's class](bug-lower-class-silences-meter.md).
 
-**Test.** The office's test of meters over their class demands the new advice. Nothing stops a utility that changes only the row.
+**Test.** `a_households_meter_that_the_roster_has_as_industrial_loses_no_reading` has seven real nodes. `on_its_only_gateways_word_a_meter_changes_its_class_but_signs_no_reading_anew` goes there and back.
 
-**Cost.** None.
-
-**Rerun.** By the new advice the home missed one interval, and was billed 750 kWh for 750.
+**Cost.** One more file, `class.json`. With `--no-direct`, the change costs one reading. A reading beyond the old class is not sent until one within it has been refused.

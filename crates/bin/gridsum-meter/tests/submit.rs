@@ -14,6 +14,7 @@ use gridsum_client::now_ms;
 use gridsum_meter::home::Home;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response, Wanted};
+use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, coap, wire};
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
@@ -187,6 +188,35 @@ fn a_script_that_never_retries_loses_only_the_reading_that_met_an_outage() {
     *site.answers.lock().unwrap() = Answers::Receipts;
     site.output(&format!("submit --gateway {} --no-direct --wh 30", site.gateway));
     assert_eq!(site.readings(), [1000, 30], "known issue: submit-drops-next-reading");
+}
+
+#[test]
+fn on_its_only_gateways_word_a_meter_changes_its_class_but_signs_no_reading_anew() {
+    let site = Site::new(World::with_interval(2000));
+    let last = site.last_closed();
+    let reading = |age: u64, wh: i64| format!("--interval {} --wh {wh}", last - age);
+    let first_report = || site.home().with(|meter| meter.report(last - 3)).unwrap().report;
+    site.submit(Answers::Lost, 3, &reading(3, 5));
+    let first = first_report();
+    site.submit(Answers::Hint(Notice::WrongClass), 3, &reading(3, 5));
+    site.submit(Answers::Receipts, 0, &reading(2, 40_000));
+    assert_eq!(first_report(), first);
+
+    site.submit(Answers::Hint(Notice::WrongClass), 3, &reading(1, 6));
+    assert!(site.submit(Answers::Receipts, 1, &reading(0, 40_000)).contains("outside this meter's class"));
+    assert_eq!(first_report(), first);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lower-class-silences-meter")]
+fn an_industrial_meter_follows_a_roster_that_makes_it_a_households() {
+    let site = Site::new(World::with_interval(2000));
+    fs::remove_dir_all(site.path("meter")).unwrap();
+    site.run(0, "init --meter 7 --district North --class industrial");
+    let (home, last) = (site.home(), site.last_closed());
+    home.follow_class(last, true).unwrap();
+    let class = home.peek(|meter| meter.class_at(last + 1));
+    assert_eq!(class, Class::Household, "known issue: lower-class-silences-meter");
 }
 
 #[test]

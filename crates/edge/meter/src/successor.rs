@@ -66,7 +66,8 @@ impl<S: Storage> Meter<S> {
         })?;
         let (committee, reading) =
             self.announced().cloned().zip(self.outbox.reading(interval)).ok_or(Error::NoReading)?;
-        Posted::deal(&reading, &self.config, &committee, &mut self.successor.dealer).map(|it| (committee, it))
+        Posted::deal(&reading, &self.config, self.class_at(interval), &committee, &mut self.successor.dealer)
+            .map(|it| (committee, it))
     }
 
     fn successor_dates(&self, interval: Interval, uptime_ms: u64) -> bool {

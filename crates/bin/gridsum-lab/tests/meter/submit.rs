@@ -1,7 +1,8 @@
 //! `gridsum-meter init` and `gridsum-meter submit`.
 
-use crate::support::{expect, gridsum};
-use crate::{Home, OTHERS_WH, committee, total};
+use crate::support::{Running, expect, gridsum};
+use crate::{Home, OTHERS_WH, committee, scenario, total};
+use gridsum_protocol::roster::Class;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
@@ -66,6 +67,19 @@ fn a_submitted_reading_counts_once_and_every_refusal_says_why() {
     assert_eq!(total(&running), (OTHERS_WH - 700, 51));
     assert!(submit(&Home::new(&running, 52), 1, "--interval 0 --wh 9").contains("late"));
     expect(0, gridsum("audit --wait 60 --receipt").arg(receipt).arg("--committee").arg(&home.committee));
+}
+
+#[test]
+fn a_households_meter_that_the_roster_has_as_industrial_loses_no_reading() {
+    let mut scenario = scenario();
+    scenario.meters[50].class = Class::Industrial;
+    let running = Running::start(&scenario);
+    let home = Home::new(&running, 51);
+    for _ in 0..2 {
+        assert!(expect(0, &mut home.meter("submit --interval 0 --wh 7")).contains("saved"));
+        fs::remove_file(home.folder.join("receipts/0.json")).unwrap();
+    }
+    assert_eq!(total(&running), (OTHERS_WH + 7, 51));
 }
 
 #[test]

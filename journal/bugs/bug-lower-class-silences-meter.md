@@ -1,0 +1,11 @@
+# A meter that was made industrial is silent under a household's row
+
+**Open.** If a meter's key was made with `--class industrial` and its row says `household`, every reading is refused, with that reason. Put the row right, or make a new key.
+
+**Found by** a review of the fix for [new-class-silences-meter](bug-new-class-silences-meter.md), of which it is the rest.
+
+**Cause.** The meter [follows the roster](../following-the-class.md) only as far down as its key's class.
+
+**Why it stays.** To follow would take one line. But the works would then report only in intervals under 32,768 Wh, and who reported is public. The utility could so learn a bit of each reading by changing a row.
+
+**Test.** `an_industrial_meter_follows_a_roster_that_makes_it_a_households` is expected to fail.
