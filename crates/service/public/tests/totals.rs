@@ -124,3 +124,23 @@ fn damage_to_totals_or_names_is_found_and_spares_the_districts_of_other_pieces()
         }
     }
 }
+
+#[test]
+fn totals_or_names_that_are_torn_or_rotten_in_any_block_are_not_sound() {
+    let ((_root, folder), totals) = (folder(), streets(0, 1300));
+    folder.write_totals(&totals).unwrap();
+    let names = folder.root().join("names").read_dir().unwrap().next().unwrap().unwrap().path();
+    for path in [folder.path(Item::Totals(0)), names] {
+        let whole = fs::read(&path).unwrap();
+        for at in (0..whole.len()).step_by(4096).flat_map(|it| [it, it + 5]).chain([whole.len() - 1]) {
+            let mut rotten = whole.clone();
+            rotten[at] ^= 1;
+            for bytes in [&whole[..at], &rotten] {
+                fs::write(&path, bytes).unwrap();
+                assert!(!folder.are_totals_sound(0).unwrap(), "{path:?}: at {at} of {}", bytes.len());
+            }
+        }
+        fs::write(&path, whole).unwrap();
+        assert!(folder.are_totals_sound(0).unwrap());
+    }
+}
