@@ -105,7 +105,10 @@ impl Writer {
             }
         }
         let meters = Vec::from_iter(statements.iter().map(|it| it.statement.meter));
-        let rows = enrolments::all_sound(self.enrolments(&meters).await?)?;
+        let mut rows = enrolments::all_sound(self.enrolments(&meters).await?)?;
+        for signed in &statements {
+            rows.entry(signed.statement.meter).and_modify(|rows| rows.note_stored(signed));
+        }
         let (statements, mut good) = (Vec::from_iter(&statements), Vec::new());
         // One from an upgraded database may have its signature on an earlier form.
         let as_stored = |signed: &SignedStatement| {
