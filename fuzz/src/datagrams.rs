@@ -45,7 +45,8 @@ pub fn run(input: &[u8]) {
             let _ = (coap::token(bytes), coap::message_id(bytes));
             direct.handle(1, bytes);
             via_gateway.handle(1, bytes);
-            assert!(direct.poll_timeout().is_some(), "one datagram ended an exchange with four operators");
+            let is_proven = direct.receipt().is_some_and(|it| it.verify(&COMMITTEE) == Ok(Verdict::Saved));
+            assert!(is_proven || direct.poll_timeout().is_some(), "less than a receipt ended an exchange");
             assert!(via_gateway.outcome().is_none_or(|(verdict, _)| *verdict == Verdict::Saved));
         }
         2 => {

@@ -367,6 +367,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [old-evidence-called-false](bug-old-evidence-called-false.md): a true proof from before a rotation was called false.
 - [old-key-wedges-node](bug-old-key-wedges-node.md): a copy of rows with the utility's old key wedged a node.
 - [old-office-skips-journal](bug-old-office-skips-journal.md): an office of 1bd5d95f gave receipts after the upgrade.
+- [old-readers-stop](bug-old-readers-stop.md): readers of 3acd3b40 stopped in an upgrade that kept to the changelog.
 - [old-receipt-is-not-verified](bug-old-receipt-is-not-verified.md): after two handovers, `submit` cannot verify its own receipt.
 - [old-register-on-a-worker](bug-old-register-on-a-worker.md): a further worker's old register undid its lead's discount.
 - [old-will-follows-new-status](bug-old-will-follows-new-status.md): an old last will followed the new status.
@@ -420,6 +421,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [proposal-with-too-few-consents](bug-proposal-with-too-few-consents.md): a proposal could leave without five consents that count.
 - [proxy-404-ends-history](bug-proxy-404-ends-history.md): a proxy's 404 passed for an operator's denial.
 - [put-off-advice-stops-sync](bug-put-off-advice-stops-sync.md): following the advice for a postponed visit made `roster sync` refuse the whole file.
+- [put-off-swap-loses-statement](bug-put-off-swap-loses-statement.md): a swap that was put off past a period's end lost the period's statement.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
 - [python-energy-drops-period](bug-python-energy-drops-period.md): Python's `energy` dropped a period.
