@@ -172,7 +172,7 @@ A hacked meter can sign anything, and the utility's key can give any meter a new
 | rule | what it stops |
 |---|---|
 | A statement is refused until the office calls for its period. | A bill for a period that is not over. |
-| It must be signed with the last key that its meter had during the period. | A new key that states the past, and a removed meter that states any period after that of its removal. |
+| It must be signed with the last key that its meter had during the period, unless [that swap was put off](bugs/bug-put-off-swap-loses-statement.md). | A new key that states the past, and a removed meter that states any period after that of its removal. |
 | It is believed only for intervals in which its key was enrolled. Its figures are cut down in proportion, the time of other keys is estimated, and the invoice is marked. Time between two enrolments of its key takes no share, as far as the statement has gaps. | A key that is enrolled in a period's last days, and states all of it. A device that replaces another loses nothing by this, since it has not metered the time before. |
 | If fewer than 50 intervals or 12.5 hours are left, it is not believed at all. | A few intervals that are scaled up to later estimates. |
 | Nor is it if any figure is more than the meter's class allows in that figure's intervals. The meter is named. | A credit without bound. |

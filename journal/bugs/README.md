@@ -333,6 +333,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [move-waits](bug-move-waits.md): a node on a new machine serves nothing beside two absent operators.
 - [moved-former-keys-give-cover](bug-moved-former-keys-give-cover.md): replaced devices hide a home in their new district.
 - [moved-node-holds-calendars](bug-moved-node-holds-calendars.md): a node that has ever moved holds calendars.
+- [moves-before-the-roster](bug-moves-before-the-roster.md): the runbook had moves repeated in an office that knew no meter.
 - [names-as-formulas](bug-names-as-formulas.md): a district's name could run as a formula.
 - [names-file-stops-archive](bug-names-file-stops-archive.md): one failed sync kept a node from storing any totals.
 - [narrow-link-handover](bug-narrow-link-handover.md): a narrow link stranded a meter at the first rotation.
