@@ -43,3 +43,9 @@ The annex is part of the lane's first batch. In a batch of its own, a torn log c
 
 - A lane's first batch may take 1.8 MB, where it took 1.3. An honest one grows by 12 bytes for each disowned meter of another slice.
 - At each close a further worker passes once more over its slice, and sends its lead 8 bytes for each silent meter, up to 1.6 MB. It sends as much again every 5 s while the round lives.
+
+## What an attack found
+
+- [A new home in a depot's district could be read](bugs/bug-depot-shows-new-home.md).
+- An export that respells every district is no longer a mass disowning, so nothing waits, and the pool is refused for good. That is not mended.
+- A renaming that reuses another district's name is not spared during its notice. Nor is that.

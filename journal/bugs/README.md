@@ -112,6 +112,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md): a forged deferral stops a meter's resends to its gateway.
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [demo-csv-times](bug-demo-csv-times.md): the demo's CSV has made-up times.
+- [depot-shows-new-home](bug-depot-shows-new-home.md): a district in a depot could show a new home.
 - [digit-hides-header](bug-digit-hides-header.md): a roster whose first heading had a digit was refused.
 - [display-ends-mark-too-soon](bug-display-ends-mark-too-soon.md): a display that was read during a forgotten dip let its return be billed as exact.
 - [display-ignored-after-carry](bug-display-ignored-after-carry.md): true displays were refused where a statement carried a blank stay past a move.

@@ -7,6 +7,10 @@
 **Cause.** An operator that has voted for the change cannot abstain, so there are no five abstentions.
 
 **Tried.** No rule may open those rounds while the interval is undecided. The five see the same if two of them lie, and have published the change with the two absent ones and the third before its loss.
-`AbstainAfterVoting` in the model gives such a run. A cure must finish the interval instead. For that the anchor would have to keep whole votes and every batch that they rest on, which was not built.
+`AbstainAfterVoting` in the model gives such a run. Two cures are left, and neither was built.
+
+- **Finish the interval.** The anchor would have to keep whole votes, and every batch that they rest on.
+- **Make both outcomes give the same terms.** Five state that they vote there for no change but this one. A later interval within the notice then adopts it *as of* the stuck one, which does nothing if that adopted it too. Whoever opens a round beyond the notice has seen the later totals.
+  But every reader takes a change to hold a notice after the totals that prove it, and meters do so for a handover. So all would need a new kind of adoption, and older meters would lose readings. The model has not checked this.
 
 **Test.** `an_interval_that_is_stuck_in_the_vote_on_a_change_does_not_hold_up_those_beyond_the_notice` is expected to fail.

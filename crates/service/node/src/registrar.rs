@@ -348,7 +348,13 @@ impl Registrar {
             basis,
             rows_max: self.rows_max,
         };
-        let mut assessment = assess(&case, &run.collect::<Result<Vec<_>, _>>()?);
+        let run = run.collect::<Result<Vec<_>, _>>()?;
+        let rows = run.iter().copied().flat_map(RowChange::all_of);
+        anyhow::ensure!(
+            self.register.is_some() || !enrols_in(&self.disowned.accepted.all.renamed, rows),
+            "rows are for a district that the register last had under another name; they wait until it can be read"
+        );
+        let mut assessment = assess(&case, &run);
         assessment.review.register_error = self.findings.borrow().register_error.clone();
         Ok(assessment)
     }
@@ -411,6 +417,14 @@ fn earlier_rosters(history: &History, in_force: u64) -> Vec<u64> {
     }
     counts.extend((in_force < history.next_place().sequence).then_some(in_force));
     counts
+}
+
+/// Such a district may lie in a depot, and only a fresh check would keep a new home's total from being opened there.
+fn enrols_in<'a>(
+    renamed: &gridsum_aggregator::Renamed,
+    mut rows: impl Iterator<Item = RowChange<'a>>,
+) -> bool {
+    rows.any(|row| matches!(row, RowChange::Enrol(district, _) if renamed.contains(district)))
 }
 
 fn meters_of(amendment: &Amendment) -> impl Iterator<Item = MeterId> {
