@@ -202,3 +202,5 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Presumed links: any meter may be on a full one](presumed-links.md).
 - [Abstentions: going on past an interval that is stuck](abstentions.md).
 - [The first anchor](first-anchor.md).
+
+[Unfinished](unfinished.md) has the bugs without a test, and the fixes that are not merged.

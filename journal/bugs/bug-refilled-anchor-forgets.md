@@ -14,3 +14,5 @@ To put a resumed node in doubt was the other proposal. It would not stop one tha
 **Test.** `an_anchor_that_lacks_a_finished_interval_beyond_a_stuck_one_is_made_to_refuse_every_copy_of_the_node`.
 
 **Cost.** After a break, one read every 10 s for each finished interval from before it, until the floor passes that. A node that goes back within about 20 s of its anchor still counts as having gone back with it.
+
+**A correction.** By an independent reading, an interval that is sat out for a short log is [not refilled](../unfinished.md#leads). That was not played.
