@@ -35,6 +35,17 @@ They cost nothing that three runs can show. Each was a sharp burst through relay
 
 The last row was not traced.
 
+The next fixes cost nothing that shows either. These runs had one million meters and seed 7711, and were otherwise the same. All six passed.
+
+| | fa67e018 | dd1674eb |
+|---|--:|--:|
+| the nodes' CPU, s | 412, 357, 334 | 365, 373, 361 |
+| the largest node's memory, MB | 1,153, 1,149, 1,099 | 1,141, 1,199, 1,149 |
+| receipts' p99, s | 11.8, 11.2, 10.7 | 11.2, 11.2, 11.3 |
+| the slowest receipt, s | 54, 51, 13 | 54, 47, 13 |
+| cutoff to the last total, ms | 296, 252, 305 | 242, 293, 250 |
+| readings not listed | 241, 259, 250 | 275, 277, 244 |
+
 The whole promise check, the campaign, the fuzzers and the mutants have not run on this code.
 
 ## From 1bd5d95f to 3acd3b40
