@@ -25,5 +25,5 @@ A report names its class, and counts only if the roster agrees. A meter never re
 | a gateway, with `--no-direct` | the interval after the newest reading. A gateway proves nothing, so the first report may count. |
 | anyone else | never |
 
-Two reports of one reading in two classes have [independent masks](../docs/cryptography.md), and are [no evidence](../docs/wire-format.md) against the meter. A false refusal is put right by the next true one.
+Two reports of one reading in two classes have [independent masks](../docs/cryptography.md), and are [no evidence](../docs/wire-format.md) against the meter. A false refusal is put right by the next true one. So is a change that was dated by a clock far ahead, which in the first version held up all later ones.
 A meter [never goes below its key's class](bugs/bug-lower-class-silences-meter.md). `request` signs in the class that the folder has, but `response` does not change it. Firmware sets its own.

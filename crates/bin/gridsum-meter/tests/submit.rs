@@ -208,6 +208,15 @@ fn on_its_only_gateways_word_a_meter_changes_its_class_but_signs_no_reading_anew
 }
 
 #[test]
+fn a_change_of_class_that_a_wrong_clock_has_dated_holds_up_no_later_one() {
+    let site = Site::new(World::with_interval(2000));
+    let (home, last) = (site.home(), site.last_closed());
+    home.follow_class(last + 1_000_000, false).unwrap();
+    home.follow_class(last, false).unwrap();
+    assert_eq!(site.home().peek(|meter| meter.class_at(last + 1)), Class::Industrial);
+}
+
+#[test]
 #[should_panic(expected = "known issue: lower-class-silences-meter")]
 fn an_industrial_meter_follows_a_roster_that_makes_it_a_households() {
     let site = Site::new(World::with_interval(2000));

@@ -45,16 +45,20 @@ impl<M: BorrowMut<Meter<Records>>> Home<M> {
     pub fn follow_class(&self, interval: Interval, is_proven: bool) -> Result<bool, HomeError> {
         let follow = |meter: &mut Meter<Records>| {
             let mut changes = meter.class_changes.clone();
-            let last = changes.from.last().copied();
-            let other = match meter.config.class {
-                Class::Household => Class::Industrial,
-                Class::Industrial if last.is_some() => Class::Household,
-                Class::Industrial => return Ok(false),
-            };
-            if last > Some(interval) {
+            if changes.from.is_empty() && meter.config.class == Class::Industrial {
                 return Ok(false);
             }
             let newest = meter.outbox.readings.iter().map(|it| it.interval).fold(interval, Interval::max);
+            // A later change was dated by a clock that was ahead, whose readings have since been forgotten.
+            changes.from.retain(|&from| from <= newest.saturating_add(1));
+            let last = changes.from.last().copied();
+            if last > Some(interval) {
+                return Ok(false);
+            }
+            let other = match changes.at(interval) {
+                Some(Class::Industrial) => Class::Household,
+                _ => Class::Industrial,
+            };
             let is_due = is_proven
                 && interval == newest
                 && last != Some(interval)
