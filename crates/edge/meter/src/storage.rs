@@ -24,6 +24,13 @@ pub trait Storage {
     /// Replaces the record, durably. A power cut should leave the old bytes or the new.
     fn write(&mut self, record: Record, bytes: &[u8]) -> Result<(), StorageError>;
 
+    /// Whether a page may grow past 512 bytes, to some 10 KB at most. Gaps between short intervals then take less from
+    /// the days that the load profile holds.
+    #[cfg(feature = "std")]
+    fn has_room(&self) -> bool {
+        false
+    }
+
     /// Is called with each verified receipt before its reading is marked as settled. A storage that has room may keep
     /// it.
     fn keep_receipt(&mut self, _: &Receipt) -> Result<(), StorageError> {
@@ -185,6 +192,11 @@ impl<T> Found<T> {
 }
 
 impl<S: Storage> Storage for &mut S {
+    #[cfg(feature = "std")]
+    fn has_room(&self) -> bool {
+        S::has_room(self)
+    }
+
     fn keep_committee(
         &mut self,
         committee: &Committee,

@@ -294,6 +294,24 @@ fn sessions_are_an_hour_apart() {
     });
 }
 
+/// One gap in every eight minutes fills a page's places before its time is up.
+#[test]
+fn in_a_folder_only_the_gaps_themselves_are_spread() {
+    for (every, days, last_step) in [(20, 66, 15), (8, 13, 5)] {
+        let (mut life, period) = (Life::new(1), (days - 1).min(31) * DAY);
+        life.home.flash.0.borrow_mut().has_room = true;
+        for from in (0..days * DAY).step_by(every as usize) {
+            life.live(from..from + 1, usual);
+            life.live_unseen(from + 1..from + 3, usual);
+            life.live(from + 3..from + every, usual);
+        }
+        let statement = life.state(0..period, |_| 0).unwrap();
+        assert_eq!(figures(&statement.import), true_figures(0..period, 1, |_| 0));
+        // A gap after the period may hide a leap, and so marks its last step.
+        assert_eq!(life.spread_minutes(&statement), 2 * period / every + last_step, "{every}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: gaps-fill-profile")]
 fn a_missed_minute_in_every_twenty_does_not_overwrite_the_start_of_a_month() {
