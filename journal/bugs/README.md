@@ -633,6 +633,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [trial-restore-needs-folder](bug-trial-restore-needs-folder.md): a trial restore failed if its folder's name ended in a dot.
 - [twin-anchors-look-alike](bug-twin-anchors-look-alike.md): two copies of one anchor could both pass for the first.
 - [two-devices-split-passes](bug-two-devices-split-passes.md): a device and its replacement split the honest operators.
+- [two-invoices-cannot-be-checked](bug-two-invoices-cannot-be-checked.md): a household with two invoices in a period could not check them.
 - [two-signers-restored](bug-two-signers-restored.md): two restored key folders vouched for each other's calendars.
 - [unbounded-rounds](bug-unbounded-rounds.md): a long notice opens rounds until no thread is left.
 - [unchecked-reports-crowded-out](bug-unchecked-reports-crowded-out.md): a flood kept out reports whose tickets could not be checked yet.

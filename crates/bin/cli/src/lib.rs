@@ -4,6 +4,7 @@ mod credentials;
 mod log;
 mod manuals;
 mod sending;
+mod text;
 mod trust;
 mod unprinted;
 
@@ -11,6 +12,7 @@ pub use credentials::{read_ca, read_tokens};
 pub use log::Log;
 pub use manuals::WithManuals;
 pub use sending::{Sending, UtilityCa};
+pub use text::read_text;
 pub use trust::Trust;
 
 use std::process::ExitCode;

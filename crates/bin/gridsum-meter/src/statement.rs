@@ -20,7 +20,7 @@ pub struct Args {
     /// Print every statement, and not only the last period's
     #[arg(long, conflicts_with = "invoice")]
     all: bool,
-    /// Check this invoice, in JSON, against the statement for its days
+    /// Check each invoice in this file of JSON against the statement for its days
     #[arg(long, value_name = "FILE")]
     invoice: Option<PathBuf>,
     /// Print each statement, or the check, as a line of JSON
@@ -36,7 +36,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         format!("{folder} has no statement yet; `gridsum-meter run --billing` makes one after each period")
     })?;
     if let Some(path) = &args.invoice {
-        return check(path, &all, args.json);
+        return check_file(path, &all, args.json);
     }
     for (answer, calendar) in all.iter().filter(|(_, calendar)| args.all || calendar == last) {
         print(answer, calendar, args.json)?;
@@ -44,14 +44,37 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn check(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow::Result<ExitCode> {
-    let read = || {
-        let text = std::fs::read(path)?;
-        let grounds = serde_json::from_slice::<Grounds>(&text).unwrap_or_default();
-        anyhow::Ok((serde_json::from_slice::<Invoice>(&text)?, grounds))
-    };
-    let (invoice, grounds) = read()
-        .with_context(|| format!("cannot use {}, which must be one invoice as JSON", path.display()))?;
+/// One invoice that is wrong outweighs any that cannot be checked.
+fn check_file(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow::Result<ExitCode> {
+    let invoices = read_invoices(path)
+        .with_context(|| format!("cannot use {}, which must hold invoices as JSON", path.display()))?;
+    let codes =
+        invoices.iter().map(|(invoice, grounds)| gridsum_cli::exit(check(invoice, grounds, all, json)));
+    Ok(codes.max_by_key(|&code| (code == ExitCode::FAILURE, code != ExitCode::SUCCESS)).unwrap_or_default())
+}
+
+fn read_invoices(path: &Path) -> anyhow::Result<Vec<(Invoice, Grounds)>> {
+    let text = gridsum_cli::read_text(path)?;
+    let mut stream = serde_json::Deserializer::from_str(&text).into_iter::<Invoice>();
+    let (mut invoices, mut start) = (Vec::<(Invoice, Grounds)>::new(), 0);
+    while let Some(invoice) = stream.next().transpose()? {
+        let is_apart =
+            |other: &Invoice| other.last_day < invoice.first_day || invoice.last_day < other.first_day;
+        ensure!(invoices.iter().all(|(other, _)| is_apart(other)), "two of them bill the same day");
+        invoices
+            .push((invoice, serde_json::from_str(&text[start..stream.byte_offset()]).unwrap_or_default()));
+        start = stream.byte_offset();
+    }
+    ensure!(!invoices.is_empty(), "it is empty");
+    Ok(invoices)
+}
+
+fn check(
+    invoice: &Invoice,
+    grounds: &Grounds,
+    all: &[(IssuedStatement, Calendar)],
+    json: bool,
+) -> anyhow::Result<ExitCode> {
     let covers = |(answer, calendar): &&(IssuedStatement, Calendar)| {
         civil::dates(calendar, answer.statement.stay).is_ok_and(|dates| dates.contains(&invoice.first_day))
     };
@@ -65,7 +88,7 @@ fn check(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow
          Their energy is in this household's next statement with figures, which `--all` prints"
     );
     let wrong: Vec<_> = invoice.check(&answer.statement, calendar).iter().map(ToString::to_string).collect();
-    if let Some(doubt) = grounds.doubt(&invoice, &answer.statement, calendar).filter(|_| !wrong.is_empty()) {
+    if let Some(doubt) = grounds.doubt(invoice, &answer.statement, calendar).filter(|_| !wrong.is_empty()) {
         bail!(
             "cannot tell whether the invoice is right: {doubt}. Ask the utility why, and when the meter was \
              enrolled, removed or given another key. `--all` prints what the meter stated"
@@ -74,7 +97,7 @@ fn check(path: &Path, all: &[(IssuedStatement, Calendar)], json: bool) -> anyhow
     let added = invoice.lines.iter().filter(|line| line.estimated == Some(Estimated::Energy));
     let added = added.fold(0u64, |sum, line| sum.saturating_add(line.kwh));
     ensure!(
-        !wrong.is_empty() || !grounds.doubts_estimate(&invoice, &answer.statement, calendar),
+        !wrong.is_empty() || !grounds.doubts_estimate(invoice, &answer.statement, calendar),
         "cannot tell whether the invoice is right: it has the meter's figures, and adds {added} kWh for {} intervals \
          that were not metered. Compare that with the display, or ask the utility what it rests on",
         answer.statement.unmetered

@@ -126,7 +126,7 @@ fn read_receipt(path: &Path) -> anyhow::Result<Receipt> {
 }
 
 fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> anyhow::Result<T> {
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    let read = || anyhow::Ok(serde_json::from_str(&gridsum_cli::read_text(path)?)?);
     read().with_context(|| format!("cannot read {what} from {}", path.display()))
 }
 
