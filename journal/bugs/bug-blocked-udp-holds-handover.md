@@ -1,11 +1,15 @@
 # A meter whose UDP is blocked follows a handover too slowly
 
-**Open.** A meter that has a gateway, cannot reach the operators and has missed a rotation, as each `submit` has, takes 78 s to follow it and loses that reading. Give it `--no-direct`.
+**Fixed.** A meter that had a gateway, could not reach the operators and had missed a rotation took 78 s to follow it, and lost that reading.
 
 **Found by** an independent test of the meters' fixes. 3acd3b40 does the same.
 
-**Cause.** It takes a gateway's word only after every operator has had its turn.
+**Cause.** It took a gateway's word only after every operator had had its turn, and silent turns grow from 6 s to 24 s. A running meter also began its search wherever its last routine question had ended, so it could wait for them twice.
 
-**A fix to try.** While a reading waits and the offer is unopposed, ask all operators at once.
+**Fix.** While a reading waits, each operator's turn after a gateway's offer begins with a short question to all operators. If four such turns pass with no answer from any, the other three are left out. Any answer gives each its turn as before. A search that a refusal begins starts at the gateways.
 
-**Test.** `a_meter_that_reaches_only_its_gateway_follows_a_missed_handover_in_time` is expected to fail.
+Shorter turns were not chosen: an operator on a slow path could then no longer contradict a gateway that has retired keys. Now each has four tries or more in 30 s, where it had three in 6 to 24 s. The time is counted in turns, so a step of the clock does not shorten it.
+
+**Test.** `a_meter_that_reaches_only_its_gateway_follows_a_missed_handover_in_time` and `it_passes_over_no_operator_that_answers`.
+
+**Cost.** Up to 28 more short questions. Whoever has five retired keys and the meter's gateway must keep [all operators silent](bug-rival-handover-on-the-only-route.md) for 30 s, and no longer for 78. Each missed rotation still takes such a meter 30 s, which `--no-direct` spares it.

@@ -72,9 +72,9 @@ fn attempt(args: &Args) -> anyhow::Result<u8> {
     Ok(code)
 }
 
-fn submit(args: &Args, daemon: MeterDaemon, interval: Interval) -> anyhow::Result<u8> {
-    let receipt = daemon.receipt_path(interval);
-    match crate::runtime()?.block_on(daemon.submit(interval, args.wh, args.interval.is_none())) {
+fn submit(args: &Args, mut daemon: MeterDaemon, interval: Interval) -> anyhow::Result<u8> {
+    let (receipt, runtime) = (daemon.receipt_path(interval), crate::runtime()?);
+    match runtime.block_on(daemon.submit(interval, args.wh, args.interval.is_none())) {
         Err(DaemonError::Home(HomeError::Meter(refusal @ (SecondReading | OutOfRange)))) => {
             eprintln!("refused: {refusal}");
             Ok(NEVER_COUNTS)
@@ -86,7 +86,11 @@ fn submit(args: &Args, daemon: MeterDaemon, interval: Interval) -> anyhow::Resul
             }
             Ok(NOT_KNOWN)
         }
-        outcome => Ok(announce(args, &outcome?)),
+        outcome => {
+            let code = announce(args, &outcome?);
+            runtime.block_on(daemon.stay(interval));
+            Ok(code)
+        }
     }
 }
 

@@ -58,7 +58,7 @@ impl Site {
     async fn submit(&self, interval: Interval, wh: i64, is_told_the_time: bool) -> ReportId {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let home = Home::open(self.folder.path(), self.committee.clone(), |_| {}).unwrap();
-        let daemon = MeterDaemon::new(home, uplink(&socket.local_addr().unwrap().to_string())).unwrap();
+        let mut daemon = MeterDaemon::new(home, uplink(&socket.local_addr().unwrap().to_string())).unwrap();
         let report_comes = async {
             let mut buffer = [0; 2048];
             loop {

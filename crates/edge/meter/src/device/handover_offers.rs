@@ -43,6 +43,13 @@ pub(super) struct Sources {
     pub witnesses: usize,
 }
 
+impl Sources {
+    /// Whether a turn is an operator's.
+    pub fn is_operator(self, turn: Turn) -> bool {
+        turn.checked_rem(self.all) >= Some(self.gateways)
+    }
+}
+
 /// What an offer calls for.
 pub(super) enum Next {
     Follow,

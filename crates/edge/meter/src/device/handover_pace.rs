@@ -96,11 +96,16 @@ impl HandoverPace {
         self.round != Endings::default()
     }
 
+    /// Whether those that have denied a handover in this round could all be lying.
+    pub fn are_denials_few(&self, sources: Sources) -> bool {
+        self.round.denied < sources.gateways + sources.witnesses
+    }
+
     /// Ends a round, and returns whether every source is to be asked again: if one was silent or did not finish,
     /// and those that deny a handover could all be lying. That ends once the longest limits have been tried.
-    pub fn end_round(&mut self, witnesses: usize, gateways: usize) -> bool {
+    pub fn end_round(&mut self, sources: Sources) -> bool {
+        let (are_denials_few, witnesses) = (self.are_denials_few(sources), sources.witnesses);
         let (round, search) = (core::mem::take(&mut self.round), &self.search);
-        let are_denials_few = round.denied < gateways + witnesses;
         let is_unheard =
             round.silent > 0 && are_denials_few && search.silent / witnesses <= TIMEOUT_DOUBLINGS_MAX;
         let is_unfinished =

@@ -3,6 +3,7 @@
 //! A handover costs a meter some 23 kB, which is as much as 45 readings. So its turns keep to the link's quiet time, and each
 //! that fetches pieces is followed by a rest. A meter in haste does not rest, until many of its pieces are lost.
 
+use super::handover_stay::STAYS;
 use super::network::TokenGenerator;
 use crate::epochs::notice_ms;
 use crate::exchange::SharedLink;
@@ -22,9 +23,27 @@ pub(super) struct HandoverRest {
     pub has_fetched: bool,
     /// No turn begins before this time.
     pub until: UnixMs,
+    /// In a [stay](super::handover_stay), the moment from which pieces are fetched. There is then no other rest.
+    moment: Option<UnixMs>,
+    /// Whether the run will end too soon for a search with rests, so that all but haste is left to a stay.
+    awaits_stay: bool,
 }
 
 impl HandoverRest {
+    pub fn moment(&self) -> Option<UnixMs> {
+        self.moment.filter(|_| STAYS)
+    }
+
+    pub fn await_stay(&mut self, awaits_stay: bool) {
+        if STAYS && self.moment.is_none() && core::mem::replace(&mut self.awaits_stay, awaits_stay) {
+            self.until = 0;
+        }
+    }
+
+    pub fn begin_stay(&mut self, moment: UnixMs) {
+        self.moment = Some(moment);
+    }
+
     /// Whether a turn that is due may begin.
     pub fn allows_turn(
         &mut self,
@@ -34,11 +53,16 @@ impl HandoverRest {
         tokens: &mut TokenGenerator,
     ) -> bool {
         let schedule = committee.schedule();
+        if self.moment().is_some() {
+            return self.until <= now;
+        }
         let Some(link) = spared_link else {
             self.until = 0;
             return true;
         };
-        if self.until <= now {
+        if STAYS && self.awaits_stay {
+            self.until = UnixMs::MAX;
+        } else if self.until <= now {
             let random = u32::from_le_bytes(tokens.draw());
             let notice_ms = notice_ms(committee);
             let mean_ms = link.time_ms(TURN_BYTES).min(notice_ms / NOTICE_PARTS);

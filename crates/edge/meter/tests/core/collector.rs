@@ -27,7 +27,7 @@ struct Case {
     /// The window and the cutoff.
     timetable_ms: (u64, u64),
     dead: u16,
-    /// Whether a meter runs only from its moment in the window until its reading has an outcome, as `submit` does.
+    /// Whether a meter runs only from its moment in the window until its reading has an outcome and its stay is over, as `submit` does.
     submits: bool,
     /// The meters boot at random within this time.
     boots_ms: u64,
@@ -73,6 +73,7 @@ struct Home {
     device: Device<Flash>,
     flash: Flash,
     is_off: bool,
+    stays_until: Option<UnixMs>,
     secret: [u8; 32],
     dealers: BTreeMap<u32, Dealer>,
     counted: BTreeSet<Interval>,
@@ -103,6 +104,7 @@ impl Home {
             device,
             flash,
             is_off: false,
+            stays_until: None,
             secret,
             dealers: BTreeMap::new(),
             counted: BTreeSet::new(),
@@ -195,14 +197,14 @@ fn play(case: Case) -> Outcome {
                 home.device = boot(&world, &home.flash, home.secret, is_known.then_some(link), &mut rng);
                 home.device.meter().post(now, now / INTERVAL_MS, 420).unwrap();
                 home.device.send_only(now / INTERVAL_MS);
-                home.is_off = false;
+                (home.is_off, home.stays_until) = (false, None);
             }
             Step::Sample => {
                 let sample =
                     Sample { at_ms: now, uptime_ms: now, import_wh: now / 7_001, export_wh: 0, device: 1 };
                 home.device.meter().sample(now, sample).unwrap();
             }
-            _ if home.is_off => continue,
+            _ if home.is_off || home.stays_until.is_some_and(|it| it <= now) => continue,
             Step::Alarm => {}
             Step::Request(port, _) if port <= case.dead || (outage.0..outage.1).contains(&now) => {}
             Step::Request(port, datagram) => {
@@ -222,10 +224,12 @@ fn play(case: Case) -> Outcome {
         while let Some(event) = home.device.poll_event() {
             settled += usize::from(matches!(event, Event::Settled { interval: 2.., .. }));
             match event {
-                Event::Handover { .. } if case.submits => home.device.send_only(now / INTERVAL_MS),
-                _ => home.is_off = case.submits,
+                _ if !case.submits || home.stays_until.is_some() => {}
+                Event::Handover { .. } => home.device.send_only(now / INTERVAL_MS),
+                _ => home.stays_until = home.device.stay(now, now / INTERVAL_MS).or(Some(now)),
             }
         }
+        home.is_off = home.stays_until.is_some() && !home.device.is_staying();
         if std::mem::replace(&mut home.alarm, home.device.poll_timeout()) != home.alarm {
             agenda.push(Reverse((home.alarm.max(now), index, Step::Alarm)));
         }
@@ -290,12 +294,26 @@ fn meters_that_are_not_told_lose_nothing_before_they_have_met_any_trouble() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: submit-meets-rotation-unprepared")]
 fn meters_that_run_only_for_each_reading_lose_none_to_a_rotation() {
     let link = SharedLink { kbit_s: 15, meters: 60 };
     let Outcome { lost, .. } = play(Case { link, submits: true, boots_ms: 96_000, last: 24, ..TENTH });
-    assert!(lost.keys().all(|&interval| interval >= 14), "{lost:?}");
-    assert!(lost.is_empty(), "known issue: submit-meets-rotation-unprepared, {lost:?}");
+    assert!(lost.is_empty(), "{lost:?}");
+}
+
+/// Their searches take three whole intervals of this link.
+#[test]
+fn nor_do_they_on_the_fullest_link() {
+    let Outcome { lost, .. } = play(Case { submits: true, boots_ms: 96_000, queue_ms: 2_000, ..TENTH });
+    assert!(lost.is_empty(), "{lost:?}");
+}
+
+#[test]
+fn they_all_recover_from_a_handover_that_an_outage_hid() {
+    let outage = (close(2) + CUTOFF_MS, close(14) + 400_000);
+    let link = SharedLink { kbit_s: 6, meters: 80 };
+    let Outcome { lost, .. } =
+        play(Case { link, outage, submits: true, boots_ms: 96_000, last: 29, ..TENTH });
+    assert!(lost[&14] == 80 && lost.keys().all(|&it| it < 27), "{lost:?}");
 }
 
 /// Each start asks for handovers. The link is too empty to be thin, and its queue has made all operators look silent.
