@@ -1,6 +1,6 @@
 # A meter whose UDP is blocked follows a handover too slowly
 
-**Fixed.** A meter that had a gateway, could not reach the operators and had missed a rotation took 78 s to follow it, and lost that reading.
+**Fixed.** A meter that had a gateway, could not reach the operators and had missed a rotation took 78 s to follow it, and lost that reading. The fix is in `gridsum-meter` only: **firmware still has the fault,** since the Cortex-M0 has 520 bytes of flash left, and what the fix would take there is not measured.
 
 **Found by** an independent test of the meters' fixes. 3acd3b40 does the same.
 

@@ -8,6 +8,12 @@
 
 **Tried.** [After a silence, send a probe,](../../experiments/probe-after-lost-poll.patch) rest only for its bytes, and do not back off. That passed the test below, but in an outage untold meters then offered their link 679 kB in an interval, where it carries 675. With the backoff kept, the last receipt still came 47 s late.
 
-**A fix to try.** The same, with a backoff that begins only once every operator has been silent.
+[Three smaller changes](../../experiments/rest-by-the-last-queue.patch) were played on eight seeds. A shortens the rest after one silence if the last answer was quick. B probes after any silence. C puts off the backoff until every operator has been silent, if any was ever heard.
+
+| | none | A | AB | AC | ABC |
+|---|--:|--:|--:|--:|--:|
+| the last receipt, s | 323 to 491 | 218 to 413 | 271 to 379 | 187 to 355 | 189 to 304 |
+
+**A fix to try.** All three. They have yet to be run against the tests of outages, and to be measured on the Cortex-M0.
 
 **Test.** `so_has_one_that_loses_a_tenth_of_its_datagrams`, which is expected to fail.
