@@ -37,6 +37,8 @@ When an outage had hidden the handover, 190 of the 200 still never recovered. Th
 
 ## Cost
 
-Now and then `submit` ends minutes after it has printed its outcome. To kill it then is like killing it before: the next command without `--interval` [is taken for its retry](retries-of-submit.md). A liar can make each stay last until its moment.
+Now and then `submit` ends minutes after it has printed its outcome. [The note of its try](retries-of-submit.md) is removed before the stay. The first version kept it, so a kill in the stay had the next reading taken for a retry, and lost it. The price is that a command which is killed after it has printed a final outcome, and is repeated after the next close without `--interval`, is a new reading.
+
+A stay holds the folder's lock only for each step, as any run does. A script that submits for several meters of one tight link in turn is held up by a stay, so each must start by itself. A liar can make each stay last until its moment.
 
 A timetable with no quiet time has no stays. Its runs ask at once, as before.

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
-sys.path += [str(ROOT / "firmware"), str(ROOT / "tests" / "python")]
+sys.path += [str(ROOT / "firmware"), str(ROOT / "tests"), str(ROOT / "tests" / "python")]
 FIGURES = []
 
 

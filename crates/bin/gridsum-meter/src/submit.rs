@@ -6,6 +6,7 @@ use gridsum_meter::Error::{Forgotten, NoReading, OtherFormat, OutOfRange, Second
 use gridsum_meter::home::HomeError;
 use gridsum_meter_daemon::{DaemonError, MeterDaemon, ReportOutcome};
 use gridsum_protocol::Interval;
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -48,7 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn attempt(args: &Args) -> anyhow::Result<u8> {
-    let (daemon, folder) = (args.reporting.daemon(None, |_| {})?, &args.reporting.folder.dir);
+    let (mut daemon, folder) = (args.reporting.daemon(None, |_| {})?, &args.reporting.folder.dir);
     let interval =
         args.interval.or(daemon.last_closed()).context("no interval has closed yet; --interval 0 waits")?;
     let earlier = Unanswered::load(folder, daemon.waiting().first().copied())?.filter(|it| {
@@ -65,16 +66,22 @@ fn attempt(args: &Args) -> anyhow::Result<u8> {
     }
     // The refusal of another reading does not answer the one that is kept.
     let is_same = daemon.reading(interval).is_none_or(|wh| wh == args.wh);
-    let code = submit(args, daemon, interval)?;
+    let runtime = crate::runtime()?;
+    let submitted = runtime.block_on(daemon.submit(interval, args.wh, args.interval.is_none()));
+    let has_outcome = submitted.is_ok();
+    let code = tell(args, submitted, &daemon.receipt_path(interval))?;
     if code != NOT_KNOWN && other.is_none() && (earlier.is_none() || is_same) {
         Unanswered::remove(folder)?;
+    }
+    // The note is gone by now, so that the next reading is not taken for a retry if this is cut short.
+    if has_outcome {
+        runtime.block_on(daemon.stay(interval));
     }
     Ok(code)
 }
 
-fn submit(args: &Args, mut daemon: MeterDaemon, interval: Interval) -> anyhow::Result<u8> {
-    let (receipt, runtime) = (daemon.receipt_path(interval), crate::runtime()?);
-    match runtime.block_on(daemon.submit(interval, args.wh, args.interval.is_none())) {
+fn tell(args: &Args, submitted: Result<ReportOutcome, DaemonError>, receipt: &Path) -> anyhow::Result<u8> {
+    match submitted {
         Err(DaemonError::Home(HomeError::Meter(refusal @ (SecondReading | OutOfRange)))) => {
             eprintln!("refused: {refusal}");
             Ok(NEVER_COUNTS)
@@ -86,11 +93,7 @@ fn submit(args: &Args, mut daemon: MeterDaemon, interval: Interval) -> anyhow::R
             }
             Ok(NOT_KNOWN)
         }
-        outcome => {
-            let code = announce(args, &outcome?);
-            runtime.block_on(daemon.stay(interval));
-            Ok(code)
-        }
+        outcome => Ok(announce(args, &outcome?)),
     }
 }
 

@@ -19,7 +19,7 @@ use gridsum_protocol::{Interval, coap, wire};
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tempfile::TempDir;
@@ -32,6 +32,8 @@ enum Answers {
     Hint(Notice),
     /// The operators say that it is ten minutes earlier.
     ClockIsAhead,
+    /// It turns to `Lost` at the first question for a handover.
+    UntilHandover,
 }
 
 struct Site {
@@ -55,10 +57,16 @@ impl Site {
             let mut buffer = [0; 2048];
             while let Ok((length, from)) = socket.recv_from(&mut buffer) {
                 let (caller, request) = coap::read_request(&buffer[..length]).unwrap();
-                let response = match (&request, *answers.lock().unwrap()) {
+                let mut answers = answers.lock().unwrap();
+                let response = match (&request, *answers) {
+                    (Request::Handover(_), Answers::UntilHandover) => {
+                        *answers = Answers::Lost;
+                        continue;
+                    }
                     (Request::Time { .. }, Answers::ClockIsAhead) => world.times(11, now_ms() - 600_000),
                     (Request::Time { .. }, _) => world.times(11, now_ms()),
-                    (Request::Handover(_), _) | (_, Answers::Receipts | Answers::ClockIsAhead) => {
+                    (Request::Handover(_), _)
+                    | (_, Answers::Receipts | Answers::ClockIsAhead | Answers::UntilHandover) => {
                         world.answer(11, &request)
                     }
                     (_, Answers::Hint(notice)) => Response::Hint { notice, wait_ms: 0 },
@@ -77,12 +85,17 @@ impl Site {
     }
 
     fn output(&self, arguments: &str) -> std::process::Output {
+        self.command(arguments).output().unwrap()
+    }
+
+    fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum-meter"));
         command
             .env_clear()
             .env("GRIDSUM_COMMITTEE", "committee.toml")
             .env("RUNTIME_DIRECTORY", self.path(""));
-        command.current_dir(&self.folder).args(arguments.split_whitespace()).output().unwrap()
+        command.current_dir(&self.folder).args(arguments.split_whitespace());
+        command
     }
 
     #[track_caller]
@@ -188,6 +201,22 @@ fn a_script_that_never_retries_loses_only_the_reading_that_met_an_outage() {
     *site.answers.lock().unwrap() = Answers::Receipts;
     site.output(&format!("submit --gateway {} --no-direct --wh 30", site.gateway));
     assert_eq!(site.readings(), [1000, 30], "known issue: submit-drops-next-reading");
+}
+
+#[test]
+fn a_submit_that_is_killed_in_its_stay_has_told_its_outcome_and_awaits_no_retry() {
+    let site = Site::new(slow_world());
+    *site.answers.lock().unwrap() = Answers::UntilHandover;
+    let options = format!("--gateway {} --no-direct --link-kbit-s 15 --link-meters 10", site.gateway);
+    let mut submit =
+        site.command(&format!("submit {options} --wh 100")).stdout(Stdio::piped()).spawn().unwrap();
+    while matches!(*site.answers.lock().unwrap(), Answers::UntilHandover) {
+        assert_eq!(submit.try_wait().unwrap(), None, "it has not stayed");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    submit.kill().unwrap();
+    assert!(String::from_utf8(submit.wait_with_output().unwrap().stdout).unwrap().contains("saved"));
+    assert!(!site.path("meter/unanswered.json").exists());
 }
 
 #[test]
