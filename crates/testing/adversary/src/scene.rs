@@ -109,15 +109,10 @@ impl Scene {
 
     /// Learns from a batch of an honest operator's.
     pub fn note(&mut self, batch: &Batch) {
-        match batch.body {
-            Body::Attested { .. }
-            | Body::Lost(_)
-            | Body::Disowned(_)
-            | Body::Annexed(..)
-            | Body::Booted
-            | Body::Named(_) => {}
-            Body::End => self.ended.insert(batch.author),
-            Body::Seal(_) => drop(self.seals.insert(batch.author, batch.clone())),
+        if batch.body == Body::End {
+            self.ended.insert(batch.author);
+        } else if let Body::Seal(_) = batch.body {
+            self.seals.insert(batch.author, batch.clone());
         }
     }
 }
