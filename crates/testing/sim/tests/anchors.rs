@@ -195,6 +195,18 @@ fn beside_absent_operators_a_restart_gives_totals_though_its_anchor_has_forgotte
     assert_eq!(broken, None, "known issue: forgetful-anchor-waits");
 }
 
+/// All peers confirm its disk, but none can say how it has voted.
+#[test]
+#[should_panic(expected = "known issue: forgetful-anchor-waits")]
+fn so_does_one_beside_operators_that_answer_it_and_keep_their_votes_back() {
+    let broken =
+        |down_ms, is_wiped| broken_rule(Plan::restart_beside_voteless(0, down_ms, is_wiped), Anchors::Kept);
+    assert_eq!([broken(8_000, false), broken(4_000, true)], [None; 2]);
+    let broken = broken(8_000, true);
+    assert!(matches!(broken, None | Some(Rule::Liveness)), "{broken:?}");
+    assert_eq!(broken, None, "known issue: forgetful-anchor-waits");
+}
+
 /// The first anchor has run on and knows nothing of the spare, and only one honest peer on that side does.
 #[test]
 fn a_second_move_with_the_first_files_is_safe_whichever_anchor_the_spare_had() {

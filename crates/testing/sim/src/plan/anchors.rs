@@ -76,6 +76,24 @@ impl Plan {
         draft.plan
     }
 
+    /// The same, but the `f` operators only keep their votes back, and the process dies as it seals.
+    pub fn restart_beside_voteless(seed: u64, down_ms: u64, is_anchor_wiped: bool) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, 1);
+        draft.add_every_meter(0);
+        let (voteless, to) = (draft.cast_all(Role::Unreliable), draft.plan.everyone());
+        for kind in [Cue::Vote, Cue::Certificate] {
+            draft.strike(draft.plan.hosts_of(voteless), Effect::Withhold { to, kind }, Start::At(0), None);
+        }
+        let restarted = draft.split_honest(1).0;
+        let on_seal = Start::On { cue: Cue::Seal, interval: 0, by: restarted, after_ms: 0 };
+        draft.strike(restarted, Effect::Kill(Loss::Memory), on_seal, Some(down_ms));
+        if is_anchor_wiped {
+            draft.strike(restarted, Effect::Anchor(AnchorFault::Wipe), on_seal, Some(0));
+        }
+        draft.plan
+    }
+
     /// `f` operators are gone for good, and one more loses its data amid interval 0. Nobody helps, and the run goes on until
     /// that interval would hold up later ones. Its anchor may have restarted meanwhile.
     pub fn wiped_beside_absent(seed: u64, has_anchor_restarted: bool) -> Self {
