@@ -1,6 +1,6 @@
 # Annexes: two needless refusals, and one more batch
 
-**Current.** [The protocol](../docs/protocol.md#cover) has the rules.
+**Current,** but for renamed districts, whose sparing [was undone](#why-it-was-undone). [The protocol](../docs/protocol.md#cover) has the rules.
 
 A refusal is final. Two harmless things caused one: [a renamed district](bugs/bug-renaming-refuses-totals.md), and [leads that could not reach their workers](bugs/bug-unnamed-disowned-refuse-district.md). In both, the lead knew more than its lane could say.
 
@@ -12,9 +12,9 @@ A refusal is final. Two harmless things caused one: [a renamed district](bugs/bu
 | Wait for a person, as in a mass disowning. | One street would stop all rounds, and the roster's change needs a round. |
 | Accept a renaming once the roster has adopted it. | Nodes confirm rows by the register, so that usually changes first. |
 | Take the same meters under another name for the same district. | A district that has gone whole to a depot looks the same. 49 of its meters and one home of another would open the pool. |
-| **The same, but they give the pool no cover.** | Chosen. |
+| **The same, but they give the pool no cover.** | Chosen, and later undone. |
 
-Its own total is safe because the register still has all of its meters together, and no other enrolled meter with them. So none is a home beside a depot. That must hold in all rosters that still count, taken together:
+Its own total was thought safe because the register still has all of its meters together, and no other enrolled meter with them. So none is a home beside a depot. That must hold in all rosters that still count, taken together:
 one change could bring a home in and the next take the depot out, and the roster between them is never checked by itself. Nodes still page their operators, and add no meter to such a district.
 
 The pool's figure is taken for each sealer, and only then is the third highest chosen. A vote on "renamed" beside a vote on the count would fail. If one honest register sees a renaming and two disown the meters, neither has three.
@@ -35,8 +35,8 @@ The annex is part of the lane's first batch. In a batch of its own, a torn log c
 
 ## How it was tried
 
-- Whole rounds have liars that forge annexes, registers that differ, and lost messages. Real nodes play a renaming.
-- The simulator had no registers. Now every seed has a twin with 128 silent disowned meters, one that reports, and a renamed district. Its judge works out by itself which sets may open.
+- Whole rounds have liars that forge annexes, registers that differ, and lost messages.
+- The simulator had no registers. Now every seed has a twin with 128 silent disowned meters, one that reports, and a district that is disowned whole. Its judge works out by itself which sets may open.
 - The formal model has no cover. To it an annex is an empty batch, as a declaration is, and no rule of saving or closing has changed.
 
 ## Cost
@@ -44,8 +44,27 @@ The annex is part of the lane's first batch. In a batch of its own, a torn log c
 - A lane's first batch may take 1.8 MB, where it took 1.3. An honest one grows by 12 bytes for each disowned meter of another slice.
 - At each close a further worker passes once more over its slice, and sends its lead 8 bytes for each silent meter, up to 1.6 MB. It sends as much again every 5 s while the round lives.
 
-## What an attack found
+## Why it was undone
 
-- [A new home in a depot's district could be read](bugs/bug-depot-shows-new-home.md).
-- An export that respells every district is no longer a mass disowning, so nothing waits, and the pool is refused for good. That is not mended.
-- A renaming that reuses another district's name is not spared during its notice. Nor is that.
+Sparing renamed districts mended refused totals, and caused worse:
+
+| bug | kind |
+|---|---|
+| [A new home in a depot's district was read](bugs/bug-depot-shows-new-home.md), while the registers could not be. | a leak |
+| [So was a home that the registers call `removed`](bugs/bug-depot-shows-removed-home.md). That took no fault at all. | a leak |
+| [An export that respells every district no longer waited](bugs/bug-respelt-export-loses-pool.md). | lost totals |
+| Names that were swapped were not spared. By reading, nor was a district that a meter left during the notice. | the old bug |
+
+**The wrong guess** was that "all of its meters together" can be read from a register. Every other use of the register errs on the safe side when it is stale or wrong about a meter: it disowns too much, or no less than before. Sparing gave cover *back*, and so needed the register to be fresh, and right about every meter of the district.
+Each leak had a patch of a few lines, and the first got one. Nothing showed that there was no third.
+
+| option | why not, or why |
+|---|---|
+| Patch the second leak too. | A district in a depot and a renamed one still give the same register. Safety would rest on a list of all the ways that a home can be among its meters. |
+| Have every renaming wait as a mass disowning. | The roster's change needs a round, and no round opens meanwhile. The one answer that lets rounds go on refuses the totals. A large renaming waits in any case. |
+| **Disown them again.** | Chosen. [The old bug](bugs/bug-renaming-refuses-totals.md) is open again, and the design is `experiments/spared-renamings.patch`. |
+
+Two things that such a node stored still open:
+
+- **A lane that marks a district.** Nodes still heed the mark, which only ever takes cover from the pool. Otherwise a round that was decided before an upgrade could open other sets after it, and the two could be subtracted.
+- **A file of disowned meters that spares a district.** It lacks that district's meters. So the node opens no new round until it has read its register, which it tries at its start and in each interval. A round that was already open, with its lane not begun, goes by the file, as in a mass disowning.

@@ -113,6 +113,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [demo-csv-times](bug-demo-csv-times.md): the demo's CSV has made-up times.
 - [depot-shows-new-home](bug-depot-shows-new-home.md): a district in a depot could show a new home.
+- [depot-shows-removed-home](bug-depot-shows-removed-home.md): a district in a depot could show a home that the registers call removed.
 - [digit-hides-header](bug-digit-hides-header.md): a roster whose first heading had a digit was refused.
 - [display-ends-mark-too-soon](bug-display-ends-mark-too-soon.md): a display that was read during a forgotten dip let its return be billed as exact.
 - [display-ignored-after-carry](bug-display-ignored-after-carry.md): true displays were refused where a statement carried a blank stay past a move.
@@ -456,6 +457,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [rejoin-claims-success](bug-rejoin-claims-success.md): `gridsum rejoin` reported a success that never happened.
 - [release-cannot-be-packed](bug-release-cannot-be-packed.md): the lab's completions panicked.
 - [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
+- [removal-passes-for-mass](bug-removal-passes-for-mass.md): a removal of a third of a small town passed for a mass disowning.
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
 - [renamed-district-shortens-area](bug-renamed-district-shortens-area.md): a range across a renaming gave short areas as whole.
 - [renaming-halves-settlement](bug-renaming-halves-settlement.md): a renamed district got a false loss, and lost its series.
@@ -472,6 +474,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [reset-hides-leap-in-parts](bug-reset-hides-leap-in-parts.md): a leap in parts is billed as exact if the register is reset after its fall.
 - [reset-taken-for-death](bug-reset-taken-for-death.md): a live peer whose connection was cut was not waited for.
 - [reset-taken-for-leap](bug-reset-taken-for-leap.md): a young register that is reset loses the energy before.
+- [respelt-export-loses-pool](bug-respelt-export-loses-pool.md): an export that respelt every district lost the pool.
 - [rest-outlasts-promise](bug-rest-outlasts-promise.md): on a lossy mesh the last receipts are late.
 - [restart-drops-doubtful-reports](bug-restart-drops-doubtful-reports.md): a restart in a stall lost the reports of meters whose enrolment the node had missed.
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.

@@ -6,8 +6,8 @@
 
 **Cause.** The mark outlasts a register that cannot be read, but the objection to rows for such a district did not.
 
-**Fix.** While it cannot read its register, a node signs for no application that enrols a meter in a district that is marked, even if that is approved.
+**Fix.** [No district is spared as renamed](../annexes.md#why-it-was-undone). A first fix only held back rows for such a district, and left [another way](bug-depot-shows-removed-home.md).
 
-**Test.** The suite has none yet.
+**Test.** `a_district_that_has_gone_whole_to_a_depot_is_no_cover_for_a_new_home` fails without the fix. So does `nor_a_new_home_that_is_approved_while_they_cannot_be_read`, which plays the case on real nodes. The first case was played again, and all 7 intervals were refused.
 
-**Cost.** The rest of that application waits too.
+**Cost.** A true renaming has its totals refused again.

@@ -1,14 +1,13 @@
-# While a district was being renamed, its totals could be refused
+# While a district is being renamed, its totals can be refused
 
-**Fixed.** A district's totals were refused as `disowned`, for good, while the registers called it by another name than the roster in force.
+**Open.** A district's totals are refused as `disowned`, for good, while the registers call it by another name than the roster in force. Keep its name, and rename only its area.
 
-**Found by** an independent test of the clients.
+**Found by** an independent test of the clients. A later one found the same where two districts swap their names.
 
-**Cause.** A register disowned each meter to which it gave another district, and went by the name. No moment for changing the registers was safe.
+**Cause.** A register disowns each meter to which it gives another district, and goes by the name. Nodes read it at an adoption, when that begins to hold, and hourly while they find a difference. So no moment for changing the registers is safe: with the registers first and a notice of 4 intervals, real nodes refused 4.
 
-**Fix.** A district that has exactly the same meters under another name keeps its cover for its own total, whether the register or the roster changes first. It gives the pool none, since it may have gone whole to a depot. [The annex](../annexes.md) of the lead's lane says so.
+**Tried.** A district with the same meters under another name kept its cover, from a4742708 on. A district that has gone whole to a depot looks the same, and two ways were found to read a home there. So that [was undone](../annexes.md#why-it-was-undone), and is kept as `experiments/spared-renamings.patch`.
 
-**Test.** `a_district_that_the_register_has_only_renamed_keeps_its_cover` failed without the fix. `a_district_that_the_registers_have_renamed_has_its_totals_and_hides_no_other_districts_home` plays it on real nodes, with a restart.
-`a_district_that_may_have_gone_whole_to_a_depot_hides_no_home_in_the_pool` and `a_district_is_not_renamed_if_one_home_may_be_apart_from_the_rest_or_they_have_joined_other_meters` try the attacks.
+**A fix to try.** Let a register give a district both names for a time, in a column of its own. Whoever keeps the register then vouches for the renaming, and no node guesses. It was not built.
 
-**Cost.** A new kind of batch, and more fields in `disowned-meters` meanwhile. A pool that has cover only with such a district is still refused. So is a district that is renamed in parts, or of which the register lacks a meter. No node can tell those from an attack.
+**Test.** `a_district_that_the_register_has_only_renamed_keeps_its_cover` is expected to fail.

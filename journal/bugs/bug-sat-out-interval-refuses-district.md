@@ -8,6 +8,6 @@
 
 **Fix.** It keeps a second set for the intervals beyond the stuck ones, and checks the register again when either roster changes. Both sets outlast a restart.
 
-**Test.** `the_rows_of_a_stuck_interval_that_is_sat_out_are_disowned_in_no_interval_beyond_it`, and `renamed_districts_and_the_meters_beyond_a_stuck_interval_outlast_a_restart`. It was not played on real processes.
+**Test.** `the_rows_of_a_stuck_interval_that_is_sat_out_are_disowned_in_no_interval_beyond_it`, and `the_meters_beyond_a_stuck_interval_outlast_a_restart`. It was not played on real processes.
 
 **Cost.** In such a stall a check of the register takes up to twice as long.

@@ -4,7 +4,7 @@
 //! those in the round's log for its later runs. So no worker can name an older register than its lead did.
 //! Nothing waits for this. A worker that is not told before it seals names nothing, and vouches for no meter.
 
-use crate::discounts::{self, Disowned, Renamed};
+use crate::discounts::{self, Disowned};
 use crate::lanes::Lanes;
 use crate::message::{DISOWNED_METERS_MAX, DisownedPiece, Message};
 use crate::params::{DISOWNED_RETRIES_MAX, DISOWNED_RETRY_METERS};
@@ -18,8 +18,6 @@ use std::sync::Arc;
 pub(crate) struct Declarer {
     /// What the register disowns now. Only a lead worker uses it.
     pub disowned: Arc<Disowned>,
-    /// The districts that it has under other names.
-    pub renamed: Arc<Renamed>,
     /// What a lead worker tells each of the others.
     for_workers: BTreeMap<Slice, Telling>,
     /// What any other worker has been told, until its lane has it.
@@ -50,7 +48,7 @@ impl Declarer {
             return Vec::new();
         }
         let is_afar = |meter| seat.committee.slice_of(meter) != 0;
-        discounts::declaration(&self.disowned, &self.renamed, &seat.roster, is_afar)
+        discounts::declaration(&self.disowned, &seat.roster, is_afar)
     }
 
     /// Sets aside each other worker's part of what has just been declared. It follows the declaration in the log, so no

@@ -19,20 +19,15 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The enrolled meters that an operator's register disowns, by the name of their district.
 pub type Disowned = BTreeMap<String, BTreeSet<MeterId>>;
 
-/// The districts that an operator's register has whole, but under other names. Each is renamed, or else all of it lies in a
-/// depot. Either way its meters hide its own homes, but they may hide nobody in the pool.
-pub type Renamed = BTreeSet<String>;
-
 /// The batches in which a lead worker says so, if it has anything to say. `is_afar` tells the meters of other slices.
 pub(crate) fn declaration(
     disowned: &Disowned,
-    renamed: &Renamed,
     roster: &SliceRoster,
     is_afar: impl Fn(MeterId) -> bool,
 ) -> Vec<Body> {
-    let (districts, none) = ((0..).zip(roster.districts()), BTreeSet::new());
-    let meters_of = |name| disowned.get(name).or(renamed.contains(name).then_some(&none));
-    let named = Vec::from_iter(districts.filter_map(|(index, it)| Some((index, it, meters_of(&it.name)?))));
+    let districts = (0..).zip(roster.districts());
+    let named =
+        Vec::from_iter(districts.filter_map(|(index, it)| Some((index, it, disowned.get(&it.name)?))));
     let counts = named.iter().map(|(index, _, meters)| (*index, meters.len().try_into().unwrap_or(u32::MAX)));
     let slots = named.iter().flat_map(|(_, district, meters)| {
         meters.iter().filter_map(|&meter| roster.slot(meter)).filter(|slot| district.slots.contains(slot))
@@ -43,9 +38,8 @@ pub(crate) fn declaration(
     let first = Declaration::new(counts.collect(), slots.clone(), roster.meters().len());
     let rest = first.bitmap.is_empty().then(|| Names::of(slots, roster.meters().len()));
 
-    let marked = named.iter().filter(|(_, it, _)| renamed.contains(&it.name)).map(|(index, ..)| *index);
     let meters = named.iter().flat_map(|(index, _, meters)| meters.iter().map(|meter| (*index, *meter)));
-    let annex = Annex::new(&Vec::from_iter(marked), meters.filter(|(_, meter)| is_afar(*meter)), &first);
+    let annex = Annex::new(meters.filter(|(_, meter)| is_afar(*meter)), &first);
     let first =
         if annex == Annex::default() { Body::Disowned(first) } else { Body::Annexed(first, annex.into()) };
     [first].into_iter().chain(rest.into_iter().flatten().map(Body::Named)).collect()
@@ -62,6 +56,7 @@ struct Sealer {
     silent: Vec<u32>,
     /// See [`Annex::meters`].
     afar: Vec<(u32, MeterId)>,
+    /// See [`Annex::renamed`].
     renamed: BTreeSet<u32>,
 }
 
@@ -202,12 +197,8 @@ mod tests {
         let row = |meter| Enrolment { meter, class: Class::Household, signing_key: key, exchange_key: key };
         let roster = Roster::new((0..=last).map(|meter| ("Harbour", row(meter)))).expect("it is sound");
         let roster = SliceRoster::new(&roster, |_| true);
-        let bodies = declaration(
-            &[("Harbour".to_owned(), [3, 600_000, last].into())].into(),
-            &Renamed::new(),
-            &roster,
-            |_| false,
-        );
+        let bodies =
+            declaration(&[("Harbour".to_owned(), [3, 600_000, last].into())].into(), &roster, |_| false);
 
         assert_eq!(bodies[0], Body::Disowned(Declaration { counts: vec![(0, 3)], bitmap: Vec::new() }));
         let mut whole = Vec::new();

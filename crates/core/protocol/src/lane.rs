@@ -228,7 +228,8 @@ impl Declaration {
 /// What a lead worker adds to its [`Declaration`]. They are one batch, so that no torn log keeps one without the other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Annex {
-    /// A bit for each district, lowest first, set if the register has all of it under another name.
+    /// A bit for each district, lowest first, set if it is to give the pool no cover. Only earlier programs set any, for a
+    /// district that their register had under another name. Their decided rounds must keep their ruling.
     pub renamed: Vec<u8>,
     /// Disowned meters of the other slices, each with the district in whose count it is.
     pub meters: Vec<(u32, MeterId)>,
@@ -237,13 +238,9 @@ pub struct Annex {
 impl Annex {
     const METER_BYTES: usize = size_of::<u32>() + size_of::<MeterId>();
 
-    /// Marks these districts, and takes as many of these meters as fit beside the declaration.
-    pub fn new(renamed: &[u32], meters: impl Iterator<Item = (u32, MeterId)>, beside: &Declaration) -> Self {
-        let bytes = renamed.iter().max().map_or(0, |last| *last as usize / 8 + 1);
-        Self {
-            renamed: bitmap(renamed.iter().copied(), bytes),
-            meters: meters.take(Self::room_beside(beside)).collect(),
-        }
+    /// Takes as many of these meters as fit beside the declaration.
+    pub fn new(meters: impl Iterator<Item = (u32, MeterId)>, beside: &Declaration) -> Self {
+        Self { renamed: Vec::new(), meters: meters.take(Self::room_beside(beside)).collect() }
     }
 
     fn room_beside(declaration: &Declaration) -> usize {

@@ -5,12 +5,13 @@
 //!
 //! What has been accepted has a copy beside the keys. Without it, all would be a new mass after the loss of the data folder.
 
-use crate::worker::{Discounted, Discounts};
-use gridsum_aggregator::{Disowned, Renamed};
+use crate::worker::Discounts;
+use gridsum_aggregator::Disowned;
 use gridsum_files::Draft;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::{Hash, Interval, wire};
-use gridsum_register::{RosterCheck, is_mass_disowning};
+use gridsum_register::RosterCheck;
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -48,10 +49,17 @@ impl Disownings {
         it
     }
 
-    /// Takes what a check of a roster of so many meters has found.
-    pub fn take(&mut self, found: Discounts, enrolled: u64) {
+    /// Whether no round may open: a mass is unconfirmed, or only the register can tell the meters of a [`Spared`] district.
+    pub fn must_wait(&self) -> bool {
+        let Discounts { all, later } = &self.accepted;
+        let mut districts = all.values().chain(later.iter().flat_map(|(_, it)| it.values()));
+        self.unconfirmed.is_some() || districts.any(BTreeSet::is_empty)
+    }
+
+    /// Takes what a check has found. `is_mass` weighs that against what has been accepted.
+    pub fn take(&mut self, found: Discounts, is_mass: impl FnOnce(&Disowned) -> bool) {
         self.look_for_confirmation();
-        if is_mass_disowning(&self.accepted.all.disowned, &found.all.disowned, enrolled) {
+        if is_mass(&self.accepted.all) {
             if self.unconfirmed.is_none() {
                 tracing::error!("{UNCONFIRMED}");
             }
@@ -105,14 +113,18 @@ pub(crate) const UNCONFIRMED: &str = "the register newly disowns over 5% of all 
 
 const CHECKSUM: &str = "gridsum/1 file of disowned meters";
 
+/// Districts whose meters an earlier program left out, as it took them for renamed. Each is read as one with no meters, which
+/// no check gives.
+type Spared = BTreeSet<String>;
+
 /// The meters, and then whatever else there is to say. A checksum ends it.
 fn encode(Discounts { all, later }: &Discounts) -> Vec<u8> {
     fn checked(contents: impl borsh::BorshSerialize) -> Vec<u8> {
         wire::encode_versioned(&(&contents, wire::digest(CHECKSUM, &contents)))
     }
-    match later.as_ref().map(|(from, it)| (from, &*it.disowned, &*it.renamed)) {
-        None if all.renamed.is_empty() => checked(&*all.disowned),
-        later => checked((&*all.disowned, &*all.renamed, later)),
+    match later {
+        None => checked(&**all),
+        Some((from, later)) => checked((&**all, Spared::new(), Some((from, &**later, Spared::new())))),
     }
 }
 
@@ -124,13 +136,14 @@ fn read(path: &Path) -> Option<Discounts> {
     }
     let bytes = std::fs::read(path).ok()?;
     checked::<Disowned>(&bytes).map(Discounts::from).or_else(|| {
-        let (disowned, renamed, later): (_, _, Option<(Interval, _, _)>) = checked(&bytes)?;
-        let both = |disowned: Disowned, renamed: Renamed| Discounted {
-            disowned: disowned.into(),
-            renamed: renamed.into(),
+        let (all, spared, later): (_, _, Option<(Interval, _, _)>) = checked(&bytes)?;
+        let both = |disowned: Disowned, spared: Spared| {
+            Disowned::from_iter(
+                disowned.into_iter().chain(spared.into_iter().map(|it| (it, BTreeSet::new()))),
+            )
         };
-        let later = later.map(|(from, disowned, renamed)| (from, both(disowned, renamed)));
-        Some(Discounts { all: both(disowned, renamed), later })
+        let later = later.map(|(from, disowned, spared)| (from, both(disowned, spared).into()));
+        Some(Discounts { all: both(all, spared).into(), later })
     })
 }
 
@@ -165,7 +178,7 @@ mod tests {
     fn start(folder: &Path) -> Disownings {
         std::fs::create_dir_all(folder.join("data")).unwrap();
         let mut it = Disownings::open(&folder.join("data"), &folder.join("operator.key"));
-        it.take(mass().into(), 3000);
+        it.take(mass().into(), |accepted| gridsum_register::is_mass_disowning(accepted, &mass(), 3000));
         it
     }
 
@@ -188,14 +201,31 @@ mod tests {
     }
 
     #[test]
-    fn renamed_districts_and_the_meters_beyond_a_stuck_interval_outlast_a_restart() {
+    fn the_meters_beyond_a_stuck_interval_outlast_a_restart() {
         let folder = tempfile::tempdir().unwrap();
         let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
-        let all = Discounted { disowned: mass().into(), renamed: Renamed::from(["Hill".into()]).into() };
-        for later in [None, Some((7, Discounted { disowned: Default::default(), ..all.clone() }))] {
-            let found = Discounts { all: all.clone(), later };
-            open().take(found.clone(), 100_000);
-            assert_eq!(open().accepted, found);
+        for later in [None, Some((7, Default::default()))] {
+            let found = Discounts { all: mass().into(), later };
+            open().take(found.clone(), |_| false);
+            assert_eq!((open().accepted, open().must_wait()), (found, false));
+        }
+    }
+
+    #[test]
+    fn a_file_that_spares_a_district_opens_and_no_round_does_until_the_register_is_read() {
+        let (hill, none) = (Spared::from(["Hill".into()]), Spared::new());
+        let later = Some((7 as Interval, mass(), &hill));
+        for contents in [(mass(), &hill, None), (mass(), &none, later)] {
+            let folder = tempfile::tempdir().unwrap();
+            let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
+            let bytes = wire::encode_versioned(&(&contents, wire::digest(CHECKSUM, &contents)));
+            std::fs::write(folder.path().join(NAME), bytes).unwrap();
+            for _restart in 0..2 {
+                let it = open();
+                assert!(it.must_wait() && it.accepted.all["Harbour"] == mass()["Harbour"]);
+            }
+            open().take(mass().into(), |_| false);
+            assert!(!open().must_wait());
         }
     }
 

@@ -8,8 +8,9 @@ use crate::disowned_file::{self, Disownings};
 use crate::first_roster::FirstRoster;
 use crate::register_source::RegisterSource;
 use crate::runtime::Context;
-use crate::worker::{Applied, Confirmation, Discounted, Discounts, MembershipWriter, Worker};
+use crate::worker::{Applied, Confirmation, Discounts, MembershipWriter, Worker};
 use bytes::Bytes;
+use gridsum_aggregator::Disowned;
 use gridsum_protocol::amendment::{Amendment, Change, Overlap};
 use gridsum_protocol::application::Opinion;
 use gridsum_protocol::committee::Committee;
@@ -17,8 +18,8 @@ use gridsum_protocol::history::History;
 use gridsum_protocol::roster::Roster;
 use gridsum_protocol::{Hash, Interval, MeterId, wire};
 use gridsum_register::{
-    ApprovalFolder, Assessment, Basis, Case, Ceiling, Register, Renamings, Review, RosterCheck, RowChange,
-    assess,
+    ApprovalFolder, Assessment, Basis, Case, Ceiling, Register, Review, RosterCheck, RowChange, assess,
+    is_mass_disowning,
 };
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -143,7 +144,7 @@ impl Registrar {
     /// Tells the worker what the register disowned at the last check, which may have been before a restart.
     pub fn tell_disowned(&self, writer: &MembershipWriter) {
         writer.disown(self.disowned.accepted.clone());
-        writer.await_confirmation(self.disowned.unconfirmed.is_some());
+        writer.await_confirmation(self.disowned.must_wait());
     }
 
     /// Runs for as long as the worker lasts. The result is closed if it stops.
@@ -241,13 +242,12 @@ impl Registrar {
         let Some(register) = self.register.as_ref().filter(|_| !is_done) else { return };
         self.checked = Some(((history.next_place().previous, interval), Instant::now()));
         let check = self.first_roster.read().map_err(|error| format!("{error:#}")).map(|first| {
-            let (newest, discounts, enrolled) = check_rosters(history, &first, register, in_force);
-            let is_lasting =
-                *discounts.all.disowned == newest.discounts(None) && discounts.all.renamed.is_empty();
+            let found = check_rosters(history, &first, register, in_force);
+            let is_lasting = *found.discounts.all == found.newest.discounts(None);
             self.disowned_until = (!is_lasting).then_some(in_force.counts());
-            self.disowned.take(discounts, enrolled);
-            disowned_file::write_list(&self.data_dir, &newest);
-            newest
+            self.disowned.take(found.discounts.clone(), |accepted| found.is_mass(accepted));
+            disowned_file::write_list(&self.data_dir, &found.newest);
+            found.newest
         });
         self.tell_disowned(writer);
         self.findings.send_modify(|findings| {
@@ -348,53 +348,56 @@ impl Registrar {
             basis,
             rows_max: self.rows_max,
         };
-        let run = run.collect::<Result<Vec<_>, _>>()?;
-        let rows = run.iter().copied().flat_map(RowChange::all_of);
-        anyhow::ensure!(
-            self.register.is_some() || !enrols_in(&self.disowned.accepted.all.renamed, rows),
-            "rows are for a district that the register last had under another name; they wait until it can be read"
-        );
-        let mut assessment = assess(&case, &run);
+        let mut assessment = assess(&case, &run.collect::<Result<Vec<_>, _>>()?);
         assessment.review.register_error = self.findings.borrow().register_error.clone();
         Ok(assessment)
     }
 }
 
-/// Holds every roster that may still count against the register. Returns the check of the newest, what lanes are to say, and
-/// how many meters the newest has.
+/// How the rosters that may still count stand against the register.
+pub(crate) struct Found {
+    newest: RosterCheck,
+    /// What lanes are to say.
+    pub discounts: Discounts,
+    /// How many meters the newest roster has.
+    enrolled: u64,
+    /// How many the largest has.
+    enrolled_max: u64,
+}
+
+impl Found {
+    /// Meters whose removal is adopted are weighed against a roster that still has them.
+    pub fn is_mass(&self, accepted: &Disowned) -> bool {
+        is_mass_disowning(accepted, &self.newest.discounts(None), self.enrolled)
+            || is_mass_disowning(accepted, &self.discounts.all, self.enrolled_max)
+    }
+}
+
+/// Holds every roster that may still count against the register.
 pub(crate) fn check_rosters(
     history: &History,
     first: &Roster,
     register: &Register,
     counts: InForce,
-) -> (RosterCheck, Discounts, u64) {
+) -> Found {
     let (rule, last) = (history.committee_chain().newest().terms().rule(), history.registry(first, u64::MAX));
-    let newest = RosterCheck::of(&last, register, rule);
-    let since = |in_force| {
-        let (mut earlier, mut renamings) = (Vec::new(), Renamings::default());
+    let (newest, enrolled) = (RosterCheck::of(&last, register, rule), last.sizes().values().sum());
+    let mut enrolled_max: u64 = enrolled;
+    let mut since = |in_force| {
+        let mut earlier = Vec::new();
         // A meter whose removal is adopted is still counted until the notice has run out.
         for count in earlier_rosters(history, in_force) {
             let registry = history.registry(first, count);
             earlier.push(RosterCheck::of(&registry, register, rule).follow_moves(&registry, &last));
-            renamings.add(&registry, register);
+            enrolled_max = enrolled_max.max(registry.sizes().values().sum());
         }
-        let mut checks = [vec![newest.clone()], earlier].concat();
-        // A roster between two of these could have a home of one beside a depot of the other.
-        if checks.len() > 1 {
-            renamings.add(&last, register);
-            checks.iter_mut().for_each(|check| check.spare_only(&renamings));
-        }
-        let renamed = checks.iter().flat_map(RosterCheck::renamed).map(str::to_owned);
-        Discounted {
-            disowned: checks[0].discounts(&checks[1..]).into(),
-            renamed: Arc::new(renamed.collect()),
-        }
+        Arc::new(newest.discounts(&earlier))
     };
     // A worker that sits a stuck interval out may yet begin its lane there. That roster must not cost later intervals their cover.
     let from = (counts.unstuck > counts.oldest).then_some(counts.unstuck_from);
     let discounts =
         Discounts { all: since(counts.oldest), later: from.map(|from| (from, since(counts.unstuck))) };
-    (newest, discounts, last.sizes().values().sum())
+    Found { newest, discounts, enrolled, enrolled_max }
 }
 
 /// How many amendments hold in the oldest interval whose lanes may not all have begun: the first that is undeclared,
@@ -417,14 +420,6 @@ fn earlier_rosters(history: &History, in_force: u64) -> Vec<u64> {
     }
     counts.extend((in_force < history.next_place().sequence).then_some(in_force));
     counts
-}
-
-/// Such a district may lie in a depot, and only a fresh check would keep a new home's total from being opened there.
-fn enrols_in<'a>(
-    renamed: &gridsum_aggregator::Renamed,
-    mut rows: impl Iterator<Item = RowChange<'a>>,
-) -> bool {
-    rows.any(|row| matches!(row, RowChange::Enrol(district, _) if renamed.contains(district)))
 }
 
 fn meters_of(amendment: &Amendment) -> impl Iterator<Item = MeterId> {

@@ -4,7 +4,7 @@
 //! it, so a district that has many needs its cover beside them.
 
 use crate::allowance::Sizes;
-use crate::{Register, Renamings, RowChange, UNATTENDED_PERCENT};
+use crate::{Register, RowChange, UNATTENDED_PERCENT};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::cover::Rule;
 use gridsum_protocol::quoted::Quoted;
@@ -26,9 +26,6 @@ pub struct RosterCheck {
     by_district: ByDistrict,
     /// Those of them whose device it plans. They give no cover either, but nobody need be told of them.
     planned: BTreeSet<MeterId>,
-    /// The districts that it has under other names, each with those of its meters of which it says nothing worse. They keep their
-    /// cover there. They still count as disowned in all else, since the whole district may have gone to a depot.
-    renamed: ByDistrict,
     /// The districts in which they are over [`UNATTENDED_PERCENT`] of the meters, or over half of what an attacker needs.
     pub exposed: Vec<String>,
     /// How many enrolled meters it lacks, or gives only in part. They may be invented.
@@ -50,19 +47,8 @@ impl RosterCheck {
         }
         let counts = Sizes::from_iter(found.iter().map(|(name, meters)| (*name, meters.len() as u64)));
         let exposed = exposed(&counts, registry.sizes(), rule).map(str::to_owned).collect();
-        let mut renamings = Renamings::default();
-        if counts.iter().any(|(name, count)| registry.sizes().get(name) == Some(count)) {
-            renamings.add(registry, register);
-        }
-        let is_sound = |meter: &MeterId| {
-            registry.find(*meter).and_then(|it| it.row).is_some_and(|row| !register.disowns(None, row))
-        };
-        let renamed = found.iter().filter(|(name, _)| renamings.has(name));
-        let renamed = renamed
-            .map(|(name, it)| (name.to_string(), it.iter().copied().filter(is_sound).collect()))
-            .collect();
         let by_district = found.into_iter().map(|(name, meters)| (name.to_owned(), meters)).collect();
-        Self { by_district, planned, renamed, exposed, unregistered }
+        Self { by_district, planned, exposed, unregistered }
     }
 
     /// Adds each meter to the district that `later` gives it, if it has other keys there than in the roster that was
@@ -93,28 +79,11 @@ impl RosterCheck {
     ///
     /// Districts that are not exposed count too, since a few meters in each of many can fill the pool.
     pub fn discounts<'a>(&self, others: impl IntoIterator<Item = &'a Self>) -> ByDistrict {
-        let mut discounts = ByDistrict::new();
-        let mut add = |check: &Self| {
-            for (name, meters) in &check.by_district {
-                let meters = check.renamed.get(name).map_or_else(|| meters.clone(), |spared| meters - spared);
-                if !meters.is_empty() {
-                    discounts.entry(name.clone()).or_default().extend(meters);
-                }
-            }
-        };
-        add(self);
-        others.into_iter().for_each(add);
+        let mut discounts = self.by_district.clone();
+        for (name, other) in others.into_iter().flat_map(|check| &check.by_district) {
+            discounts.entry(name.clone()).or_default().extend(other);
+        }
         discounts
-    }
-
-    /// The districts that [`Self::discounts`] spares as renamed. They must give the pool no cover.
-    pub fn renamed(&self) -> impl Iterator<Item = &str> {
-        self.renamed.keys().map(String::as_str)
-    }
-
-    /// Spares no district that other rosters show to be more than renamed.
-    pub fn spare_only(&mut self, renamings: &Renamings) {
-        self.renamed.retain(|name, _| renamings.has(name));
     }
 
     /// What the operator should be told. It goes to the log, and so names no meter.

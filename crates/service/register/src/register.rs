@@ -112,16 +112,6 @@ impl Register {
         self.entries.iter().filter(|(_, entry)| *entry != Entry::Incomplete).map(|(meter, _)| *meter)
     }
 
-    /// The number of the district in which it has a meter installed.
-    pub(crate) fn place_of(&self, meter: MeterId) -> Option<u32> {
-        if let Entry::Installed(number, _) = self.entry(meter)? { Some(*number) } else { None }
-    }
-
-    /// Its number for the district of this name.
-    pub(crate) fn place_named(&self, name: &str) -> Option<u32> {
-        self.districts.get(name).copied()
-    }
-
     fn entry(&self, meter: MeterId) -> Option<&Entry> {
         find(&self.entries, meter)
     }

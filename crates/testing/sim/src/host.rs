@@ -14,10 +14,10 @@ use crate::town::Term;
 use crate::{amending, anchor, liar, log, tcp};
 use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
-use gridsum_aggregator::{Counters, Phase, Progress};
+use gridsum_aggregator::{Counters, Disowned, Phase, Progress};
 use gridsum_anchor::Owner;
 use gridsum_node::net::{Inbox, Links};
-use gridsum_node::worker::{Discounted, Discounts, MembershipWriter, Parts, Worker, WorkerIdentity};
+use gridsum_node::worker::{MembershipWriter, Parts, Worker, WorkerIdentity};
 use gridsum_node::{BackgroundPool, Cores, Retention};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::PublicKey;
@@ -413,11 +413,9 @@ impl Host {
         });
         if self.plan.has_registers {
             let disowned = town::SILENT_DISOWNED.chain([town::DISOWNED]).collect();
-            let all = Discounted {
-                disowned: Arc::new([(town::DISTRICTS[0].0.into(), disowned)].into()),
-                renamed: Arc::new([town::DISTRICTS[town::RENAMED].0.into()].into()),
-            };
-            membership_writer.disown(Discounts { all, later: None });
+            let (name, renamed) = town::DISTRICTS[town::RENAMED].clone();
+            let disowned = [(town::DISTRICTS[0].0.into(), disowned), (name.into(), renamed.collect())];
+            membership_writer.disown(Disowned::from(disowned).into());
         }
         if self.plan.amendment_to.is_some() {
             amending::start(machine, self, &worker, membership_writer);

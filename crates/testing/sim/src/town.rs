@@ -14,7 +14,7 @@ pub(crate) const SILENT: Range<MeterId> = 1000..1148;
 /// Where operators have registers, those disown these, and one of Abbey's meters that reports.
 pub(crate) const SILENT_DISOWNED: Range<MeterId> = 1020..1148;
 pub(crate) const DISOWNED: MeterId = 2;
-/// They have the district at this position under another name.
+/// They have the district at this position under another name, and so disown all of it.
 pub(crate) const RENAMED: usize = 3;
 /// Of the meters that report, the first roster has those below this number.
 pub(crate) const METERS: MeterId = NEWCOMER;
@@ -76,12 +76,13 @@ impl Term {
         let covered = (0..DISTRICTS.len()).filter(|&district| 4 * count(district) >= self.sizes()[district]);
         let (mut alone, mut pool): (Vec<_>, Vec<_>) = covered.partition(|&district| count(district) >= 50);
         if has_registers {
-            let homes =
-                |district: usize| counted[district].iter().filter(|meter| **meter != DISOWNED).count();
+            let homes = |district: usize| {
+                counted[district].iter().filter(|meter| district != RENAMED && **meter != DISOWNED).count()
+            };
             let is_covered = |district: usize| 4 * homes(district) >= self.sizes()[district];
             alone.retain(|&district| is_covered(district) && homes(district) >= 50);
             pool.retain(|&district| is_covered(district));
-            if pool.iter().filter(|it| **it != RENAMED).map(|it| homes(*it)).sum::<usize>() < 50 {
+            if pool.iter().map(|it| homes(*it)).sum::<usize>() < 50 {
                 pool.clear();
             }
         }

@@ -107,14 +107,19 @@ fn workers_hear_from_their_leads_which_meters_are_disowned_and_discount_only_tho
     assert!(too_few.is_barred(), "{too_few:?}");
 }
 
-/// The registers suddenly disown all but one of so many meters, and all of those report. Returns that interval's statement, once the
-/// operators have restarted, and then done this.
+/// The registers suddenly disown all but one of so many meters.
 fn after_a_mass_disowning(meters: u64, answer: impl Fn(&Deployment)) -> Statement {
+    let gone = String::from_iter((1..meters).map(|meter| format!("{meter},,,,,removed\n")));
+    after_an_export(meters, gone + &row(meters, "Harbour", meters), answer)
+}
+
+/// The registers suddenly say this of so many meters, and all of those report. Returns that interval's statement, once the
+/// operators have restarted, and then done this.
+fn after_an_export(meters: u64, register: String, answer: impl Fn(&Deployment)) -> Statement {
     let rows = |meters: RangeInclusive<u64>| String::from_iter(meters.map(|it| row(it, "Harbour", it)));
     let mut it = Deployment::found(&FOUR, rows(1..=meters), "--interval 4s --cutoff 8s --notice 6");
-    let gone = String::from_iter((1..meters).map(|meter| format!("{meter},,,,,removed\n")));
     it.write("sound.csv", rows(1..=meters));
-    it.write("register.csv", gone + &rows(meters..=meters));
+    it.write("register.csv", register);
     FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
     let start = |it: &mut Deployment| {
         FOUR.iter().for_each(|&operator| it.start_node((operator, 0)));
@@ -167,26 +172,44 @@ fn nor_does_it_in_a_small_town() {
 }
 
 #[test]
-fn a_district_that_the_registers_have_renamed_has_its_totals_and_hides_no_other_districts_home() {
-    let rows = |name| String::from_iter((1..=60).map(|it| row(it, name, it))) + &row(61, "Hill", 61);
-    let mut it = Deployment::found(&FOUR, rows("Harbour"), "--interval 2s --cutoff 2s --notice 6");
-    it.write("register.csv", rows("Port"));
+fn nor_does_one_that_respells_every_district() {
+    let respelt = String::from_iter((1..=60).map(|it| row(it, "HARBOUR", it)));
+    let whole = after_an_export(60, respelt, |it| {
+        std::fs::rename(it.path("sound.csv"), it.path("register.csv")).unwrap()
+    });
+    assert_eq!((whole.counted, whole.wh()), (60, Some((1..=60).sum())));
+}
+
+/// Harbour has so many meters. The registers have the first 50 in a depot, and say that any others are removed.
+fn with_harbour_in_a_depot(meters: u64) -> Deployment {
+    let rows = |meters: RangeInclusive<u64>, name| String::from_iter(meters.map(|it| row(it, name, it)));
+    let (hill, schedule) = (rows(101..=170, "Hill"), "--interval 2s --cutoff 2s --notice 6");
+    let mut it = Deployment::found(&FOUR, rows(1..=meters, "Harbour") + &hill, schedule);
+    let removed = String::from_iter((51..=meters).map(|meter| format!("{meter},,,,,removed\n")));
+    it.write("register.csv", rows(1..=50, "Depot") + &removed + &hill);
     FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
     start(&mut it);
-    eventually("the checks", || {
-        FOUR.iter().all(|&operator| metric(&it, operator, "gridsum_meters_disowned") == 60)
+    eventually("the alarms", || {
+        FOUR.iter().all(|&operator| metric(&it, operator, "gridsum_districts_exposed") == 1)
     });
-    assert_eq!(statement_of(&it, 1..=60).wh(), Some((1..=60).sum()));
+    it
+}
 
+#[test]
+fn a_district_that_has_gone_to_a_depot_shows_no_home_that_the_registers_call_removed() {
+    let one_home = statement_of(&with_harbour_in_a_depot(51), 1..=51);
+    assert!(one_home.is_barred(), "{one_home:?}");
+}
+
+#[test]
+fn nor_a_new_home_that_is_approved_while_they_cannot_be_read() {
+    let mut it = with_harbour_in_a_depot(50);
     FOUR.iter().for_each(|&operator| it.kill_node((operator, 0)));
     std::fs::remove_file(it.path("register.csv")).unwrap();
     start(&mut it);
-    let committee = it.committee("epoch0");
-    eventually("an interval with every report on time", || {
-        let interval = it.next_interval();
-        it.deliver(&committee, reports(&committee, interval, own_keys(12..=61)));
-        let statements = it.publication(interval).statements;
-        assert_eq!(statements[2].wh(), None, "49 meters that may be in a depot and one home have a total");
-        (statements[0].counted, statements[1].counted) == (49, 1)
-    });
+    it.write("home.csv", row(51, "Harbour", 51));
+    let holds_from = it.amend("roster change --enrol home.csv");
+    eventually("the change to hold", || it.next_interval() >= holds_from);
+    let one_home = statement_of(&it, 1..=51);
+    assert!(one_home.is_barred(), "{one_home:?}");
 }

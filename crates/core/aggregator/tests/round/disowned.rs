@@ -5,7 +5,7 @@ use crate::figures;
 use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{Event, Past, Record, Standing};
 use gridsum_protocol::evidence::Culprit;
-use gridsum_protocol::lane::{Batch, Body, Declaration, Head, NAMED_SLOTS_MAX, Names, set_slots};
+use gridsum_protocol::lane::{Annex, Batch, Body, Declaration, Head, NAMED_SLOTS_MAX, Names, set_slots};
 use gridsum_protocol::list::Part;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Operator, wire};
@@ -191,8 +191,12 @@ fn disowned_meters_that_are_silent_cost_a_district_no_total() {
 }
 
 fn begin_lane(bench: &mut Bench, operator: u8, declaration: Declaration) {
+    begin_lane_with(bench, operator, Body::Disowned(declaration));
+}
+
+fn begin_lane_with(bench: &mut Bench, operator: u8, body: Body) {
     let seat = bench.node(operator).seat.clone();
-    let (body, key) = (Body::Disowned(declaration), &seat.secrets.signing);
+    let key = &seat.secrets.signing;
     let (first, _) = Batch::sign(&seat.scope(0), seat.me.operator, Default::default(), body, key);
     bench.node(operator).ledger.push(Record::Followed(first));
     bench.restart(operator);
@@ -485,8 +489,8 @@ fn a_second_workers_old_register_does_not_undo_its_leads_discount() {
     assert!(is_barred_in_second_slice(true));
 }
 
-/// The totals of these districts, on the seals of operators 1 to 5. Some registers have the first district under another name,
-/// and some disown so many of its meters.
+/// The totals of these districts, on the seals of operators 1 to 5. Some lanes were begun by a program that marked the first
+/// district as renamed, and some registers disown so many of its meters.
 fn with_renaming(
     districts: &[usize],
     renamers: &[u8],
@@ -496,7 +500,13 @@ fn with_renaming(
     let mut bench = Bench::new(districts);
     disown(&mut bench, counts);
     for &operator in renamers {
-        bench.node(operator).round.as_mut().expect("it is up").set_renamed(Arc::new(["D0".into()].into()));
+        let count = counts[usize::from(operator) - 1] as u32;
+        let first = Declaration::new(vec![(0, count)], 0..count, districts.iter().sum());
+        begin_lane_with(
+            &mut bench,
+            operator,
+            Body::Annexed(first, Annex { renamed: vec![1], meters: Vec::new() }.into()),
+        );
     }
     (bench.node(6).round, bench.node(7).round) = (None, None);
     bench.send_own_numbers(reporting);
@@ -504,7 +514,7 @@ fn with_renaming(
 }
 
 #[test]
-fn a_renamed_district_has_its_total_and_its_place_in_a_pool_that_has_cover_without_it() {
+fn a_district_that_stored_lanes_mark_as_renamed_keeps_the_ruling_that_it_had() {
     assert_eq!(with_renaming(&[50], ALL, [0; 7], 0..50).statements[0].wh(), Some((0..50).sum()));
     assert_eq!(with_renaming(&[10, 25, 25], ALL, [0; 7], 0..60).statements[3].wh(), Some((0..60).sum()));
 }

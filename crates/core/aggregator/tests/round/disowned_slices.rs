@@ -322,7 +322,8 @@ fn lie_as_leads(workers: &mut Workers, count: u32, named: &[usize]) {
             Declaration { counts: vec![(0, count)], bitmap: Vec::new() },
         );
         let meters = named.iter().map(|it| (0, workers.meters[*it])).chain([(u32::MAX, workers.meters[0])]);
-        let annex = Annex::new(&[0, 77], meters, &first).into();
+        let annex =
+            Annex { renamed: vec![1, 0, 0, 0, 0, 0, 0, 0, 0, 1 << 5], ..Annex::new(meters, &first) }.into();
         let body = Body::Annexed(first, annex);
         let (first, _) =
             Batch::sign(&seat.scope(0), seat.me.operator, Default::default(), body, &seat.secrets.signing);

@@ -140,7 +140,8 @@ fn largest_body(kind: Body) -> Vec<Body> {
         Body::Seal(_) => Body::Seal(heads()),
         Body::Disowned(_) => Body::Disowned(declaration()),
         Body::Annexed(..) => {
-            let annex = Annex::new(&[DISTRICTS_MAX as u32 - 1], std::iter::repeat((0, 0)), &declaration());
+            let annex = Annex::new(std::iter::repeat((0, 0)), &declaration());
+            let annex = Annex { renamed: vec![0; DISTRICTS_MAX / 8], ..annex };
             Body::Annexed(declaration(), annex.into())
         }
         Body::Named(_) => return Names::of(std::iter::empty(), NAMED_SLOTS_MAX).map(Body::Named).collect(),

@@ -4,8 +4,8 @@
 //! they adopted a change. A *term* is a run of intervals with the same committee and roster. It is named by its first
 //! interval, and has one seat.
 
-use super::{Confirmation, Discounted, Discounts, Preparation};
-use gridsum_aggregator::{Peer, Seat};
+use super::{Confirmation, Discounts, Preparation};
+use gridsum_aggregator::{Disowned, Peer, Seat};
 use gridsum_protocol::committee::{self, Committee};
 use gridsum_protocol::datagram::{Response, Wanted};
 use gridsum_protocol::history::{COMING_TERMS_MAX, History};
@@ -203,7 +203,7 @@ impl Membership {
     }
 
     /// Which meters the operator's register disowns in an interval.
-    pub(crate) fn discounted(&self, interval: Interval) -> Discounted {
+    pub(crate) fn disowned(&self, interval: Interval) -> Arc<Disowned> {
         self.grounds.borrow().discounts.of(interval).clone()
     }
 
