@@ -106,7 +106,9 @@ impl<'a> Plan<'a> {
         let (mut restored, mut waiting) = (BTreeMap::new(), BTreeSet::new());
         for (meter, installed, date) in replanned {
             let since = past[&meter].key_since;
-            let is_in_time = at.now <= since && date > at.now.saturating_add(at.notice);
+            // That puts the next device off by an interval, which its visit costs anyway. Liars can put off both.
+            let latest = date.saturating_add(if installed.is_some() { 1 + at.faults } else { 0 });
+            let is_in_time = at.now <= since && latest > at.now.saturating_add(at.notice);
             waiting.extend(is_in_time.then_some(meter));
             match installed {
                 Some(row) if is_in_time => _ = restored.insert(meter, row),

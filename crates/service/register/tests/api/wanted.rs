@@ -592,6 +592,21 @@ fn another_device_for_an_adopted_swap_leaves_the_one_on_the_wall_as_the_former()
     assert!(enrols(&town, &[first]));
 }
 
+/// Liars put off the first adoption by up to two intervals.
+#[test]
+fn the_device_on_the_wall_stays_the_former_if_another_is_planned_just_a_notice_ahead() {
+    let [first, second] = [1, 2].map(|at| usable_keys().nth(at).unwrap());
+    let file = |keys| installed(0..200) + &line(0, keys, "planned", Some(30));
+    for delay in 0..=2 {
+        let mut town = Town::new();
+        town.follow(&file(first), 0..18);
+        for now in 18..25 {
+            town.sync(&file(second), now, now >= 18 + delay).unwrap();
+        }
+        assert_eq!(town.holds_from(0), [26, 30 + delay, 31 + delay]);
+    }
+}
+
 #[test]
 fn an_undated_line_that_never_held_is_named_beside_a_dated_one_that_does() {
     let (mut town, third) = (Town::new(), usable_keys().nth(2).unwrap());
