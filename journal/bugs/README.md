@@ -41,6 +41,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [blank-spare](bug-blank-spare.md): a spare with no record passes for a first start.
 - [blank-stay-drops-energy](bug-blank-stay-drops-energy.md): the energy of a blank stay was never billed.
 - [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
+- [blocked-udp-keeps-class](bug-blocked-udp-keeps-class.md): a meter whose UDP is blocked does not follow its new class.
 - [boot-clears-unconfirmed-clock](bug-boot-clears-unconfirmed-clock.md): a boot kept a wrong clock's earlier stays from being marked.
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
 - [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
@@ -221,6 +222,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gaps-in-abstentions](bug-gaps-in-abstentions.md): five gaps in the first form of abstentions.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
+- [gateway-only-meter-keeps-class](bug-gateway-only-meter-keeps-class.md): a meter with only a gateway did not follow its new class.
 - [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
 - [gateway-wait-passes-cutoff](bug-gateway-wait-passes-cutoff.md): a meter obeyed its gateway's wait until after the cutoff.
 - [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
@@ -269,6 +271,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [last-resort-too-late](bug-last-resort-too-late.md): a lying relay and a slow network kept out readings that were sent in time.
 - [late-answer-spins-meter](bug-late-answer-spins-meter.md): a relay's answer just after the last resort had begun kept a meter awake.
 - [late-calendar-skipped](bug-late-calendar-skipped.md): meters were called past a calendar that was still to come.
+- [late-first-reading-never-answered](bug-late-first-reading-never-answered.md): a new meter's reading from before its committee took over gets no answer.
 - [late-first-start](bug-late-first-start.md): a committee that first starts late needs all seven.
 - [late-ids-miss-the-seal](bug-late-ids-miss-the-seal.md): a dozen readings that only a far operator held were left out.
 - [late-lane-forgets-discount](bug-late-lane-forgets-discount.md): a node that was down while a removal took effect counted the removed meters as cover.
@@ -618,6 +621,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [submit-retry-still-misdated](bug-submit-retry-still-misdated.md): three kinds of exit code 3 still let a retry pass for a later reading.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [swap-bills-wrong-household](bug-swap-bills-wrong-household.md): a household was billed a share of a device that came after it had left.
+- [swap-planned-anew-loses-overlap](bug-swap-planned-anew-loses-overlap.md): a swap that was planned anew three hours ahead lost its overlap.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
 - [sync-gives-up-at-once](bug-sync-gives-up-at-once.md): `roster sync` took back a waiting row that was to end a stolen key's overlap.
 - [sync-service-says-no-error](bug-sync-service-says-no-error.md): `roster sync --follow` kept its errors to itself.

@@ -17,6 +17,7 @@ use gridsum_protocol::datagram::{Request, Response, Wanted};
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::{Interval, coap, wire};
 use std::fs;
+use std::io::Write;
 use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -34,6 +35,8 @@ enum Answers {
     ClockIsAhead,
     /// It turns to `Lost` at the first question for a handover.
     UntilHandover,
+    /// It turns to `Receipts` once it has refused a parcel for its class.
+    OneFalseRefusal,
 }
 
 struct Site {
@@ -63,6 +66,10 @@ impl Site {
                         *answers = Answers::Lost;
                         continue;
                     }
+                    (Request::Parcel(_), Answers::OneFalseRefusal) => {
+                        *answers = Answers::Receipts;
+                        Response::Hint { notice: Notice::WrongClass, wait_ms: 0 }
+                    }
                     (Request::Time { .. }, Answers::ClockIsAhead) => world.times(11, now_ms() - 600_000),
                     (Request::Time { .. }, _) => world.times(11, now_ms()),
                     (Request::Handover(_), _)
@@ -70,7 +77,7 @@ impl Site {
                         world.answer(11, &request)
                     }
                     (_, Answers::Hint(notice)) => Response::Hint { notice, wait_ms: 0 },
-                    (_, Answers::Lost) => continue,
+                    (_, Answers::Lost | Answers::OneFalseRefusal) => continue,
                 };
                 world.respond(&caller, &response).map(|bytes| socket.send_to(&bytes, from));
             }
@@ -234,6 +241,62 @@ fn on_its_only_gateways_word_a_meter_changes_its_class_but_signs_no_reading_anew
     site.submit(Answers::Hint(Notice::WrongClass), 3, &reading(1, 6));
     assert!(site.submit(Answers::Receipts, 1, &reading(0, 40_000)).contains("outside this meter's class"));
     assert_eq!(first_report(), first);
+}
+
+#[test]
+fn it_takes_that_word_though_no_try_lasts_long_enough_to_be_given_up() {
+    for is_running in [true, false] {
+        let site = Site::new(World::with_interval(2000));
+        *site.answers.lock().unwrap() = Answers::Hint(Notice::WrongClass);
+        let start = |command: &str| {
+            let line = format!("{command} --gateway {} --no-direct --timeout 3600", site.gateway);
+            site.command(&line).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap()
+        };
+        let mut programs = Vec::from_iter(is_running.then(|| start("run --csv --tolerance 1")));
+        for run in &programs {
+            writeln!(run.stdin.as_ref().unwrap(), "time,import_wh,export_wh").unwrap();
+        }
+        let has_followed = (0..30).any(|_| {
+            site.await_close();
+            let last = site.last_closed();
+            match is_running {
+                true => {
+                    let (close_s, wh) = (site.world.trusted().schedule().close(last) / 1000, last * 7);
+                    writeln!(programs[0].stdin.as_ref().unwrap(), "{close_s},{wh},0").unwrap();
+                }
+                false => programs.push(start(&format!("submit --wh 7 --interval {last}"))),
+            }
+            site.path("meter/class.json").exists()
+        });
+        for mut program in programs {
+            program.kill().unwrap();
+            program.wait().unwrap();
+        }
+        assert!(has_followed, "{is_running}");
+    }
+}
+
+#[test]
+fn a_false_refusal_that_a_receipt_follows_changes_no_class() {
+    for (world, age) in [(slow_world(), 0), (World::with_interval(2000), 100)] {
+        let site = Site::new(world);
+        *site.answers.lock().unwrap() = Answers::OneFalseRefusal;
+        let interval = site.last_closed() - age;
+        site.run(0, &format!("submit --gateway {} --no-direct --interval {interval} --wh 7", site.gateway));
+        assert!(matches!(*site.answers.lock().unwrap(), Answers::Receipts));
+        assert!(!site.path("meter/class.json").exists());
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: blocked-udp-keeps-class")]
+fn a_meter_that_cannot_reach_the_operators_takes_its_gateways_word_on_its_class() {
+    let silent = [(); 7].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let site = Site::new(World::at(silent.each_ref().map(|it| it.local_addr().unwrap())));
+    *site.answers.lock().unwrap() = Answers::Hint(Notice::WrongClass);
+    let options = format!("--gateway {} --timeout 4 --interval {}", site.gateway, site.last_closed());
+    site.run(3, &format!("submit {options} --wh 7"));
+    assert!(site.path("meter/class.json").exists(), "known issue: blocked-udp-keeps-class");
 }
 
 #[test]

@@ -22,9 +22,11 @@ use crate::link::LinkError;
 use futures::future::select_all;
 use gridsum_meter::exchange::SharedLink;
 use gridsum_meter::{Address, Device, Error, Meter, Network, Reception, Storage, Transmit};
+use gridsum_protocol::answer::Notice;
 use gridsum_protocol::{Interval, UnixMs};
 use route::Endpoints;
 use server::{DeviceEvent, Server};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Where a gateway takes a parcel over HTTP.
@@ -150,6 +152,13 @@ impl Uplink {
             }
         }
         reasons.into_iter().map(|(names, trouble)| format!("{names}: {trouble}")).collect()
+    }
+
+    /// The intervals of the open reports on which this notice is some server's last word. Nothing vouches for it.
+    pub fn last_told(&self, notice: Notice) -> BTreeSet<Interval> {
+        // A gateway's refusal by HTTP is only text.
+        let (troubles, text) = (self.servers.iter().flat_map(Server::troubles), notice.to_string());
+        troubles.filter(|(_, trouble)| trouble.contains(&text)).map(|(interval, _)| interval).collect()
     }
 
     /// Closes every socket and connection.

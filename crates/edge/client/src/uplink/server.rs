@@ -154,6 +154,11 @@ impl Server {
         }
     }
 
+    /// The interval of each report that it is asked about, and what last went wrong with that.
+    pub fn troubles(&self) -> impl Iterator<Item = (Interval, &str)> {
+        self.queries.iter().filter_map(|query| Some((query.interval()?, query.trouble.as_str())))
+    }
+
     /// Forgets the queries about a report, and returns what last went wrong with them.
     pub fn end_report(&mut self, interval: Interval) -> Option<String> {
         let last = self.queries.iter().rfind(|query| query.interval() == Some(interval));

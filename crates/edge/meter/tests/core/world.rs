@@ -58,6 +58,15 @@ impl World {
         Self::from_first(first)
     }
 
+    #[allow(dead_code, reason = "the program's tests use it")]
+    pub fn at(operators: [std::net::SocketAddr; 7]) -> Self {
+        let mut first = rehearsal(0);
+        for (member, address) in first.terms.members.iter_mut().zip(operators) {
+            member.workers[0].url = format!("https://{address}");
+        }
+        Self::from_first(first)
+    }
+
     /// Another deployment, whose interval 0 closes at this time.
     pub fn beginning_at(first_close_ms: UnixMs) -> Self {
         let mut first = rehearsal(100);
