@@ -11,7 +11,7 @@ That also covers an interval that is sat out, and the time between two rounds. A
 
 To put a resumed node in doubt was the other proposal. It would not stop one that resumes with its process.
 
-**Test.** `an_anchor_that_lacks_a_finished_interval_beyond_a_stuck_one_is_made_to_refuse_every_copy_of_the_node`.
+**Test.** `an_anchor_that_lacks_a_finished_interval_beyond_a_stuck_one_is_made_to_refuse_every_copy_of_the_node`. The first case now has one total on real processes, with a blank anchor and with an old disk.
 
 **Cost.** After a break, one read every 10 s for each finished interval from before it, until the floor passes that. A node that goes back within about 20 s of its anchor still counts as having gone back with it.
 

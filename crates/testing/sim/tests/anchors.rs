@@ -323,3 +323,13 @@ fn a_voter_that_has_forgotten_a_change_helps_nobody_to_go_on_without_it() {
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert!(summary.counts.get("epochs.adoptions_beside_abstentions").is_some_and(|count| *count > 0));
 }
+
+#[test]
+fn a_blackout_that_costs_one_or_two_disks_needs_nobody_once_all_are_back() {
+    let cases = [(3, 1), (4, 1), (7, 1), (3, 2), (7, 2)]
+        .map(|(sites, lost)| [(sites, lost, false), (sites, lost, true)]);
+    let broken = |case @ (sites, lost, is_in_the_vote)| {
+        Some((case, run(&Plan::blackout_with_lost_disks(sites, lost, is_in_the_vote), false).violation?))
+    };
+    assert_eq!(cases.concat().into_par_iter().filter_map(broken).collect::<Vec<_>>(), []);
+}

@@ -10,6 +10,7 @@
 //! That is enough while the participation record shows the disk to be whole. A worker that is [`Standing::InDoubt`] has
 //! no such sign, and `f` of that quorum may be liars, and the rest peers that never heard it. So it needs one peer more.
 //! A peer that has booted may have forgotten what it witnessed, so it counts only if every peer confirms, as after a blackout.
+//! The same goes for up to `f` that sit out, and so will never send a status.
 //!
 //! None of that helps where a whole machine goes back with its memory, or three go back together. An anchor on another
 //! machine does, by the rule in `anchored`. It comes on top of these rules, since it may go back too.
@@ -37,6 +38,8 @@ pub(crate) struct Restart {
     first_statuses: Vec<Option<Status>>,
     /// The peers that have ever said that they have booted.
     booted: OperatorSet,
+    /// The peers that have said that they sit out.
+    sitting_out: OperatorSet,
     /// The heads that a lost log had followed, until this one has too.
     owed: Option<Vec<Head>>,
     has_caught_up: bool,
@@ -53,6 +56,7 @@ impl Restart {
             past: Past::default(),
             first_statuses: vec![None; threshold.size()],
             booted: OperatorSet::default(),
+            sitting_out: OperatorSet::default(),
             owed: None,
             has_caught_up: !restarted,
             is_confirmed: false,
@@ -97,6 +101,10 @@ impl Restart {
         self.past = past;
     }
 
+    pub fn note_sitting_out(&mut self, peer: Operator) {
+        self.sitting_out.insert(peer);
+    }
+
     /// Takes a peer's status, which has a head for each lane, and counts the confirmations again.
     pub fn note_status(
         &mut self,
@@ -123,7 +131,21 @@ impl Restart {
             (self.has_caught_up, self.past.standing) = (true, Standing::Confirmed(unwitnessed(lanes, cx)));
         } else if self.past.is_vouched && confirmers.len() >= cx.threshold.quorum() {
             (self.has_caught_up, self.past.standing) = (true, Standing::Sure);
+        } else if confirmers.len() >= cx.threshold.quorum() {
+            let rest = OperatorSet::from_iter(cx.others().filter(|peer| !confirmers.contains(*peer)));
+            if rest.iter().all(|peer| self.has_nothing_to_tell(peer, lanes, cx)) {
+                self.booted = self.booted.iter().chain(rest.iter()).collect();
+                (self.has_caught_up, self.past.standing) =
+                    (true, Standing::Confirmed(unwitnessed(lanes, cx)));
+            }
         }
+    }
+
+    /// Whether a peer sits out, and has not shown before that this disk lacks any of its own lane.
+    fn has_nothing_to_tell(&self, peer: Operator, lanes: &Lanes, cx: &Context) -> bool {
+        let first = self.first_statuses[peer.index()].as_ref();
+        self.sitting_out.contains(peer)
+            && first.is_none_or(|it| lanes.lane(cx.me).contains(&it.heads[cx.me.index()]))
     }
 
     /// Notes how much of this operator's lane its peers have, and returns whether that is the first of it. That never goes

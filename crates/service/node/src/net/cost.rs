@@ -20,7 +20,9 @@ impl Envelope {
             Self::Archive(ArchiveMessage::WantTotals { .. } | ArchiveMessage::Totals(_)) => 1_000,
             Self::Archive(ArchiveMessage::WantList { .. } | ArchiveMessage::WantFile(..)) => 5_000,
             Self::Archive(ArchiveMessage::FilePiece(_)) => 100,
-            Self::Archive(ArchiveMessage::WantTime(_) | ArchiveMessage::Time(..)) => 100,
+            Self::Archive(
+                ArchiveMessage::WantTime(_) | ArchiveMessage::Time(..) | ArchiveMessage::SitsOut(_),
+            ) => 100,
             Self::Archive(ArchiveMessage::Lives(_) | ArchiveMessage::Tokens(_)) => 300,
             Self::Amendment(AmendmentMessage::Waiting(waiting)) => {
                 let certified = waiting.certificates.iter().map(|certificate| certificate.backings.len());

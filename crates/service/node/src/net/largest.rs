@@ -178,6 +178,7 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         | ArchiveMessage::WantFile(..)
         | ArchiveMessage::WantTime(_)
         | ArchiveMessage::Time(..)
+        | ArchiveMessage::SitsOut(_)
         | ArchiveMessage::WantList { .. }
         | ArchiveMessage::Lives(_)) => fixed,
     }]

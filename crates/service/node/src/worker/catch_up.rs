@@ -168,6 +168,7 @@ impl<E: Runtime> CatchUp<E> {
             | ArchiveMessage::WantFile(..)
             | ArchiveMessage::WantTime(_)
             | ArchiveMessage::Time(..)
+            | ArchiveMessage::SitsOut(_)
             | ArchiveMessage::FilePiece(_)
             | ArchiveMessage::Tokens(_)
             | ArchiveMessage::Lives(_) => {

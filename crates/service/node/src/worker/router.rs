@@ -9,6 +9,7 @@ use super::file_link::FileLink;
 use super::heartbeats::VersionMismatch;
 use super::reconfiguration::Amendments;
 use super::round::RoundHandle;
+use super::supervisor::Withheld;
 use super::{Ingress, Membership, Rounds, Services, TokenLink, neighbours};
 use crate::Runtime;
 use crate::background::BackgroundWork;
@@ -20,6 +21,7 @@ use crate::net::{
 use crate::net::{ENGINE_MESSAGE_BYTES_MAX, PIECE_ENTRIES, PIECE_STATEMENTS};
 use crate::worker::CalendarMessage;
 use bytes::Bytes;
+use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{Event, Peer};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::list::Part;
@@ -32,6 +34,7 @@ use tokio::sync::{mpsc, watch};
 pub struct Router<E: Runtime> {
     pub(super) services: Arc<Services<E>>,
     pub(super) membership: Membership,
+    pub(super) withheld: watch::Receiver<Withheld>,
     pub(super) rounds: Rounds,
     pub(super) ingress: Arc<Ingress<E>>,
     pub(super) to_catch_up: mpsc::Sender<(PublicKey, ArchiveMessage)>,
@@ -63,6 +66,11 @@ impl<E: Runtime> Router<E> {
         }
         let is_taken = match envelope {
             Envelope::Round(interval, message) => {
+                if matches!(&message, Message::Status(status) if status.booted)
+                    && self.withheld.borrow().forgotten.contains(&interval)
+                {
+                    self.services.outbox.send([from], &Envelope::Archive(ArchiveMessage::SitsOut(interval)));
+                }
                 let (round, peer) = self.round(interval, from)?;
                 round.events.send(Event::Message(peer, message)).await.is_ok()
             }
@@ -99,6 +107,13 @@ impl<E: Runtime> Router<E> {
             }
             Envelope::Archive(ArchiveMessage::Tokens(tags)) => {
                 return self.tokens.receive(from, tags).map(|()| 0);
+            }
+            // Without an anchor, that peer may have been all that could show this machine to be a restored one.
+            Envelope::Archive(ArchiveMessage::SitsOut(_)) if self.services.anchor.client.is_none() => false,
+            Envelope::Archive(ArchiveMessage::SitsOut(interval)) => {
+                let (round, peer) = self.round(interval, from)?;
+                peer.slice == self.membership.slice()
+                    && round.events.send(Event::SitsOut(peer.operator)).await.is_ok()
             }
             Envelope::Archive(ArchiveMessage::WantTime(nonce)) => {
                 let time = ArchiveMessage::Time(nonce, self.services.clock.read().wall_ms);

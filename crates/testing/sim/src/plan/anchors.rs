@@ -8,6 +8,7 @@ use super::{
 };
 use crate::stock::{Kind, NOTICE_INTERVALS, Pick};
 use crate::town::METERS;
+use gridsum_protocol::OperatorSet;
 use rand::RngExt;
 
 /// Each with its weight.
@@ -281,6 +282,35 @@ impl Plan {
         })
     }
 
+    /// So many sites of seven lose power at once, with their anchors, before the cutoff or in the vote. Some of their
+    /// nodes come back without their data.
+    pub fn blackout_with_lost_disks(sites: usize, lost: usize, is_in_the_vote: bool) -> Self {
+        let mut draft = Draft::of_seven();
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, 1);
+        draft.add_every_meter(0);
+        let (dark, everyone, cutoff_ms) =
+            (draft.split_honest(sites).0, draft.plan.everyone(), draft.plan.schedule.cutoff(0));
+        let at_ms = if is_in_the_vote { cutoff_ms + 3_000 } else { cutoff_ms - 100 };
+        draft.strike(
+            everyone,
+            Effect::Withhold { to: everyone, kind: Cue::Vote },
+            Start::At(0),
+            Some(at_ms + 100),
+        );
+        let operators = OperatorSet::from_iter(dark.iter().map(|host| draft.plan.hosts[host].operator));
+        let losers = OperatorSet::from_iter(operators.iter().take(lost));
+        losers.iter().for_each(|loser| draft.plan.roles[loser.index()] = Role::Unreliable);
+        draft.strike(dark, Effect::Kill(Loss::Boot), Start::At(at_ms), Some(200));
+        draft.strike(dark, Effect::Anchor(AnchorFault::Kill), Start::At(at_ms), Some(100));
+        draft.strike(
+            draft.plan.hosts_of(losers),
+            Effect::Kill(Loss::Everything),
+            Start::At(at_ms + 1),
+            Some(200),
+        );
+        draft.plan
+    }
+
     /// The same plan, in which the ceremony met no anchor.
     pub fn without_first_anchors(self) -> Self {
         Self { has_first_anchors: false, ..self }
@@ -311,8 +341,7 @@ impl Plan {
 
     /// So many operators never start. The others first do before interval 0 opens, and one is rebuilt before that too.
     pub fn timely_first_starts_beside(absent: usize) -> Self {
-        let mut draft =
-            (0..).map(Self::draft).find(|it| it.plan.threshold.size() == 7).expect("the seeds do not end");
+        let mut draft = Draft::of_seven();
         draft.plan.intervals = 1;
         draft.plan.schedule.first_close_ms += 3_000;
         draft.add_every_meter(0);
@@ -344,6 +373,10 @@ impl Plan {
 }
 
 impl Draft {
+    fn of_seven() -> Self {
+        (0..).map(Plan::draft).find(|it| it.plan.threshold.size() == 7).expect("the seeds do not end")
+    }
+
     /// `f` operators are gone for good. Returns one more, and when interval 1 opens.
     fn one_beside_absent() -> (Self, Hosts, u64) {
         let mut draft = Plan::draft(0);
