@@ -2,6 +2,8 @@
 
 **Open.** Beside two absent operators, totals wait for them or for a person if a node reboots, or is down for 5 s, while its anchor restarts too. Do not restart both in one interval. The same holds for a node's first start, if the machine of [the anchor that its ceremony met](../first-anchor.md) has rebooted since or its clock has stepped, or if the anchor has restarted and the start is late.
 
+A node that has moved, and that only four peers have heard, waits for good in those cases, and if its anchor loses its disk.
+
 **Found by** [an independent reading of the limits](../limits-judged-again.md). It is what [reboot-waits](bug-reboot-waits.md) left. The wait is right, and still breaks P6.
 
 **Cause.** It looks like a site that was restored, and to go on could give two totals.

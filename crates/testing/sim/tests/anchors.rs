@@ -333,3 +333,12 @@ fn a_blackout_that_costs_one_or_two_disks_needs_nobody_once_all_are_back() {
     };
     assert_eq!(cases.concat().into_par_iter().filter_map(broken).collect::<Vec<_>>(), []);
 }
+
+#[test]
+fn beside_absent_operators_a_machine_that_has_moved_outlasts_a_restart_of_its_anchor_unless_that_forgets() {
+    let broken = |before_ms, is_wiped| {
+        broken_rule(Plan::anchor_restart_after_a_move(before_ms, is_wiped), Anchors::Kept)
+    };
+    assert_eq!([broken(12_000, false), broken(500, false)], [None; 2]);
+    assert_eq!(broken(12_000, true), Some(Rule::Liveness), "the old machine might have the real anchor");
+}

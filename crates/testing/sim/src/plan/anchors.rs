@@ -282,6 +282,19 @@ impl Plan {
         })
     }
 
+    /// `f` operators are gone for good, and one more moves. Its anchor is later down for a second, from so long before
+    /// interval 1 opens, and may lose its disk.
+    pub fn anchor_restart_after_a_move(before_ms: u64, is_wiped: bool) -> Self {
+        let (mut draft, host, opening_ms) = Draft::one_beside_absent();
+        draft.strike(host, Effect::Kill(Loss::Move), Start::At(1_000), Some(200));
+        let at = Start::At(opening_ms - before_ms);
+        draft.strike(host, Effect::Anchor(AnchorFault::Kill), at, Some(1_000));
+        if is_wiped {
+            draft.strike(host, Effect::Anchor(AnchorFault::Wipe), at, Some(0));
+        }
+        draft.plan
+    }
+
     /// So many sites of seven lose power at once, with their anchors, before the cutoff or in the vote. Some of their
     /// nodes come back without their data.
     pub fn blackout_with_lost_disks(sites: usize, lost: usize, is_in_the_vote: bool) -> Self {

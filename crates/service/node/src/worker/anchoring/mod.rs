@@ -40,6 +40,8 @@ pub(super) struct Anchoring {
     first: Mutex<Option<FirstAnchor>>,
     /// What the anchor was last found to be. It may have gone back since.
     whole: Mutex<Option<Whole>>,
+    /// The stamp of the write by which this process last found that.
+    written: Mutex<Option<Stamp>>,
     /// When the process started, by the monotonic clock.
     started_ms: u64,
     /// Whether this process has drawn the consequences of a permit that an earlier one gave.

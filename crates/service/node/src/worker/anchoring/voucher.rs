@@ -3,6 +3,8 @@
 //! That it has been up is not enough. A spare's own anchor can have been up all along and know nothing, and one that was
 //! copied or restored with its site knows only the past. So the worker keeps a cell that names its life and the anchor's
 //! start. Only a machine that peers have cleared begins that cell, or a blank one at the first anchor. Any break begins it anew.
+//!
+//! A machine that serves on the anchor's word may do that too, if its process finds the cell just as it wrote it.
 
 use super::whole::{READS_MAX, Sighting, Whole};
 use super::{Umpire, follow, permit, read_vouched, refill};
@@ -199,9 +201,13 @@ impl<E: Runtime> Voucher<E> {
         let peers_limit = self.umpire.limit(seen.about, asked).or(unbroken.and_then(|it| it.peers_limit));
         let acquaintance =
             |life, since| Some(Acquaintance { life, whole: Whole::new(since, seen), peers_limit });
+        let outlasted =
+            self.outlasted(&read).filter(|_| unbroken.is_none() && !is_broken && !machine.is_cleared);
         let next = match (unbroken, machine.life) {
             (Some(known), life) => acquaintance(life.unwrap_or(known.life), known.whole.since),
-            (None, Some(life)) if machine.is_cleared && read.cell.version > 0 => acquaintance(life, now),
+            (None, Some(life)) if machine.is_cleared && read.cell.version > 0 || outlasted.is_some() => {
+                acquaintance(life, now)
+            }
             // The break must outlast this process.
             (None, _) if own.is_some() => None,
             // Another machine's cell can still vouch.
@@ -216,7 +222,16 @@ impl<E: Runtime> Voucher<E> {
         self.note_use(written.about, next.filter(|_| !written.was_behind));
         // Until the cell names this machine, an earlier one would take it for its own.
         let next = next.filter(|_| machine.life.is_some());
-        next.filter(|_| written.about.store == read.about.store && !written.was_behind).map(|it| it.whole)
+        let whole = next.filter(|_| written.about.store == read.about.store && !written.was_behind)?.whole;
+        *self.services.anchor.written.lock() = Some(written.stamp);
+        // Only this process knows that it has forgotten nothing of an interval that opened during the break.
+        Some(outlasted.map_or(whole, |since| Whole::new(since, seen)))
+    }
+
+    /// Since when the anchor had been whole at this process's last write, if the cell is still just that.
+    fn outlasted(&self, read: &Read) -> Option<UnixMs> {
+        let anchor = &self.services.anchor;
+        anchor.whole_since().filter(|_| *anchor.written.lock() == Some(read.cell.stamp()))
     }
 }
 
