@@ -65,6 +65,13 @@ fn and_still_serve_the_totals_that_they_had_signed() {
 }
 
 #[test]
+fn three_operators_that_are_restored_to_before_their_first_start_help_to_no_second_total() {
+    let plans =
+        plans("plan.restored_together", 2).into_iter().map(Plan::with_restores_to_before_the_first_start);
+    only_anchors_stop(plans.flat_map(|plan| [plan.clone().without_first_anchors(), plan]).collect());
+}
+
+#[test]
 fn two_live_clones_help_to_no_second_total() {
     only_anchors_stop(plans("plan.live_clones", 3));
 }

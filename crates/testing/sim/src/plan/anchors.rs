@@ -324,6 +324,24 @@ impl Plan {
         draft.plan
     }
 
+    /// The same plan, in which each machine that is restored is new, and goes back to before its first start.
+    pub fn with_restores_to_before_the_first_start(mut self) -> Self {
+        let mut first_starts = Vec::new();
+        for fault in &mut self.faults {
+            if let Effect::Kill(Loss::Machine { since_ms, .. }) = &mut fault.effect {
+                *since_ms = 0;
+                first_starts.push(Fault {
+                    effect: Effect::Kill(Loss::Boot),
+                    start: Start::At(0),
+                    lasts_ms: Some(100),
+                    ..*fault
+                });
+            }
+        }
+        self.faults.extend(first_starts);
+        self
+    }
+
     /// The same plan, in which the ceremony met no anchor.
     pub fn without_first_anchors(self) -> Self {
         Self { has_first_anchors: false, ..self }
