@@ -26,8 +26,7 @@ pub(super) async fn run<E: Runtime>(
     loop {
         context.sleep(PERIOD).await;
         // In this order, since a log is begun before its line.
-        let lines = services.participation.floor()..services.participation.end();
-        let lines = Vec::from_iter(lines.filter(|it| services.participation.entries_needed(*it) > 0));
+        let lines = services.participation.lines();
         let Ok(logs) = services.archive.unfinished().await else { continue };
         for interval in lines.into_iter().rev().filter(|it| !logs.contains(it)) {
             if may_be_barred(services, membership, interval) {
