@@ -10,6 +10,6 @@
 
 **Safety.** The restarted anchor may be a copy, while the old machine runs with the original. But two running machines with two anchors were unsafe before, with the copy at the old one. An old machine that starts after the spare has stopped is in doubt by [its permit](../anchor.md#the-permit), as before.
 
-**Test.** `beside_absent_operators_a_machine_that_has_moved_outlasts_a_restart_of_its_anchor_unless_that_forgets`.
+**Test.** `beside_absent_operators_a_machine_that_has_moved_outlasts_a_restart_of_its_anchor_unless_that_forgets`. On real processes the first case now has all its totals.
 
 **Cost.** An interval that opens during the break waits up to 10 s longer. The node [still waits](bug-forgetful-anchor-waits.md) if the anchor has lost its disk, or its own process restarts before it has seen the break.

@@ -20,6 +20,6 @@ They count as booted too, where they were needed. Otherwise three nodes that had
 
 The last row looks the same to the node as a power cut that cost two disks. So a node without an anchor still waits: it must survive being restored.
 
-**Tests.** `a_blackout_that_costs_one_or_two_disks_needs_nobody_once_all_are_back` has ten plans, and `a_peer_that_sits_out_does_not_stand_in_for_a_witness` the attack. The formal model leaves the rules on doubt out, and so this one too.
+**Tests.** `a_blackout_that_costs_one_or_two_disks_needs_nobody_once_all_are_back` has ten plans, and `a_peer_that_sits_out_does_not_stand_in_for_a_witness` the attack. On real processes the first case now has all its totals, with three sites and with seven. The formal model leaves the rules on doubt out, and so this one too.
 
 **Cost.** One more message between peers, and the table's last two rows.

@@ -4,7 +4,7 @@
 
 A node that has moved, and that only four peers have heard, waits for good in those cases, and if its anchor loses its disk.
 
-**Found by** [an independent reading of the limits](../limits-judged-again.md). It is what [reboot-waits](bug-reboot-waits.md) left. The wait is right, and still breaks P6.
+**Found by** [an independent reading of the limits](../limits-judged-again.md). It is what [reboot-waits](bug-reboot-waits.md) left. By its log, seed 8,079,000,086 meets it too, beside a liar. The wait is right, and still breaks P6.
 
 **Cause.** It looks like a site that was restored, and to go on could give two totals.
 
