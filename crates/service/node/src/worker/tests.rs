@@ -373,6 +373,7 @@ fn a_peer_can_queue_only_megabytes_for_a_round_that_is_held_up() {
 impl super::Router<Context> {
     fn with_rounds(&self, rounds: super::Rounds) -> Self {
         Self {
+            withheld: tokio::sync::watch::Sender::default().subscribe(),
             rounds,
             services: self.services.clone(),
             membership: self.membership.clone(),
