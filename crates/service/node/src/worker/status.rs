@@ -134,11 +134,13 @@ impl<E: Runtime> Worker<E> {
                 "the data folder has no room for interval {interval}, as what is left is kept for older ones"
             ));
         }
-        let first = withheld.doubted.iter().chain(&withheld.restrained).chain(&withheld.sitting_out).next();
-        if let Some(interval) = first {
+        // Totals have gone on past an interval that is stuck, and it takes no more readings.
+        let matters = |interval: &&Interval| !configuration.stuck.contains(interval);
+        let mut held_up = withheld.doubted.iter().chain(&withheld.restrained).chain(&withheld.sitting_out);
+        if let Some(interval) = held_up.find(matters) {
             return Err(withheld.reason(*interval, &self.services.lives, &self.membership));
         }
-        withheld.recovering.first().map_or(Ok(()), |interval| {
+        withheld.recovering.iter().find(matters).map_or(Ok(()), |interval| {
             Err(format!(
                 "catching up in interval {interval}, until its log is read and its peers have confirmed it"
             ))

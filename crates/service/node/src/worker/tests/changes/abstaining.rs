@@ -22,6 +22,22 @@ fn one_undecided_interval_does_not_hold_up_those_beyond_the_notice() {
     });
 }
 
+/// No peer confirms its log of interval 0.
+#[test]
+fn a_worker_that_restarts_beside_a_stuck_interval_is_ready() {
+    Runner::default().start(async |context| {
+        let mut it = Scene::new(context).await;
+        let beyond = it.overtake().await;
+        it.hear_abstentions(0, &[2, 3]).await;
+        let it = it.restart(|parts| parts).await;
+        assert!(it.worker.has_its_rounds().is_err_and(|why| why.contains("catching up in interval")));
+        futures::future::join_all((beyond..beyond + 2).map(|interval| it.publish(interval, None))).await;
+        it.wait(1_000).await;
+        assert_eq!(it.worker.progress()[&0].phase, gridsum_aggregator::Phase::Recovering);
+        assert_eq!(it.worker.has_its_rounds(), Ok(()));
+    });
+}
+
 #[test]
 fn an_abstention_counts_once_and_only_for_its_own_signer_and_interval() {
     Runner::default().start(async |context| {
