@@ -24,7 +24,7 @@ pub enum Event {
     Message(Peer, Message),
     /// These are now the peers that have closed their connections. It takes effect with the next event.
     HungUp(gridsum_protocol::OperatorSet),
-    /// This peer sits the interval out, as it has forgotten its part. It takes effect with the next status.
+    /// This peer sits the interval out, as it has lost its log. It takes effect with the next status.
     SitsOut(Operator),
     /// A job has finished.
     Done(Done),

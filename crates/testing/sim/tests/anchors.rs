@@ -341,6 +341,18 @@ fn a_blackout_that_costs_one_or_two_disks_needs_nobody_once_all_are_back() {
     assert_eq!(cases.concat().into_par_iter().filter_map(broken).collect::<Vec<_>>(), []);
 }
 
+/// Both must wait for as long as they look like two restores beside two liars.
+#[test]
+#[should_panic(expected = "known issue: blackout-and-restore")]
+fn a_blackout_needs_nobody_beside_a_restored_machine_or_without_anchors() {
+    let plan = Plan::blackout_with_lost_disks(3, 1, false);
+    let restored = run(&plan.clone().with_restores_for_lost_disks(), false);
+    assert!(has_reached(&restored, "round.refused_by_the_anchor"));
+    let broken = [restored.violation.map(|it| it.rule), broken_rule(plan, Anchors::Declined)];
+    assert!(broken == [None; 2] || broken == [Some(Rule::Liveness); 2], "{broken:?}");
+    assert_eq!(broken, [None; 2], "known issue: blackout-and-restore");
+}
+
 #[test]
 fn beside_absent_operators_a_machine_that_has_moved_outlasts_a_restart_of_its_anchor_unless_that_forgets() {
     let broken = |before_ms, is_wiped| {

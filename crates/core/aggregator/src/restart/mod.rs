@@ -10,7 +10,8 @@
 //! That is enough while the participation record shows the disk to be whole. A worker that is [`Standing::InDoubt`] has
 //! no such sign, and `f` of that quorum may be liars, and the rest peers that never heard it. So it needs one peer more.
 //! A peer that has booted may have forgotten what it witnessed, so it counts only if every peer confirms, as after a blackout.
-//! The same goes for up to `f` that sit out, and so will never send a status.
+//! The same goes for up to `f` that have lost their logs, and so will never send a status. Those are among the `f` faults, and a
+//! liar in their place could confirm any disk.
 //!
 //! None of that helps where a whole machine goes back with its memory, or three go back together. An anchor on another
 //! machine does, by the rule in `anchored`. It comes on top of these rules, since it may go back too.

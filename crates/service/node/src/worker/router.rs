@@ -67,7 +67,7 @@ impl<E: Runtime> Router<E> {
         let is_taken = match envelope {
             Envelope::Round(interval, message) => {
                 if matches!(&message, Message::Status(status) if status.booted)
-                    && self.withheld.borrow().forgotten.contains(&interval)
+                    && self.withheld.borrow().lost.contains(&interval)
                 {
                     self.services.outbox.send([from], &Envelope::Archive(ArchiveMessage::SitsOut(interval)));
                 }

@@ -324,6 +324,14 @@ impl Plan {
         draft.plan
     }
 
+    /// The same plan, in which each machine that lost its data is restored instead, to the start of the run.
+    pub fn with_restores_for_lost_disks(mut self) -> Self {
+        for fault in self.faults.iter_mut().filter(|it| matches!(it.effect, Effect::Kill(Loss::Everything))) {
+            fault.effect = Effect::Kill(Loss::Machine { since_ms: 1, with_memory: false });
+        }
+        self
+    }
+
     /// The same plan, in which each machine that is restored is new, and goes back to before its first start.
     pub fn with_restores_to_before_the_first_start(mut self) -> Self {
         let mut first_starts = Vec::new();
