@@ -25,7 +25,7 @@ A read has no such property, so nothing may rest on one until a write from it ha
 
 The first design had a write name only a version. That is not enough once an anchor can be filled again: two copies at version 6 with different contents could then both go on. So a write names the hash too.
 
-A writer that names a later version than the anchor has is accepted at once, and counted. Having it read and write again would give the same result one round trip later, since only an anchor gives out versions.
+A writer that names a later version is accepted at once, and counted, if the cell is blank. Otherwise it must read the cell and account for it. We first thought that this would give the same result, since only an anchor gives out versions. But [a cell that is filled again](bugs/bug-refill-skips-short-log.md) can hold more under a lower version.
 
 ## The store
 

@@ -12,6 +12,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [amendment-after-a-stall](bug-amendment-after-a-stall.md): in a stall, the office billed a replaced key as exact.
 - [anchor-clock-stalls-reboot](bug-anchor-clock-stalls-reboot.md): a step of an anchor's clock makes a reboot wait.
 - [anchor-key-open-to-group](bug-anchor-key-open-to-group.md): an anchor's key was accepted although its group could open it.
+- [anchor-restart-after-move](bug-anchor-restart-after-move.md): an anchor's restart stopped a node that had moved.
 - [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
 - [announcement-lifts-swap-guard](bug-announcement-lifts-swap-guard.md): after an announcement, `roster sync` let another row end a swap's overlap.
 - [answers-before-catching-up](bug-answers-before-catching-up.md): a node on an empty disk denies what is published.
@@ -37,6 +38,8 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [besieged-audit-fails](bug-besieged-audit-fails.md): an audit through a besieged mirror gives up.
 - [bill-lags-a-move](bug-bill-lags-a-move.md): a bill lags a move.
 - [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
+- [blackout-and-lost-disk](bug-blackout-and-lost-disk.md): a power cut that cost one disk stopped all totals.
+- [blackout-and-restore](bug-blackout-and-restore.md): a power cut beside a restored machine waits for a person.
 - [blank-last-stay](bug-blank-last-stay.md): a household's last stay is estimated for good if it is blank.
 - [blank-spare](bug-blank-spare.md): a spare with no record passes for a first start.
 - [blank-stay-drops-energy](bug-blank-stay-drops-energy.md): the energy of a blank stay was never billed.
@@ -165,6 +168,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
 - [failed-start-waits](bug-failed-start-waits.md): a page that could not start waited for a person.
 - [fall-before-reset-silences](bug-fall-before-reset-silences.md): a fall before a reset costs readings until the old level is reached.
+- [false-alarm-of-a-blank-anchor](bug-false-alarm-of-a-blank-anchor.md): a node said that a sound anchor had lost data.
 - [false-register-refuses-district](bug-false-register-refuses-district.md) (a limit): a false register can cost a district its total.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
 - [far-lone-holder](bug-far-lone-holder.md) (a limit): hundreds of readings that only a very far operator holds are left out.
@@ -450,6 +454,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
 - [recovery-not-retried](bug-recovery-not-retried.md): a recovery that was refused once stopped all totals.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
+- [refill-skips-short-log](bug-refill-skips-short-log.md): a replaced anchor was not told of every interval that had no round.
 - [refilled-anchor-forgets](bug-refilled-anchor-forgets.md): beyond a stuck interval, a replaced anchor was never filled.
 - [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
@@ -611,6 +616,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stored-statement-rot](bug-stored-statement-rot.md): a flipped bit in the database was billed as exact.
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
+- [stuck-interval-fails-readiness](bug-stuck-interval-fails-readiness.md): a node that restarted beside a stuck interval was never ready.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
 - [stuck-interval-stops-pruning](bug-stuck-interval-stops-pruning.md): nothing was pruned after a stuck interval.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.

@@ -15,4 +15,4 @@ To put a resumed node in doubt was the other proposal. It would not stop one tha
 
 **Cost.** After a break, one read every 10 s for each finished interval from before it, until the floor passes that. A node that goes back within about 20 s of its anchor still counts as having gone back with it.
 
-**A correction.** By an independent reading, an interval that is sat out for a short log is [not refilled](../unfinished.md#leads). That was not played.
+**A correction.** This fix missed [several cases](bug-refill-skips-short-log.md), whose entry has the present rule.

@@ -113,8 +113,8 @@ impl Cells {
         if *held == cell {
             return Ok((Outcome::Written { was_behind: false }, None));
         }
-        // Only an anchor gives out versions. So a writer that names a later one has outlived this anchor's memory.
-        let was_behind = held.version < from.version;
+        // A cell that is not blank may have been filled again by a copy that knows more, though its version is lower.
+        let was_behind = held.version == 0 && from.version > 0;
         if !was_behind && held.stamp() != from {
             return Err(Refusal::Changed);
         }

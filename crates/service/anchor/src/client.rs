@@ -85,7 +85,7 @@ impl Client {
         .await
     }
 
-    /// Gives a cell its next version, if it is still as `from` says, or if the anchor has lost that version.
+    /// Gives a cell its next version, if it is still as `from` says, or if the anchor has lost it altogether.
     ///
     /// The same write raises the worker's floor to `floor`, at most to the cell's own interval, and removes the cells below.
     /// If the future is dropped, the write may still happen.
@@ -114,6 +114,7 @@ impl Client {
         match written {
             Ok(Written { was_behind: true, .. }) => self.note_behind(),
             Ok(_) => {}
+            Err(Refusal::Changed) if self.read(topic).await.cell.version < from.version => self.note_behind(),
             Err(_) => self.note_ahead(),
         }
         written

@@ -91,6 +91,17 @@ fn an_anchor_that_has_gone_back_is_filled_by_one_copy_and_then_refuses_the_other
     assert_eq!(write(&client, CELL, other, "abd", 0), Err(Refusal::Changed));
 }
 
+/// The node has restarted, and so fills the blank anchor from the first version on.
+#[test]
+fn a_resumed_copy_does_not_overwrite_a_cell_that_was_filled_again_though_it_names_a_later_version() {
+    let (anchor, client) = start();
+    let resumed =
+        ["a", "ab"].iter().fold(Stamp::NONE, |from, text| write(&client, CELL, from, text, 0).unwrap().stamp);
+    anchor.restore(Cells::new([1; 16]));
+    write(&client, CELL, Stamp::NONE, "abc", 0).unwrap();
+    assert_eq!(write(&client, CELL, resumed, "abd", 0), Err(Refusal::Changed));
+}
+
 #[test]
 fn what_an_anchor_holds_is_bounded_and_a_floor_makes_room() {
     let (_, client) = start();

@@ -29,8 +29,39 @@ pub struct Anchored {
     pub hash: Hash,
     /// The followed head of each lane. From these a worker that has lost its log can recover.
     pub heads: Vec<Head>,
-    /// The newest votes.
+    /// The newest votes, and any [demand](Self::demanding).
     pub votes: Vec<Vote>,
+}
+
+impl Vote {
+    /// A demand has the form of a vote that no disk has, so a program that knows of none sits the interval out.
+    fn as_demand(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.id)).filter(|entries| self.view == u64::MAX && *entries > 0)
+    }
+}
+
+impl Anchored {
+    /// The same cell, for which only a log of at least so many entries accounts, whatever the later ones are.
+    pub fn demanding(mut self, entries: u64) -> Self {
+        if entries > self.least_entries() {
+            self.votes.retain(|vote| vote.as_demand().is_none());
+            self.votes.push(Vote { view: u64::MAX, id: entries.to_le_bytes() });
+        }
+        self
+    }
+
+    /// Whether it names any vote.
+    pub fn has_votes(&self) -> bool {
+        self.cast().next().is_some()
+    }
+
+    fn cast(&self) -> impl Iterator<Item = &Vote> {
+        self.votes.iter().filter(|vote| vote.as_demand().is_none())
+    }
+
+    fn least_entries(&self) -> u64 {
+        self.votes.iter().filter_map(Vote::as_demand).fold(self.entries, u64::max)
+    }
 }
 
 /// All that a worker's own disk shows of its part in an interval.
@@ -74,13 +105,12 @@ impl Remembered {
 
     /// Whether the worker may go on from this cell. If so, the next one will name all of its votes too.
     pub fn take_over(&mut self, cell: &Anchored) -> bool {
-        let has_log =
-            usize::try_from(cell.entries).ok().and_then(|at| self.hashes.get(at)) == Some(&cell.hash);
-        let has_votes =
-            cell.votes.iter().all(|vote| vote.view < self.first_live_view || self.votes.contains(vote));
+        let has_log = cell.least_entries() < self.hashes.len() as u64
+            && self.hashes[cell.entries as usize] == cell.hash;
+        let has_votes = cell.cast().all(|vote| vote.view < self.first_live_view || self.votes.contains(vote));
         let accounts_for_it = has_log && has_votes;
         if accounts_for_it {
-            self.votes.extend(&cell.votes);
+            self.votes.extend(cell.cast());
         }
         accounts_for_it
     }
@@ -123,6 +153,16 @@ mod tests {
         assert_eq!(goes_on(&[(1, 1), (6, 2), (7, 3)], 0), Some(3));
         assert_eq!([goes_on(&[(1, 1)], 0), goes_on(&[(6, 2)], 1), goes_on(&[(6, 9)], 2)], [None; 3]);
         assert_eq!([goes_on(&[(6, 2)], 2), goes_on(&[], u64::MAX)], [Some(2); 2]);
+    }
+
+    #[test]
+    fn a_demand_keeps_out_shorter_logs_and_lets_in_no_other() {
+        let cell = disk(&[1], &[]).cell().demanding(3).demanding(2);
+        let logs: [&[u8]; 4] = [&[1, 2, 3], &[1, 5, 6, 7], &[1, 2], &[2, 2, 3]];
+        assert_eq!(logs.map(|log| disk(log, &[]).take_over(&cell)), [true, true, false, false]);
+        let mut sound = disk(&[1, 2, 3], &[]);
+        assert!(sound.take_over(&cell) && sound.cell().votes.is_empty() && !cell.has_votes());
+        assert!(!sound.take_over(&cell.demanding(u64::MAX)));
     }
 
     #[test]

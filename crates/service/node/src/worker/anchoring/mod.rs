@@ -12,6 +12,7 @@ mod voucher;
 mod whole;
 
 pub use first::FirstAnchor;
+pub(super) use refill::Refill;
 pub(super) use shelver::Shelver;
 pub(super) use umpire::Umpire;
 pub(super) use voucher::Voucher;
@@ -193,12 +194,12 @@ pub(super) async fn follow<E: Runtime>(
     let read =
         read_vouched(services, client, interval, opening).await.ok_or(Unfollowable::Unvouched(interval))?;
     let cell = wire::decode_versioned::<Anchored>(&read.cell.content).ok();
-    let Anchored { heads, votes, .. } = cell.ok_or(Unfollowable::Unvouched(interval))?;
-    if !votes.is_empty() {
+    let cell = cell.ok_or(Unfollowable::Unvouched(interval))?;
+    if cell.has_votes() {
         return Err(Unfollowable::Voted(interval));
     }
     services.participation.disown_log(interval).await?;
-    anchor.lapses.lock().insert(interval, Lapse::Following(read.cell.stamp(), heads));
+    anchor.lapses.lock().insert(interval, Lapse::Following(read.cell.stamp(), cell.heads));
     tracing::warn!(interval, "fetching from peers what its anchor says that it had followed");
     Ok(())
 }

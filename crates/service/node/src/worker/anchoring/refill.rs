@@ -1,68 +1,121 @@
-//! Fills an anchor that has lost the cells of intervals whose logs are gone.
+//! Fills an anchor that may have lost the cells which no round writes.
 //!
 //! A round fills its own cell, and the floor stands for old ones. But the floor passes no interval that is stuck, and rises
-//! only with the next round. What the worker said in between is known no more, so those cells are *barred*: no disk accounts
-//! for them, and none can be recovered from them.
+//! only with the next round. And a log may be lost, short or unreadable. So each other cell is made to *demand* a log as long
+//! as the record says, or is *barred* by a demand that no log meets.
+//!
+//! A demand takes nothing from a cell. A lost log can still be recovered from one whose anchor turns out to have missed
+//! nothing, so none waits to find that out.
 
-use super::Lapse;
+use super::whole::Sighting;
 use crate::Runtime;
-use crate::worker::{Membership, Services};
-use gridsum_aggregator::{Anchored, Vote};
-use gridsum_anchor::{Cell, Client, Stamp, Topic};
-use gridsum_protocol::{Hash, Interval, wire};
+use crate::worker::supervisor::Withheld;
+use crate::worker::{Membership, Rounds, Services};
+use gridsum_aggregator::{Anchored, Remembered};
+use gridsum_anchor::{Client, Read, Topic};
+use gridsum_protocol::{Interval, wire};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::watch;
 
 /// As often as a round writes a cell that has not changed.
 const PERIOD: Duration = Duration::from_secs(10);
-/// Later than any round's. A copy of the node that names a later version than the cell's would be let in.
-const BARRED_FROM: Stamp = Stamp { version: 1 << 62, ..Stamp::NONE };
+const BARRED: u64 = u64::MAX;
 
-pub(super) async fn run<E: Runtime>(
-    context: &E,
-    services: &Services<E>,
-    membership: &Membership,
-    client: &Client,
-) {
-    loop {
-        context.sleep(PERIOD).await;
-        // In this order, since a log is begun before its line.
-        let lines = services.participation.lines();
-        let Ok(logs) = services.archive.unfinished().await else { continue };
-        for interval in lines.into_iter().rev().filter(|it| !logs.contains(it)) {
-            if may_be_barred(services, membership, interval) {
-                let cell = client.read(Topic::Interval(interval)).await.cell;
-                if is_behind(services, interval, &cell) {
-                    bar(services, client, interval, &cell).await;
+pub(in crate::worker) struct Refill<E: Runtime> {
+    pub services: Arc<Services<E>>,
+    pub membership: Membership,
+    pub rounds: Rounds,
+    pub withheld: watch::Receiver<Withheld>,
+}
+
+impl<E: Runtime> Refill<E> {
+    pub(super) async fn run(&self, context: &E, client: &Client) {
+        let mut versions = BTreeMap::new();
+        loop {
+            context.sleep(PERIOD).await;
+            self.keep_lapses(client, &mut versions).await;
+            self.fill_from_the_record(client).await;
+        }
+    }
+
+    /// Where the anchor knew more than the disk, the record cannot say what a cell should hold. So one is barred if it is
+    /// seen to go back. No other is touched, since it may be that of a copy which still serves.
+    async fn keep_lapses(&self, client: &Client, versions: &mut BTreeMap<Interval, u64>) {
+        let lapses = Vec::from_iter(self.services.anchor.lapses.lock().keys().copied());
+        versions.retain(|interval, _| lapses.contains(interval));
+        for interval in lapses {
+            let read = client.read(Topic::Interval(interval)).await;
+            let version = if read.floor > interval { u64::MAX } else { read.cell.version };
+            let newest = versions.entry(interval).or_default();
+            *newest = version.max(*newest);
+            if version < *newest && self.services.anchor.lapse(interval).is_some() {
+                self.demand(client, interval, &read, |_| BARRED).await;
+            }
+        }
+    }
+
+    async fn fill_from_the_record(&self, client: &Client) {
+        let Services { anchor, archive, participation, .. } = &*self.services;
+        // A record that was restored or rebuilt has no line for some intervals that the worker had finished.
+        let mut intervals = BTreeSet::from_iter(participation.lines());
+        intervals.extend(archive.held().borrow().others.range(participation.floor()..));
+        intervals.retain(|interval| self.is_unattended(*interval));
+        if intervals.is_empty() {
+            return;
+        }
+        // After the lines, since a log is begun before its line.
+        let logs = archive.unfinished().await;
+        let start = Sighting::read(client, Topic::Machine, || self.services.now()).await.1.start();
+        for interval in intervals.into_iter().rev() {
+            if !anchor.vouches(self.membership.opening(interval), start) {
+                let read = client.read(Topic::Interval(interval)).await;
+                let is_lost = logs.as_ref().is_ok_and(|logs| !logs.contains(&interval))
+                    || self.withheld.borrow().lost.contains(&interval);
+                if self.is_unattended(interval) {
+                    self.demand(client, interval, &read, |held| self.needed(interval, held, is_lost)).await;
                 }
             }
         }
     }
-}
 
-/// A crash can leave the record ahead of a cell that has missed nothing. A lost log may yet be recovered from that, so
-/// while it is not known whether the anchor has had a break, only published intervals are barred.
-fn may_be_barred<E: Runtime>(services: &Services<E>, membership: &Membership, interval: Interval) -> bool {
-    let has_had_a_break = services.anchor.whole_since().map(|since| since > membership.opening(interval));
-    has_had_a_break.unwrap_or_else(|| services.archive.is_published(interval))
-        && !matches!(services.anchor.lapse(interval), Some(Lapse::Following(..)))
-}
+    /// Whether nothing else looks after an interval's cell.
+    fn is_unattended(&self, interval: Interval) -> bool {
+        self.rounds.get(interval).is_none_or(|round| round.progress.borrow().is_none())
+            && (self.services.anchor.lapse(interval).is_none()
+                || self.services.archive.is_published(interval))
+    }
 
-fn is_behind<E: Runtime>(services: &Services<E>, interval: Interval, cell: &Cell) -> bool {
-    let entries = services.participation.entries_needed(interval);
-    let last_vote = services.participation.votes_needed(interval).pop();
-    let is_level = |held: Anchored| {
-        held.entries == u64::MAX
-            || held.entries >= entries
-                && last_vote.is_none_or(|id| held.votes.iter().any(|vote| vote.id == id))
-    };
-    (1..u64::MAX).contains(&entries) && !wire::decode_versioned(&cell.content).is_ok_and(is_level)
-}
+    /// How many entries a log must have. The record cannot name all votes, so a cell is barred wherever that costs nothing.
+    fn needed(&self, interval: Interval, held: &Anchored, is_lost: bool) -> u64 {
+        let Services { anchor, archive, participation, .. } = &*self.services;
+        let has_had_a_break = anchor.whole_since() > Some(self.membership.opening(interval));
+        let last_vote = participation.votes_needed(interval).pop();
+        let is_barred = is_lost && (has_had_a_break || archive.is_published(interval))
+            || last_vote.is_some_and(|id| held.votes.iter().all(|vote| vote.id != id));
+        if is_barred { BARRED } else { participation.entries_needed(interval) }
+    }
 
-async fn bar<E: Runtime>(services: &Services<E>, client: &Client, interval: Interval, cell: &Cell) {
-    let votes = vec![Vote { view: u64::MAX, id: [0; 8] }];
-    let barred = Anchored { entries: u64::MAX, hash: Hash::default(), heads: Vec::new(), votes };
-    let from = if cell.version < BARRED_FROM.version { BARRED_FROM } else { cell.stamp() };
-    let (content, floor) = (wire::encode_versioned(&barred), services.participation.floor());
-    // One that is refused is looked at again next time.
-    let _ = client.write(Topic::Interval(interval), from, content, floor).await;
+    async fn demand(
+        &self,
+        client: &Client,
+        interval: Interval,
+        read: &Read,
+        needed: impl Fn(&Anchored) -> u64,
+    ) {
+        let held = match read.cell.version {
+            0 => Ok(Remembered::default().cell()),
+            _ => wire::decode_versioned::<Anchored>(&read.cell.content),
+        };
+        let floor = self.services.participation.floor();
+        // No round goes on from a cell that it cannot read, or below a floor.
+        let Some(held) = held.ok().filter(|_| interval >= read.floor.max(floor)) else { return };
+        let filled = held.clone().demanding(needed(&held));
+        if filled != held || read.floor < floor {
+            // One that is refused is looked at again next time.
+            let content = wire::encode_versioned(&filled);
+            let _ = client.write(Topic::Interval(interval), read.cell.stamp(), content, floor).await;
+        }
+    }
 }

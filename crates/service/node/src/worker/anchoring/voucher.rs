@@ -7,7 +7,7 @@
 //! A machine that serves on the anchor's word may do that too, if its process finds the cell just as it wrote it.
 
 use super::whole::{READS_MAX, Sighting, Whole};
-use super::{Umpire, follow, permit, read_vouched, refill};
+use super::{Refill, Umpire, follow, permit, read_vouched};
 use crate::worker::clock::MonotonicMs;
 use crate::worker::lives::{Clearance, committees};
 use crate::worker::supervisor::Withheld;
@@ -55,6 +55,7 @@ pub(in crate::worker) struct Voucher<E: Runtime> {
     pub services: Arc<Services<E>>,
     pub membership: Membership,
     pub umpire: Umpire<E>,
+    pub refill: Refill<E>,
     pub withheld: watch::Receiver<Withheld>,
 }
 
@@ -62,7 +63,7 @@ impl<E: Runtime> Voucher<E> {
     pub async fn run(self, context: E, client: Client) {
         futures::join!(
             self.keep_cell(&context, client.clone()),
-            refill::run(&context, &self.services, &self.membership, &client),
+            self.refill.run(&context, &client),
             permit::attend(&context, &self.services)
         );
     }

@@ -89,8 +89,14 @@ impl<E: Runtime> CellWriter<E> {
                     written.stamp
                 }
                 // That may be the last write of a process that has since died, which this disk accounts for. A clone's
-                // it never will, so two clones do not take turns.
-                Err(Refusal::Changed) => self.read(false).await?,
+                // it never will, so two clones do not take turns. Or the anchor has an old disk, and is filled at once.
+                Err(Refusal::Changed) => {
+                    let held = self.read(false).await?;
+                    if held.version < from.version {
+                        (is_chained, idle) = (false, Duration::ZERO);
+                    }
+                    held
+                }
                 // No write can lower a floor, and the interval would otherwise hold up all later ones for good.
                 Err(Refusal::BelowFloor) if has_rejoined => {
                     self.gate.open_to(mark);
@@ -105,7 +111,7 @@ impl<E: Runtime> CellWriter<E> {
     async fn read(&self, expects_history: bool) -> Result<Stamp, Refused> {
         let read = self.client.read(Topic::Interval(self.interval)).await;
         if read.cell.version == 0 {
-            if expects_history && read.floor == 0 {
+            if expects_history && read.floor == 0 && self.lacks_last_finished().await {
                 self.client.note_behind();
             }
         } else if !wire::decode_versioned(&read.cell.content).is_ok_and(|cell| self.gate.take_over(&cell)) {
@@ -113,5 +119,12 @@ impl<E: Runtime> CellWriter<E> {
             return Err(Refused::Ahead);
         }
         Ok(read.cell.stamp())
+    }
+
+    /// Whether the anchor has nothing of the interval before the record's floor. Its own floor only follows with a later write.
+    async fn lacks_last_finished(&self) -> bool {
+        let read =
+            self.client.read(Topic::Interval(self.services.participation.floor().saturating_sub(1))).await;
+        read.cell.version == 0 && read.floor == 0
     }
 }

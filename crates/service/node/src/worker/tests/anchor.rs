@@ -2,10 +2,11 @@
 
 use super::*;
 use crate::gate::Gate;
+use crate::store::{WalEntry, WriteAheadLog};
 use crate::worker::round::cell::{CellWriter, Ground};
-use gridsum_aggregator::Remembered;
-use gridsum_anchor::{Client, InMemory, Key, Owner, Refusal, Stamp, Topic};
-use gridsum_protocol::wire;
+use gridsum_aggregator::{Record, Remembered};
+use gridsum_anchor::{Cells, Client, InMemory, Key, Owner, Refusal, Stamp, Topic};
+use gridsum_protocol::{Interval, wire};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Notes whether a round has said anything.
@@ -105,4 +106,118 @@ fn an_anchor_that_lacks_a_finished_interval_beyond_a_stuck_one_is_made_to_refuse
             assert_eq!(client.write(topic, resumed, early, 0).await, Err(Refusal::Changed));
         });
     }
+}
+
+fn disk_of(entries: u8) -> Remembered {
+    let mut disk = Remembered::default();
+    (0..entries).for_each(|entry| disk.note_entry(Hash([entry; 32])));
+    disk
+}
+
+/// Whether a copy of the node with so long a log could go on from what the anchor holds.
+async fn lets_in(client: &Client, interval: Interval, entries: u8) -> bool {
+    let cell = client.read(Topic::Interval(interval)).await.cell;
+    cell.version == 0 || disk_of(entries).take_over(&wire::decode_versioned(&cell.content).unwrap())
+}
+
+fn counted(client: &Client, name: &str) -> f64 {
+    let family = client.metrics().into_iter().find(|it| it.name() == format!("gridsum_anchor_{name}_total"));
+    family.unwrap().get_metric()[0].get_counter().get_value()
+}
+
+/// Interval 1 has no log. Interval 0 has a short one, or else 100 has one, which keeps the clock from being believed. None is
+/// published, and nothing tells the worker that its anchor has had a break.
+#[test]
+fn a_blank_anchor_is_told_how_long_each_log_was_that_has_no_round() {
+    let outcomes = [0, 100].map(|logged| {
+        Runner::default().start(async |context| {
+            let (seat, _, client) = anchored();
+            let (earlier, _, tasks) =
+                start_with(&context.child("earlier"), seat.clone(), Arc::new(NoLinks)).await;
+            tasks.abort();
+            earlier.archive().begin(logged).await.unwrap();
+            let wal = WriteAheadLog::open(context.child("wal"), logged, drop).await.unwrap();
+            let entry = WalEntry::Record(Record::Signed(unsigned_totals().signed.summary));
+            wal.append(&entry).await.unwrap().sync().await.unwrap();
+            drop(earlier);
+
+            let anchor = Some(client.clone().never_vouching());
+            let parts = Parts { anchor, ..parts(seat.into(), Arc::new(NoLinks)) };
+            for interval in [logged, 1] {
+                parts.participation.note(interval, 9, 0).await.unwrap();
+            }
+            let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
+            context.sleep(Duration::from_secs(11)).await;
+            assert_eq!(worker.archive().unfinished().await.unwrap(), [logged]);
+            assert!(worker.progress().is_empty() && worker.sitting_out().is_empty() == (logged == 100));
+            let short = lets_in(&client, logged, 8).await;
+            (short, lets_in(&client, 1, 8).await, lets_in(&client, 100, 9).await)
+        })
+    });
+    assert_eq!(outcomes, [(false, false, true); 2], "only a log that has all goes on");
+}
+
+/// The worker was restored. Its anchor refuses it in interval 0, and it has no line for interval 1, which is published.
+#[test]
+fn an_anchor_that_is_replaced_after_a_restore_still_refuses_what_the_record_has_forgotten() {
+    Runner::default().start(async |context| {
+        let (seat, anchor, client) = anchored();
+        let said = wire::encode_versioned(&disk_of(9).cell());
+        client.write(Topic::Interval(0), Stamp::NONE, said, 0).await.unwrap();
+        let parts = Parts { anchor: Some(client.clone()), ..parts(seat.into(), Arc::new(NoLinks)) };
+        let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
+        let mut totals = unsigned_totals();
+        totals.signed.summary.interval = 1;
+        worker.services.archive.add_totals(totals);
+        context.sleep(Duration::from_secs(25)).await;
+        assert_eq!(worker.sitting_out(), [0]);
+        assert!(lets_in(&client, 0, 9).await, "a copy that has forgotten nothing is stopped");
+
+        anchor.restore(Cells::new([1; 16]));
+        context.sleep(Duration::from_secs(10)).await;
+        assert_eq!([lets_in(&client, 0, 0).await, lets_in(&client, 1, 0).await], [false; 2]);
+    });
+}
+
+#[test]
+fn a_round_fills_an_anchor_that_has_an_old_disk_and_raises_no_alert_of_a_clone() {
+    Runner::default().start(async |context| {
+        let (seat, anchor, client) = anchored();
+        let parts = Parts { anchor: Some(client.clone()), ..parts(seat.into(), Arc::new(NoLinks)) };
+        let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
+        let version = async || client.read(Topic::Interval(0)).await.cell.version;
+        context.sleep(Duration::from_secs(3)).await;
+        let (old, then) = (anchor.snapshot(), version().await);
+        context.sleep(Duration::from_secs(30)).await;
+        anchor.restore(old);
+        context.sleep(Duration::from_secs(10)).await;
+        assert!(then > 0 && version().await > then && worker.sitting_out().is_empty());
+        assert_eq!([counted(&client, "fills"), counted(&client, "refusals")], [1.0, 0.0]);
+    });
+}
+
+/// The record's floor has just passed interval 0, and the anchor's has yet to.
+#[test]
+fn a_new_round_says_that_its_anchor_has_lost_data_only_if_it_has() {
+    let alerts = [false, true].map(|is_blank| {
+        Runner::default().start(async |context| {
+            let (seat, _, client) = anchored();
+            if !is_blank {
+                client.write(Topic::Interval(0), Stamp::NONE, Vec::new(), 0).await.unwrap();
+            }
+            let parts = parts(seat.into(), Arc::new(NoLinks));
+            parts.participation.note(0, 9, 0).await.unwrap();
+            parts.participation.note(1, 9, 1).await.unwrap();
+            let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
+            let (services, gate) = (worker.services.clone(), Gate::new(Default::default()));
+            let (client, alerting, starts) = (client.clone(), client, Arc::default());
+            let cell = CellWriter { services, client, interval: 2, gate, starts, has_history: true };
+            let _writer = commonware_runtime::Spawner::spawn(context.child("cell"), |context| {
+                cell.run(context, Ground::Disk)
+            });
+            context.sleep(Duration::from_secs(1)).await;
+            counted(&alerting, "fills")
+        })
+    });
+    assert_eq!(alerts, [0.0, 1.0]);
 }
