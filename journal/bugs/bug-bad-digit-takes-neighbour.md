@@ -19,3 +19,5 @@ In the last row 120 may have become 128, or 135 may have become 125, and no late
 **Test.** `a_damaged_digit_costs_only_its_own_telegram` fails without the fix. It takes the place of a test that demanded the loss of both neighbours. `a_slightly_damaged_digit_costs_only_its_own_telegram` is expected to fail.
 
 **Cost.** None.
+
+**Rerun.** One real run showed no gain. It had one-minute intervals, a cutoff of 40 s and a telegram in 20 s. The sound neighbour could be confirmed only 38 s after the close, when the meter had stopped waiting, so both programs lost that reading.

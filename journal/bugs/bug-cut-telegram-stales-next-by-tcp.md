@@ -11,3 +11,5 @@
 **Test.** `half_a_telegram_from_a_slow_socket_does_not_make_the_next_stale`. As an expected failure it gave both telegrams in one read after 60 s, which is just how a backlog looks, and must stay refused. It now has the 30 s between them.
 
 **Cost.** One connection for each telegram of a dongle with 12 s or more between them. Such a telegram is lost if it stalls for 5 s.
+
+**Rerun.** A real meter read a socket with a telegram in 30 s, one of them cut 2 s before a close. It was saved in three intervals of three, and the program before the fix in one. MQTT now shares the code, and no slow broker was run again.

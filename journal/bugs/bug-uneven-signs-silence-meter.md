@@ -14,3 +14,5 @@ To take the longest recent gap for the pace was the first idea. But steady signs
 That one failed on a first version, which forgot the mean gap too soon.
 
 **Cost.** A third hold-up of the same length within 64 signs can pass for a rhythm. It is no longer than the tolerance, or 12 s.
+
+**Rerun.** Against seven real nodes, both rhythms were saved in three intervals of three. The program before the fix gave no reading.
