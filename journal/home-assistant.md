@@ -90,6 +90,7 @@ and a meter that fell silent then would show which homes stand empty. `gridsum-m
 | rule | what it keeps out |
 |---|---|
 | A poll is a [sample](../docs/meters.md#how-registers-become-readings) only within `--tolerance` of a change of the sign of life, and within an eighth of the interval. | a device that has hung |
+| It stands for a boundary only if that change is within `--tolerance` of the boundary, and the reading covers three quarters of the interval by the changes' times. | [a hang near a boundary](bugs/bug-hang-moves-boundary.md) |
 | The change before that was at most twice `--tolerance` earlier, which is 60 s. | sensors that update every few minutes |
 | Two polls take 5 s at most. | an answer that was held up |
 | In neither direction has the power shown over 20 Wh and 75 s that no energy sensor counts. | one frozen sensor among live ones, and a missing tariff |

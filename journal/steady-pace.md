@@ -22,8 +22,8 @@ So these sources keep their fixed moment, just over halfway to the cutoff.
 Its `last_reported` looked like a sign of life for free, but the REST API [serves a cached one](https://github.com/home-assistant/core/issues/181392). So a sensor must serve, such as the meter's clock.
 
 At first that was an option, and without it any change was a sign, which still showed a low load. Now it is [looked for, and required](attacking-the-steady-pace.md#home-assistant). A voltage changes irregularly, so the samples are not the signs, but every poll within 30 s of one.
-Polls that the last sign did not reach are withheld, and given with the next sign's values if that reaches them. This is a timer of the driver's, but a device that hangs gives nothing beyond the tolerance, within which its last sample could always stand for a boundary.
-The reach is also held to an eighth of the interval, since the core can no longer see that a reading is short.
+Polls that the last sign did not reach are withheld, and given with the next sign's values if that reaches them. This is a timer of the driver's, but a device that hangs gives nothing beyond the tolerance, or an eighth of the interval.
+We first thought that this was enough. But the core's own tolerance came on top, so such a poll now stands for a boundary [only if its sign could](bugs/bug-hang-moves-boundary.md).
 
 ## Results
 

@@ -6,6 +6,7 @@ use crate::pace::PaceCheck;
 use crate::power_failures;
 use crate::power_watch::PowerWatch;
 use crate::sample::SourceEvent;
+use crate::stand_ins::StandIns;
 use gridsum_meter::home::{Home, Records};
 use gridsum_meter::{Entry, Loss, Meter, Power, Sample, SampleNotes};
 use gridsum_protocol::UnixMs;
@@ -20,12 +21,16 @@ const NEIGHBOUR_MS_MAX: u64 = 100_000;
 pub(crate) struct Feed {
     watch: PowerWatch,
     pace: PaceCheck,
+    stand_ins: StandIns,
+    /// Whether a stand-in that was no repeat has been left out, so that the meter has yet to hear its values.
+    has_news: bool,
     has_had_sample: bool,
     /// A sample that is older than this is a recording's, whose pace shows nothing.
     tolerance_ms: u64,
-    /// This and the next are what has been said of the sample that is to come.
+    /// This and the next two are what has been said of the sample that is to come.
     power_w: Option<i64>,
     is_repeat: bool,
+    taken_ms: Option<UnixMs>,
 }
 
 impl Feed {
@@ -34,10 +39,13 @@ impl Feed {
         Self {
             watch,
             pace: PaceCheck::default(),
+            stand_ins: StandIns::new(*schedule, tolerance_ms),
+            has_news: false,
             has_had_sample: false,
             tolerance_ms,
             power_w: None,
             is_repeat: false,
+            taken_ms: None,
         }
     }
 
@@ -55,7 +63,17 @@ impl Feed {
                     return Err(DaemonError::PacedByUse);
                 }
                 let power = self.watch(&sample, is_live.then(|| home.folder()));
-                let notes = SampleNotes { is_repeat: std::mem::take(&mut self.is_repeat), power };
+                self.has_news |= !std::mem::take(&mut self.is_repeat);
+                if let Some(taken_ms) = self.taken_ms.take()
+                    && self.stand_ins.would_mislead(
+                        sample.at_ms,
+                        taken_ms,
+                        home.peek(|meter| meter.mark_ms()),
+                    )
+                {
+                    return Ok(Vec::new());
+                }
+                let notes = SampleNotes { is_repeat: !std::mem::take(&mut self.has_news), power };
                 let entries = home.with(|meter| meter.sample_with(now, sample, notes))?;
                 let lags = matches!(power, Power::Uncounted | Power::NeverCounted);
                 if lags && entries.contains(&Entry::Lost(Loss::Lag)) {
@@ -73,6 +91,7 @@ impl Feed {
             }
             SourceEvent::Power(power_w) => self.power_w = Some(power_w),
             SourceEvent::Repeat => self.is_repeat = true,
+            SourceEvent::TakenAt(taken_ms) => self.taken_ms = Some(taken_ms),
             SourceEvent::Interrupted => home.with(|meter| meter.interrupt(now))?,
             SourceEvent::PowerFailures(counts) => power_failures::note(home, counts, now)?,
             SourceEvent::Skipped(_) => {}

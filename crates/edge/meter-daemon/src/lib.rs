@@ -31,6 +31,7 @@ mod restart_tests;
 mod rhythm;
 mod sample;
 mod source;
+mod stand_ins;
 #[cfg(test)]
 mod telegram_tests;
 mod transformers;

@@ -1,6 +1,6 @@
 //! Homes under different loads, from every kind of source to the moments at which their readings are due. All in virtual time.
 
-use crate::backlog::TelegramBacklog;
+use crate::backlog::{SignBacklog, TelegramBacklog};
 use crate::clock::ClockReading;
 use crate::error::DaemonError;
 use crate::feed::Feed;
@@ -119,13 +119,23 @@ fn rows(shown: Shown, has_row: impl Fn(u64) -> bool, has_signs: bool) -> String 
 }
 
 fn polls(source: Source, shown: Shown, tolerance_ms: u64) -> Vec<(UnixMs, SourceEvent)> {
-    let (url, token_file, export_energy, power, export_power) = Default::default();
-    let (import_energy, alive) = (vec!["sensor.energy".into()], None);
     let update_s = match source {
         Source::Sensors => 1,
         Source::Pulses => 30,
         _ => 10,
     };
+    polls_with_signs(source, shown, tolerance_ms, &|second| second / update_s)
+}
+
+/// `sign` gives the state of the sensor for signs of life.
+fn polls_with_signs(
+    source: Source,
+    shown: Shown,
+    tolerance_ms: u64,
+    sign: &dyn Fn(u64) -> u64,
+) -> Vec<(UnixMs, SourceEvent)> {
+    let (url, token_file, export_energy, power, export_power) = Default::default();
+    let (import_energy, alive) = (vec!["sensor.energy".into()], None);
     let sensors = HomeAssistant {
         url,
         token_file,
@@ -140,7 +150,7 @@ fn polls(source: Source, shown: Shown, tolerance_ms: u64) -> Vec<(UnixMs, Source
     let poll = |second| {
         let ((wh, w), now_ms) = (shown(second), time_ms(second));
         let power_w = w as f64 + if source == Source::Sensors { (second % 5) as f64 - 2.0 } else { 0.0 };
-        let alive = vec![(second / update_s).to_string()];
+        let alive = vec![sign(second).to_string()];
         let values = SensorValues { import_wh: vec![wh], export_wh: vec![], power_w, alive };
         freshness
             .check(values, now_ms, at(now_ms))
@@ -275,6 +285,84 @@ fn a_source_that_hangs_gives_no_zeros() {
     let mut events = events(Source::RowsOnChange, &steady(100, 1), 30_000);
     events.retain(|it| it.0 < time_ms(LEAD_S + 2 * INTERVAL_S + 400));
     assert_eq!(live(events, true, 30_000).unwrap().readings, [25; 2]);
+}
+
+/// What a home of this power sends, whose sensors are updated in these seconds from the start of the first interval.
+fn updated(tolerance_ms: u64, watts: u64, is_update: &dyn Fn(i64) -> bool) -> Outcome {
+    let last = |second| (0..=second).rfind(|&it| is_update(it as i64 - LEAD_S as i64)).unwrap_or(0);
+    let shown = |second| (steady(watts, 1)(last(second)).0 + last(second) % 2 * watts.min(1), watts as i64);
+    live(polls_with_signs(Source::SensorsWithClock, &shown, tolerance_ms, &last), true, tolerance_ms).unwrap()
+}
+
+/// At 3,600 W a reading is its own length in seconds. Each of these befalls the close of the fourth interval.
+#[test]
+fn a_hang_of_home_assistant_moves_no_boundary_beyond_the_tolerance() {
+    let hangs: [(&dyn Fn(i64) -> bool, &[i64]); 5] = [
+        (&|it| it <= -58 || it >= 200, &[900; 6]),
+        (&|it| it <= -31 || it >= 200, &[900; 6]),
+        (&|it| it <= -28 || it >= 200, &[900, 900, 900, 872, 928, 900, 900, 900]),
+        // The first sign after a hang does not count, and the second reaches back.
+        (&|it| it <= -200 || it == 25 || it >= 56, &[900; 6]),
+        (&|it| it <= -200 || it == -3 || it >= 28, &[900, 900, 900, 928, 872, 900, 900, 900]),
+    ];
+    for (is_update, readings) in hangs {
+        let [busy, idle] = [3600, 0].map(|watts| updated(30_000, watts, &|second| is_update(second - 3600)));
+        let is_right = |(wh, true_wh): (&i64, &i64)| wh.abs_diff(*true_wh) <= 1;
+        assert!(
+            busy.readings.len() == readings.len() && busy.readings.iter().zip(readings).all(is_right),
+            "{busy:?}"
+        );
+        assert_eq!(busy.sent, idle.sent);
+    }
+}
+
+/// The tolerance is as large beside the interval as the default is beside one of a few minutes.
+#[test]
+fn nor_does_it_make_a_reading_of_under_three_quarters_of_an_interval() {
+    // A reading that starts late, and one that ends early, each by a stand-in.
+    for [start_s, end_s] in [[100, -300], [200, -100]] {
+        let is_update =
+            |it: i64| !(2300..2700 + start_s).contains(&it) && !(3601 + end_s..4100).contains(&it);
+        let Outcome { readings, .. } = updated(350_000, 3600, &is_update);
+        assert!(readings.len() >= 6 && readings.iter().all(|&wh| wh >= 675), "{readings:?}");
+    }
+}
+
+#[test]
+fn sensors_that_are_updated_up_to_a_minute_apart_lose_no_reading() {
+    for update_s in [7, 31, 47, 59] {
+        assert_all_are_read(&updated(30_000, 3600, &|second| second % update_s == 0), 3600, 60, "seldom");
+    }
+}
+
+/// The source is away for 200 s after it.
+#[test]
+#[should_panic(expected = "known issue: short-hold-up-moves-sample")]
+fn a_last_sign_that_was_held_up_moves_no_boundary_beyond_the_tolerance() {
+    let last_s = LEAD_S + 4 * INTERVAL_S - 50;
+    let written = (LEAD_S % 10..SECONDS).step_by(10).filter(|it| !(last_s + 1..last_s + 200).contains(it));
+    let (mut text, mut arrivals) = ("time,import_wh,export_wh\n".to_owned(), Vec::new());
+    for second in written {
+        writeln!(text, "{},{},0\n", time_ms(second) / 1000, steady(3600, 1)(second).0 + second / 10 % 2)
+            .unwrap();
+        arrivals.extend([at(time_ms(second + if second == last_s { 25 } else { 0 })); 2]);
+    }
+    let (mut arrivals, mut events, mut last_ms) = (arrivals.into_iter(), Vec::new(), 0);
+    let tell = |event| {
+        if let SourceEvent::Sample(sample, _) = &event {
+            last_ms = sample.at_ms;
+        }
+        events.push((last_ms, event));
+        Ok(())
+    };
+    let signs = Some(SignBacklog::new(INTERVAL_S * 1000, 30_000));
+    csv::read_rows(text.as_bytes(), signs, || arrivals.next().unwrap(), tell).unwrap();
+    let Outcome { readings, .. } = live(events, true, 30_000).unwrap();
+    assert!(readings.len() >= 6, "{readings:?}");
+    assert!(
+        readings.iter().all(|wh| wh.abs_diff(900) <= 31),
+        "known issue: short-hold-up-moves-sample: {readings:?}"
+    );
 }
 
 #[test]

@@ -5,7 +5,8 @@
 //! only if the change before it was recent.
 //!
 //! Every poll near a sign is a sample, so that the samples keep the polls' pace even if the signs are irregular. A device
-//! that has hung gives none beyond that reach. All times are uptimes, so neither machine's wall clock plays a part.
+//! that has hung gives none beyond that reach. Each such sample is told with the time of its sign, since it is only a
+//! [stand-in](crate::stand_ins). All times are uptimes, so neither machine's wall clock plays a part.
 
 use super::HomeAssistant;
 use super::api::SensorValues;
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 /// The most that may pass from the start of one poll to the end of the next. After more, a change cannot be dated.
 const POLL_GAP_MS_MAX: u64 = 5000;
-/// A sign reaches no further than the interval divided by this number, so a reading covers three quarters of it at least.
+/// A sign reaches no further than the interval divided by this number, since its values are repeated that far.
 const REACH_PARTS: u64 = 8;
 /// A sensor whose every value is a multiple of this many Wh is coarse. In a sum with a fine one, that would not show.
 const COARSE_WH: u64 = 100;
@@ -147,9 +148,13 @@ impl<'a> Freshness<'a> {
         let SensorValues { import_wh, export_wh, power_w, .. } = &history.values;
         let (import_wh, export_wh, device) = (import_wh.iter().sum(), export_wh.iter().sum(), self.device);
         let mut power = has_changed.then_some(SourceEvent::Power(power_w.round() as i64));
+        let signed_ms = history.signed_ms;
         let events = history.withheld.drain(..).flat_map(|ClockReading { now_ms, uptime_ms, .. }| {
             let sample = Sample { at_ms: now_ms, uptime_ms, import_wh, export_wh, device };
-            [power.take().unwrap_or(SourceEvent::Repeat), SourceEvent::Sample(sample, Duration::ZERO)]
+            let taken_ms = (now_ms + signed_ms).saturating_sub(uptime_ms);
+            let note = (taken_ms != now_ms).then_some(SourceEvent::TakenAt(taken_ms));
+            let news = power.take().unwrap_or(SourceEvent::Repeat);
+            note.into_iter().chain([news, SourceEvent::Sample(sample, Duration::ZERO)])
         });
         Ok(events.collect())
     }
