@@ -120,8 +120,8 @@ for the rest. A month of 400 districts is about 150 MB.
     data: {"interval":2,"start_utc":"2027-01-01T00:30:00Z", ... ,"proof":{...}}
 
 A client that connects again with `Last-Event-ID` gets the intervals after that one, at most 96 back. After a
-partition, intervals may be published out of order; the stream sends each as it comes, so a client that was away
-at that moment should fill any gap from `/v1/signed-totals`. To follow all districts, fetch `/v1/intervals/{id}` on
+partition, intervals may be published out of order; the stream sends each as it comes, with [an id](bugs/bug-events-skip-before-bare-id.md)
+that resumes at the gap if it is sent back as it is. To follow all districts, fetch `/v1/intervals/{id}` on
 each event, or just ask for `/v1/intervals/{k}?wait_ms=30000`, which answers as soon as `k` is published.
 
 ### Inclusion lists

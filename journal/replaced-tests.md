@@ -767,7 +767,7 @@ Checkers who wrote none of these fixes read their changes to existing tests. The
 |---|---|
 | A told meter's datagrams in an outage (57bceec6) | **Weaker.** The bound rose from 10 to 30, and the test of nine requests is gone. That bound was a target, and [cost readings](bugs/bug-few-copies-on-bad-path.md). |
 | The tests of cover in a mass disowning (16d65e0d) | They no longer demand that a nearly whole district is spared, which was [the bug](bugs/bug-district-taken-away.md). |
-| A subscriber of events that resumes | Its client now reads the bare `id`. One that leaves just before it is not covered, and still misses the gap. |
+| A subscriber of events that resumes | Its client now reads the bare `id`. One that leaves just before it [has since got its fix and its test](bugs/bug-events-skip-before-bare-id.md). |
 | `lab_keys.rs` of the meter | It gives `--interval`, and so no longer covers a plain `submit`. |
 | `two_blank_machines_…` in the simulator, which is new | It passes over one complaint that its three faults excuse. The judge keeps only its first, so such a plan is checked only for two totals. It should waive that one rule. It now asks for two honest holders of the reports in place of three, and passes over nothing. |
 | `an_anchor_stands_in_for_peers_of_a_node_that_moved_long_ago` | It plays an easier case, and sets `sole_since` by hand. Nothing tested how that is worked out. Now `after_a_reboot_the_anchor_is_the_sole_one_again_once_two_peers_knew_of_no_stranger` and the tests beside it do, and the claim that is held back too. |

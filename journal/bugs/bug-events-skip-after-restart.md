@@ -10,6 +10,6 @@
 
 **Test.** `a_node_that_catches_up_sends_its_events_in_order`, and `a_subscriber_that_resumes_gets_the_interval_that_a_later_one_had_overtaken`, whose client now heeds a bare `id` as the standard says.
 
-**Cost.** A client that reconnects across such a gap gets the later intervals twice. One that stops reading between the event and the bare `id` still misses the gap.
+**Cost.** A client that reconnects across such a gap gets the later intervals twice.
 
 **Rerun.** The case that first showed it passes, once its ceremony is given `--no-anchor`. It is a race, and was played once.

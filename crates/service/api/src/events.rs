@@ -31,8 +31,9 @@ pub struct Subscription {
 /// Totals as they are published
 ///
 /// Server-sent events named `total`, whose id is the interval and whose data is a `SignedRow`. The stream starts
-/// with the latest interval, or after the one in `Last-Event-ID` (at most 96 back). If intervals are published
-/// out of order, a bare `id` follows the event, and names the last one before the gap.
+/// with the latest interval, or after the one in `Last-Event-ID` (at most 96 back). If an interval is published
+/// out of order, its id has a leading zero for each step back to the gap, where a stream that resumes with that id
+/// starts. A bare `id` follows the event, and names the last interval before the gap.
 #[utoipa::path(
     get, path = "/v1/events", tag = "signed",
     params(Subscription, ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "The last interval received.")),
@@ -44,12 +45,12 @@ pub async fn events(
     Query(subscription): Query<Subscription>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
     let parse = |id: &axum::http::HeaderValue| {
-        let received = id.to_str().ok().and_then(|id| id.parse::<Interval>().ok());
-        received.ok_or_else(|| Problem::bad_request("Last-Event-ID must be an interval's number"))
+        let start = id.to_str().ok().and_then(start_after);
+        start.ok_or_else(|| Problem::bad_request("Last-Event-ID must be an interval's number"))
     };
-    let received = headers.get("last-event-id").map(parse).transpose()?;
+    let start = headers.get("last-event-id").map(parse).transpose()?;
     let changes = service.archive.changes();
-    let start = received.map_or(service.archive.latest().unwrap_or(0), |received| received.saturating_add(1));
+    let start = start.unwrap_or(service.archive.latest().unwrap_or(0));
 
     let mut subscriber =
         Subscriber { service, changes, subscription, start, sent: BTreeSet::new(), resume_after: None };
@@ -119,7 +120,21 @@ impl Subscriber {
     }
 }
 
-/// The first of these intervals that is published, with its event if it has the district.
+/// An event's id. Its number must be its interval, and yet a client that leaves with it must not miss a gap before that.
+fn id_of(interval: Interval, first_unsent: Interval) -> String {
+    format!("{}{interval}", "0".repeat((interval - first_unsent) as usize))
+}
+
+/// Where a stream starts for a client whose last id was this.
+fn start_after(id: &str) -> Option<Interval> {
+    let received: Interval = id.parse().ok()?;
+    Some(match id.trim_start_matches('+').len() - received.to_string().len() {
+        0 => received.saturating_add(1),
+        zeros => received.saturating_sub(zeros as Interval),
+    })
+}
+
+/// The first of these unsent intervals that is published, with its event if it has the district.
 fn read(
     archive: &dyn Archive,
     intervals: &[Interval],
@@ -138,7 +153,8 @@ fn read(
         {
             return Err(no_district(district.unwrap_or_default(), &publication));
         }
-        let event = row.map(|row| Event::default().event("total").id(interval.to_string()).json_data(row));
+        let id = id_of(interval, intervals[0]);
+        let event = row.map(|row| Event::default().event("total").id(id).json_data(row));
         return Ok(Some((interval, event.transpose().map_err(Problem::internal)?)));
     }
     Ok(None)

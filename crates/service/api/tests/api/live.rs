@@ -14,7 +14,7 @@ async fn next_id(events: &mut BodyDataStream) -> (u64, bool) {
     }
     let (id, data) = event.strip_prefix("event: total\nid: ").unwrap().split_once("\ndata: ").unwrap();
     let row: serde_json::Value = serde_json::from_str(data).unwrap();
-    assert_eq!(row["proof"]["signed"]["summary"]["interval"].to_string(), id);
+    assert_eq!(row["proof"]["signed"]["summary"]["interval"], id.parse::<u64>().unwrap());
     (id.parse().unwrap(), true)
 }
 
@@ -76,6 +76,26 @@ async fn a_subscriber_that_resumes_gets_the_interval_that_a_later_one_had_overta
     for expected in [(2, true), (3, false), (4, true)] {
         assert_eq!(next_id(&mut events).await, expected);
     }
+}
+
+/// It sends back the text of its last event's id, as the standard says.
+#[tokio::test]
+async fn so_does_one_that_leaves_right_after_the_later_one() {
+    let (fixture, client) = Fixture::new([0, 1, 4]);
+    let after = async |id: &str| {
+        client
+            .send(Request::get("/v1/events").header("Last-Event-ID", id))
+            .await
+            .into_body()
+            .into_data_stream()
+    };
+    let event = String::from_utf8(after("1").await.next().await.unwrap().unwrap().into()).unwrap();
+    let id = event.lines().find_map(|line| line.strip_prefix("id: ")).unwrap();
+    assert_eq!(id, "004");
+    assert_eq!(client.json(&format!("/v1/intervals/{id}")).await["signed"]["summary"]["interval"], 4);
+    [2, 3, 5, 6, 7].into_iter().for_each(|interval| fixture.publish(interval));
+    assert_eq!(next(&mut after(id).await, 3).await, [2, 3, 4]);
+    assert!(after("4").await.next().await.unwrap().unwrap().starts_with(b"event: total\nid: 5\n"));
 }
 
 #[tokio::test]
