@@ -77,6 +77,7 @@ JDBC's and SQLAlchemy's URLs do too. Several offices with the same key may share
 |---|---|
 | `sslmode=verify-ca`, or `require` with a root certificate | also checks the server's name. If that differs from its address, give `host=NAME hostaddr=ADDRESS` |
 | `sslrootcert` | trusts only that file. It needs a temporary folder for this |
+| a PgBouncer | works through it in session mode. It needs a temporary folder for this too |
 | a list of hosts | refuses it. Give one name that follows the primary |
 | `channel_binding=require`, `sslcrl`, `require_auth`, `service`, or any other that it cannot honour | refuses it |
 | `connect_timeout`, `keepalives` and the like | uses its own limits |

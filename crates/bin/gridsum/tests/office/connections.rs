@@ -6,7 +6,8 @@ use crate::town::Town;
 use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, DnValue, IsCa, Issuer, KeyPair};
 use std::path::PathBuf;
 use std::sync::Arc;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use std::sync::atomic::{AtomicBool, Ordering};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream, UnixStream};
 use tokio_rustls::{TlsAcceptor, rustls};
 
@@ -144,7 +145,6 @@ fn each_commit_waits_for_the_disk_though_its_session_has_lost_its_settings() {
 /// Like PgBouncer by default, the pool takes only a few settings in a connection's first message.
 #[test]
 #[ignore = "needs PostgreSQL"]
-#[should_panic(expected = "known issue: office-refused-by-pgbouncer")]
 fn the_office_connects_through_a_pool_that_takes_few_startup_parameters() {
     const TAKEN: [&str; 6] =
         ["user", "database", "application_name", "client_encoding", "DateStyle", "TimeZone"];
@@ -165,5 +165,58 @@ fn the_office_connects_through_a_pool_that_takes_few_startup_parameters() {
         error(&town, &format!("postgres://office@127.0.0.1:{port}/postgres?sslmode=disable"))
     };
     assert_eq!(through("extra_float_digits"), None);
-    assert_eq!(through(""), None, "known issue: office-refused-by-pgbouncer");
+    assert_eq!(through(""), None);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn each_sslmode_is_as_strict_beside_such_a_pool() {
+    const REFUSAL: &[u8] = b"E\0\0\0\x17SFATAL\0C08P01\0Mno\0\0";
+    async fn pool(
+        mut client: impl AsyncRead + AsyncWrite + Unpin,
+        mut server: UnixStream,
+    ) -> std::io::Result<()> {
+        let length = client.read_u32().await?;
+        let mut first = vec![0; length as usize - 4];
+        client.read_exact(&mut first).await?;
+        if String::from_utf8_lossy(&first).contains("extra_float_digits") {
+            client.write_all(REFUSAL).await?;
+            return client.shutdown().await;
+        }
+        server.write_all(&[&length.to_be_bytes(), &first[..]].concat()).await?;
+        copy_bidirectional(&mut client, &mut server).await.map(drop)
+    }
+    let ((postgres, town), (pem, acceptor)) = (served(), authority("Our own"));
+    town.write("own.pem", &pem);
+    // Its first connection is refused before any TLS, so that whatever is checked, the tunnel checks it.
+    let through = |has_tls: bool, settings: &str| {
+        let (acceptor, is_first) = (acceptor.clone(), AtomicBool::new(!settings.contains("own.pem")));
+        let port = front(&town, &postgres, move |mut client, server| {
+            let (acceptor, is_first) = (acceptor.clone(), is_first.swap(false, Ordering::Relaxed));
+            async move {
+                client.read_u64().await?;
+                if is_first {
+                    return Ok(());
+                }
+                client.write_u8(if has_tls { b'S' } else { b'N' }).await?;
+                if has_tls {
+                    pool(acceptor.accept(client).await?, server).await
+                } else {
+                    pool(client, server).await
+                }
+            }
+        });
+        error(
+            &town,
+            &format!("host=db.example hostaddr=127.0.0.1 port={port} user=office dbname=postgres {settings}"),
+        )
+    };
+    for settings in ["sslmode=prefer", "sslmode=require", "sslmode=verify-full sslrootcert=own.pem"] {
+        assert_eq!(through(true, settings), None, "{settings}");
+    }
+    assert_eq!(through(false, "sslmode=prefer"), None);
+    assert!(through(true, "sslmode=verify-full").unwrap().contains("UnknownIssuer"));
+    for settings in ["sslmode=require", "sslmode=verify-full"] {
+        assert!(through(false, settings).unwrap().contains("has no TLS"), "{settings}");
+    }
 }

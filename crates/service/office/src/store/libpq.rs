@@ -4,9 +4,11 @@
 //! would have `psql` check more than sqlx does is refused. An error quotes only the names in this file, since any other
 //! word may be a piece of a password.
 
+use super::tls::Tls;
 use super::tunnel::Target;
 use anyhow::{Context, bail, ensure};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use sqlx::postgres::PgConnectOptions;
 use std::collections::BTreeMap;
 use std::path::Path;
 
@@ -113,15 +115,25 @@ impl Connection {
         self.get("target_session_attrs").is_some_and(|it| it != "any")
     }
 
-    /// The server, if it is reached by TLS under authorities of the user's own.
-    pub fn target(&self) -> Option<Target> {
+    /// Whether it is reached by TLS under authorities of the user's own.
+    pub fn has_own_authorities(&self) -> bool {
+        self.get("sslmode") == Some("verify-full")
+            && self.get("sslrootcert").is_some()
+            && !self.get("host").is_some_and(|it| it.starts_with('/'))
+    }
+
+    /// The server, for a tunnel.
+    pub fn target(&self) -> anyhow::Result<Target> {
         let own = |name| self.get(name).map(String::from);
         let name = own("host").or(own("hostaddr")).unwrap_or("localhost".into());
         let port = self.get("port").and_then(|it| it.parse().ok()).unwrap_or(DEFAULT_PORT);
-        let (address, identity) =
-            ((own("hostaddr").unwrap_or(name.clone()), port), ["sslcert", "sslkey"].map(own));
-        let is_verified = self.get("sslmode") == Some("verify-full") && !name.starts_with('/');
-        is_verified.then_some(Target { name, address, authorities: own("sslrootcert")?, identity })
+        let address = (own("hostaddr").unwrap_or(name.clone()), port);
+        // Without a host, sqlx looks for a socket.
+        let options: PgConnectOptions = self.url(None).parse()?;
+        let folder = options.get_socket().cloned().unwrap_or(options.get_host().into());
+        let folder = Some(folder).filter(|it| it.is_absolute() && !self.has_own_authorities());
+        let (mode, identity) = (options.get_ssl_mode(), ["sslcert", "sslkey"].map(own));
+        Ok(Target { name, address, folder, tls: Tls { mode, authorities: own("sslrootcert"), identity } })
     }
 
     /// The same in the form that sqlx reads, by way of the socket in a tunnel's folder if there is one.

@@ -78,11 +78,15 @@ impl Database {
         }
     }
 
-    /// Opens the tunnel that it needs, if any.
-    pub fn tunnel(&self) -> anyhow::Result<Option<Tunnel>> {
+    /// Opens the tunnel that it needs, if any. `failure` is that of a try without one.
+    pub fn tunnel(&self, failure: Option<&sqlx::Error>) -> anyhow::Result<Option<Tunnel>> {
         match self {
-            Self::Postgres(connection) => connection.target().map(Tunnel::open).transpose(),
-            Self::Sqlite(_) => Ok(None),
+            Self::Postgres(connection)
+                if connection.has_own_authorities() || failure.is_some_and(refuses_startup) =>
+            {
+                Tunnel::open(connection.target()?).map(Some)
+            }
+            _ => Ok(None),
         }
     }
 
@@ -102,4 +106,10 @@ impl Database {
         let url = format!("sqlite://{}", path.as_os_str().as_bytes().iter().map(escape).collect::<String>());
         Ok((url, path.parent().map(Into::into)))
     }
+}
+
+/// Whether this may be a pool's answer to a setting that it does not know: a breach of the protocol, or hanging up.
+fn refuses_startup(error: &sqlx::Error) -> bool {
+    matches!(error, sqlx::Error::Io(it) if it.kind() == std::io::ErrorKind::UnexpectedEof)
+        || error.as_database_error().and_then(|it| it.code()).is_some_and(|code| code == "08P01")
 }

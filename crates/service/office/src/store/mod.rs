@@ -19,6 +19,7 @@ mod periods;
 mod schema_2;
 mod silences;
 mod statements;
+mod tls;
 mod totals;
 mod tunnel;
 mod upgrade;
@@ -135,7 +136,7 @@ impl Store {
     async fn connect(Location { database, journal }: &Location) -> anyhow::Result<Self> {
         sqlx::any::install_default_drivers();
         let unopened = || format!("cannot open the database {}; check --database", database.name());
-        let tunnel = database.tunnel().with_context(unopened)?;
+        let mut tunnel = database.tunnel(None).with_context(unopened)?;
         let (url, folder) = database.url(tunnel.as_ref())?;
         let engine = if matches!(database, Database::Sqlite(_)) { Engine::Sqlite } else { Engine::Postgres };
         let options = AnyPoolOptions::new().max_connections(CONNECTIONS_MAX);
@@ -152,8 +153,14 @@ impl Store {
                 Ok(true)
             })
         });
-        let pool =
-            options.connect(&url).await.map_err(|error| database.explain(error)).with_context(unopened)?;
+        let mut pool = options.clone().connect(&url).await;
+        if let (Err(error), None) = (&pool, &tunnel) {
+            tunnel = database.tunnel(Some(error)).with_context(unopened)?;
+            if tunnel.is_some() {
+                pool = options.connect(&database.url(tunnel.as_ref())?.0).await;
+            }
+        }
+        let pool = pool.map_err(|error| database.explain(error)).with_context(unopened)?;
         if matches!(database, Database::Postgres(connection) if connection.needs_primary()) {
             let is_read_only = sqlx::query_scalar::<_, String>("SHOW transaction_read_only").fetch_one(&pool);
             ensure!(
