@@ -10,7 +10,7 @@
 A run over all meters first counts the period's enrolments in the table. If it has found fewer by its end, it fails and says so.
 
 A call still goes by the index. A meter that is not told of a move states both households as one, and their invoices are apportioned and marked.
-`invoices --meter` may still find no invoice for a meter that the index has lost.
+`invoices --meter` [has since followed](bug-lost-row-denies-enrolment.md).
 
 **Test.** `a_damaged_index_hides_no_move` and `a_damaged_index_leaves_no_meter_out_of_a_run`, each on SQLite and on PostgreSQL. All four fail without the fix.
 The 7,238 flips were run again. None gave a wrong exact invoice, and no run that succeeded left a meter out. In 202 the output differed otherwise, which was not looked into.

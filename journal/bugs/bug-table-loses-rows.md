@@ -9,7 +9,7 @@ Of 15 flips in `moves`, seven gave a wrong exact invoice. Of 15 in `enrolments`,
 
 **Fix.** Each move is also stored in `move_copies`, and a run takes the moves of both tables. A setting counts the rows of `enrolments`, and a run over all meters stops at once if the table has fewer.
 
-A call still goes by `moves` alone, so a meter may state two households as one, whose invoices are apportioned and marked. `invoices --meter` finds no invoice for a meter whose only row is lost.
+A call still goes by `moves` alone, so a meter may state two households as one, whose invoices are apportioned and marked. `invoices --meter` [has since followed](bug-lost-row-denies-enrolment.md).
 
 **Test.** `a_lost_row_hides_no_move` and `a_lost_row_leaves_no_meter_out_of_a_run`, each on SQLite and on PostgreSQL. All four fail without the fix.
 The 30 flips were run again. Each stopped the run, or changed nothing.

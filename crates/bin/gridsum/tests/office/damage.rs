@@ -227,6 +227,8 @@ fn a_damaged_index_leaves_no_meter_out_of_a_run(database: Option<String>) {
     hide_last_row(&town, "enrolments", 6);
     let said = town.run(3, INVOICES).1;
     assert!(said.contains("found only 2 of the period's 3 enrolments"), "{said}");
+    stops(&town, &format!("{INVOICES} --meter 6"), "the index of `enrolments` is damaged");
+    stops(&town, &format!("{INVOICES} --meter 7"), "was not enrolled");
 }
 
 /// One flipped bit can take a row from a table of PostgreSQL. Here it is deleted.
@@ -253,6 +255,7 @@ fn a_lost_row_leaves_no_meter_out_of_a_run(database: Option<String>) {
     let _office = town.open_office();
     change(&town, "DELETE FROM enrolments WHERE meter = 6", None);
     stops(&town, INVOICES, "has only 3 of its 4 rows");
+    stops(&town, &format!("{INVOICES} --meter 6"), "has only 3 of its 4 rows");
     town.enrol(1024, "Farm", &[4, 30]);
     town.await_office();
     stops(&town, INVOICES, "has only 5 of its 6 rows");
