@@ -169,6 +169,17 @@ def test_live_ends_with_the_figures_and_a_feed_without_totals_says_stale(room, t
     soon(lambda: room.lines("status")[-1].startswith("stale"))
 
 
+@known_issue("refused-name-passes-for-live")
+def test_a_name_that_the_broker_refuses_is_not_live(room, past):
+    (room.folder / "rights").write_text("topic deny gridsum/district/District 003\ntopic #\n")
+    room.broker("allow_anonymous true\nacl_file rights")
+    room.subscribe()
+    room.feed(past, room.mqtt)
+    until(lambda: room.heard("district/District 004") and len(room.heard("status")) > 2)
+    assert not room.heard("district/District 003")
+    demand("live" not in room.heard("status"), "the feed is live")
+
+
 def test_a_level_that_the_broker_refuses_is_not_live_and_holds_up_no_interval(room, past):
     rights = "topic read #\n" + "".join(f"topic gridsum/{it}\n" for it in ("status", "intervals", "system/#"))
     (room.folder / "rights").write_text(rights)

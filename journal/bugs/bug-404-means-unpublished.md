@@ -6,7 +6,7 @@
 
 **Cause.** Any 404 was a node's denial.
 
-**Fix.** Only one in JSON is. Others are failed fetches. Rust and Python still go by the status alone, but need three such proxies too, and fail unless gaps are allowed.
+**Fix.** Only one in JSON is. Others are failed fetches. [Rust](bug-proxy-404-ends-history.md) and [Python](bug-python-follow-trusts-proxy-404.md) have since followed.
 
 **Test.** `test_a_proxys_plain_404_is_a_failed_fetch_and_no_denial`, which fails without the fix.
 

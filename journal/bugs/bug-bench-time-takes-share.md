@@ -10,6 +10,6 @@
 
 **Test.** `time_on_a_test_bench_takes_no_share_of_the_next_statement` is the reproduction, and failed without the fix. The next week is now billed its exact 672 kWh.
 
-**Cost.** A blank first stay of a meter that was fitted over a day before its enrolment [stays an estimate](bug-blank-last-stay.md), where it had a share. Up to a day without enrolment can still take a share, on invoices that are marked. Calls take one look-up fewer.
+**Cost.** A blank first stay of a meter that was fitted over a day before its enrolment [stays an estimate](bug-blank-last-stay.md), where it had a share. Up to a day without enrolment [can still take a share](bug-last-bench-day-takes-share.md), on invoices that are marked. Calls take one look-up fewer.
 
 **Attack.** It was only read, with the meter's rule for what it carries. A carry that is dropped leaves its stay an estimate and the next statement whole, and any share is marked.

@@ -6,6 +6,6 @@
 
 **Cause.** Such a bridge drops the expiry, and a connection has only one last will.
 
-**Looked at.** A will for each figure takes a connection for each, and there may be 82,000. Not to retain figures would break every subscriber that starts between two intervals. We know of no other way.
+**Looked at.** A will for each figure takes a connection for each, and there may be 82,000. Not to retain figures would break every subscriber that starts between two intervals. A second process that takes the figures back would pass the test, but a power cut or a broken link takes it with the first, and systemd kills both. We know of no other way.
 
 **Test.** `test_a_feed_that_is_stopped_takes_its_figures_back_for_those_who_know_no_expiry` is expected to fail with `kill`.

@@ -13,4 +13,4 @@
 **Cost.** One small file, written when a count changes.
 
 **Attack.** Only read, and nothing was found. The interruption is stored before the counts and before the telegram's sample, and serial, TCP and MQTT sources all pass this way.
-If the file could never be written, a failure during a restart still goes unseen, and the log warns of that.
+If the file could never be written, a failure during a restart [still goes unseen](bug-unseen-outage.md), and the log warns of that.

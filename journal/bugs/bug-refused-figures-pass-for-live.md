@@ -6,7 +6,7 @@
 
 **Cause.** Figures went at QoS 0, which has no refusal.
 
-**Fix.** The first figure of each level is acknowledged. On a refusal the feed warns, is neither `live` nor `ready`, and tries again, while all else goes on. An ACL that lacks single names within a level is still not noticed: to wait for each of 34,000 acknowledgements in turn would make the figures late.
+**Fix.** The first figure of each level is acknowledged. On a refusal the feed warns, is neither `live` nor `ready`, and tries again, while all else goes on. An ACL that lacks single names within a level is [still not noticed](bug-refused-name-passes-for-live.md): to wait for each of 34,000 acknowledgements in turn would make the figures late.
 
 **Test.** `test_a_level_that_the_broker_refuses_is_not_live_and_holds_up_no_interval`, which fails without the fix.
 

@@ -10,6 +10,6 @@
 
 **Test.** `time_before_a_meter_was_enrolled_takes_no_share_of_its_next_statement` failed without the fix, and now gives an exact 672.
 
-**Cost.** The few days of such a first stay [stay an estimate](bug-blank-last-stay.md). Up to a day without enrolment can still take a share. Each batch of calls takes one more look-up. No format changes.
+**Cost.** The few days of such a first stay [stay an estimate](bug-blank-last-stay.md). Up to a day without enrolment [can still take a share](bug-last-bench-day-takes-share.md). Each batch of calls takes one more look-up. No format changes.
 
 **Attack.** A meter that takes samples before it is fitted still loses energy, which was run: [bench-time-takes-share](bug-bench-time-takes-share.md). One that lay on a shelf held in the same test.

@@ -1,0 +1,13 @@
+# A meter's last day before its enrolment takes a share of its next statement
+
+**Open.** If a meter ran idle for up to a day before it was enrolled, and its first stay is blank, that time takes a share of the next statement, so two marked invoices are too low. Start a meter when it is enrolled, or settle by the display.
+
+**Found by** a reading of [bench-time-takes-share](bug-bench-time-takes-share.md), which had admitted it.
+
+**How it showed.** In the office's tests, a home that took 768 kWh in eight days was billed 683.
+
+**Cause.** A statement is believed only for the time in which its key was enrolled, and is cut in proportion. A day before the enrolment may be carried, since a meter is fitted before it is enrolled.
+
+**Looked at.** No statement tells an idle day on a bench from a day in the home. To carry nothing would leave every new meter's first days an estimate. Nothing was built.
+
+**Test.** `a_last_day_on_a_test_bench_takes_no_share_of_the_next_statement` is expected to fail.
