@@ -159,6 +159,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [estimates-leak](bug-estimates-leak.md): an estimate showed a few neighbours' statements.
 - [estimates-of-two-runs](bug-estimates-of-two-runs.md): two estimates for one period show the statement that came between.
 - [events-skip-after-restart](bug-events-skip-after-restart.md): a subscriber of events loses intervals after a restart.
+- [events-skip-before-bare-id](bug-events-skip-before-bare-id.md): a subscriber that left right after an event missed the gap before it.
 - [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
 - [exit-1-for-a-counted-reading](bug-exit-1-for-a-counted-reading.md): submit said that a counted reading would never count.
 - [export-stale](bug-export-stale.md): a corrected feed looked no newer.
@@ -240,6 +241,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [handover-questions-fill-roomy-link](bug-handover-questions-fill-roomy-link.md): questions for handovers fill a link that is not thin.
 - [handover-signatures-uncounted](bug-handover-signatures-uncounted.md): a handover could be longer than the ceremony had reckoned.
 - [handshake-flood](bug-handshake-flood.md): a flood kept gateways from a node that had just restarted.
+- [hang-moves-boundary](bug-hang-moves-boundary.md): a hang of Home Assistant moved a boundary by twice the tolerance.
 - [haul](bug-haul.md): a far operator had to fetch the longest branches a megabyte at a time.
 - [head-end-misses-handover](bug-head-end-misses-handover.md): meters behind a head-end were never counted after a rotation.
 - [head-end-never-resends](bug-head-end-never-resends.md): the example of a head-end lost a reading with each lost datagram.
@@ -271,6 +273,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [killed-feed-leaves-figure](bug-killed-feed-leaves-figure.md): a killed feed leaves a good figure beyond a bridge.
 - [killed-restore-locks-keys](bug-killed-restore-locks-keys.md): a restore that was killed could not be run again.
 - [lab-window-is-half-the-cutoff](bug-lab-window-is-half-the-cutoff.md): the lab's timetable had another window than its meshes.
+- [last-bench-day-takes-share](bug-last-bench-day-takes-share.md): a meter's last day before its enrolment takes a share of its next statement.
 - [last-digit](bug-last-digit.md) (a limit): among meters that count in tens, a total ends in one home's last digit.
 - [last-resort-too-late](bug-last-resort-too-late.md): a lying relay and a slow network kept out readings that were sent in time.
 - [late-answer-spins-meter](bug-late-answer-spins-meter.md): a relay's answer just after the last resort had begun kept a meter awake.
@@ -318,6 +321,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [lost-outbox-forgets-dip](bug-lost-outbox-forgets-dip.md): a meter that lost its outbox billed a dip's return as exact.
 - [lost-page-hides-points](bug-lost-page-hides-points.md): after a lost page, a meter's statement came up to a day late.
 - [lost-records-forget-dip](bug-lost-records-forget-dip.md) (a limit): a meter that has lost both its records bills a dip's return as exact.
+- [lost-row-denies-enrolment](bug-lost-row-denies-enrolment.md): a meter whose row was lost was said not to be enrolled.
 - [lower-class-silences-meter](bug-lower-class-silences-meter.md): a meter that was made industrial is silent under a household's row.
 - [margin-on-readers-word](bug-margin-on-readers-word.md): the margin rested on the reader's word in the API and on the page.
 - [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
@@ -460,6 +464,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
 - [refused-folder-is-relabelled](bug-refused-folder-is-relabelled.md): a node relabelled a data folder that it then refused.
 - [refused-folder-served](bug-refused-folder-served.md): the mirror serves a data folder that its node has refused.
+- [refused-name-passes-for-live](bug-refused-name-passes-for-live.md): a figure that the broker refuses by its name passes for published.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
 - [register-dip-billed-again](bug-register-dip-billed-again.md): one sample of 0 was billed as all that the meter had ever counted.
 - [rejoin-claims-success](bug-rejoin-claims-success.md): `gridsum rejoin` reported a success that never happened.
@@ -540,6 +545,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [share-starves-handover](bug-share-starves-handover.md): a gateway whose uploads waited gave no meter a whole handover.
 - [shelf-time-takes-share](bug-shelf-time-takes-share.md): a new meter's first whole period was billed only in part.
 - [short-gap-exact](bug-short-gap-exact.md): an invoice with short gaps was marked exact.
+- [short-hold-up-moves-sample](bug-short-hold-up-moves-sample.md): a short hold-up moves a sample beyond the tolerance.
 - [short-hole-is-never-billed](bug-short-hole-is-never-billed.md): up to six days between two calendars were on no bill, and nothing said so.
 - [short-next-stay-drops-carry](bug-short-next-stay-drops-carry.md): energy that was carried and stated was not billed.
 - [short-notice](bug-short-notice.md): a stall that outlasts a change's notice loses readings.

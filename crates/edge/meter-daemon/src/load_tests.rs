@@ -297,7 +297,8 @@ fn updated(tolerance_ms: u64, watts: u64, is_update: &dyn Fn(i64) -> bool) -> Ou
 /// At 3,600 W a reading is its own length in seconds. Each of these befalls the close of the fourth interval.
 #[test]
 fn a_hang_of_home_assistant_moves_no_boundary_beyond_the_tolerance() {
-    let hangs: [(&dyn Fn(i64) -> bool, &[i64]); 5] = [
+    type IsUpdate<'a> = &'a dyn Fn(i64) -> bool;
+    let hangs: [(IsUpdate, &[i64]); 5] = [
         (&|it| it <= -58 || it >= 200, &[900; 6]),
         (&|it| it <= -31 || it >= 200, &[900; 6]),
         (&|it| it <= -28 || it >= 200, &[900, 900, 900, 872, 928, 900, 900, 900]),
