@@ -14,6 +14,7 @@ import pytest
 import requests
 from conftest import GRIDSUM, PAST_GAP
 from gridsum import Areas, Client, Unavailable, UnknownDistrict, meter_id, meter_number
+from known_issues import demand, known_issue
 from python.support import Network, vector
 
 TZ = "Europe/Amsterdam"
@@ -200,6 +201,39 @@ def test_a_day_follows_the_clocks(past, month, hours):
     assert list(days.net_wh) == list(rows.groupby(rows.start_utc.dt.tz_convert(ZoneInfo(TZ)).dt.date).net_wh.sum())
     by_hour = everywhere(past, "hour", *span, [WELL])
     assert by_hour.period.nunique() == len(by_hour) == 48 + hours and by_hour.net_wh.sum() == days.net_wh.sum()
+
+
+@pytest.mark.parametrize("tz", ["Australia/Lord_Howe", "pacific/chatham"])
+def test_a_change_of_the_clocks_within_an_hour_cuts_it_short(past, tz):
+    sunday = last_change_of_clocks(3) + timedelta(days=7)
+    if sunday >= TODAY - timedelta(days=5):
+        sunday -= timedelta(weeks=52)
+    span = day(-8, sunday), day(2, sunday)
+    hours = everywhere(past, "hour", *span, [WELL], tz=tz)
+    assert 0 < (hours.intervals < 4).sum() <= 2 and list(hours.start_utc[1:]) == list(hours.end_utc[:-1])
+    assert hours.net_wh.notna().all()
+    assert hours.net_wh.sum() == everywhere(past, "day", *span, [WELL], tz=tz).net_wh.sum()
+
+
+def takes_areas(past, file, name):
+    """Whether the command does, and whether Python does."""
+    file.write_text(f"district,feeder\n{WELL},{name}\n")
+    by_command = run(past, "--areas", file).returncode == 0
+    try:
+        return by_command, bool(Areas(file))
+    except ValueError:
+        return by_command, False
+
+
+def test_an_areas_name_has_one_limit_everywhere(past, tmp_path):
+    assert takes_areas(past, tmp_path / "areas.csv", "é" * 128) == (True, True)
+    assert takes_areas(past, tmp_path / "areas.csv", "é" * 129) == (False, False)
+
+
+@known_issue("clients-accept-unlike-input")
+def test_the_command_and_python_take_the_same_quotation_marks(past, tmp_path):
+    by_command, by_python = takes_areas(past, tmp_path / "areas.csv", '"F1" ')
+    demand(by_command == by_python, f"the command takes it: {by_command}; Python does: {by_python}")
 
 
 def test_a_refusal_is_never_zero_nor_hidden_in_a_sum(past):

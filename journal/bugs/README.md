@@ -65,9 +65,11 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [ceremony-forgets-options](bug-ceremony-forgets-options.md): the ceremony is given a certificate and a register, and tells the node of neither.
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
+- [change-within-an-hour](bug-change-within-an-hour.md): hours overlapped where the clocks change within one.
 - [check-misses-announcement](bug-check-misses-announcement.md): the check passed keys that lacked an announced epoch.
 - [check-passes-any-estimate](bug-check-passes-any-estimate.md): a home's check passed any estimate.
 - [check-passes-without-secrets](bug-check-passes-without-secrets.md): the check passes a node that lacks its epoch's secrets.
+- [clients-accept-unlike-input](bug-clients-accept-unlike-input.md): Python and the command do not take quite the same input.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
 - [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
@@ -510,6 +512,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [rival-handover-on-the-only-route](bug-rival-handover-on-the-only-route.md) (a limit): a meter that hears only a liar takes its handover.
 - [rival-handover-takes-meters](bug-rival-handover-takes-meters.md): meters and gateways followed the first handover that verified.
 - [rolled-back-records](bug-rolled-back-records.md): a meter whose folder was restored could sign twice.
+- [roster-files-misread](bug-roster-files-misread.md): `roster sync` took four kinds of file wrongly.
 - [roster-holds-lookups](bug-roster-holds-lookups.md): two requests with homes_only held up every reader.
 - [roster-never-repaired](bug-roster-never-repaired.md): damage to the public roster stayed.
 - [rot-deletes-neighbour](bug-rot-deletes-neighbour.md): a flipped bit in one stored statement could delete another meter's.

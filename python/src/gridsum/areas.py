@@ -18,6 +18,7 @@ from .periods import Per, add_up
 _LEVELS = ("region", "area", "substation", "feeder")
 # Each area would name the same districts that are in none, so it names only so many.
 _UNPLACED_NAMED_MAX = 20
+_NAME_BYTES_MAX = 256
 # What databases, spreadsheets, R and Python write for no value.
 _NO_VALUES = frozenset(
     ["null", "(null)", "<null>", "[null]", "\\n", "na", "<na>", "n/a", "n.a.", "#n/a", "#nv", "nan"]
@@ -117,6 +118,8 @@ def _read(text: str) -> tuple[list[tuple[str, _Area]], dict[_Area, _Area | None]
             level, name = area
             if name.lower() in _NO_VALUES:
                 raise ValueError(f"line {line}: {name!r} stands for no value; fill it in, or write the name out")
+            if len(name.encode()) > _NAME_BYTES_MAX:
+                raise ValueError(f"line {line}: a name has at most {_NAME_BYTES_MAX} bytes")
             if (first := spellings.setdefault((level, "".join(name.lower().split())), name)) != name:
                 raise ValueError(f"line {line}: {name!r} and {first!r} differ only by case or spaces")
             if parents.setdefault(area, parent) != parent:

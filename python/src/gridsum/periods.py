@@ -1,6 +1,7 @@
 """Plain dates, and totals added up by the local hour, day or month. An interval belongs where it starts."""
 
 import re
+from bisect import bisect_left
 from datetime import UTC, date, datetime, timedelta
 from functools import cache
 from importlib.resources import files
@@ -15,7 +16,7 @@ from .table import utc
 Time = datetime | date | str
 Per = Literal["hour", "day", "month"]
 
-_HOUR_MS = 3_600_000
+_HOUR_S = 3600
 _MILLION = 1_000_000
 # Of other forms pandas guesses which number is the month, and it turns the sign in "UTC+2".
 _ISO_TIME = re.compile(r"\d{4}(-\d\d)?|\d{4}(\d{4}|-\d\d-\d\d)([T ][\d:.]+ ?(Z|UTC|[+-][\d:]+)?)?", re.IGNORECASE)
@@ -24,10 +25,11 @@ _ISO_TIME = re.compile(r"\d{4}(-\d\d)?|\d{4}(\d{4}|-\d\d-\d\d)([T ][\d:.]+ ?(Z|U
 @cache
 def zone_named(name: str) -> ZoneInfo:
     """By the rules of the package `tzdata`. The machine's own may be older than those in the programs."""
-    if name not in (files("tzdata") / "zones").read_text().split():
+    names = {each.lower(): each for each in (files("tzdata") / "zones").read_text().split()}
+    if (key := names.get(name.lower())) is None:
         raise ValueError(f"{name!r} is no time zone's name, as 'Europe/Amsterdam' is")
-    with (files("tzdata") / "zoneinfo" / name).open("rb") as rules:
-        return ZoneInfo.from_file(rules, key=name)
+    with (files("tzdata") / "zoneinfo" / key).open("rb") as rules:
+        return ZoneInfo.from_file(rules, key=key)
 
 
 def to_ms(time: Time, zone: ZoneInfo | None) -> int:
@@ -46,12 +48,25 @@ def around(per: Per, zone: ZoneInfo, time_ms: int) -> tuple[int, int, str]:
     """The start, the end and the name of the period that holds a moment."""
     local = datetime.fromtimestamp(time_ms // 1000, zone)
     if per == "hour":
-        start_ms = 1000 * (time_ms // 1000 - 60 * local.minute - local.second)
-        return start_ms, start_ms + _HOUR_MS, local.replace(minute=0).isoformat(timespec="minutes")
+        start, end = _hour_around(zone, local)
+        return 1000 * start, 1000 * end, datetime.fromtimestamp(start, zone).isoformat(timespec="minutes")
     first = datetime(local.year, local.month, local.day if per == "day" else 1, tzinfo=zone)
     after = first + timedelta(days=1) if per == "day" else (first + timedelta(days=31)).replace(day=1)
     name = f"{first:%Y-%m-%d}" if per == "day" else f"{first:%Y-%m}"
     return 1000 * int(first.timestamp()), 1000 * int(after.timestamp()), name
+
+
+def _hour_around(zone: ZoneInfo, local: datetime) -> tuple[int, int]:
+    """Its start and end in seconds. A change of the clocks within an hour cuts it short."""
+    now = int(local.timestamp())
+    start = now - 60 * local.minute - local.second
+
+    def is_changed(second: int) -> bool:
+        return datetime.fromtimestamp(second, zone).utcoffset() != datetime.fromtimestamp(start, zone).utcoffset()
+
+    hour = range(start, start + _HOUR_S)
+    change = start + bisect_left(hour, True, key=is_changed) if is_changed(hour[-1]) else hour.stop
+    return (change, hour.stop) if change <= now else (start, change)
 
 
 def add_up(table: pd.DataFrame, schedule: Schedule, per: Per, zone: ZoneInfo) -> pd.DataFrame:

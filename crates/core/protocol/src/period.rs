@@ -17,7 +17,7 @@ const HOUR_S: i64 = 3600;
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(rename_all = "lowercase")]
 pub enum Per {
-    /// When the clocks go back, the hour that comes twice is two periods.
+    /// When the clocks go back, the hour that comes twice is two periods. A change within an hour cuts it short.
     Hour,
     /// From midnight to midnight, which may be 23 or 25 hours.
     Day,
@@ -33,10 +33,16 @@ impl Per {
             Self::Day => (date, 1.day()),
             Self::Month => (date.first_of_month(), 1.month()),
             Self::Hour => {
-                let past_s =
-                    (moment.as_second() + i64::from(zone.to_offset(moment).seconds())).rem_euclid(HOUR_S);
+                let offset = zone.to_offset(moment);
+                let past_s = (moment.as_second() + i64::from(offset.seconds())).rem_euclid(HOUR_S);
                 let start = Timestamp::from_second(moment.as_second() - past_s).unwrap_or(Timestamp::MIN);
-                return start..start.checked_add(SignedDuration::from_secs(HOUR_S)).unwrap_or(Timestamp::MAX);
+                let end = start.checked_add(SignedDuration::from_secs(HOUR_S)).unwrap_or(Timestamp::MAX);
+                let change = zone.following(start).map(|it| it.timestamp()).next().filter(|at| *at < end);
+                return match change.filter(|at| zone.to_offset(*at) != zone.to_offset(start)) {
+                    Some(at) if at <= moment => at..end,
+                    Some(at) => start..at,
+                    None => start..end,
+                };
             }
         };
         let end = first.checked_add(length).and_then(|next| zone.to_timestamp(next.into()));

@@ -40,6 +40,7 @@ pub(super) struct Layout {
     pub width: usize,
     /// The headings of those.
     pub unread_headings: Vec<String>,
+    pub has_header: bool,
 }
 
 impl Layout {
@@ -55,7 +56,12 @@ impl Layout {
     /// Passes over other columns, unless one may be meant for ours: an absent column is no error, so a slip would be unseen.
     fn of(header: Option<&Record>, columns: &[&'static str]) -> Result<Self, SheetError> {
         let positions = std::array::from_fn(|at| (at < columns.len()).then_some(at));
-        let mut layout = Self { positions, width: columns.len(), unread_headings: Vec::new() };
+        let mut layout = Self {
+            positions,
+            width: columns.len(),
+            unread_headings: Vec::new(),
+            has_header: header.is_some(),
+        };
         let Some(header) = header else { return Ok(layout) };
         layout.width = header.width();
         for (position, name) in layout.positions.iter_mut().zip(columns) {
@@ -119,6 +125,11 @@ impl Line<'_> {
     /// Whether it reaches to each of the roster's own columns that the file has.
     pub fn has_every_cell(&self) -> bool {
         self.layout.positions[..5].iter().flatten().all(|at| *at < self.record.cells.len())
+    }
+
+    /// Whether it reaches to the column `from`, if the file's header has one.
+    pub fn reaches_its_date(&self) -> bool {
+        !self.layout.has_header || self.layout.position("from").is_none_or(|at| at < self.record.cells.len())
     }
 
     pub fn meter(&self) -> anyhow::Result<MeterId> {

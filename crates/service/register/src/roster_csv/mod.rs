@@ -13,7 +13,7 @@ use gridsum_crypto::Point;
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::{LETTERED_FIRST, Label};
 use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, District, Enrolment, Roster};
-use gridsum_sheet::{Row as Record, SheetError, composed};
+use gridsum_sheet::{Row as Record, SheetError, composed, is_no_value};
 use layout::{COLUMNS, Layout, Line, open};
 use rayon::prelude::*;
 use serde::Deserialize;
@@ -21,6 +21,7 @@ use serde::de::IntoDeserializer;
 use serde::de::value::Error;
 use std::fs::File;
 use std::io::{ErrorKind, Read};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 /// Keys are slow to check, so lines are parsed on all cores, this many at a time.
@@ -54,11 +55,17 @@ impl Row {
     }
 
     /// Spells its district with composed accents, so that a name which looks the same is the same. One that `is_known`
-    /// as it is written stays so.
-    pub fn compose_district(&mut self, is_known: impl Fn(&str) -> bool) {
+    /// as it is written stays so. No other may be a word for no value.
+    pub fn settle_district(&mut self, is_known: impl Fn(&str) -> bool) -> anyhow::Result<()> {
         if let Some(name) = self.district.as_mut().filter(|name| !is_known(name)) {
+            ensure!(
+                !is_no_value(name),
+                "the district of meter {} is {name:?}, which stands for no value; fill it in, or write the name out",
+                Label(self.meter)
+            );
             *name = composed(name).into_owned();
         }
+        Ok(())
     }
 
     fn parse(line: &Line<'_>, checks_keys: bool) -> anyhow::Result<Self> {
@@ -90,8 +97,8 @@ impl Row {
 /// Reads a file in which every row is complete.
 pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
     let mut rows = read_rows(path)?;
-    rows.iter_mut().for_each(|row| row.compose_district(|_| false));
-    let roster = || {
+    let mut roster = || {
+        rows.iter_mut().try_for_each(|row| row.settle_district(|_| false))?;
         ensure!(!rows.is_empty(), "it names no meter");
         let meters: Vec<_> = rows.iter().map(|row| row.resolve(None)).collect::<anyhow::Result<_>>()?;
         anyhow::Ok(Roster::new(meters)?)
@@ -139,6 +146,16 @@ fn parse_on_all_cores<T: Send>(
     }
 }
 
+/// The ids that may have become this one in a spreadsheet, which keeps 15 digits.
+fn unrounded(meter: MeterId) -> Range<MeterId> {
+    let step = 10u64.pow(meter.max(1).ilog10().saturating_sub(14));
+    if step > 1 && meter < LETTERED_FIRST && meter.is_multiple_of(step) {
+        meter - step / 2..meter + step
+    } else {
+        meter..meter
+    }
+}
+
 /// A file that only names meters.
 #[derive(Default)]
 pub struct MeterList {
@@ -164,6 +181,7 @@ impl MeterList {
                 positions: [meter.or(Some(0)), None, None, None, None, None, None],
                 width,
                 unread_headings: Vec::new(),
+                has_header: header.is_some(),
             };
             let parse = |record: Result<Record, _>| {
                 let record = &record?;
@@ -195,8 +213,7 @@ impl MeterList {
         const NAMED_MAX: usize = 10;
         let unknown = Vec::from_iter(self.meters.iter().filter(|(_, meter)| !is_known(*meter)));
         let name = |&&(line, meter): &&(u64, MeterId)| {
-            let is_rounded = (10u64.pow(15)..LETTERED_FIRST).contains(&meter) && meter.is_multiple_of(10);
-            let hint = if is_rounded { "; has a spreadsheet rounded its id?" } else { "" };
+            let hint = if !unrounded(meter).is_empty() { "; has a spreadsheet rounded its id?" } else { "" };
             format!("{}, line {line}: meter {} {otherwise}{hint}", self.path.display(), Label(meter))
         };
         let more = (unknown.len() > NAMED_MAX).then(|| format!("and {} more", unknown.len() - NAMED_MAX));

@@ -3,7 +3,7 @@
 use super::Status;
 use super::dates::readings_of;
 use super::layout::{Layout, Line, open};
-use super::{Row, parse_on_all_cores};
+use super::{Row, parse_on_all_cores, unrounded};
 use crate::RowChange;
 use anyhow::{Context, anyhow, bail, ensure};
 use gridsum_protocol::label::Label;
@@ -30,7 +30,7 @@ pub(crate) struct WantedLine {
     unread_date: Option<Box<(Interval, String)>>,
     /// Nothing for a meter that is removed.
     place: Option<(Box<str>, Enrolment)>,
-    /// A dated line as it is written, until its empty cells are filled from the meter's other line.
+    /// A dated line as it is written, until it has been read beside the meter's other line.
     written: Option<Box<Row>>,
 }
 
@@ -59,11 +59,21 @@ impl WantedRoster {
             );
         }
         for pair in lines.chunk_by_mut(|a, b| a.meter == b.meter) {
-            if let [WantedLine { place: Some((district, old)), .. }, dated] = pair
+            if let [WantedLine { place: Some((district, old)), number, .. }, dated] = pair
                 && let Some(row) = dated.written.take()
             {
                 let (district, new) = row.resolve(Some((district, old)))?;
-                dated.place = Some((district.into(), new));
+                if dated.place.is_some() {
+                    dated.place = Some((district.into(), new));
+                } else {
+                    ensure!(
+                        new.signing_key == old.signing_key || !new.signing_key.is_usable(),
+                        "line {} would remove meter {}, but has another device than line {number}. For a swap, leave \
+                         the old device's line without a status, and give the new one's `planned` and the time",
+                        dated.number,
+                        Label(dated.meter)
+                    );
+                }
             }
             if let [others @ .., dated] = pair
                 && dated.is_before_all
@@ -77,7 +87,29 @@ impl WantedRoster {
                 );
             }
         }
-        Ok(Self(lines))
+        let wanted = Self(lines);
+        wanted.0.iter().try_for_each(|line| wanted.refuse_rounded(line, registry))?;
+        Ok(wanted)
+    }
+
+    /// A rounded id would remove a meter, and enrol its device under a number for which it does not sign.
+    fn refuse_rounded(&self, line: &WantedLine, registry: &Registry) -> anyhow::Result<()> {
+        let mut ids = unrounded(line.meter);
+        let Some((_, new)) = line.place.as_ref().filter(|_| !ids.is_empty()) else { return Ok(()) };
+        let has_its_key = |meter| {
+            registry.find(meter).and_then(|it| it.row).is_some_and(|it| it.signing_key == new.signing_key)
+        };
+        if registry.find(line.meter).is_none()
+            && let Some(meant) = ids.find(|&meter| has_its_key(meter) && !self.names(meter))
+        {
+            bail!(
+                "line {}: meter {} has the key of meter {}; has a spreadsheet rounded its id?",
+                line.number,
+                Label(line.meter),
+                Label(meant)
+            );
+        }
+        Ok(())
     }
 
     pub(crate) fn lines(&self) -> &[WantedLine] {
@@ -118,7 +150,6 @@ impl WantedLine {
         interval_of: impl Fn(Moment) -> Option<Interval>,
     ) -> anyhow::Result<Self> {
         let (mut row, number, status) = (Row::parse(line, false)?, line.record.line, line.status()?);
-        row.compose_district(|name| registry.sizes().contains_key(name));
         let mut wanted = Self {
             meter: row.meter,
             from: None,
@@ -128,8 +159,12 @@ impl WantedLine {
             place: None,
             written: None,
         };
+        let is_whole =
+            if status == Status::Removed { line.reaches_its_date() } else { line.has_every_cell() };
+        ensure!(is_whole, "line {number} ends early, so the file may have been cut short");
         if status != Status::Removed {
-            ensure!(line.has_every_cell(), "line {number} ends early, so the file may have been cut short");
+            let is_known = |name: &str| registry.sizes().contains_key(name);
+            row.settle_district(is_known).with_context(|| format!("line {number}"))?;
             let old = registry.find(row.meter).and_then(|old| Some((old.district, old.row?)));
             let (district, new) = row.resolve(old).with_context(|| format!("line {number}"))?;
             // Keys are slow to check, and those that are enrolled have been.
@@ -162,7 +197,7 @@ impl WantedLine {
             status != Status::Planned || wanted.from.is_some(),
             "line {number}: a planned meter needs a time in the column `from`"
         );
-        wanted.written = (wanted.from.is_some() && wanted.place.is_some()).then(|| Box::new(row));
+        wanted.written = wanted.from.is_some().then(|| Box::new(row));
         Ok(wanted)
     }
 }

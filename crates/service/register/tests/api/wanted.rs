@@ -314,6 +314,54 @@ fn a_file_of_districts_alone_keeps_classes_and_keys() {
     assert_eq!(Town::new().sync(&file, 0, true).unwrap(), [3, 0, 0]);
 }
 
+fn refusal(town: &mut Town, file: &str) -> String {
+    format!("{:#}", town.sync(file, 0, false).unwrap_err())
+}
+
+#[test]
+fn a_removal_of_the_old_device_is_not_taken_for_one_of_the_meter() {
+    let (old, others) = (usable_keys().next().unwrap(), installed(1..200));
+    let file =
+        |keys| others.clone() + &line(0, keys, "installed", None) + &line(0, old, "removed", Some(100));
+    assert!(
+        refusal(&mut Town::new(), &file(new_keys()))
+            .contains("line 201 would remove meter 0, but has another")
+    );
+    assert_eq!(Town::new().sync(&file(old), 0, false).unwrap(), [0, 0, 1]);
+}
+
+#[test]
+fn a_word_for_no_value_is_no_new_district() {
+    let file = |name| installed(1..200) + &installed([0]).replace("Harbour", name);
+    for name in ["NULL", "\\N", "#N/A", "nan"] {
+        assert!(refusal(&mut Town::new(), &file(name)).contains("line 200: the district of meter 0 is"));
+    }
+    let (mut town, keys) = (Town::new(), usable_keys().next().unwrap());
+    town.operator.first = Roster::new((0..200).map(|meter| ("NA", enrolment(meter, keys)))).unwrap();
+    assert_eq!(town.sync(&installed(0..200).replace("Harbour", "NA"), 0, false).unwrap(), [0; 3]);
+}
+
+#[test]
+fn an_id_that_a_spreadsheet_has_rounded_takes_no_meter_out() {
+    let (id, rounded) = (871_687_120_000_000_011, 871_687_120_000_000_000);
+    let (mut town, keys) = (Town::new(), usable_keys().next().unwrap());
+    town.operator.first =
+        Roster::new((0..200).chain([id]).map(|it| ("Harbour", enrolment(it, keys)))).unwrap();
+    assert!(refusal(&mut town, &installed((0..200).chain([rounded]))).contains("has a spreadsheet rounded"));
+    let another = installed(0..200) + &line(rounded, new_keys(), "", None);
+    assert_eq!(town.sync(&another, 0, false).unwrap(), [2, 0, 0]);
+}
+
+#[test]
+fn a_removal_that_is_cut_off_before_its_date_is_refused() {
+    let lines = installed(1..200) + "0,,,,,removed";
+    let file = format!("meter,district,class,signing_key,exchange_key,status,from\n{lines}");
+    assert!(refusal(&mut Town::new(), &file).contains("line 201 ends early"));
+    for whole in [file + ",", lines] {
+        assert_eq!(Town::new().sync(&whole, 0, false).unwrap(), [1, 0, 0]);
+    }
+}
+
 #[test]
 fn a_file_that_may_not_mean_what_it_says_is_refused_with_its_line() {
     let (mut town, all) = (Town::new(), installed(0..200));

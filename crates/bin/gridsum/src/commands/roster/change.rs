@@ -94,7 +94,7 @@ async fn attempt(
     if let Err(unknown) = remove.check(is_known, "was never enrolled") {
         return refused(&unknown);
     }
-    enrol.iter_mut().for_each(|row| row.compose_district(|name| registry.sizes().contains_key(name)));
+    enrol.iter_mut().try_for_each(|row| row.settle_district(|name| registry.sizes().contains_key(name)))?;
     let to_end = if args.at_once { history.overlapping_meters() } else { HashSet::new() };
     let pieces = changes(&registry, enrol, remove, &to_end)?;
     let mut tally = Tally::of(&registry, pieces.iter().flat_map(RowChange::all_of));
