@@ -143,6 +143,26 @@ fn a_node_refuses_the_data_folder_of_another_deployment() {
     site.start_all();
 }
 
+#[test]
+#[should_panic(expected = "known issue: restores-lose-evidence")]
+fn a_wiped_node_takes_evidence_back_from_its_peers() {
+    let mut site = Site::running();
+    let has_evidence = |site: &Site, node: usize, interval: Interval| {
+        let url = format!("http://{}/v1/evidence?interval={interval}", site.nodes[node].public.address());
+        site.get(&Default::default(), &url).is_some_and(|(_, body)| body.contains("two_readings"))
+    };
+    let interval = until("a peer has evidence too", || {
+        Some(site.cheat()).filter(|interval| (1..4).any(|node| has_evidence(&site, node, *interval)))
+    });
+    let data = site.nodes[0].folder.data();
+    until("the round is retired", || (!data.join(format!("store/ledger-{interval}")).exists()).then_some(()));
+    wipe(&mut site, 0);
+    site.start_all();
+    let later = site.burst();
+    site.assert_served(0, &later);
+    assert!(has_evidence(&site, 0, interval), "known issue: restores-lose-evidence");
+}
+
 fn wipe(site: &mut Site, node: usize) {
     site.nodes[node].kill();
     fs::remove_dir_all(site.nodes[node].folder.data()).unwrap();
