@@ -504,6 +504,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restored-signer](bug-restored-signer.md): a restored key folder forgets the calendars that it signed.
 - [restored-signers-forget-totals](bug-restored-signers-forget-totals.md): totals that only liars and restored machines held are served by nobody.
 - [restored-together](bug-restored-together.md): two restored machines vouch for each other.
+- [restores-lose-evidence](bug-restores-lose-evidence.md): evidence is gone once each operator has lost its disk.
 - [resumed-anchor-vouches](bug-resumed-anchor-vouches.md): an anchor that had gone back could still vouch.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
 - [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.
@@ -644,6 +645,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
 - [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
 - [thin-link-turns](bug-thin-link-turns.md): on a thin link, two faulty relays can cost a meter most of its time.
+- [three-restarts-stop-totals](bug-three-restarts-stop-totals.md): three sites that restarted in their first boot stopped all totals.
 - [tiles-claim-too-much](bug-tiles-claim-too-much.md): the settlement view's tiles claim too much.
 - [token-hogs-threads](bug-token-hogs-threads.md): one token took a turn for each of its connections.
 - [token-to-former-url](bug-token-to-former-url.md): a token went to a URL that its operator had given up.

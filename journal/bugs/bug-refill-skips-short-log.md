@@ -27,7 +27,7 @@ The anchor now takes a write that names a later version only into a blank cell. 
 | Begin a refilled cell at a high version. | That write replaces whatever has landed since the read, and so could undo a running clone's. |
 | **A demand, written only from the stamp that was read.** | Chosen. It has the form of a vote that no disk has, so an older program sits out. |
 
-**Tests.** `a_blank_anchor_is_told_how_long_each_log_was_that_has_no_round`, `an_anchor_that_is_replaced_after_a_restore_still_refuses_what_the_record_has_forgotten` and `a_resumed_copy_does_not_overwrite_a_cell_that_was_filled_again_though_it_names_a_later_version`. The first has a worker that never hears of the break. No test plays the wait for the clocks itself.
+**Tests.** `a_blank_anchor_is_told_how_long_each_log_was_that_has_no_round`, `an_anchor_that_is_replaced_after_a_restore_still_refuses_what_the_record_has_forgotten` and `a_resumed_copy_does_not_overwrite_a_cell_that_was_filled_again_though_it_names_a_later_version`. On real processes the resumed node is now refused, and so it is in the earlier case with nothing stuck. The first test has a worker that never hears of the break. No test plays the wait for the clocks itself.
 
 **Cost.** One read every 10 s while a cell has no round, and after a break one for each such cell. The anchor must be upgraded with its node. A round that has rejoined or recovered sits out again if its anchor goes back to the cell of the lost log.
 

@@ -341,6 +341,12 @@ fn a_blackout_that_costs_one_or_two_disks_needs_nobody_once_all_are_back() {
     assert_eq!(cases.concat().into_par_iter().filter_map(broken).collect::<Vec<_>>(), []);
 }
 
+#[test]
+fn any_number_of_sites_restart_node_and_anchor_in_their_first_boot_and_need_nobody() {
+    let broken = |sites| Some((sites, run(&Plan::slow_restarts_in_the_first_boot(sites), false).violation?));
+    assert_eq!((1..8).into_par_iter().filter_map(broken).collect::<Vec<_>>(), []);
+}
+
 /// Both must wait for as long as they look like two restores beside two liars.
 #[test]
 #[should_panic(expected = "known issue: blackout-and-restore")]

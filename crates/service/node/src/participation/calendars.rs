@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::SeqCst;
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Approved {
     /// No calendar that was approved before this boot has an interval from this one on.
-    earlier_end: Option<Interval>,
+    pub(super) earlier_end: Option<Interval>,
     /// Nor has any that was approved in this boot.
     pub end: Interval,
     /// The digest of the last of those.

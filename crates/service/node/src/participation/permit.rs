@@ -65,10 +65,16 @@ impl Participation {
     }
 
     /// Puts the record in doubt as if the machine had booted when this process started, `running_ms` ago.
+    ///
+    /// That ends a first start, unless no process has had a life yet, and so none has said anything.
     pub(crate) async fn count_as_boot(&self, monotonic_ms: u64, running_ms: u64) -> Result<(), StoreError> {
         let start = Some(self.uptime_ms(monotonic_ms).saturating_sub(running_ms));
         self.change(|it| {
             it.assurance.since = start.max(it.assurance.since);
+            if it.assurance.is_first_start && !it.assurance.needs_life {
+                it.assurance.is_first_start = false;
+                it.assurance.approved.earlier_end = Some(0);
+            }
             it.assurance.standings.clear();
             it.assurance.rejoined_ahead = Default::default();
         })

@@ -298,6 +298,18 @@ async fn a_first_start_outlives_the_process_and_ends_with_the_boot_or_a_move() {
     assert!(!rebooted.start().is_first_start() && !moved.start().is_first_start());
 }
 
+#[tokio::test]
+async fn a_restart_that_counts_as_a_boot_ends_a_first_start_once_there_has_been_a_life() {
+    let machine = Machine::new();
+    let record = machine.start();
+    record.count_as_boot(0, 0).await.unwrap();
+    assert!(record.is_first_start());
+    record.begin_life(0).await.unwrap();
+    record.note_no_other_machine();
+    record.count_as_boot(0, 0).await.unwrap();
+    assert_eq!((record.is_first_start(), record.earlier_calendars_end()), (false, Some(0)));
+}
+
 #[test]
 fn a_worker_that_the_lab_has_begun_does_not_pass_for_new_after_a_boot() {
     let machine = Machine::new();

@@ -6,7 +6,7 @@ use crate::Runtime;
 use gridsum_aggregator::{Event, Phase, Progress};
 use gridsum_protocol::Interval;
 
-/// Why a worker did not force its seal. Nothing is remembered, so the command never takes effect later.
+/// Why a worker did not force its seal. Unless it says otherwise, the command never takes effect later.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ForceRefusal {
     /// The interval has its totals.
@@ -28,6 +28,12 @@ pub enum ForceRefusal {
         "the interval is already decided, so a seal would change nothing; `gridsum status` shows what it waits for"
     )]
     Decided,
+    /// It may have forgotten acks, which a seal of its own making would not reach.
+    #[error(
+        "this worker has not sealed: its start counted as a reboot, so it will seal only once enough peers have; see \
+         \"A reboot, a move or a snapshot\" in docs/runbooks.md"
+    )]
+    Restrained,
 }
 
 impl<E: Runtime> Worker<E> {
@@ -42,9 +48,7 @@ impl<E: Runtime> Worker<E> {
         round.events.send(Event::ForceSeal).await.or(Err(ForceRefusal::NoRound))?;
         let is_answered = |it: &Option<Progress>| it.as_ref().is_some_and(|it| it.is_forced || !it.may_force);
         let answer = progress.wait_for(is_answered).await.or(Err(ForceRefusal::NoRound))?.clone();
-        if !answer.is_some_and(|it| it.is_forced) {
-            return Err(ForceRefusal::Decided);
-        }
+        outcome(answer.as_ref())?;
         tracing::warn!(interval, "the operator has forced the seal");
         Ok(())
     }
@@ -56,5 +60,36 @@ fn may_force(progress: Option<&Progress>) -> Result<(), ForceRefusal> {
         None | Some(Progress { phase: Phase::Recovering, .. }) => Err(ForceRefusal::Recovering),
         Some(Progress { phase, .. }) if *phase > Phase::Deciding => Err(ForceRefusal::Decided),
         Some(_) => Err(ForceRefusal::TooEarly),
+    }
+}
+
+fn outcome(answer: Option<&Progress>) -> Result<(), ForceRefusal> {
+    match answer.filter(|it| it.is_forced) {
+        Some(it) if it.is_restrained && it.phase < Phase::Sealed => Err(ForceRefusal::Restrained),
+        Some(_) => Ok(()),
+        None => Err(ForceRefusal::Decided),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_that_may_only_follow_its_peers_does_not_claim_a_seal_that_it_has_not_made() {
+        let answer = |phase, is_restrained| Progress {
+            phase,
+            waiting_for: Default::default(),
+            may_force: true,
+            is_forced: true,
+            is_restrained,
+            backlog: 0,
+            unanswered: 0,
+            lane_entries: Vec::new(),
+            counters: Default::default(),
+        };
+        let cases = [(Phase::Settling, true), (Phase::Sealed, true), (Phase::Sealed, false)];
+        let outcomes = cases.map(|(phase, is_restrained)| outcome(Some(&answer(phase, is_restrained))));
+        assert_eq!(outcomes, [Err(ForceRefusal::Restrained), Ok(()), Ok(())]);
     }
 }

@@ -324,6 +324,20 @@ impl Plan {
         draft.plan
     }
 
+    /// No machine of seven has rebooted since its first start. So many nodes are down for 7 s from just before the cutoff,
+    /// and their anchors restart.
+    pub fn slow_restarts_in_the_first_boot(sites: usize) -> Self {
+        let mut draft = Draft::of_seven();
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, 1);
+        draft.plan.schedule.first_close_ms += 3_000;
+        draft.add_every_meter(0);
+        draft.strike(draft.plan.everyone(), Effect::Kill(Loss::Boot), Start::At(0), Some(100));
+        let (slow, at) = (draft.split_honest(sites).0, Start::At(draft.plan.schedule.cutoff(0) - 100));
+        draft.strike(slow, Effect::Kill(Loss::Memory), at, Some(7_000));
+        draft.strike(slow, Effect::Anchor(AnchorFault::Kill), at, Some(100));
+        draft.plan
+    }
+
     /// The same plan, in which each machine that lost its data is restored instead, to the start of the run.
     pub fn with_restores_for_lost_disks(mut self) -> Self {
         for fault in self.faults.iter_mut().filter(|it| matches!(it.effect, Effect::Kill(Loss::Everything))) {
