@@ -211,6 +211,25 @@ fn a_script_that_never_retries_loses_only_the_reading_that_met_an_outage() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: submit-drops-next-reading")]
+fn nor_does_it_lose_the_reading_after_one_that_was_killed() {
+    let site = Site::new(World::with_interval(2000));
+    *site.answers.lock().unwrap() = Answers::Lost;
+    let command = |wh: i64| format!("submit --gateway {} --no-direct --wh {wh}", site.gateway);
+    let mut first = site.command(&command(1000)).spawn().unwrap();
+    while site.readings().is_empty() {
+        assert_eq!(first.try_wait().unwrap(), None);
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    first.kill().unwrap();
+    first.wait().unwrap();
+    site.await_close();
+    *site.answers.lock().unwrap() = Answers::Receipts;
+    site.output(&command(30));
+    assert_eq!(site.readings(), [1000, 30], "known issue: submit-drops-next-reading");
+}
+
+#[test]
 fn a_submit_that_is_killed_in_its_stay_has_told_its_outcome_and_awaits_no_retry() {
     let site = Site::new(slow_world());
     *site.answers.lock().unwrap() = Answers::UntilHandover;
