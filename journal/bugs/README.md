@@ -222,6 +222,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [full-annex-refuses-district](bug-full-annex-refuses-district.md): full-annex-refuses-district: a lead can name only so many of other slices' disowned meters.
 - [full-disk-pages-nobody](bug-full-disk-pages-nobody.md): a full disk silenced every alert.
 - [full-mesh-needs-late-cutoff](bug-full-mesh-needs-late-cutoff.md): a full mesh loses readings, or has late totals.
+- [gap-at-move-voids-display](bug-gap-at-move-voids-display.md): displays do not settle a gap across a move.
 - [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md): a stay that lay in a gap was marked exact.
 - [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
 - [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
@@ -438,6 +439,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [proxy-404-ends-history](bug-proxy-404-ends-history.md): a proxy's 404 passed for an operator's denial.
 - [put-off-advice-stops-sync](bug-put-off-advice-stops-sync.md): following the advice for a postponed visit made `roster sync` refuse the whole file.
 - [put-off-swap-loses-statement](bug-put-off-swap-loses-statement.md): a swap that was put off past a period's end lost the period's statement.
+- [put-off-swap-voids-display](bug-put-off-swap-voids-display.md): a swap that was put off made the displays useless.
 - [python-adoption-memory](bug-python-adoption-memory.md): one answer took gigabytes of a reader.
 - [python-empty-district](bug-python-empty-district.md): Python failed an honest audit.
 - [python-energy-drops-period](bug-python-energy-drops-period.md): Python's `energy` dropped a period.

@@ -122,6 +122,40 @@ fn a_swap_is_settled_by_the_old_display_alone() {
     );
 }
 
+/// The same, but the swaps of the odd meters were first planned for Monday, and put off. The households of meters 3 and 4
+/// move on the day of the visit, and the new devices of meters 5 and 6 run for two hours before their keys hold.
+#[test]
+fn a_swap_that_was_put_off_is_billed_and_settled_like_any_other() {
+    let town = town(None, &[("Harbour", 1..7)]);
+    let [a, b, _] = weeks(&town);
+    let swap = b.midnight(3) + 48;
+    town.amend(b.midnight(0) + 24, &[], &[(1, 101), (3, 103), (5, 105)]);
+    town.amend(b.midnight(1) + 48, &[], &[(1, 1), (3, 3), (5, 5)]);
+    town.amend(swap, &[], &Vec::from_iter((1..7).map(|meter| (meter, 100 + meter))));
+    let office = town.open_office();
+    town.write("moves.csv", "meter,day\n3,2025-11-06\n4,2025-11-06\n");
+    town.run(0, "moves moves.csv");
+    town.send(&office, (1..7).map(|meter| stated(&a, meter)));
+    for meter in 1..7 {
+        let fitted = if meter < 5 { swap } else { swap - 8 };
+        let new = statement(&b, meter, WEEK, |at| if at < fitted { 0 } else { 1000 });
+        let new = Statement { unmetered: (fitted - b.first) as u16, ..new };
+        let request = [town.seal_as(100 + meter, new)];
+        assert!(town.is_receipt(&request[0], &town.post(&office, &request)[0]));
+    }
+    let all = |meters: [MeterId; 3]| meters.map(|meter| billed(&town, meter, 1));
+    let estimated = [all([1, 3, 5]), all([2, 4, 6])];
+
+    let rows = |figures| Vec::from_iter((1..7).map(|meter| format!("{meter},{figures}"))).join("\n");
+    record(&town, 0, "", &rows("2025-10-27,0,0,2025-11-06,2672,0"));
+    assert_eq!(billed(&town, 1, 1), "partial 2336 0 settled");
+    assert_eq!(all([1, 3, 5]), all([2, 4, 6]));
+    record(&town, 0, "", &rows("2025-11-06,5,0,2025-11-17,441,0"));
+    assert_eq!(billed(&town, 1, 2), "display 100 0 settled");
+    assert_eq!(all([1, 3, 5]), all([2, 4, 6]));
+    assert_eq!(estimated[0], estimated[1]);
+}
+
 #[test]
 fn figures_that_cannot_be_right_settle_nothing_and_say_why() {
     let town = town(None, &[("Harbour", 1..7)]);
@@ -455,6 +489,32 @@ fn a_meter_that_runs_on_through_a_vacancy_is_billed_all_that_it_took_while_enrol
     );
     let bill = billed(&town, 1, 0);
     assert!(bill.ends_with(" 384 0"), "known issue: running-meter-cut-in-vacancy: {bill}");
+}
+
+/// The reader is off on Sunday and Monday, and the household moves between them. The first took 24 kWh a day, and the
+/// second 120, but the meter can only spread those two days' energy evenly.
+#[test]
+#[should_panic(expected = "known issue: gap-at-move-voids-display")]
+fn displays_settle_the_energy_of_a_gap_across_a_move() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, b, _] = weeks(&town);
+    let office = town.open_office();
+    town.write("moves.csv", "meter,day\n1,2025-11-03\n");
+    town.run(0, "moves moves.csv");
+    let gap = a.midnight(6)..b.midnight(1);
+    let stated = |week: &Calendar, wh| {
+        let statement = statement(week, 1, WEEK, |at| if gap.contains(&at) { 750 } else { wh });
+        let in_band = |band| gap.clone().filter(|&at| week.band(at) == Some(band)).count() as u16;
+        Statement { spread: vec![in_band(0), in_band(1)], ..statement }
+    };
+    town.send(&office, [stated(&a, 250), stated(&b, 1250)]);
+    assert_eq!([0, 1].map(|week| billed(&town, 1, week)), ["spread 216 0", "spread 792 0"]);
+    record(&town, 0, "", "1,2025-10-27,0,0,2025-11-03,168,0\n1,2025-11-03,168,0,2025-11-10,1008,0");
+    let bills = [0, 1].map(|week| billed(&town, 1, week));
+    assert!(
+        bills[0].contains(" 168 0") && bills[1].contains(" 840 0"),
+        "known issue: gap-at-move-voids-display: {bills:?}"
+    );
 }
 
 /// The first household took 576 kWh, of which the display shows a quarter.
