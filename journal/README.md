@@ -197,6 +197,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [limits-judged-again](limits-judged-again.md): the limits, judged again.
 - [waiting-meters](waiting-meters.md): meters that only wait give way to first copies.
 - [A thin link's spare room goes to second copies](second-copies.md).
+- [A mesh is planned with room for a partition](room-on-a-mesh.md).
 - [Keeping hidden branches from being decided, which was not enough](heavy-seals.md).
 - [Overlapping laps](overlapping-laps.md): where a far operator's 80 seconds went.
 - [Presumed links: any meter may be on a full one](presumed-links.md).

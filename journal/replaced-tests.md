@@ -781,7 +781,7 @@ Someone who wrote none of them read the changes up to dd1674eb. All others are a
 |---|---|
 | The two bursts of `shared_links.rs` | **Weaker, and mended.** Their cutoffs had grown with the planner's. The old cases are [expected failures again](bugs/bug-full-mesh-needs-late-cutoff.md). |
 | The promise of an answer within 60 s | **Softened, and restored.** It had excused presumed links, which is [an open bug](bugs/bug-presumed-link-delays-receipts.md). |
-| The liar of `notes.rs` | **Weaker.** It has two tags and not seven. After a stall of 3 s a liar still gets honest tags, which M2 would count, and no test shows that. |
+| The liar of `notes.rs` | **Weaker, and mended.** It had two tags and not seven, which hid [a bug](bugs/bug-stall-gives-liar-tags.md). |
 | `never_started` in the promise check, and `two_blank_machines_…` | **They cover less.** Every first start now has `anchor.first`, so a folder without it is no longer checked for a second total. Both ways are played again: the simulator has each plan with and without it, and the check has the cases `*-unnoted`. |
 | `wanted.rs` of the register | It no longer covers the turns of a sync that is run once. |
 | `later_files.rs` | The old case was wrong. The new one no longer demands that the refusal is no denial. |

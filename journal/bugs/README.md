@@ -52,6 +52,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [breaker-in-words](bug-breaker-in-words.md): a breaker that was `OFF` counted as closed.
 - [bridge-keeps-good-figure](bug-bridge-keeps-good-figure.md): a bridged broker keeps a good figure.
 - [brief-full-disk-ends-run](bug-brief-full-disk-ends-run.md): a disk that was full for a moment ended run.
+- [burst-at-cut-off-gateway](bug-burst-at-cut-off-gateway.md): a burst can lose readings at a gateway that gets no tags.
 - [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
@@ -115,6 +116,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [day-of-47-hours](bug-day-of-47-hours.md): where summer time skips the hour before midnight, a day had 47 hours.
 - [deep-queue-after-outage](bug-deep-queue-after-outage.md): a full mesh with a deep queue lost readings if all its meters sent at once.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
+- [deferral-is-checked-once](bug-deferral-is-checked-once.md): a meter checks a deferral without tags only once.
 - [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md): a forged deferral stops a meter's resends to its gateway.
 - [delays-stop-meter](bug-delays-stop-meter.md): telegrams that were held up stopped an honest meter.
 - [demo-csv-times](bug-demo-csv-times.md): the demo's CSV has made-up times.
@@ -251,6 +253,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [held-meter-asks-no-other-relay](bug-held-meter-asks-no-other-relay.md): a lying relay that shows who holds a report keeps its meter until the cutoff.
+- [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
 - [held-up-lane-sealed-out](bug-held-up-lane-sealed-out.md): peers did not wait for a lane whose ids or reports they had asked for.
 - [history-goes-back](bug-history-goes-back.md): a later history showed less than an earlier one.
 - [home-assistant-without-life](bug-home-assistant-without-life.md): with Home Assistant and no sign of life, a sound meter stops for good.
@@ -331,7 +334,9 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [marks-show-load](bug-marks-show-load.md): a power cut or a gap made a statement show whether a home had just used 1.1 kWh.
 - [memory-snapshot](bug-memory-snapshot.md): a machine that is restored with its memory does not know it.
 - [mended-clock-drops-readings](bug-mended-clock-drops-readings.md): a jump of the clocks for four seconds lost all readings for 15 minutes.
+- [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
 - [mesh-stays-full](bug-mesh-stays-full.md): a mesh that was owed two intervals' receipts stayed full for ten minutes.
+- [mesh-with-little-quiet-time](bug-mesh-with-little-quiet-time.md): a mesh with short intervals or a late cutoff can still lose readings in a partition.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
 - [meter-resends-other-deployment](bug-meter-resends-other-deployment.md): a meter signed one deployment's reading into another's total.
 - [metered-elsewhen-exact](bug-metered-elsewhen-exact.md): an invoice was exact if two counts happened to agree.
@@ -364,10 +369,12 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [newest-committee-too-early](bug-newest-committee-too-early.md): a meter with the newest committee file lost its readings until the handover.
 - [newest-file-stops-auditor](bug-newest-file-stops-auditor.md): the recommended committee file stopped auditors and feeds.
 - [newest-file-strands-calendar](bug-newest-file-strands-calendar.md): with the newest committee file, `calendar propose` left an earlier calendar unsigned, and billing stopped.
+- [next-report-drops-receipt](bug-next-report-drops-receipt.md): the next report displaces the poll for the last one's receipt.
 - [no-anchor-by-default](bug-no-anchor-by-default.md): a scripted ceremony set up a node with no anchor, and only warned.
 - [no-rejection-after-handover](bug-no-rejection-after-handover.md): with private lists, a reading from before a handover gets no rejection.
 - [noise-opens-breaker](bug-noise-opens-breaker.md): one flipped bit passed for an open breaker.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
+- [notice-ignores-quiet-time](bug-notice-ignores-quiet-time.md): the ceremony accepted a notice that a late cutoff left no time to use.
 - [null-becomes-substation](bug-null-becomes-substation.md): NULL becomes a substation.
 - [odd-intervals-miscount-hours](bug-odd-intervals-miscount-hours.md): the SQL views miscounted intervals that do not divide an hour.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
@@ -575,11 +582,13 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-backlog-at-start](bug-slow-backlog-at-start.md): a backlog that drains slowly at the start is dated by its arrival.
 - [slow-backlog-in-mid-run](bug-slow-backlog-in-mid-run.md): a backlog that drained slowly was dated by its arrival.
 - [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md): with a dongle at 30 s, one bad telegram or a restart cost two intervals.
+- [slow-gateway-refuses-all](bug-slow-gateway-refuses-all.md): a gateway that started with a slow clock refused every reading.
 - [slow-holder-answers-too-late](bug-slow-holder-answers-too-late.md): a holder with slow jobs only answered requests that had been given up.
 - [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
 - [slow-liar-blinds-follower](bug-slow-liar-blinds-follower.md): one liar kept totals from a reader who waited.
 - [slow-link-handover](bug-slow-link-handover.md): a slow link stranded a meter at the first rotation.
 - [slow-lone-holder](bug-slow-lone-holder.md): a reading that only a lagging operator holds is left out.
+- [slow-lossy-mesh-in-split](bug-slow-lossy-mesh-in-split.md): a slow and lossy mesh can lose a reading in a partition.
 - [slow-register-shows-load](bug-slow-register-shows-load.md) (a limit): a register that is updated every few minutes is read only under a low load.
 - [slow-rejection](bug-slow-rejection.md): two lying relays kept a meter from its answer for over a minute.
 - [slow-servers-keep-their-turns](bug-slow-servers-keep-their-turns.md): liars that served true handovers slowly made a meter late that slept through many.
@@ -608,6 +617,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stale-tokens-lose-a-slice](bug-stale-tokens-lose-a-slice.md): a worker with an old copy of the tokens refuses its slice's uploads.
 - [stall-after-changes](bug-stall-after-changes.md): an outage in a roll-out multiplied a node's memory.
 - [stall-fills-gateway](bug-stall-fills-gateway.md): while three operators were down, a gateway kept old uploads and turned new readings away.
+- [stall-gives-liar-tags](bug-stall-gives-liar-tags.md): in a stall, a lying relay kept its meter with honest operators' tags.
 - [stalled-lone-holder](bug-stalled-lone-holder.md) (a limit): a reading that only a stalled operator holds is left out.
 - [stalled-sums-fill-mirror](bug-stalled-sums-fill-mirror.md): running sums were charged to nobody.
 - [starved-handover](bug-starved-handover.md): a stranger kept a rotation from every meter.

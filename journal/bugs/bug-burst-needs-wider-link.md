@@ -13,6 +13,6 @@ A longer cutoff alone did not help those that send from halfway. They kept to an
 **Fix.** Meters with signs of life spread over as much of the window as fits, up to 14 s before the cutoff. `gridsum mesh` and the ceremony ask for a cutoff by which all of it does.
 Whoever knows that the meters send sooner says so with `--sending`. A burst at the close then gets 1,100 bytes a meter up to the cutoff. No seed of 60 loses a reading with that.
 
-**Tests.** `the_planned_link_loses_none_of_such_a_burst_on_any_seed` and `nor_of_one_that_begins_halfway_to_the_cutoff`, which now play the new timetables, and `it_makes_room_for_meters_that_send_late_or_together_unless_that_is_ruled_out`. Real nodes have not played those timetables.
+**Tests.** `with_118_s_even_150_kbit_s_lose_none_of_such_a_burst` and `nor_of_one_that_begins_halfway_to_the_cutoff`, which now play the new timetables, and `it_makes_room_for_meters_that_send_late_or_together_unless_that_is_ruled_out`. Real nodes have not played those timetables.
 
-**Cost.** This mesh needs a cutoff of 118 s for a burst, and of 240 s with signs of life. With 110 s, and so with totals within two minutes, the link has room for 1,875 and 750 such meters. By the default timetable, the last meter with signs of life has 14 s for its report, and not 24.
+**Cost.** This mesh needs a cutoff of 118 s for a burst, and of 240 s with signs of life. With 110 s, and so with totals within two minutes, the link has room for 1,875 and 750 such meters. By the default timetable, the last meter with signs of life has 14 s for its report, and not 24. The plan has since [come to ask for room](bug-full-mesh-needs-late-cutoff.md) in place of time.

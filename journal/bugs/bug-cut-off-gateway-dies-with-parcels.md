@@ -1,11 +1,15 @@
-# A gateway that reaches no operator, and then dies, loses the parcels that it has deferred
+# A gateway that reached no operator, and then died, lost the parcels that it had deferred
 
-**Open.** On a thin link, a meter whose only route is a gateway loses its reading if the gateway reaches no operator for some seconds and then dies. A forger can do the same if both the parcel and the probe are lost. The meter is told `late`.
+**Fixed.** On a thin link, a meter whose only route was a gateway lost its reading if the gateway reached no operator for some seconds and then died.
 
 **Found by** reading the fix of [deferral-is-not-authenticated](bug-deferral-is-not-authenticated.md).
 
-**Cause.** A meter checks a deferral that has no tags only once. Each check takes 119 bytes, so a second would overfill the planned link whenever the gateway's own link is down.
+**Cause.** The gateway kept parcels only in memory.
 
-**A fix to try.** Have the gateway write such parcels to its disk before it defers them. Let meters check again as far as their link has room.
+**Fix.** Checks alone cannot cure it: if the gateway dies 10 s before the cutoff, no mesh can carry all parcels again. So a gateway for a mesh writes each parcel that has lacked three tags for half a second to a file beside `--handovers`, which the package's unit gives, and uploads those when it starts. It writes nothing while it is well.
 
-**Test.** `or_if_a_gateway_that_reaches_no_operator_restarts_after_the_check` is expected to fail.
+**What is left.** A file is no help against a forger, or to a gateway that has none or loses it. [That is open](bug-deferral-is-checked-once.md), and keeps the old test.
+
+**Tests.** `the_parcels_of_a_gateway_that_reaches_no_operator_outlive_its_deaths` and `a_gateway_that_cannot_write_its_parcels_still_serves`.
+
+**Cost.** While it is cut off, a gateway rewrites the file twice a second. One that has no file, or cannot write it, logs that and serves as before. Our first version refused to start, which would have stopped those that follow the older guide.

@@ -9,7 +9,7 @@ On fa67e018, 431 meters broke M2 in `mesh-liars`, 424 in `mesh-censor` and none 
 
 **Fix.** A peer gives that tag only while it could do no better as the relay: its own meters have had no answer for 3 s, or its forwards lag. So three holders include an honest operator that vouches for the stall. While the committee is well, a liar has only liars' tags, and the meter goes on.
 The other way was for every held meter to ask two more operators. That is 324 bytes more in each stall, for which a full link has no room beside two dead operators.
-In a real stall a meter still rests on tags that a liar brought. An honest relay would have brought the same, though the rule M2 would count that time.
+In a real stall a meter still rested on tags that a liar brought, which was [fixed later](bug-stall-gives-liar-tags.md).
 
 **Test.** `a_relay_is_told_that_a_report_is_held_only_in_a_stall_and_if_it_has_come_with_a_good_ticket` and `a_relay_is_behind_while_none_of_its_meters_has_an_answer`.
 The expected failure gave the liar all seven tags, which it can no longer get, and contradicted `only_good_tags_of_three_holders_quieten_a_meter_in_a_stall`. It became `a_relay_that_shows_only_liars_as_holders_is_passed_over_by_half_of_the_time`, which demands a third operator.

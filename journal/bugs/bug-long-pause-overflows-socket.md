@@ -25,3 +25,5 @@ The second holds back an upload's last byte itself, so that it depends on no buf
 **Closed as a limit.** An unsaved reading is owed a place only if three honest nodes had it by the cutoff, or, with no liar, one faultless node, while at most 0.5% of the meters die mid-send. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `every_datagram_that_comes_during_a_pause_is_read_after_it` became `what_a_pause_overflows_is_counted_as_dropped`. The upload that is cut short [is open](bug-upload-cut-short.md).
 
 **Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix, which has not been tried. `repeats_that_come_during_a_pause_crowd_out_no_first_copy` demands every first copy, and is expected to fail.
+
+That fix, to steer repeats to a socket of their own, cannot go by the counter. The test at first gave first copies the counter 0, which no meter sends, and so would have passed a fix that helped nobody. A counter follows the clock, so one meter's first copy has a higher one than another's repeat, as the test now has it. The kernel can tell a poll from a report, but a repeat only by a new mark in the datagram, or by remembering each meter.

@@ -1,11 +1,16 @@
 //! Which timetable a link that meters share has room for. `docs/meshes.md` has the runs that the figures come from.
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
+use gridsum_meter::exchange::SharedLink;
 use gridsum_protocol::schedule::Schedule;
 
 const MARGIN_MS: u64 = Schedule::MARGIN_MS;
-/// What a mesh needs in an interval leaves room for a handover to reach every meter within so many.
-const HANDOVER_INTERVALS: u64 = 12;
+/// The longest cutoff that leaves totals within two minutes of the close.
+pub const CUTOFF_MS_MAX: u64 = 110_000;
+/// The room that each meter of a gateway needs up to the cutoff, if a queue drops most of a burst. Relays' window has more.
+const GATEWAY_BURST_BYTES: u32 = 687;
+/// A handover, and the receipts that it shares the link with, need as much as is planned for so many intervals.
+const HANDOVER_INTERVALS: u64 = 14;
 
 /// The fullest link of a deployment, and the route that its meters take.
 #[derive(Clone, Copy)]
@@ -36,8 +41,8 @@ impl Mesh {
     pub fn cutoff_ms(self) -> u64 {
         let even_ms = self.window_ms() + MARGIN_MS;
         match self.sending {
-            Sending::Even => even_ms,
-            Sending::AtOnce => even_ms.max(self.time_ms(self.burst_bytes())),
+            Sending::AtOnce if self.has_gateway => even_ms.max(self.time_ms(GATEWAY_BURST_BYTES)),
+            Sending::Even | Sending::AtOnce => even_ms,
             Sending::Any => Schedule::halfway_cutoff_ms(self.window_ms()).next_multiple_of(1000),
         }
     }
@@ -52,22 +57,52 @@ impl Mesh {
             .min(by_cutoff.into())
     }
 
+    /// The slowest link on which its meters could have this interval, and totals within two minutes.
+    pub fn kbit_s_min(self, interval_ms: u64) -> u32 {
+        let too_slow = (0..u32::BITS).rev().fold(0, |most, bit| {
+            let faster = Self { kbit_s: most | 1 << bit, ..self };
+            if faster.meters_max(interval_ms, CUTOFF_MS_MAX) < u64::from(self.meters) {
+                faster.kbit_s
+            } else {
+                most
+            }
+        });
+        too_slow.saturating_add(1)
+    }
+
+    /// Says how much room totals within two minutes need, if the link has less.
+    pub fn lack_of_room(self, interval_ms: u64) -> Option<String> {
+        let Self { kbit_s, meters, .. } = self;
+        (self.cutoff_ms() > CUTOFF_MS_MAX).then(|| {
+            format!(
+                "{meters} meters need {} kbit/s for totals within two minutes of the close, and {kbit_s} kbit/s have room for {}",
+                self.kbit_s_min(interval_ms),
+                self.meters_max(interval_ms, CUTOFF_MS_MAX)
+            )
+        })
+    }
+
+    pub fn remedy(self) -> &'static str {
+        if self.has_gateway { "split the mesh" } else { "split the mesh, or give it a gateway" }
+    }
+
     /// Fails if the link would fall further behind in each interval, whatever the cutoff.
     pub fn check_interval(self, interval_ms: u64) -> anyhow::Result<()> {
         let (Self { kbit_s, meters, .. }, most) = (self, self.meters_max(interval_ms, u64::MAX));
         ensure!(
             u64::from(meters) <= most,
-            "with intervals of {} s, a link of {kbit_s} kbit/s has room for {most} meters, not {meters}; split the mesh{}",
+            "with intervals of {} s, a link of {kbit_s} kbit/s has room for {most} meters, not {meters}; {}",
             interval_ms / 1000,
-            if self.has_gateway { "" } else { ", or give it a gateway" }
+            self.remedy()
         );
         Ok(())
     }
 
     /// Fails if the link could not carry a handover to every meter before it holds.
-    pub fn check_notice(self, interval_ms: u64, notice: u64) -> anyhow::Result<()> {
+    pub fn check_notice(self, schedule: &Schedule, notice: u64) -> anyhow::Result<()> {
+        let link = SharedLink { kbit_s: self.kbit_s, meters: self.meters };
         let bits = u64::from(self.meters) * u64::from(self.interval_bytes()) * HANDOVER_INTERVALS * 8;
-        let least = bits.div_ceil(self.kbit_s.into()).div_ceil(interval_ms.max(1));
+        let least = bits.div_ceil(self.kbit_s.into()).div_ceil(link.fetching_ms(schedule).max(1));
         ensure!(
             notice >= least,
             "{} meters on {} kbit/s need a notice of {least} intervals to fetch a handover, and it is {notice}; \
@@ -78,7 +113,8 @@ impl Mesh {
         Ok(())
     }
 
-    /// Lengthens the window and the cutoff as far as the link needs, or fails if one of those is fixed.
+    /// Lengthens the window and the cutoff as far as the link needs, or fails if one of those is fixed. Only a cutoff that
+    /// is fixed may make the totals late.
     pub fn fit(
         self,
         schedule: Schedule,
@@ -86,6 +122,9 @@ impl Mesh {
         is_cutoff_fixed: bool,
     ) -> anyhow::Result<Schedule> {
         self.check_interval(schedule.interval_ms)?;
+        if let Some(lack) = self.lack_of_room(schedule.interval_ms).filter(|_| !is_cutoff_fixed) {
+            bail!("{lack}; {}. For later totals, give --cutoff {}s", self.remedy(), self.cutoff_ms() / 1000);
+        }
         let longest_ms =
             if is_cutoff_fixed { schedule.cutoff_ms.saturating_sub(MARGIN_MS) } else { u64::MAX };
         let window_ms = schedule.window_ms.min(longest_ms).max(self.window_ms());
@@ -119,14 +158,9 @@ impl Mesh {
             .max(1000)
     }
 
-    /// The room that each meter needs in the window.
+    /// The room that each meter needs in the window. In a partition beside two liars, only a third relay is surely honest.
     fn window_bytes(self) -> u32 {
-        if self.has_gateway { 600 } else { 900 }
-    }
-
-    /// And up to the cutoff, if a queue drops most of a burst.
-    fn burst_bytes(self) -> u32 {
-        if self.has_gateway { 687 } else { 1_100 }
+        if self.has_gateway { 600 } else { 2_600 }
     }
 
     /// And in the whole interval, for its receipt, the time and handovers too.

@@ -4,12 +4,13 @@ use crate::billing::Billing;
 use crate::metrics::{Event, Metrics};
 use crate::quotas::{QuotaKey, Quotas};
 use crate::vetting::Vetting;
-use crate::{Limits, Uploaders};
+use crate::{Limits, ParcelFile, Uploaders};
 use gridsum_client::{SignedTimes, UploadTags, Uploader, now_ms};
 use gridsum_http::Counts;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::status::GatewayStatus;
 use gridsum_protocol::{Interval, MeterId, ReportId};
 use parking_lot::Mutex;
@@ -18,10 +19,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
+/// How soon a parcel from the file is tried again, since its meter will not.
+const RESUME_PAUSE: Duration = Duration::from_secs(1);
+
 pub(crate) struct Gateway {
     pub uploaders: Uploaders,
     pub billing: Billing,
     pub limits: Limits,
+    pub parcel_file: Option<Arc<ParcelFile>>,
     pub callers: Arc<Counts>,
     pub metrics: Arc<Metrics>,
     pub stopping: AtomicBool,
@@ -38,10 +43,27 @@ pub(crate) trait OnResult: FnOnce(Result<Receipt, Notice>) + Send + 'static {}
 impl<F: FnOnce(Result<Receipt, Notice>) + Send + 'static> OnResult for F {}
 
 impl Gateway {
-    pub fn new(uploaders: Uploaders, billing: Billing, limits: Limits, callers: Arc<Counts>) -> Self {
+    pub fn new(
+        uploaders: Uploaders,
+        billing: Billing,
+        limits: Limits,
+        parcel_file: Option<ParcelFile>,
+        callers: Arc<Counts>,
+    ) -> Self {
         let (metrics, stopping, forged) = Default::default();
         let (quotas, vetting) = (Mutex::new(Quotas::new(Instant::now())), Vetting::new());
-        Self { uploaders, billing, limits, callers, metrics, stopping, quotas, vetting, forged }
+        Self {
+            uploaders,
+            billing,
+            limits,
+            parcel_file: parcel_file.map(Arc::new),
+            callers,
+            metrics,
+            stopping,
+            quotas,
+            vetting,
+            forged,
+        }
     }
 
     /// Starts to forward a parcel, or says why not. Forwarding goes on even if the meter stops listening.
@@ -62,10 +84,35 @@ impl Gateway {
         started.map_err(|notice| self.turn_away(notice))
     }
 
+    /// Takes up the parcels that an earlier process has left. Their meters ask for the receipts.
+    ///
+    /// Each is pursued for as long as any report can be on time, since no operator may be there to correct the clock.
+    pub fn resume(self: &Arc<Self>) {
+        let Some(file) = &self.parcel_file else { return };
+        for parcel in file.read() {
+            let (gateway, tags) = (self.clone(), UploadTags::default());
+            let kept = file.keep(&parcel, &tags);
+            let schedule =
+                *self.uploaders.follower.committee_chain().committee_at(parcel.interval()).schedule();
+            let end = Instant::now() + Duration::from_millis(Schedule::EARLY_MS + schedule.cutoff_ms);
+            tokio::spawn(async move {
+                while Instant::now() < end {
+                    let (reply, result) = tokio::sync::oneshot::channel();
+                    let _ = gateway.relay(parcel.clone(), Some(tags.clone()), |it| drop(reply.send(it)));
+                    if !result.await.unwrap_or(Err(Notice::Busy)).is_err_and(Notice::is_transient) {
+                        break;
+                    }
+                    tokio::time::sleep(RESUME_PAUSE).await;
+                }
+                drop(kept);
+            });
+        }
+    }
+
     pub fn until_cutoff(&self, interval: Interval) -> Duration {
         let cutoff =
             self.uploaders.follower.committee_chain().committee_at(interval).schedule().cutoff(interval);
-        Duration::from_millis(cutoff.saturating_sub(now_ms()))
+        Duration::from_millis(cutoff.saturating_sub(self.uploaders.correct_time(now_ms())))
     }
 
     /// The times of the committee that is in charge of the newest interval, which is the one that meters ask.
@@ -104,8 +151,13 @@ impl Gateway {
         }
         // After a step of the clock, a parcel is too early or too old only if it is so both with the step and without.
         let (earliest, latest) = gridsum_clock::plausible_ms().into_inner();
-        let newest =
-            schedule.last_opened(latest).filter(|newest| interval <= *newest).ok_or(Notice::Future)?;
+        let (earliest, latest) =
+            (self.uploaders.correct_time(earliest), latest.max(self.uploaders.correct_time(latest)));
+        let Some(newest) = schedule.last_opened(latest).filter(|newest| interval <= *newest) else {
+            // It may be this clock that is behind. If so, that is known when the meter tries again.
+            self.uploaders.ask_time();
+            return Err(Notice::Future);
+        };
         let is_old = Some(interval) < schedule.last_opened(earliest) && earliest > schedule.cutoff(interval);
         let mut quotas = self.quotas.lock();
         quotas.renew(Instant::now(), [schedule.last_opened(earliest).unwrap_or(0), newest]);

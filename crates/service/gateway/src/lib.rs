@@ -1,7 +1,7 @@
 //! A gateway: takes one parcel from each meter, uploads them to the operators in batches, and hands back receipts.
 //!
-//! It holds no secret of a meter's and keeps no report on disk. A meter keeps its own until it has verified the
-//! receipt, so a gateway that crashes or lies can cost time and nothing else.
+//! It holds no secret of a meter's. A meter keeps its report until it has verified the receipt, so a gateway that crashes
+//! or lies can cost time and nothing else. Where thin links leave no time to send again, it has a `parcel_file`.
 //!
 //! Parcels arrive at the `coap_server`, or by `http` where UDP is blocked. Either way `gateway` admits them within the
 //! `quotas`, and passes them to an uploader. Requests about `billing` are relayed to the utility's office.
@@ -15,6 +15,7 @@ mod http;
 mod listeners;
 mod mesh;
 mod metrics;
+mod parcel_file;
 mod quotas;
 mod runtime;
 mod serve;
@@ -24,6 +25,7 @@ mod vetting;
 pub use handover_file::HandoverFile;
 pub use listeners::Listeners;
 pub use mesh::Mesh;
+pub use parcel_file::ParcelFile;
 pub use runtime::runtime;
 pub use serve::serve;
 pub use uploaders::{ReadConfig, Uploaders};

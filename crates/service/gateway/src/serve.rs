@@ -3,7 +3,8 @@
 use crate::billing::Billing;
 use crate::coap_server::{CoapServer, RequestTable};
 use crate::gateway::Gateway;
-use crate::{Limits, Listeners, Uploaders, admin, http};
+use crate::{Limits, Listeners, ParcelFile, Uploaders, admin, http};
+use gridsum_client::now_ms;
 use gridsum_client::uplink::OfficeLink;
 use parking_lot::Mutex;
 use std::io;
@@ -22,12 +23,21 @@ pub async fn serve(
     uploaders: Uploaders,
     office: Option<OfficeLink>,
     limits: Limits,
+    parcel_file: Option<ParcelFile>,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    uploaders.follow_handovers().await;
     let table = Arc::new(Mutex::new(RequestTable::new(limits.receipts_max, &limits.meshes, Instant::now())));
-    let gateway = Arc::new(Gateway::new(uploaders, Billing::new(office), limits, public.counts()));
+    let gateway =
+        Arc::new(Gateway::new(uploaders, Billing::new(office), limits, parcel_file, public.counts()));
     let uploaders = &gateway.uploaders;
+    gateway.resume();
+    uploaders.follow_handovers().await;
+    let keep_parcels = async {
+        match &gateway.parcel_file {
+            Some(file) => file.run().await,
+            None => std::future::pending().await,
+        }
+    };
     let closing = StopOnDrop(&gateway);
     let coap_servers =
         datagrams.into_iter().map(|socket| CoapServer::new(gateway.clone(), table.clone(), socket));
@@ -42,6 +52,7 @@ pub async fn serve(
         served = public.serve(http::router(gateway.clone()), stop) => served?,
         served = admin.serve(admin::router(gateway.clone()), std::future::pending()) => served?,
         () = watch_operators(uploaders) => {}
+        () = keep_parcels => {}
         () = watch_epochs(uploaders) => {}
         () = gateway.billing.run(|| gateway.status().congested) => {}
     }
@@ -50,6 +61,9 @@ pub async fn serve(
     }
     for coap_server in coap_servers {
         coap_server.await?;
+    }
+    if let Some(file) = &gateway.parcel_file {
+        file.save(u64::MAX).await;
     }
     Ok(())
 }
@@ -63,10 +77,15 @@ impl Drop for StopOnDrop<'_> {
     }
 }
 
-/// Logs the operators that cannot be reached, at a pace that a burst does not change.
+/// Logs a wrong clock and the operators that cannot be reached, at a pace that a burst does not change.
 async fn watch_operators(uploaders: &Uploaders) {
     loop {
         sleep(Duration::from_secs(30)).await;
+        let own = now_ms();
+        let ahead_s = own.wrapping_sub(uploaders.correct_time(own)).cast_signed() / 1000;
+        if ahead_s != 0 {
+            tracing::warn!(ahead_s, "this machine's clock differs from the operators', so theirs is used");
+        }
         for (operator, error) in uploaders.in_use().map(|uploader| uploader.troubles()).unwrap_or_default() {
             tracing::warn!(%operator, %error, "the last request to an operator failed");
         }

@@ -2,6 +2,7 @@
 
 use crate::HandoverFile;
 use gridsum_client::{HandoverFollower, Uploader, UploaderConfig, now_ms};
+use gridsum_protocol::UnixMs;
 use gridsum_protocol::committee::Committee;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -80,6 +81,7 @@ impl Uploaders {
             tracing::error!(%error, "cannot write the file given as --handovers");
         }
         self.take_new_credentials();
+        self.ask_time();
     }
 
     /// Makes uploaders again if the tokens or authorities have changed. The one that is in use must stand to gain by it.
@@ -97,10 +99,26 @@ impl Uploaders {
         }
     }
 
+    /// Asks the operators for the time, without waiting for it. A wrong clock may take a committee that has left for the one
+    /// in charge, so the newest is asked too.
+    pub(crate) fn ask_time(&self) {
+        let newest = self.follower.committee_chain().newest().clone();
+        for uploader in [self.committee_in_charge(), newest].iter().filter_map(|it| self.to(it).ok()) {
+            uploader.signed_times();
+        }
+    }
+
+    /// A reading of this machine's clock, corrected as far as the newest committee that has told the time shows it to be wrong.
+    pub(crate) fn correct_time(&self, own: UnixMs) -> UnixMs {
+        let (newest, made) = (self.follower.committee_chain().newest().terms().epoch, self.made.lock());
+        let mut uploaders = made.range(..=newest).rev().filter_map(|(_, (_, it))| it.as_ref().ok());
+        uploaders.find_map(|it| it.uploader.correct_time(own)).unwrap_or(own)
+    }
+
     /// The committee of the newest interval, which is the one that meters ask.
     pub(crate) fn committee_in_charge(&self) -> Arc<Committee> {
-        let chain = self.follower.committee_chain();
-        chain.committee_at(chain.trusted().schedule().last_opened(now_ms()).unwrap_or(0)).clone()
+        let (chain, now) = (self.follower.committee_chain(), self.correct_time(now_ms()));
+        chain.committee_at(chain.trusted().schedule().last_opened(now).unwrap_or(0)).clone()
     }
 
     /// The uploader to that committee, or to the last before it that has had one.

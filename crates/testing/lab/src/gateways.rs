@@ -49,6 +49,9 @@ impl Gateways {
             let (mut command, file) = (tethered(program), File::create(&log)?);
             command.args(["gateway", "--allow-lab-keys", "--committee"]).arg(committee);
             command.args(["--listen", &port.address().to_string(), "--reports-max", &reports_max]);
+            if !links.is_empty() {
+                command.arg("--handovers").arg(log.with_extension("handovers"));
+            }
             for (position, link) in links.iter().enumerate().skip(number - 1).step_by(count) {
                 command.arg(format!("--link-kbit-s={}={}", DistrictLink::source(position), link.kbit_s));
             }

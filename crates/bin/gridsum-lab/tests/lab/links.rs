@@ -16,10 +16,9 @@ fn a_link_carries_its_own_district_and_no_other_even_where_meters_share_uploads(
     assert!((420..840).contains(&(links[0]["bytes_up"].parse::<u64>().unwrap() / 100)));
 }
 
-/// Plays a full mesh by the timetable that `gridsum mesh` gives, beside two liars.
-fn play_the_plan(route: &str, path: &str) {
-    let plan =
-        expect(0, &mut gridsum(&format!("mesh --meters 400 --kbit-s 300 --sending even --json {route}")));
+/// Plays 400 meters beside two liars, by the timetable that `gridsum mesh` gives for these options.
+fn play_the_plan(options: &str, path: &str) {
+    let plan = expect(0, &mut gridsum(&format!("mesh --kbit-s 300 --sending even --json {options}")));
     let plan: serde_json::Value = serde_json::from_str(&plan).unwrap();
     let (played, window_s, cutoff_s) = (Played::empty(), &plan["window_s"], &plan["cutoff_s"]);
     let town =
@@ -32,12 +31,13 @@ fn play_the_plan(route: &str, path: &str) {
     assert!(Some(busy_s) > window_s.as_f64(), "a window of {window_s} s is wasteful, as all took {busy_s} s");
 }
 
+/// Part of the planned room is for a partition. With none, further meters can take that.
 #[test]
 fn the_planned_timetable_loses_nothing_through_relays() {
-    play_the_plan("", "--relayed");
+    play_the_plan("--meters 140", "--relayed");
 }
 
 #[test]
 fn nor_through_a_gateway() {
-    play_the_plan("--gateway", "--gateways 1");
+    play_the_plan("--meters 400 --gateway", "--gateways 1");
 }

@@ -6,7 +6,7 @@ use gridsum_client::access::Access;
 use gridsum_client::uplink::{OfficeLink, Transport};
 use gridsum_client::uploader::Batching;
 use gridsum_client::{HandoverFollower, UploaderConfig};
-use gridsum_gateway::{HandoverFile, Limits, Listeners, Mesh, Uploaders};
+use gridsum_gateway::{HandoverFile, Limits, Listeners, Mesh, ParcelFile, Uploaders};
 use gridsum_http::Settings;
 use gridsum_protocol::committee_chain::CommitteeChain;
 use std::net::SocketAddr;
@@ -30,7 +30,7 @@ pub struct Args {
     /// Where meters reach the gateway, by CoAP over UDP and by HTTP
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "0.0.0.0:7300")]
     listen: SocketAddr,
-    /// The rate of a thin link that meters share, both ways together. Receipts then wait for room on it. Give each of several links with its meters' network, as in 10.1.0.0/16=150
+    /// The rate of a thin link that meters share, both ways together. Receipts then wait for room on it. Give each of several links with its meters' network, as in 10.1.0.0/16=150. Parcels that no operator has yet are kept beside --handovers, in FILE.parcels
     #[arg(long, value_name = "[NETWORK=]KBIT/S", env = "GRIDSUM_LINK_KBIT_S", value_delimiter = ',')]
     link_kbit_s: Vec<Mesh>,
     /// Where /metrics is served, without TLS or tokens [default: 127.0.0.1:7490, or else a free port]
@@ -89,6 +89,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
+    let parcel_file = (args.handovers.as_ref().filter(|_| !limits.meshes.is_empty()))
+        .map(|path| ParcelFile::new(path.with_added_extension("parcels")));
+    if parcel_file.is_none() && !limits.meshes.is_empty() {
+        tracing::warn!("without --handovers, a restart loses the parcels that no operator has yet");
+    }
     gridsum_gateway::runtime()?.block_on(async {
         let access = to_operators(args.ca.as_deref())?;
         // A pipe can be read only once.
@@ -118,7 +123,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let stop = gridsum_http::stop_signal()?;
         println!("listening on {}", listeners.url()?);
         tracing::info!(admin = listeners.admin_url()?, "serving metrics");
-        gridsum_gateway::serve(listeners, uploaders, office, limits, stop).await?;
+        gridsum_gateway::serve(listeners, uploaders, office, limits, parcel_file, stop).await?;
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -1,13 +1,10 @@
 //! `gridsum mesh`.
 
-use crate::mesh::{Mesh, Sending};
+use crate::mesh::{CUTOFF_MS_MAX, Mesh, Sending};
 use anyhow::Context;
 use clap::value_parser;
 use jiff::SignedDuration;
 use std::process::ExitCode;
-
-/// The longest that leaves totals within two minutes of the close.
-const CUTOFF_MS_MAX: u64 = 110_000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,22 +34,27 @@ pub fn run(Args { meters, kbit_s, gateway, sending, interval, json }: Args) -> a
     mesh.check_interval(interval_ms)?;
     let (window_s, cutoff_s) = (mesh.window_ms() / 1000, mesh.cutoff_ms() / 1000);
     let most = mesh.meters_max(interval_ms, CUTOFF_MS_MAX);
+    let timetable = format!("--window {window_s}s --cutoff {cutoff_s}s");
     if json {
-        let plan =
-            serde_json::json!({ "window_s": window_s, "cutoff_s": cutoff_s, "meters_in_two_minutes": most });
+        let plan = serde_json::json!({
+            "window_s": window_s,
+            "cutoff_s": cutoff_s,
+            "meters_in_two_minutes": most,
+            "kbit_s_for_two_minutes": mesh.kbit_s_min(interval_ms),
+        });
         println!("{plan}");
-    } else {
-        println!(
-            "{meters} meters on {kbit_s} kbit/s need at least: --window {window_s}s --cutoff {cutoff_s}s"
-        );
-        let verdict = if mesh.cutoff_ms() <= CUTOFF_MS_MAX { "leaves" } else { "is TOO LATE for" };
-        println!(
-            "That {verdict} totals within two minutes of the close, for which this link may have {most} meters."
-        );
+    } else if let Some(lack) = mesh.lack_of_room(interval_ms) {
+        println!("{lack}: {}.", mesh.remedy());
         if sending != Sending::Even {
-            let even_s = Mesh { sending: Sending::Even, ..mesh }.cutoff_ms() / 1000;
-            println!("If they send evenly over the window, a cutoff of {even_s}s is enough: see --sending.");
+            let even = Mesh { sending: Sending::Even, ..mesh }.kbit_s_min(interval_ms);
+            println!("If they send evenly over the window, {even} kbit/s are enough: see --sending.");
         }
+        println!("As it is, the link needs {timetable}, which is TOO LATE for those totals.");
+    } else {
+        println!("{meters} meters on {kbit_s} kbit/s need at least: {timetable}");
+        println!(
+            "That leaves totals within two minutes of the close, for which this link may have {most} meters."
+        );
     }
     Ok(ExitCode::SUCCESS)
 }

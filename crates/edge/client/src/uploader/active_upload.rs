@@ -1,7 +1,7 @@
 //! One upload, from its first send until every report in it has finished.
 
 use super::batch::{BatchKey, Completion, UploadBatch};
-use super::{UploaderState, earliest_now_ms, now_ms};
+use super::{UploaderState, now_ms};
 use crate::link::{Link, LinkError, request_cost};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -111,7 +111,7 @@ impl ActiveUpload {
             if timeout(backoff.next(rand::random()), self.done.wait()).await.is_ok() {
                 return;
             }
-            if has_answered && self.shared.capacity.expects_first_copies(earliest_now_ms()) {
+            if has_answered && self.shared.capacity.expects_first_copies(self.shared.earliest_now_ms()) {
                 turn = tokio::select! {
                     turn = route.repeat_bytes.acquire_many(cost.min(REPEAT_BYTES_MAX) as u32) => turn.ok(),
                     _ = self.done.wait() => return,
@@ -187,7 +187,7 @@ impl ActiveUpload {
     /// Marks a request as late or not, as of now. A node that stands still across its cutoff cannot tell when bytes came,
     /// and goes by this. So it is judged by that node's clock, as far as its responses have shown it.
     fn marked(&self, link: &Link, [reports, tickets]: [Bytes; 2]) -> [Bytes; 2] {
-        let (cutoff, own) = (self.cutoff(), earliest_now_ms());
+        let (cutoff, own) = (self.cutoff(), self.shared.earliest_now_ms());
         let is_late = match link.clock.last_given() {
             // It has run since the cutoff, so it needs no mark. Without one, it can use a report that it would have to fetch.
             Some(given) if given > cutoff => self.key.late,

@@ -1,10 +1,12 @@
-//! Keeps the operators' signed times, so that a gateway can pass them on to its meters.
+//! Keeps the operators' signed times, so that a gateway can pass them on to its meters, and correct its own clock.
 //!
-//! However many meters ask, an operator is asked once a second at most, and not at all while none does.
+//! However often they are wanted, an operator is asked once a second at most.
 
+use super::clock_bounds::Sample;
 use super::{Uploader, UploaderState};
+use gridsum_clock::monotonic_ms;
 use gridsum_protocol::signed_time::SignedTime;
-use gridsum_protocol::{Operator, wire};
+use gridsum_protocol::{Operator, UnixMs, wire};
 use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -49,11 +51,24 @@ impl Uploader {
         latest.truncate(threshold.witnesses());
         SignedTimes { latest, is_fresh: fresh >= threshold.quorum() }
     }
+
+    /// Of the times that the operators' answers to [`Self::signed_times`] allow, the nearest to `own`. It is `None`
+    /// unless `f + 1` have answered.
+    pub fn correct_time(&self, own: UnixMs) -> Option<UnixMs> {
+        self.0.clock_bounds.lock().correct(own, monotonic_ms())
+    }
 }
 
 impl UploaderState {
+    /// A report that is taken for late will not count, so this is the earliest time that is plausible, in case the clock is
+    /// ahead.
+    pub(super) fn earliest_now_ms(&self) -> UnixMs {
+        let own = *gridsum_clock::plausible_ms().start();
+        self.clock_bounds.lock().correct(own, monotonic_ms()).map_or(own, |corrected| corrected.min(own))
+    }
+
     async fn ask_time(self: Arc<Self>, operator: Operator) {
-        let route = &self.routes[operator.index()];
+        let (route, asked_ms) = (&self.routes[operator.index()], monotonic_ms());
         let ask = async {
             let answer =
                 route.clocks.first()?.as_ref().ok()?.fetch(vec![wire::VERSION].into(), 1 + SignedTime::BYTES);
@@ -61,6 +76,10 @@ impl UploaderState {
         };
         // A liar that passed on another's would make one operator count as two.
         let signed = ask.await.filter(|it| it.verify(&self.committee) == Some(operator));
+        if let Some(SignedTime { time_ms, .. }) = signed {
+            let sample = Sample { time_ms, asked_ms, answered_ms: monotonic_ms() };
+            self.clock_bounds.lock().note(self.committee.threshold(), operator, sample);
+        }
         let (now, mut time) = (Instant::now(), route.time.lock());
         *time =
             OperatorTime { heard: signed.map(|it| (it, now)).or(time.heard), rests_until: Some(now + PAUSE) };

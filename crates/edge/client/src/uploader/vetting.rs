@@ -1,7 +1,6 @@
 //! Asking the operators which parcels are junk, without sending the parcels.
 
 use super::{Uploader, UploaderState};
-use crate::now_ms;
 use futures::stream::{FuturesUnordered, StreamExt};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::manifest::{MANIFEST_BYTES_MAX, Manifest, Objections};
@@ -52,7 +51,7 @@ impl Uploader {
         let mut asked = FuturesUnordered::from_iter(threshold.operators().map(ask));
         let (mut open, mut answers) = (Vec::from_iter(0..parcels.len()), Vec::<Objections>::new());
         // Just after the cutoff there may still be time, since this clock may be ahead.
-        let wait_ms = self.committee().schedule().cutoff(interval).abs_diff(now_ms()) / 2;
+        let wait_ms = self.committee().schedule().cutoff(interval).abs_diff(self.0.earliest_now_ms()) / 2;
         let deadline = Instant::now() + Duration::from_millis(wait_ms.max(WAIT_MS_MIN)).min(PATIENCE);
         while !open.is_empty() && answers.len() < threshold.quorum() {
             tokio::select! {

@@ -11,6 +11,7 @@ use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::report::{Header, Report};
 use gridsum_protocol::roster::Class;
+use gridsum_protocol::signed_time::{self, SignedTime};
 use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::{TIME_HEADER, Upload};
 use gridsum_protocol::{Hash, MeterId, Operator, Slice, Threshold, UnixMs, wire};
@@ -149,7 +150,7 @@ pub struct Actor {
     uploads: Mutex<Vec<Seen>>,
     pub hang_ups: AtomicUsize,
     pub token: Mutex<Option<http::HeaderValue>>,
-    /// The time that it gives in its responses, if any.
+    /// The time that it gives in its responses, if any. It signs that, or else the true one.
     pub time: Mutex<Option<UnixMs>>,
 }
 
@@ -193,6 +194,11 @@ impl Actor {
         if head.uri.path() == "/v1/manifests" {
             let objections = self.objections(wire::decode_versioned(&bytes).unwrap());
             return respond.send_response(http::Response::new(()), false)?.send_data(objections, true);
+        }
+        if head.uri.path() == signed_time::PATH {
+            let time = SignedTime::sign(&self.committee, &self.key, self.time.lock().unwrap_or_else(now_ms));
+            let mut response = respond.send_response(http::Response::new(()), false)?;
+            return response.send_data(wire::encode_versioned(&time).into(), true);
         }
         let mut frames = self.frames(Upload::decode(&bytes.into()).unwrap(), slice);
         let mut head = http::Response::new(());

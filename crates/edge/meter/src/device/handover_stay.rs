@@ -39,7 +39,7 @@ impl<S: Storage> Device<S> {
             return None;
         }
         let quiet_from = link.quiet_time(&schedule, cutoff, 0, 0);
-        let receipts_ms = if link.is_thin(&schedule) { link.receipts_ms() } else { 0 };
+        let receipts_ms = if link.takes_notes(&schedule) { link.receipts_ms() } else { 0 };
         let (first, end) = (now.max(quiet_from + receipts_ms.min(quiet_ms / 2)), quiet_from + quiet_ms);
         let spread_ms = (end - quiet_ms / QUIET_PARTS).saturating_sub(first).min(searches_ms);
         let random = u64::from(u32::from_le_bytes(self.tokens.draw()));

@@ -17,7 +17,7 @@ const TURN_BYTES: u32 = 50;
 const SPARE_TURNS_MAX: u32 = 16;
 /// The most eighths of the time left by which a later turn is stretched.
 const STRETCH_EIGHTHS_MAX: u32 = 6;
-/// What a meter that takes no notes needs beside two faulty relays and a partition.
+/// What a meter needs that waits for its receipt in the window.
 const RECEIPTED_READING_BYTES: u32 = 1_800;
 /// An envelope and its note beside two faulty relays, on a link that can idle for a fifth of the time.
 const RESPREAD_READING_BYTES: u32 = 900;
@@ -25,6 +25,9 @@ const RESPREAD_READING_BYTES: u32 = 900;
 const STARTING_READING_BYTES: u32 = 8_000;
 /// A poll and its receipt, with a quarter to spare.
 const RECEIPT_BYTES: u32 = 1_100;
+/// What the time from a cutoff to the next close must have room for, if receipts are to share it with a handover on
+/// short notice.
+const QUIET_BYTES: u32 = 20_000;
 /// The quiet time begins this long after the cutoff, when the totals are out, and ends this long before the next close.
 const QUIET_MARGIN_MS: u64 = 5_000;
 
@@ -54,7 +57,7 @@ impl SharedLink {
         (bits / u64::from(self.kbit_s.max(1))).min(u32::MAX.into())
     }
 
-    /// Whether receipts in the window would crowd out readings. Its meters then take notes, and fetch their receipts later.
+    /// Whether receipts in the window would crowd out readings. Its meters then let a gateway defer them.
     #[inline(never)]
     pub fn is_thin(self, schedule: &Schedule) -> bool {
         self.time_ms(RECEIPTED_READING_BYTES) > sending_ms(schedule)
@@ -71,6 +74,20 @@ impl SharedLink {
         self.time_ms(STARTING_READING_BYTES) > sending_ms(schedule)
     }
 
+    /// Whether meters that use relays take notes, and fetch their receipts later. On a tight link, the copies of meters that take
+    /// none crowd out readings in a partition. But so do receipts that are put off, unless the quiet time has room for them.
+    #[inline(never)]
+    pub(crate) fn takes_notes(self, schedule: &Schedule) -> bool {
+        self.is_thin(schedule)
+            || (self.is_tight(schedule)
+                && self.time_ms(QUIET_BYTES) + schedule.cutoff_ms <= schedule.interval_ms)
+    }
+
+    /// How much of each interval its meters use to fetch a handover.
+    pub fn fetching_ms(self, schedule: &Schedule) -> u64 {
+        quiet_ms(schedule).filter(|_| self.is_tight(schedule)).unwrap_or(schedule.interval_ms)
+    }
+
     /// The time over which its meters spread their polls for receipts.
     pub fn receipts_ms(self) -> u64 {
         self.time_ms(RECEIPT_BYTES)
@@ -78,7 +95,11 @@ impl SharedLink {
 
     /// What it adds to a meter's wait for its answer: the time to the cutoff, and three tries after it.
     pub(crate) fn patience_ms(self, schedule: &Schedule) -> u64 {
-        (3 * self.receipts_ms()).saturating_add(if self.is_thin(schedule) { schedule.cutoff_ms } else { 0 })
+        (3 * self.receipts_ms()).saturating_add(if self.takes_notes(schedule) {
+            schedule.cutoff_ms
+        } else {
+            0
+        })
     }
 
     /// The longest that an envelope can queue behind the other meters' first.
@@ -103,7 +124,7 @@ impl SharedLink {
     /// They may all have sent together, as after an outage. If they have not, their second tries join later meters' first.
     /// So it is over half of the time for the very first to send, and soon falls to nothing.
     pub(super) fn respread_ms(self, schedule: &Schedule, left_ms: u64) -> u64 {
-        let pays = self.is_thin(schedule) && self.time_ms(RESPREAD_READING_BYTES) <= schedule.cutoff_ms;
+        let pays = self.takes_notes(schedule) && self.time_ms(RESPREAD_READING_BYTES) <= schedule.cutoff_ms;
         let passed_ms = schedule.cutoff_ms.saturating_sub(left_ms);
         if pays {
             (4 * (schedule.cutoff_ms / 40 * 7).saturating_sub(passed_ms)).min(left_ms / 16 * 9)
@@ -122,7 +143,7 @@ impl SharedLink {
 
     /// When a meter first asks for the receipt that it lacks at this cutoff.
     pub(super) fn receipt_time(self, schedule: &Schedule, cutoff: UnixMs, jitter_seed: u32) -> UnixMs {
-        let margin_ms = if self.is_thin(schedule) { QUIET_MARGIN_MS } else { 0 };
+        let margin_ms = if self.takes_notes(schedule) { QUIET_MARGIN_MS } else { 0 };
         cutoff.saturating_add(margin_ms + jitter(self.receipts_ms(), jitter_seed))
     }
 

@@ -77,8 +77,9 @@ impl Turns {
         self.round_trip_ms.is_some_and(|it| it < SHORT_QUEUE_MS)
     }
 
+    /// For meters that use relays, that is any link on which they take notes.
     pub fn is_link_thin(&self) -> bool {
-        self.times.link.is_some_and(|link| link.is_thin(&self.schedule))
+        self.times.link.is_some_and(|link| link.takes_notes(&self.schedule))
     }
 
     /// The turn of an operator that is silent, as the last of so many in a row.
@@ -189,6 +190,13 @@ impl Turns {
     /// When a report that only liars may be holding is sent once more, if the link has had no room. First copies are across by then.
     pub fn last_chance(&self) -> UnixMs {
         self.times.cutoff.saturating_sub(LAST_COPY_MS + jitter(TRANSIT_MS, self.seed(3)))
+    }
+
+    /// Whether the answer to a probe would leave time for a copy. A long round trip counts only where the link has room for that
+    /// copy, since it may also be a full link's queue.
+    pub fn has_time_to_probe(&self, now: UnixMs, spent_bytes: u32) -> bool {
+        let seen_ms = self.round_trip_ms.filter(|_| self.has_room_after(spent_bytes, true)).unwrap_or(0);
+        self.left_ms(now) >= (2 * seen_ms).clamp(TRANSIT_MS as u32, 2 * TRANSIT_MS as u32).into()
     }
 
     /// How many turns the last resort has.

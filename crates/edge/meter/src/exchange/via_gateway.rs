@@ -144,7 +144,7 @@ impl ViaGateway {
                     let promised = now.saturating_add(u64::from(wait_ms - DEFERRAL_MS_MIN) * 1000);
                     self.timer.due = self.timer.due.max(promised.min(latest));
                 }
-                // A gateway keeps parcels only in its memory.
+                // A gateway may have the parcel only in its memory.
                 if !self.is_deferred {
                     self.timer.ask_again_in_time(now, &self.times);
                 }

@@ -33,6 +33,7 @@ struct Case {
     boots_ms: u64,
     /// No operator answers from the first of these times to the second.
     outage: (UnixMs, UnixMs),
+    hands_over: bool,
     last: Interval,
     seed: u64,
 }
@@ -47,6 +48,7 @@ const TENTH: Case = Case {
     submits: false,
     boots_ms: 0,
     outage: (0, 0),
+    hands_over: true,
     last: LAST,
     seed: 0,
 };
@@ -57,6 +59,8 @@ struct Outcome {
     lost: BTreeMap<Interval, usize>,
     /// How many had no final answer.
     unanswered: usize,
+    /// The longest from a cutoff to an answer.
+    slowest_ms: u64,
     /// The bytes that were offered to the link after each close, by their subject and by whether it was before the cutoff.
     offered: BTreeMap<(Interval, &'static str, bool), u64>,
 }
@@ -177,9 +181,10 @@ fn play(case: Case) -> Outcome {
         (0..=last).map(move |it| Reverse((at(it), index, Step::Sample)))
     });
     let (mut agenda, mut free_us, mut settled) = (BinaryHeap::from_iter(samples), 0, 0);
-    let mut offered = BTreeMap::new();
+    let (mut offered, mut slowest_ms) = (BTreeMap::new(), 0);
     while let Some(Reverse((now, index, step))) = agenda.pop().filter(|it| it.0.0 < close(last + 1)) {
-        if now > close(2) + cutoff_ms && world.committee_chain.newest().terms().epoch == 0 {
+        if case.hands_over && now > close(2) + cutoff_ms && world.committee_chain.newest().terms().epoch == 0
+        {
             world.hand_over(2);
         }
         let mut carry = |datagram: &[u8], request: &Request| {
@@ -223,6 +228,9 @@ fn play(case: Case) -> Outcome {
         }
         while let Some(event) = home.device.poll_event() {
             settled += usize::from(matches!(event, Event::Settled { interval: 2.., .. }));
+            if let Event::Settled { interval: interval @ 2.., .. } = event {
+                slowest_ms = slowest_ms.max(now.saturating_sub(close(interval) + cutoff_ms));
+            }
             match event {
                 _ if !case.submits || home.stays_until.is_some() => {}
                 Event::Handover { .. } => home.device.send_only(now / INTERVAL_MS),
@@ -239,7 +247,7 @@ fn play(case: Case) -> Outcome {
     let lost = (2..=last)
         .map(|interval| (interval, homes.iter().filter(|it| !it.counted.contains(&interval)).count()));
     let lost = lost.filter(|&(_, count)| count > 0).collect();
-    Outcome { lost, unanswered: homes.len() * (last as usize - 1) - settled, offered }
+    Outcome { lost, unanswered: homes.len() * (last as usize - 1) - settled, slowest_ms, offered }
 }
 
 #[track_caller]
@@ -314,6 +322,30 @@ fn they_all_recover_from_a_handover_that_an_outage_hid() {
     let Outcome { lost, .. } =
         play(Case { link, outage, submits: true, boots_ms: 96_000, last: 29, ..TENTH });
     assert!(lost[&14] == 80 && lost.keys().all(|&it| it < 27), "{lost:?}");
+}
+
+#[test]
+fn a_link_with_room_for_a_partition_loses_nothing_to_a_handover() {
+    assert_all_count(Case { link: SharedLink { kbit_s: 44, meters: 200 }, ..TENTH });
+}
+
+/// Receipts that were put off there would crowd out the handover, and then the next readings.
+#[test]
+fn nor_does_one_that_has_that_room_by_a_late_cutoff() {
+    let link = SharedLink { kbit_s: 13, meters: 200 };
+    assert_all_count(Case { link, timetable_ms: (320_000, 334_000), dead: 0, ..TENTH });
+}
+
+/// The promise is 60 s from the totals, and three times what the link needs for 1,300 bytes a meter.
+#[test]
+#[should_panic(expected = "known issue: next-report-drops-receipt")]
+fn receipts_come_in_time_though_the_cutoff_is_near_the_next_close() {
+    let link = SharedLink { kbit_s: 4, meters: 100 };
+    let Outcome { lost, slowest_ms, .. } =
+        play(Case { link, timetable_ms: (180_000, 710_000), dead: 0, hands_over: false, last: 12, ..TENTH });
+    assert!(lost.is_empty(), "{lost:?}");
+    let promised_ms = 70_000 + 3 * link.time_ms(1_300);
+    assert!(slowest_ms <= promised_ms, "known issue: next-report-drops-receipt, {slowest_ms} ms");
 }
 
 /// Each start asks for handovers. The link is too empty to be thin, and its queue has made all operators look silent.

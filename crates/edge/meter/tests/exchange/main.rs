@@ -6,6 +6,9 @@ mod direct;
 mod mesh;
 mod network;
 mod notes;
+#[allow(dead_code, reason = "it is what `gridsum mesh` and the ceremony plan by")]
+#[path = "../../../../bin/gridsum/src/mesh.rs"]
+mod plan;
 mod relayed;
 mod round;
 mod servers;

@@ -1,5 +1,6 @@
 //! Many meters behind one shared link, with a model of the committee, in simulated time.
 
+use crate::plan::{self, Sending};
 use crate::round::{Reading, Round};
 use crate::servers::World;
 use gridsum_meter::exchange::{Relayed, SharedLink};
@@ -132,6 +133,24 @@ impl Mesh {
     pub const WIDE: Self = Self { kbit_s: 1_000_000, is_known: false, burst_ms: 30_000, ..Self::COLLECTOR };
     /// Slow and lossy, and the meters know nothing of it.
     pub const UNKNOWN: Self = Self { meters: 1_000, kbit_s: 150, is_duplex: true, loss: 0.05, ..Self::WIDE };
+
+    /// A collector's meters that send so, on the slowest link for which `gridsum mesh` allows a cutoff of 110 s.
+    pub fn planned(sending: Sending) -> Self {
+        let mesh = Self { kbit_s: Self::COLLECTOR.plan(sending).kbit_s_min(900_000), ..Self::COLLECTOR };
+        match sending {
+            Sending::Even => Self { burst_ms: mesh.planned_window_ms(), ..mesh },
+            Sending::AtOnce => Self { burst_ms: 8_000, ..mesh },
+            Sending::Any => Self { first_ms: 59_583, burst_ms: mesh.planned_window_ms(), ..mesh },
+        }
+    }
+
+    pub fn plan(self, sending: Sending) -> plan::Mesh {
+        plan::Mesh { kbit_s: self.kbit_s, meters: self.meters, has_gateway: false, sending }
+    }
+
+    pub fn planned_window_ms(self) -> u64 {
+        self.plan(Sending::Even).window_ms()
+    }
 
     pub fn run(self, world: &World) -> Figures {
         self.run_intervals(std::slice::from_ref(world))

@@ -6,7 +6,7 @@ use gridsum_meter::exchange::{Relayed, SharedLink};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::Response;
 use gridsum_protocol::note::Note;
-use gridsum_protocol::{Operator, ReportId};
+use gridsum_protocol::{Operator, OperatorSet, ReportId};
 
 const THIN: SharedLink = SharedLink { kbit_s: 150, meters: 1_000 };
 
@@ -113,6 +113,56 @@ fn a_relay_that_shows_only_liars_as_holders_is_passed_over_by_half_of_the_time()
         });
         assert!(log.sent.iter().any(|it| !liars.contains(&it.to)), "{delay_ms} ms each way");
     }
+}
+
+/// The link is the fullest that `gridsum mesh` allows.
+#[test]
+fn so_are_two_that_show_all_seven_as_holders_and_withhold_the_note() {
+    let (world, planned) = (World::new(7), SharedLink { kbit_s: 150, meters: 216 });
+    let mut tags = Note::new(world.committee.threshold());
+    for (operator, key) in world.committee.threshold().operators().zip(world.dealer.ticket_keys()) {
+        tags.set(operator, key.held_tag(&world.parcel.id()));
+    }
+    let holders = Response::Holders(tags);
+    for start in [CLOSE, CLOSE + 30_000, CUTOFF - 14_000] {
+        for after_ms in [0, 2_000, 3_400, 5_000] {
+            let mut meter = world.relayed(start).on_link(Some(planned));
+            let log = Link::GOOD.run(&mut meter, start..(start + CUTOFF) / 2 + 1, |to, now, it| {
+                let pending = world.notice(to, it, Notice::Pending, u16::MAX);
+                [(now + 900, pending), (now + after_ms, respond_at_length(it, &holders))]
+            });
+            let asked: OperatorSet = log.sent.iter().map(|it| it.to).collect();
+            assert!(asked.len() > 2, "{asked:?} from {start}, with tags after {after_ms} ms");
+        }
+    }
+}
+
+/// How many operators a late meter asks in half of its time, if the first shows one holder and the second two more.
+fn asked_beside_two_that_show_three_holders(link: SharedLink) -> usize {
+    let (world, start) = (World::on_timetable(110_000, 96_000), CLOSE + 95_000);
+    let (mut meter, mut first) = (world.relayed(start).on_link(Some(link)), None);
+    let log = Link::GOOD.run(&mut meter, start..start + 7_500, |to, now, it| {
+        let mut tags = Note::new(world.committee.threshold());
+        let shown = world.committee.threshold().operators().zip(world.dealer.ticket_keys());
+        for (operator, key) in shown.take(if *first.get_or_insert(to) == to { 1 } else { 3 }) {
+            tags.set(operator, key.held_tag(&world.parcel.id()));
+        }
+        let pending = world.notice(to, it, Notice::Pending, 4_000);
+        [(now + 100, pending), (now + 200, respond_at_length(it, &Response::Holders(tags)))]
+    });
+    log.sent.iter().map(|it| it.to).collect::<OperatorSet>().len()
+}
+
+#[test]
+fn and_two_that_show_three_holders() {
+    assert!(asked_beside_two_that_show_three_holders(SharedLink { kbit_s: 150, meters: 692 }) > 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: held-meter-gives-way")]
+fn also_on_a_link_of_the_older_plan() {
+    let asked = asked_beside_two_that_show_three_holders(SharedLink { kbit_s: 150, meters: 2_000 });
+    assert!(asked > 2, "known issue: held-meter-gives-way");
 }
 
 #[test]

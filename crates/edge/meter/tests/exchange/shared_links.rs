@@ -1,6 +1,7 @@
 //! What a whole fleet does to a link that it shares, and to a committee that is behind.
 
 use crate::mesh::{Fault, Figures, Mesh};
+use crate::plan::Sending;
 use crate::servers::World;
 use gridsum_meter::exchange::SharedLink;
 use gridsum_protocol::schedule::Schedule;
@@ -41,7 +42,6 @@ fn two_thousand_meters_lose_nothing_on_130_kbit_s_and_have_their_receipts_within
 
 #[test]
 fn nor_do_eight_hundred_that_all_send_within_eight_seconds() {
-    // The longer window has them take receipts, and the shorter notes.
     for world in [96_000, 55_000].map(|window_ms| World::on_timetable(110_000, window_ms)) {
         collectors()
             .for_each(|mesh| _ = assert_all_count(Mesh { meters: 800, burst_ms: 8_000, ..mesh }, &world));
@@ -83,32 +83,45 @@ fn a_burst_beside_liars_that_lure_reports_needs_150_kbit_s_or_160_if_notes_are_s
 }
 
 #[test]
-#[should_panic(expected = "known issue: full-mesh-needs-late-cutoff")]
 fn a_cutoff_of_110_s_loses_none_of_a_burst() {
+    let mesh = Mesh { fault: Fault::Lure, ack_ms: 1_200, end_ms: 110_000, ..Mesh::planned(Sending::AtOnce) };
+    let world = World::on_timetable(110_000, mesh.planned_window_ms());
+    for seed in 0..60 {
+        assert_eq!(Mesh { seed, ..mesh }.run(&world).counted, mesh.meters, "seed {seed}");
+    }
+}
+
+/// Older meters with signs of life all send in these twelve seconds.
+#[test]
+fn nor_of_twelve_seconds_halfway_to_it() {
+    let mesh = Mesh { burst_ms: 12_000, end_ms: 110_000, ..Mesh::planned(Sending::Any) };
+    assert_eq!(mesh.run(&World::on_timetable(110_000, mesh.planned_window_ms())).counted, mesh.meters);
+}
+
+#[test]
+#[should_panic(expected = "known issue: mesh-of-older-plan")]
+fn a_cutoff_of_110_s_loses_none_of_a_burst_on_150_kbit_s() {
     let mesh =
         Mesh { burst_ms: 8_000, fault: Fault::Lure, ack_ms: 1_200, end_ms: 110_000, ..Mesh::COLLECTOR };
     let world = World::on_timetable(110_000, 96_000);
     for seed in 0..60 {
-        assert_eq!(
-            Mesh { seed, ..mesh }.run(&world).counted,
-            mesh.meters,
-            "known issue: full-mesh-needs-late-cutoff"
-        );
+        assert_eq!(Mesh { seed, ..mesh }.run(&world).counted, mesh.meters, "known issue: mesh-of-older-plan");
     }
 }
 
-/// Meters with signs of life all send in these twelve seconds.
 #[test]
-#[should_panic(expected = "known issue: full-mesh-needs-late-cutoff")]
-fn nor_of_twelve_seconds_halfway_to_it() {
+#[should_panic(expected = "known issue: mesh-of-older-plan")]
+fn nor_of_twelve_seconds_halfway_to_it_on_150_kbit_s() {
     let mesh = Mesh { first_ms: 59_583, burst_ms: 12_000, end_ms: 110_000, ..Mesh::COLLECTOR };
-    let it = mesh.run(&World::on_timetable(110_000, 96_000));
-    assert_eq!(it.counted, mesh.meters, "known issue: full-mesh-needs-late-cutoff");
+    assert_eq!(
+        mesh.run(&World::on_timetable(110_000, 96_000)).counted,
+        mesh.meters,
+        "known issue: mesh-of-older-plan"
+    );
 }
 
-/// That is the timetable of `gridsum mesh --sending at-once`.
 #[test]
-fn the_planned_link_loses_none_of_such_a_burst_on_any_seed() {
+fn with_118_s_even_150_kbit_s_lose_none_of_such_a_burst() {
     let mesh =
         Mesh { burst_ms: 8_000, fault: Fault::Lure, ack_ms: 1_200, end_ms: 118_000, ..Mesh::COLLECTOR };
     let world = World::on_timetable(118_000, 96_000);
@@ -117,7 +130,7 @@ fn the_planned_link_loses_none_of_such_a_burst_on_any_seed() {
     }
 }
 
-/// Meters with signs of life send then. The timetable is the one that `gridsum mesh` gives by default.
+/// Meters with signs of life send then.
 #[test]
 fn nor_of_one_that_begins_halfway_to_the_cutoff() {
     let (cutoff_ms, window_ms) = (Schedule::halfway_cutoff_ms(96_000), 96_000);

@@ -1,6 +1,7 @@
 //! What a fleet does to its link, and to the operators', while the committee gives no receipts.
 
 use crate::mesh::{Fault, Figures, Mesh};
+use crate::plan::Sending;
 use crate::servers::World;
 
 const TOGETHER: [usize; 7] = [0; 7];
@@ -29,6 +30,11 @@ fn lost_on_a_mesh(meters: u32, fault: Fault, sides: [usize; 7]) -> Vec<u32> {
         Mesh { meters, fault, sides, stall_ms: 150_000, ..Mesh::COLLECTOR },
         World::on_timetable(110_000, 96_000),
     )
+}
+
+/// The same in a stall, with the window that `gridsum mesh` gives.
+fn lost_as_planned(mesh: Mesh) -> Vec<u32> {
+    lost(Mesh { stall_ms: 150_000, ..mesh }, World::on_timetable(110_000, mesh.planned_window_ms()))
 }
 
 #[test]
@@ -61,10 +67,11 @@ fn nor_does_a_partition_beside_two_liars() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: split-committee-overfills-mesh")]
 fn nor_does_one_beside_liars_that_ask_for_reports_and_drop_them() {
-    let lost = lost_on_a_mesh(2_000, Fault::Lure, THREE_CUT_OFF);
-    assert_eq!(lost, [0; 4], "known issue: split-committee-overfills-mesh");
+    assert_eq!(
+        lost_as_planned(Mesh { fault: Fault::Lure, sides: THREE_CUT_OFF, ..Mesh::planned(Sending::Even) }),
+        [0; 4]
+    );
 }
 
 #[test]
@@ -91,13 +98,71 @@ fn liars_that_only_say_that_they_are_cut_off_gain_nothing_by_a_burst_or_a_lossy_
 }
 
 #[test]
-#[should_panic(expected = "known issue: split-committee-overfills-mesh")]
 fn nor_do_five_operators_that_are_all_apart() {
     assert_eq!(
-        lost_on_a_mesh(2_000, Fault::Dead, ALL_APART),
-        [0; 4],
-        "known issue: split-committee-overfills-mesh"
+        lost_as_planned(Mesh { fault: Fault::Dead, sides: ALL_APART, ..Mesh::planned(Sending::Even) }),
+        [0; 4]
     );
+}
+
+#[test]
+fn a_planned_link_loses_nothing_in_any_split_whenever_its_meters_send_and_however_far_they_are() {
+    let [even, at_once, halfway] = [Sending::Even, Sending::AtOnce, Sending::Any].map(Mesh::planned);
+    for plan in [even, at_once, halfway, Mesh { kbit_s: halfway.kbit_s, ..at_once }] {
+        let plan = Mesh { meters: plan.meters / 4, kbit_s: plan.kbit_s.div_ceil(4), ..plan };
+        for (delay_ms, queue_ms) in [(20, 2_000), (700, 2_000), (1_500, 30_000)] {
+            for fault in [Fault::Dead, Fault::Swallow, Fault::Lure, Fault::FeignCut] {
+                for sides in [TOGETHER, THREE_CUT_OFF, ALL_APART] {
+                    let mesh = Mesh { delay_ms, queue_ms, fault, sides, ..plan };
+                    assert_eq!(lost_as_planned(mesh), [0; 4], "{mesh:?}");
+                }
+            }
+        }
+    }
+}
+
+/// That is what the ceremony offers to a link that cannot be widened. Its meters take no notes.
+#[test]
+#[should_panic(expected = "known issue: mesh-with-little-quiet-time")]
+fn nor_does_the_old_density_with_the_later_cutoff_that_it_now_needs() {
+    let (fault, sides) = (Fault::Swallow, THREE_CUT_OFF);
+    let mesh =
+        Mesh { meters: 400, kbit_s: 30, delay_ms: 700, burst_ms: 8_000, fault, sides, ..Mesh::COLLECTOR };
+    let plan = mesh.plan(Sending::AtOnce);
+    let world = World::on_timetable(plan.cutoff_ms(), plan.window_ms());
+    let lost = lost(Mesh { stall_ms: plan.cutoff_ms() + 40_000, ..mesh }, world);
+    assert_eq!(lost, [0; 4], "known issue: mesh-with-little-quiet-time");
+}
+
+#[test]
+#[should_panic(expected = "known issue: mesh-of-older-plan")]
+fn nor_with_its_old_cutoff_beside_liars_that_ask_for_reports_and_drop_them() {
+    assert_eq!(lost_on_a_mesh(2_000, Fault::Lure, THREE_CUT_OFF), [0; 4], "known issue: mesh-of-older-plan");
+}
+
+#[test]
+#[should_panic(expected = "known issue: mesh-of-older-plan")]
+fn nor_with_its_old_cutoff_if_five_operators_are_all_apart() {
+    assert_eq!(lost_on_a_mesh(2_000, Fault::Dead, ALL_APART), [0; 4], "known issue: mesh-of-older-plan");
+}
+
+/// Meters that took no notes there filled it just before the cutoff.
+#[test]
+fn nor_does_a_link_with_more_room_than_was_planned() {
+    for meters in [690, 550, 360, 220] {
+        let (fault, burst_ms) = (Fault::FeignCut, 8_000);
+        let mesh = Mesh { meters, fault, burst_ms, sides: ALL_APART, stall_ms: 150_000, ..Mesh::COLLECTOR };
+        assert_eq!(lost(mesh, World::on_timetable(110_000, 96_000)), [0; 4], "of {meters}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow-lossy-mesh-in-split")]
+fn nor_one_that_is_both_slow_and_lossy() {
+    let (fault, sides) = (Fault::Swallow, ALL_APART);
+    let mesh =
+        Mesh { meters: 692, delay_ms: 1_500, queue_ms: 30_000, loss: 0.05, fault, sides, ..Mesh::COLLECTOR };
+    assert_eq!(lost_as_planned(mesh), [0; 4], "known issue: slow-lossy-mesh-in-split");
 }
 
 /// The cap is the sizing table's, of 100,000 datagrams a second for five million meters.

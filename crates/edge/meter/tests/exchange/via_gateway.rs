@@ -237,7 +237,7 @@ fn even_if_a_forger_answers_every_request_first() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: cut-off-gateway-dies-with-parcels")]
+#[should_panic(expected = "known issue: deferral-is-checked-once")]
 fn or_if_a_gateway_that_reaches_no_operator_restarts_after_the_check() {
     let world = World::new(7);
     let (mut meter, mut restarted) = (world.via_gateway(CLOSE).on_link(MESH), Servers::new(&world, 0));
@@ -245,5 +245,5 @@ fn or_if_a_gateway_that_reaches_no_operator_restarts_after_the_check() {
         true => Some((now, respond_at_length(it, &Response::deferral(150)))),
         false => restarted.serve(to, now, it),
     });
-    assert_eq!(verdict(&meter), Some(Verdict::Saved), "known issue: cut-off-gateway-dies-with-parcels");
+    assert_eq!(verdict(&meter), Some(Verdict::Saved), "known issue: deferral-is-checked-once");
 }

@@ -190,10 +190,12 @@ impl CoapServer {
             return self.defer(at, Deferred::Poll(requester, digest));
         }
         let results = self.results.0.clone();
-        let then = move |result| drop(results.send((digest, result)));
         let interval = parcel.interval();
         let cutoff = || at + self.gateway.until_cutoff(interval);
         let tags = (!self.gateway.limits.meshes.is_empty()).then(UploadTags::default);
+        let kept =
+            self.gateway.parcel_file.as_ref().zip(tags.as_ref()).map(|(it, tags)| it.keep(&parcel, tags));
+        let then = move |result| drop((results.send((digest, result)), kept));
         match self.gateway.relay(parcel, tags.clone(), then) {
             Ok(()) => table.handle_parcel(at, requester, digest, tags, cutoff),
             Err(notice) => self.defer(at, Deferred::Hint(requester, notice)),

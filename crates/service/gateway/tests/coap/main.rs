@@ -18,6 +18,7 @@ use stage::{ACKS, Role, report, spoiled};
 use std::time::{Duration, Instant};
 
 const SAVED: Option<Verdict> = Some(Verdict::Saved);
+const DAY_MS: i64 = 86_400_000;
 const EVERYONE: &[u8] = &[1, 2, 3, 4, 5, 6, 7];
 
 fn poll(site: &Site, parcel: &Parcel) -> Vec<u8> {
@@ -37,6 +38,58 @@ fn meters_get_receipts_while_one_operator_is_dead_and_one_is_paused() {
     let site = Site::new([Role::Dead, Role::Paused, ACKS, ACKS, ACKS, ACKS, ACKS]);
     assert_eq!(site.deliver((0..300).map(report).collect(), |_| {}), [SAVED; 300]);
     assert_eq!((site.events("relayed"), site.events("receipt")), (300, 300));
+}
+
+#[test]
+fn the_parcels_of_a_gateway_that_reaches_no_operator_outlive_its_deaths() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, parcels) = (folder.path().join("parcels"), Vec::from_iter((0..40).map(report)));
+    let has_all = || {
+        let file = std::fs::read(&path).unwrap_or_default();
+        parcels.iter().map(Parcel::encode).all(|bytes| file.windows(bytes.len()).any(|it| it == bytes))
+    };
+    let first = Site::for_a_mesh(0, [Role::Dead; 7], &path);
+    parcels.iter().for_each(|parcel| Wire::to(first.address).request(Request::parcel(parcel)));
+    until(has_all);
+    drop(first);
+
+    let inode = || std::os::unix::fs::MetadataExt::ino(&path.metadata().unwrap());
+    let (old, _held) = (inode(), std::fs::File::open(&path).unwrap());
+    // By this one's clock, their cutoff has passed.
+    let second = Site::for_a_mesh(DAY_MS, [Role::Dead; 7], &path);
+    until(|| inode() != old);
+    drop(second);
+    assert!(has_all());
+
+    let third = Site::for_a_mesh(0, [ACKS; 7], &path);
+    until(|| third.events("receipt") == 40 && path.metadata().unwrap().len() < 100);
+}
+
+#[test]
+fn a_gateway_that_starts_with_a_slow_clock_passes_on_what_operators_would_save() {
+    let site = Site::with_a_clock_ahead_by(-DAY_MS, [Role::Dead, Role::Paused, ACKS, ACKS, ACKS, ACKS, ACKS]);
+    assert_eq!(site.deliver(vec![report(1)], |_| {}), [SAVED]);
+    let early = Request::parcel(&stage::report_for(50, 1));
+    assert_eq!(notice(Wire::to(site.address).ask(early)), Some(Notice::Future));
+}
+
+#[test]
+fn one_with_a_fast_clock_marks_no_report_as_late_that_is_on_time() {
+    let site = Site::with_a_clock_ahead_by(DAY_MS, [ACKS; 7]);
+    // A connection that has had no upload knows nothing of its operator's clock.
+    until(
+        || matches!(Wire::to(site.address).ask(Request::time(3, true)), Response::Times(it) if it.len() == 3),
+    );
+    assert_eq!(site.deliver(vec![report(1)], |_| {}), [SAVED]);
+    assert!((1..=7).flat_map(|operator| site.stage.seen_by(operator)).all(|upload| !upload.late));
+}
+
+#[test]
+fn a_gateway_that_cannot_write_its_parcels_still_serves() {
+    let folder = tempfile::tempdir().unwrap();
+    let site =
+        Site::for_a_mesh(0, [Role::Slow(Duration::from_secs(2)); 7], &folder.path().join("none/parcels"));
+    assert_eq!(site.deliver(vec![report(1)], |_| {}), [SAVED]);
 }
 
 /// The junk is read first, and would be answered first if the piece waited with it for the socket to be empty.

@@ -2,7 +2,7 @@
 
 use crate::stage::{Role, Stage};
 use gridsum_client::{HandoverFollower, UploaderConfig, now_ms};
-use gridsum_gateway::{Limits, Listeners, Uploaders};
+use gridsum_gateway::{Limits, Listeners, ParcelFile, Uploaders};
 use gridsum_http::Settings;
 use gridsum_meter::exchange::ViaGateway;
 use gridsum_protocol::answer::Verdict;
@@ -37,11 +37,33 @@ impl Site {
 
     /// `before` runs when the gateway is bound but not yet reading.
     pub fn with(roles: [Role; 7], reports_max: usize, before: impl FnOnce(&Listeners)) -> Self {
+        Self::start(0, roles, reports_max, None, before)
+    }
+
+    pub fn for_a_mesh(ahead_ms: i64, roles: [Role; 7], parcel_file: &std::path::Path) -> Self {
+        Self::start(ahead_ms, roles, 1_000, Some(ParcelFile::new(parcel_file.into())), |_| {})
+    }
+
+    pub fn with_a_clock_ahead_by(ahead_ms: i64, roles: [Role; 7]) -> Self {
+        Self::start(ahead_ms, roles, 1_000, None, |_| {})
+    }
+
+    /// By the operators' clocks, interval 0 has just closed. The gateway's is so far ahead of them.
+    fn start(
+        ahead_ms: i64,
+        roles: [Role; 7],
+        reports_max: usize,
+        parcel_file: Option<ParcelFile>,
+        before: impl FnOnce(&Listeners),
+    ) -> Self {
+        let meshes = Vec::from_iter(parcel_file.as_ref().map(|_| "150".parse().unwrap()));
         let start = |name, threads| {
             Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
         };
         let (runtime, _actors) = (start(GATEWAY_THREADS, 4).unwrap(), start("actor", 8).unwrap());
-        let stage = _actors.block_on(Stage::new(roles, 1));
+        let close_ms = now_ms().saturating_add_signed(-ahead_ms);
+        let stage = _actors.block_on(Stage::closed_at(close_ms, None, roles, 1));
+        stage.actors.iter().for_each(|actor| *actor.time.lock() = (ahead_ms != 0).then_some(close_ms));
         let any = SocketAddr::from(([127, 0, 0, 1], 0));
         let listeners = Listeners::bind(any, Some(any), &Settings::default()).unwrap();
         let parse =
@@ -51,8 +73,15 @@ impl Site {
         let config = UploaderConfig { relayed_reports_max: reports_max, ..UploaderConfig::default() };
         let follower = HandoverFollower::new(CommitteeChain::new(stage.committee.clone()), &config.access);
         let uploaders = Uploaders::new(follower.unwrap(), None, Box::new(move || Ok(config.clone())));
-        let limits = Limits { receipts_max: reports_max, patience: PATIENCE, meshes: Vec::new() };
-        runtime.spawn(gridsum_gateway::serve(listeners, uploaders, None, limits, std::future::pending()));
+        let limits = Limits { receipts_max: reports_max, patience: PATIENCE, meshes };
+        runtime.spawn(gridsum_gateway::serve(
+            listeners,
+            uploaders,
+            None,
+            limits,
+            parcel_file,
+            std::future::pending(),
+        ));
         Self { stage, address, admin, runtime, _actors }
     }
 

@@ -157,7 +157,7 @@ impl Terms {
         let Some((kbit_s, meters)) = self.link_kbit_s.zip(self.link_meters) else { return Ok(schedule) };
         let mesh = Mesh { kbit_s, meters, has_gateway: self.link_gateway, sending: self.link_sending };
         let schedule = mesh.fit(schedule, self.window.is_some(), self.cutoff.is_some())?;
-        mesh.check_notice(schedule.interval_ms, notice)?;
+        mesh.check_notice(&schedule, notice)?;
         Ok(schedule)
     }
 }

@@ -34,6 +34,8 @@ struct Trial {
     answer_ms: u64,
     tags_ms: u64,
     is_paced: bool,
+    /// Whether the timetable has the window that `gridsum mesh` gives, and not the default.
+    is_planned: bool,
     seed: u64,
 }
 
@@ -45,6 +47,7 @@ const USUAL: Trial = Trial {
     answer_ms: 300,
     tags_ms: 100,
     is_paced: true,
+    is_planned: false,
     seed: 0,
 };
 
@@ -64,6 +67,9 @@ impl Trial {
         let mut rehearsal =
             Rehearsal::new(Threshold::new(7).unwrap(), 1, Hash::default(), |_, _| Default::default(), rng);
         rehearsal.terms.schedule = Schedule::new(CLOSE_MS, 900_000, CUTOFF_MS);
+        if self.is_planned {
+            rehearsal.terms.schedule.window_ms = USUAL.window_ms;
+        }
         let committee = Arc::new(rehearsal.sign().unwrap());
         let dealer = Dealer::alone(1, Class::Household, MeterSecret::random(rng), &committee).unwrap();
         let (link, mut timers) =
@@ -188,6 +194,22 @@ fn nor_do_tags_that_come_late_or_never() {
     for tags_ms in [2_500, 900_000] {
         assert_eq!(Trial { answer_ms: 60_000, tags_ms, ..USUAL }.play().lost, 0);
     }
+}
+
+#[test]
+fn nor_on_links_with_more_room() {
+    for (kbit_s, window_ms) in [(30, 96_000), (30, 8_000), (40, 96_000), (59, 96_000)] {
+        let trial = Trial { meters: 400, kbit_s, window_ms, is_planned: true, ..USUAL };
+        assert_eq!(Trial { answer_ms: 120_000, tags_ms: 900_000, ..trial }.play().lost, 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: burst-at-cut-off-gateway")]
+fn nor_after_a_burst_on_a_link_that_is_only_just_thin() {
+    let trial = Trial { meters: 400, kbit_s: 59, window_ms: 8_000, is_planned: true, ..USUAL };
+    let lost = Trial { answer_ms: 120_000, tags_ms: 900_000, ..trial }.play().lost;
+    assert_eq!(lost, 0, "known issue: burst-at-cut-off-gateway");
 }
 
 #[test]
