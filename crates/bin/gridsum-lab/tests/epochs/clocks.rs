@@ -33,10 +33,6 @@ fn a_quorum_of_clocks_that_jump_a_day_ahead_signs_no_future_interval_even_after_
     it.publication(it.next_interval());
     assert_nothing_early(&it);
 
-    restart(&mut it, &quorum, true);
-    it.publication(it.next_interval());
-    assert_nothing_early(&it);
-
     restart(&mut it, &quorum, false);
     let waits = |status: Status| status.trouble.is_some_and(|trouble| trouble.contains("wall clock"));
     eventually("the nodes to doubt their clocks", || {
@@ -49,10 +45,22 @@ fn a_quorum_of_clocks_that_jump_a_day_ahead_signs_no_future_interval_even_after_
     assert_a_reading_is_saved(&it);
 }
 
+#[test]
+fn such_a_quorum_goes_on_after_a_restart_by_the_time_that_it_inherits() {
+    let (mut it, quorum) = (start(), [1, 2, 3]);
+    await_kept_times(&it);
+    quorum.into_iter().for_each(|operator| set_clock(&it, operator, DAY_MS));
+    quorum.into_iter().for_each(|operator| await_jump(&it, operator));
+    restart(&mut it, &quorum, true);
+    it.publication(it.next_interval());
+    assert_nothing_early(&it);
+}
+
 /// A minute is little enough for a clock to fit the disk.
 #[test]
 fn a_jump_of_all_clocks_is_ignored_though_all_nodes_restart_during_it() {
     let mut it = start();
+    await_kept_times(&it);
     assert_a_reading_is_saved(&it);
     FOUR.into_iter().for_each(|operator| set_clock(&it, operator, 60_000));
     restart(&mut it, &FOUR, true);
@@ -70,12 +78,16 @@ fn assert_nothing_early(it: &Deployment) {
 fn restart(it: &mut Deployment, operators: &[usize], may_inherit: bool) {
     operators.iter().for_each(|&operator| it.kill_node((operator, 0)));
     for &operator in operators {
-        if !may_inherit {
-            std::fs::remove_file(kept_time(it, operator).unwrap()).unwrap();
+        if let Some(file) = kept_time(it, operator).filter(|_| !may_inherit) {
+            std::fs::remove_file(file).unwrap();
         }
         start_node(it, operator);
     }
     eventually("the nodes to answer", || operators.iter().all(|&operator| status(it, operator).is_some()));
+}
+
+fn await_kept_times(it: &Deployment) {
+    eventually("their time", || FOUR.iter().all(|&operator| kept_time(it, operator).is_some()));
 }
 
 fn kept_time(it: &Deployment, operator: usize) -> Option<PathBuf> {
@@ -94,7 +106,6 @@ fn start() -> Deployment {
         start_node(&mut it, operator);
     }
     eventually("the nodes", || FOUR.iter().all(|&operator| it.is_ready((operator, 0))));
-    eventually("their time", || FOUR.iter().all(|&operator| kept_time(&it, operator).is_some()));
     it
 }
 
