@@ -74,6 +74,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
 - [clock-ahead-misplaces-energy](bug-clock-ahead-misplaces-energy.md): one misdated sample billed a household for another's energy.
 - [clock-back-erases-energy](bug-clock-back-erases-energy.md): one early date erased a new meter's energy.
+- [clock-breaks-anchor](bug-clock-breaks-anchor.md): a clock that is wrong for seconds ends an anchor's word.
 - [clock-steps-hurry-rival](bug-clock-steps-hurry-rival.md): steps of the clock let a gateway outrun the operators.
 - [clock-wrong-from-boot](bug-clock-wrong-from-boot.md): a clock that is wrong from a boot on is believed if the meter has never heard the operators.
 - [closed-readers-evict-uploads](bug-closed-readers-evict-uploads.md): readers that had been closed still crowded uploads out.
@@ -113,6 +114,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [dated-rows-hold-late](bug-dated-rows-hold-late.md): rows with over three dates in a notice held late, and `roster sync` said nothing.
 - [dawdle-beside-far](bug-dawdle-beside-far.md): the wait for a lagging peer let liars make totals late.
 - [day-as-instant](bug-day-as-instant.md): a move that was given as an instant got the day as written.
+- [day-long-jump-before-first-interval](bug-day-long-jump-before-first-interval.md): a jump of over 12 hours into the first interval is followed.
 - [day-of-47-hours](bug-day-of-47-hours.md): where summer time skips the hour before midnight, a day had 47 hours.
 - [deep-queue-after-outage](bug-deep-queue-after-outage.md): a full mesh with a deep queue lost readings if all its meters sent at once.
 - [deeper-return-hides-lost-dip](bug-deeper-return-hides-lost-dip.md): a deeper dip's return made up for one that the outbox had lost.
@@ -201,6 +203,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [floor-lost-at-restart](bug-floor-lost-at-restart.md): a meter's program forgot the time when it was started again.
 - [floor-outlasts-rejoin](bug-floor-outlasts-rejoin.md): `rejoin --accept-risk` could not pass the anchor's floor.
 - [follower-ends-on-one-fetch](bug-follower-ends-on-one-fetch.md): a command that followed totals ended on one failed fetch.
+- [force-seal-claims-success](bug-force-seal-claims-success.md): `force-seal` said that a worker had sealed when it had not.
 - [forced-seal-forgotten](bug-forced-seal-forgotten.md): a restore hides a forced seal, and the votes that followed it.
 - [forged-call-repeats-statements](bug-forged-call-repeats-statements.md): a forged call made a meter send its statements again.
 - [forged-refusal](bug-forged-refusal.md): unsigned hints gave a meter a final refusal.
@@ -274,6 +277,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [json-feed-skips](bug-json-feed-skips.md): `feed --json` lost the lines in its pipe.
 - [json-feed-skips-on-socket](bug-json-feed-skips-on-socket.md): `feed --json` loses lines on a socket.
 - [judge-misses-marked-uploads](bug-judge-misses-marked-uploads.md): the simulator called a reading late that a slow clock had taken on time.
+- [jump-before-first-interval](bug-jump-before-first-interval.md): a jump before the first interval was believed, and outlived its mending.
 - [key-given-up-unasked](bug-key-given-up-unasked.md): meters passed over the periods of a key that was not lost.
 - [keyless-statement-pushed-out](bug-keyless-statement-pushed-out.md): meters were called on while they held the only statement for a key that was left out.
 - [killed-feed-leaves-figure](bug-killed-feed-leaves-figure.md): a killed feed leaves a good figure beyond a bridge.
@@ -333,6 +337,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
 - [marks-show-load](bug-marks-show-load.md): a power cut or a gap made a statement show whether a home had just used 1.1 kWh.
 - [memory-snapshot](bug-memory-snapshot.md): a machine that is restored with its memory does not know it.
+- [mended-boot-confirms-next-jump](bug-mended-boot-confirms-next-jump.md): the wrong time of a boot confirmed a later jump.
 - [mended-clock-drops-readings](bug-mended-clock-drops-readings.md): a jump of the clocks for four seconds lost all readings for 15 minutes.
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
 - [mesh-stays-full](bug-mesh-stays-full.md): a mesh that was owed two intervals' receipts stayed full for ten minutes.

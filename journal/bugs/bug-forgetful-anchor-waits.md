@@ -8,6 +8,8 @@ A node that has moved, and that only four peers have heard, waits for good in th
 
 **Cause.** It looks like a site that was restored, and to go on could give two totals.
 
+Of 1,530 new seeds of the simulator one failed, and was this bug: 8091800036.
+
 **Beside liars too.** The simulator's seed 8079000086 showed it with nobody absent. A node sealed, and was down for 9 s after its anchor had lost its disk. All peers then confirmed its disk, but [none witnesses votes](bug-unwitnessed-words.md), so it cast none.
 A liar kept the others from a quorum, and that interval had no totals. Later ones had. `so_does_one_beside_operators_that_answer_it_and_keep_their_votes_back` is expected to fail, and has its totals if the anchor stays up or the node is back in 4 s.
 

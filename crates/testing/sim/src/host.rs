@@ -17,7 +17,7 @@ use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use gridsum_aggregator::{Counters, Disowned, Phase, Progress};
 use gridsum_anchor::Owner;
 use gridsum_node::net::{Inbox, Links};
-use gridsum_node::worker::{MembershipWriter, Parts, Worker, WorkerIdentity};
+use gridsum_node::worker::{ForceRefusal, MembershipWriter, Parts, Worker, WorkerIdentity};
 use gridsum_node::{BackgroundPool, Cores, Retention};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::PublicKey;
@@ -165,7 +165,10 @@ impl Host {
             let network = self.network.clone();
             network.judge.note_forcing(interval, 1);
             machine.spawn(async move |_| {
-                let is_obeyed = worker.force_seal(interval).await.is_ok();
+                let is_obeyed = matches!(
+                    worker.force_seal(interval).await,
+                    Ok(()) | Err(ForceRefusal::Restrained | ForceRefusal::Deferred)
+                );
                 network.judge.note_forcing(interval, -i32::from(!is_obeyed));
                 log::count(if is_obeyed { "round.forced" } else { "round.refused_to_force" }, 1);
             });

@@ -293,6 +293,15 @@ fn beside_absent_operators_a_first_start_gives_totals_though_its_anchor_has_rebo
 }
 
 #[test]
+#[should_panic(expected = "known issue: clock-breaks-anchor")]
+fn beside_absent_operators_a_reboot_needs_nobody_though_its_own_clock_is_fast_for_a_moment() {
+    assert_eq!(broken_rule(Plan::boot_with_a_fast_clock(0), Anchors::Kept), None);
+    let broken = broken_rule(Plan::boot_with_a_fast_clock(3_000), Anchors::Kept);
+    assert!(matches!(broken, None | Some(Rule::Liveness)), "{broken:?}");
+    assert_eq!(broken, None, "known issue: clock-breaks-anchor");
+}
+
+#[test]
 fn beside_absent_operators_a_reboot_needs_nobody_though_the_anchors_clock_has_stepped() {
     let broken = |ahead_ms| broken_rule(Plan::boot_after_the_anchors_clock_stepped(ahead_ms), Anchors::Kept);
     assert_eq!([0, 3_000, 30_000].map(broken), [None; 3]);

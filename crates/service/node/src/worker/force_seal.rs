@@ -34,6 +34,11 @@ pub enum ForceRefusal {
          \"A reboot, a move or a snapshot\" in docs/runbooks.md"
     )]
     Restrained,
+    /// Too few peers have any of its lane, so it could forget a seal unnoticed.
+    #[error(
+        "this worker has taken the command, but may not seal until it has heard more from its peers; `gridsum status` shows what it waits for"
+    )]
+    Deferred,
 }
 
 impl<E: Runtime> Worker<E> {
@@ -66,6 +71,7 @@ fn may_force(progress: Option<&Progress>) -> Result<(), ForceRefusal> {
 fn outcome(answer: Option<&Progress>) -> Result<(), ForceRefusal> {
     match answer.filter(|it| it.is_forced) {
         Some(it) if it.is_restrained && it.phase < Phase::Sealed => Err(ForceRefusal::Restrained),
+        Some(it) if it.phase < Phase::Sealed => Err(ForceRefusal::Deferred),
         Some(_) => Ok(()),
         None => Err(ForceRefusal::Decided),
     }

@@ -197,6 +197,15 @@ impl Plan {
         draft.plan
     }
 
+    /// `f` operators are gone for good. One more reboots in an open interval, with its own clock this far ahead for 2 s.
+    pub fn boot_with_a_fast_clock(ahead_ms: i64) -> Self {
+        let (mut draft, host, opening_ms) = Draft::one_beside_absent();
+        draft.strike(host, Effect::Kill(Loss::Boot), Start::At(opening_ms + 500), Some(200));
+        draft.strike(host, Effect::Skew { ahead_ms }, Start::At(opening_ms + 600), Some(2_100));
+        draft.plan.owes_receipts = false;
+        draft.plan
+    }
+
     /// `f` operators are gone for good, and one more reboots in an open interval. Its anchor's answers take 100 ms, but
     /// those that it makes so long after the boot take 3 s.
     pub fn boot_with_a_slow_answer(after_ms: u64) -> Self {

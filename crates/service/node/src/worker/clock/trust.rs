@@ -4,7 +4,7 @@
 //! that leaves it by more than [`CLOCK_STEP_MS_MAX`] has **jumped**, and is ignored until it comes back or is confirmed:
 //!
 //! - by `f + 1` peers whose trusted time it shows, since one of them is honest;
-//! - by showing a time that this worker left within [`HOLD_MS`] on such peers' word, which may have started during a jump; or
+//! - by showing a time that this worker offered, and left within [`HOLD_MS`] on such peers' word, which may have started during a jump; or
 //! - by holding for [`HOLD_MS`], unless the wall clocks of `f + 1` peers disagree. So a committee whose clocks were
 //!   all wrong can be corrected.
 //!
@@ -33,6 +33,9 @@ const OUTAGE_MS_FREE: u64 = 2 * 60_000;
 /// After a longer outage, the wall clock must hold steady for the excess divided by this. So a true outage is made only
 /// a little longer.
 const OUTAGE_PER_HOLD: u64 = 30;
+
+/// A time that peers have borne out passes for clocks that were never set only if it is this long before the first interval.
+const UNSET_LEAD_MS: u64 = 12 * 3_600_000;
 
 /// Both clocks at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -77,7 +80,7 @@ pub(super) struct Trust {
     holding: Option<ClockReading>,
     /// The last reading that `f + 1` wall clocks showed, this one among them.
     seconded: Option<ClockReading>,
-    /// The trusted time when peers confirmed the first of the recent jumps.
+    /// The time that was offered when the first of the recent jumps was believed.
     former: Option<ClockReading>,
 }
 
@@ -145,7 +148,10 @@ impl Trust {
         let has_held = held_ms >= hold_ms && (hold_ms == 0 || contradicting < evidence.witnesses);
         // With an empty disk, a worker believes a clock that is far behind, since nothing contradicts it. So while the
         // trusted time is before the first interval, it gives way to any wall clock that would be believed at a start.
-        let is_too_early = self.kept_ms(now.monotonic_ms).is_some_and(|ms| ms < evidence.first_opening_ms);
+        let lead_ms = if self.offered_ms(now.monotonic_ms).is_some() { UNSET_LEAD_MS } else { 0 };
+        let is_too_early = self
+            .kept_ms(now.monotonic_ms)
+            .is_some_and(|ms| ms < evidence.first_opening_ms.saturating_sub(lead_ms));
         let is_corrected =
             is_too_early && evidence.outage_ms <= OUTAGE_MS_FREE && contradicting < evidence.witnesses;
         let agreeing = 1 + evidence.peers.len() - contradicting;
@@ -153,8 +159,10 @@ impl Trust {
         let is_witnessed = goes_by_disk && evidence.meters_agree && agreeing >= evidence.quorum;
         self.former.take_if(|former| now.monotonic_ms.saturating_sub(former.monotonic_ms) > HOLD_MS);
         let has_returned = self.former.take_if(|former| now.agrees_with(*former)).is_some();
-        if is_confirmed && !has_returned && self.former.is_none() {
-            self.former = self.kept_ms(now.monotonic_ms).map(|wall_ms| ClockReading { wall_ms, ..now });
+        if (is_confirmed || is_corrected && !self.believes(now)) && !has_returned && self.former.is_none() {
+            // A time that nothing has borne out may be the mistake of a boot, and is not one to return to.
+            self.bear_out(evidence);
+            self.former = self.offered_ms(now.monotonic_ms).map(|wall_ms| ClockReading { wall_ms, ..now });
         }
         if is_confirmed || has_returned || is_witnessed || has_held || is_corrected {
             let offered = self.offered_ms(now.monotonic_ms).map(|wall_ms| ClockReading { wall_ms, ..now });

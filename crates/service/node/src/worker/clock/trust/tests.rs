@@ -224,6 +224,49 @@ fn an_ordinary_restart_needs_no_peer_to_trust_and_offer_its_time() {
 }
 
 #[test]
+fn the_wrong_time_of_a_boot_is_neither_followed_nor_offered_when_the_clock_shows_it_again() {
+    let mut worker = Worker {
+        peers: [vec![(0, Some(0)); 4], vec![(40_000, Some(40_000)); 2]].concat(),
+        ..Worker::default()
+    };
+    assert_eq!([worker.run(40_000, 2), worker.run(0, 10)], [Some(40_000), Some(0)]);
+    worker.peers[..4].fill((40_000, Some(0)));
+    assert_eq!((worker.run(40_000, 5), worker.offer()), (Some(0), Some(0)));
+}
+
+/// All seven have agreed on the time, so long before the first interval opens.
+fn before_the_first_interval(lead_ms: u64) -> Worker {
+    let mut worker =
+        Worker { first_opening_ms: TRUE_MS + lead_ms, peers: vec![(0, Some(0)); 6], ..Worker::default() };
+    assert_eq!((worker.run(0, 1), worker.offer()), (Some(0), Some(0)));
+    worker
+}
+
+#[test]
+fn a_jump_shortly_before_the_first_interval_is_ignored_like_any_other() {
+    for (lead_ms, jump_ms) in [(6_000, 60_000), (3_600_000, 3_600_000)] {
+        let mut worker = Worker { peers: vec![(jump_ms, Some(0)); 6], ..before_the_first_interval(lead_ms) };
+        assert_eq!(worker.run(jump_ms, 3), Some(0));
+    }
+}
+
+/// It looks like the correction of clocks that were all a day behind.
+#[test]
+#[should_panic(expected = "known issue: day-long-jump-before-first-interval")]
+fn so_is_one_from_a_day_before_it() {
+    let mut worker = Worker { peers: vec![(DAY, Some(0)); 6], ..before_the_first_interval(DAY as u64) };
+    assert_eq!(worker.run(DAY, 3), Some(0), "known issue: day-long-jump-before-first-interval");
+}
+
+#[test]
+fn a_jump_that_passed_for_a_correction_ends_as_soon_as_the_clocks_are_mended() {
+    let mut worker = Worker { peers: vec![(DAY, Some(0)); 6], ..before_the_first_interval(DAY as u64) };
+    worker.run(DAY, 3);
+    worker.peers = vec![(0, Some(DAY)); 6];
+    assert_eq!(worker.run(0, 1), Some(0));
+}
+
+#[test]
 #[should_panic(expected = "known issue: boots-follow-jump")]
 fn a_machine_that_boots_does_not_go_by_a_jump_that_three_peers_ignore() {
     let peers = [vec![(60_000, None); 3], vec![(60_000, Some(0)); 3]].concat();
