@@ -6,14 +6,15 @@
 
 **Cause.** A node in doubt needs five peers that have not booted, or all six. One that sits out has no round, and so never answered.
 
-**Fix.** One whose data folder has lost the log now answers a booted peer's status by saying so. Up to two such peers count among the six. One that has shown before that the disk lacks its own lane does not.
+**Fix.** One whose record shows that its data folder has lost the log now answers a booted peer's status by saying so. Up to two such peers count among the six. One that has shown before that the disk lacks its own lane does not.
 They count as booted too, where they were needed. Otherwise three nodes that had sealed would only second the votes of three others, which are no quorum.
 
 **No promised case is less safe.** [The promises](../../docs/promises.md) hold while at most two operators lie or lose their disks, and only such an operator gives this answer. Take any run with the new rule, and make each of them a liar.
 It sends an empty status that says `booted`, at the moment at which its answer was needed. The old rule then confirms the same disk, with the same peers counted as booted. So whatever two faults can do now, two liars could do before.
 [The anchor's](../anchor.md) *no* does not depend on peers at all, and only a node with an anchor takes the answer.
 
-The first form of the fix failed that argument: a restored machine that its anchor refused answered too, and is no fault. It no longer does, which leaves [a smaller bug](bug-blackout-and-restore.md).
+The first form of the fix failed that argument: a restored machine that its anchor refused answered too, and is no fault. An independent reading then found that the second form failed it too: a blank record sits out on suspicion, as after a late first start or a restore to before the first.
+Neither answers now, which leaves [a smaller bug](bug-blackout-and-restore.md). That includes a node that has lost its key folder with its data.
 
 Beyond the promises, with two liars *and* lost disks, one kind of restore is less safe:
 
@@ -26,6 +27,6 @@ Beyond the promises, with two liars *and* lost disks, one kind of restore is les
 
 Those two rows need three or four faults, and an anchor that goes back with its node. To the node they look like a power cut that cost one or two disks.
 
-**Tests.** `a_blackout_that_costs_one_or_two_disks_needs_nobody_once_all_are_back` has ten plans, and `a_peer_that_sits_out_does_not_stand_in_for_a_witness` the attack. On real processes the first case now has all its totals, with three sites and with seven. The formal model leaves the rules on doubt out, and so this one too.
+**Tests.** `a_blackout_that_costs_one_or_two_disks_needs_nobody_once_all_are_back` has ten plans, and `a_peer_that_sits_out_does_not_stand_in_for_a_witness` the attack. `a_worker_that_sits_out_counts_as_a_lost_disk_only_if_its_record_shows_that` has the blank record. On real processes the first case now has all its totals, with three sites and with seven. The formal model leaves the rules on doubt out, and so this one too.
 
 **Cost.** One more message, and so peer protocol 10, and the table's last two rows.

@@ -96,6 +96,25 @@ fn a_recovery_whose_write_is_refused_begins_again() {
     });
 }
 
+/// The first is a late first start, or a machine that was restored to before its first. Neither is one of the faults.
+#[test]
+fn a_worker_that_sits_out_counts_as_a_lost_disk_only_if_its_record_shows_that() {
+    let is_lost = [0, 9].map(|entries| {
+        Runner::default().start(async |context| {
+            commonware_runtime::Clock::sleep(&context, std::time::Duration::from_millis(20 * INTERVAL_MS))
+                .await;
+            let record = Participation::default().rebooted(20 * INTERVAL_MS);
+            record.note(19, entries, 0).await.unwrap();
+            let it = Scene::start(context, record).await;
+            futures::future::join_all((0..19).map(|interval| it.publish(interval, None))).await;
+            it.wait(1_000).await;
+            assert!(it.worker.sitting_out().contains(&19) && it.worker.rounds.get(19).is_none());
+            it.worker.withheld.borrow().lost.contains(&19)
+        })
+    });
+    assert_eq!(is_lost, [false, true]);
+}
+
 struct Spare {
     scene: Scene,
     record: Participation,
