@@ -204,5 +204,3 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Stays: how `submit` follows a handover on a tight link](stays.md).
 - [Abstentions: going on past an interval that is stuck](abstentions.md).
 - [The first anchor](first-anchor.md).
-
-[Unfinished](unfinished.md) has the bugs without a test, and the fixes that are not merged.
