@@ -786,3 +786,24 @@ Someone who wrote none of them read the changes up to dd1674eb. All others are a
 | `wanted.rs` of the register | It no longer covers the turns of a sync that is run once. |
 | `later_files.rs` | The old case was wrong. The new one no longer demands that the refusal is no denial. |
 | The tests of turns, and the notice in the lab's test of billing | The old ones pinned bugs. |
+
+## The fixes since a4557b6c
+
+A reader who wrote none of them compared the tests and the promises up to 65232ad9, and ran nothing. No promise's words were softened. Changes that are not listed are as strict.
+
+| test, promise or argument | verdict |
+|---|---|
+| The two partitions of `stalls.rs` and the two bursts of `shared_links.rs` that were expected failures | **Weaker.** They now pass on 434 or 1,156 kbit/s, and not on 150. The old cases were not wrong, and [still fail](bugs/bug-mesh-of-older-plan.md) as expected failures. |
+| The mesh's target, of 2,000 meters on 150 kbit/s with a cutoff of 110 s | **Still missed through relays** in those cases, and the ceremony now refuses that plan. What is promised "by the timetable of `gridsum mesh`" covers a third as many meters. |
+| `half_a_telegram_from_a_slow_socket…` | **Weaker.** The old case was wrong. But the new one wraps its own input and skips the rule of 12 s, so it passes even if sockets are opened as before. It should open a real one. |
+| The wait for the roster in the lab's test of billing (7e22dc02) | **Weaker.** It passes without [the fix](bugs/bug-office-retries-roster-late.md) too. A test should pin the retry after a second. |
+| `next_id` in the tests of events | **Weaker.** Any id may now have leading zeros, and only two are pinned. It should demand none unless the event overtakes another. |
+| The two tests of `clocks.rs` | **Weaker, and mended.** They waited until the nodes had noted their time, and now jump as early as before. |
+| `run_two_hours_ago` | As strict for an outage. It also happened to play a restart after all clocks are corrected, which [now waits 15 minutes](bugs/bug-restarts-confirm-jump.md), and has no test. |
+| `the_planned_timetable_loses_nothing_through_relays` | The same meters, link and window. That window is no longer the one planned for them. |
+| The mass's threshold, the damaged digit and the `datagrams` fuzzer | As strict. Two pinned bugs, and one forbade a whole receipt. |
+| The 404s of stand-ins, the three restarted clocks, `submit` at a rotation, and the repeats during a pause | As strict. The models follow what the programs do, and demand the same. |
+| The tests of renaming that a5f2274e removed | Their fix was undone, and the expected failure is back. Their cases of privacy have successors. |
+| [A blackout may cost a disk](bugs/bug-blackout-and-lost-disk.md), and no promised case is less safe | **Refuted, and mended.** A blank record answered too, and is no fault. It holds since 25a78696, if a data folder that alone has gone back counts as a lost disk. |
+| [A retry cannot be told from the next reading](bugs/bug-submit-drops-next-reading.md) | Upheld. With equal values no rule can tell, and to tell unequal ones would show whether two readings are equal. |
+| [A meter cannot follow to a lower class](bugs/bug-lower-class-silences-meter.md) | Upheld for the meter. A check at enrolment is not ruled out. The expected failure demands just what would leak. |
