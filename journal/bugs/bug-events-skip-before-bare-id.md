@@ -15,6 +15,6 @@
 | Let the node remember its order of publishing. | A client may come back to another node, or after a restart. |
 | **Keep the id's number, and put the gap in its spelling.** | Chosen. A standard client sends the text back as it is. |
 
-**Test.** `so_does_one_that_leaves_right_after_the_later_one` fails without the fix. The tests' client now compares an id with its interval as a number. It was played on the real router, and not on a running node.
+**Test.** `so_does_one_that_leaves_right_after_the_later_one` fails without the fix. The other tests of the stream now demand each id's exact text, which has zeros only where an event overtakes. It was played on the real router, and not on a running node.
 
 **Cost.** A program that compares the id as text, or reads it as octal as a shell's arithmetic does, must take `interval` from the data. A client that keeps only the number, and heeds no bare `id`, asks for the intervals after that one, and gets just those.

@@ -6,20 +6,20 @@ use axum::http::Request;
 use futures::StreamExt;
 use std::pin::pin;
 
-/// The next id, and whether an event came with it.
-async fn next_id(events: &mut BodyDataStream) -> (u64, bool) {
+/// The text of the next id, and whether an event came with it.
+async fn next_id(events: &mut BodyDataStream) -> (String, bool) {
     let event = String::from_utf8(events.next().await.unwrap().unwrap().into()).unwrap();
     if let Some(id) = event.strip_prefix("id: ") {
-        return (id.trim_end().parse().unwrap(), false);
+        return (id.trim_end().into(), false);
     }
     let (id, data) = event.strip_prefix("event: total\nid: ").unwrap().split_once("\ndata: ").unwrap();
     let row: serde_json::Value = serde_json::from_str(data).unwrap();
     assert_eq!(row["proof"]["signed"]["summary"]["interval"], id.parse::<u64>().unwrap());
-    (id.parse().unwrap(), true)
+    (id.into(), true)
 }
 
-/// The intervals of the next few events.
-async fn next(events: &mut BodyDataStream, count: usize) -> Vec<u64> {
+/// The ids of the next few events. Only one that overtakes others has leading zeros.
+async fn next(events: &mut BodyDataStream, count: usize) -> Vec<String> {
     let mut intervals = Vec::new();
     while intervals.len() < count {
         let (id, is_event) = next_id(events).await;
@@ -43,19 +43,19 @@ async fn a_wait_ends_when_its_own_interval_is_published() {
 async fn events_start_at_the_latest_and_skip_none_that_comes_late() {
     let (fixture, client) = Fixture::new(0..3);
     let mut events = client.get("/v1/events").await.into_body().into_data_stream();
-    assert_eq!(next(&mut events, 1).await, [2]);
+    assert_eq!(next(&mut events, 1).await, ["2"]);
     fixture.publish(4);
-    assert_eq!(next(&mut events, 1).await, [4]);
+    assert_eq!(next(&mut events, 1).await, ["04"]);
     fixture.publish(3);
     fixture.publish(5);
-    assert_eq!(next(&mut events, 2).await, [3, 5]);
+    assert_eq!(next(&mut events, 2).await, ["3", "5"]);
 }
 
 #[tokio::test]
 async fn events_resume_after_the_last_one_received() {
     let (_, client) = Fixture::new(0..4);
     let request = Request::get("/v1/events?district=Empty").header("Last-Event-ID", "1");
-    assert_eq!(next(&mut client.send(request).await.into_body().into_data_stream(), 2).await, [2, 3]);
+    assert_eq!(next(&mut client.send(request).await.into_body().into_data_stream(), 2).await, ["2", "3"]);
 }
 
 #[tokio::test]
@@ -69,12 +69,12 @@ async fn a_subscriber_that_resumes_gets_the_interval_that_a_later_one_had_overta
             .into_data_stream()
     };
     let mut events = after(1).await;
-    assert_eq!(next_id(&mut events).await, (3, true));
+    assert_eq!(next_id(&mut events).await, ("03".into(), true));
     [2, 4].into_iter().for_each(|interval| fixture.publish(interval));
-    assert_eq!(next_id(&mut events).await, (1, false));
-    assert_eq!(next(&mut after(1).await, 3).await, [2, 3, 4]);
-    for expected in [(2, true), (3, false), (4, true)] {
-        assert_eq!(next_id(&mut events).await, expected);
+    assert_eq!(next_id(&mut events).await, ("1".into(), false));
+    assert_eq!(next(&mut after(1).await, 3).await, ["2", "3", "4"]);
+    for (id, is_event) in [("2", true), ("3", false), ("4", true)] {
+        assert_eq!(next_id(&mut events).await, (id.into(), is_event));
     }
 }
 
@@ -94,7 +94,7 @@ async fn so_does_one_that_leaves_right_after_the_later_one() {
     assert_eq!(id, "004");
     assert_eq!(client.json(&format!("/v1/intervals/{id}")).await["signed"]["summary"]["interval"], 4);
     [2, 3, 5, 6, 7].into_iter().for_each(|interval| fixture.publish(interval));
-    assert_eq!(next(&mut after(id).await, 3).await, [2, 3, 4]);
+    assert_eq!(next(&mut after(id).await, 3).await, ["2", "3", "4"]);
     assert!(after("4").await.next().await.unwrap().unwrap().starts_with(b"event: total\nid: 5\n"));
 }
 
@@ -105,5 +105,5 @@ async fn a_node_that_catches_up_sends_its_events_in_order() {
     let request = Request::get("/v1/events").header("Last-Event-ID", 1);
     let mut events = client.send(request).await.into_body().into_data_stream();
     fixture.publish(2);
-    assert_eq!(next(&mut events, 2).await, [2, 3]);
+    assert_eq!(next(&mut events, 2).await, ["2", "3"]);
 }
