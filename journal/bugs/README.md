@@ -474,6 +474,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
 - [recovery-not-retried](bug-recovery-not-retried.md): a recovery that was refused once stopped all totals.
 - [reenrolled-shows-former-household](bug-reenrolled-shows-former-household.md): a household whose meter is enrolled as it moves in can be shown the one before.
+- [refill-bars-sound-disk](bug-refill-bars-sound-disk.md): the refill barred a node that had lost nothing.
 - [refill-skips-short-log](bug-refill-skips-short-log.md): a replaced anchor was not told of every interval that had no round.
 - [refilled-anchor-forgets](bug-refilled-anchor-forgets.md): beyond a stuck interval, a replaced anchor was never filled.
 - [refitted-meters-stay](bug-refitted-meters-stay.md): old meters that were fitted elsewhere still gave cover.

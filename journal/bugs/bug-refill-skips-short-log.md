@@ -13,10 +13,10 @@
 | for what a restored record had forgotten | it went only by the record's lines |
 | against a resumed process, if a restarted one had filled the cell | the anchor took any write that named a later version, and the new cell's began at 1 |
 
-**Fix.** Every 10 s the worker looks at each cell that no running round writes, unless that very moment's answer shows the anchor to have missed nothing. It adds a *demand* for a log as long as the record's line.
+**Fix.** Every 10 s the worker looks at each cell that no running round writes, unless that very moment's answer shows the anchor to have missed nothing. It adds a *demand* for a log as long as the record's line, and for [its last vote](bug-refill-bars-sound-disk.md).
 A demand leaves the hash, the heads and the votes in place. So a sound log still goes on, a lost one can still be recovered, and nothing need be waited for.
 
-No log meets the demand if the cell lacks the last vote, or if the log is gone and the interval is published or older than a known break. The same holds for a cell that has refused the node, once it is seen to go back.
+No log meets the demand if the log is gone and the interval is published or older than a known break. The same holds for a cell that has refused the node, once it is seen to go back.
 
 The anchor now takes a write that names a later version only into a blank cell. A round that finds an older cell reads it, and goes on if its disk accounts for it.
 

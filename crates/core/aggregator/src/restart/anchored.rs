@@ -11,6 +11,9 @@ use std::collections::BTreeSet;
 /// How many votes a cell names, those of the newest views. A view takes up to three, and most intervals a few views.
 const VOTES_MAX: usize = 256;
 
+/// Stands for the view of a vote that is demanded by its id alone.
+const ANY_VIEW: u64 = u64::MAX - 1;
+
 /// Stands for one of this worker's votes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
@@ -50,13 +53,21 @@ impl Anchored {
         self
     }
 
-    /// Whether it names any vote.
+    /// The same cell, for which only a journal with this vote accounts, or one in which the vote is over.
+    pub fn demanding_vote(mut self, id: [u8; 8]) -> Self {
+        if self.votes.iter().all(|vote| vote.id != id) {
+            self.votes.push(Vote { view: ANY_VIEW, id });
+        }
+        self
+    }
+
+    /// Whether it names any vote that a round has anchored.
     pub fn has_votes(&self) -> bool {
         self.cast().next().is_some()
     }
 
     fn cast(&self) -> impl Iterator<Item = &Vote> {
-        self.votes.iter().filter(|vote| vote.as_demand().is_none())
+        self.votes.iter().filter(|vote| vote.as_demand().is_none() && vote.view != ANY_VIEW)
     }
 
     fn least_entries(&self) -> u64 {
@@ -108,7 +119,10 @@ impl Remembered {
         let has_log = cell.least_entries() < self.hashes.len() as u64
             && self.hashes[cell.entries as usize] == cell.hash;
         let has_votes = cell.cast().all(|vote| vote.view < self.first_live_view || self.votes.contains(vote));
-        let accounts_for_it = has_log && has_votes;
+        let mut demanded = cell.votes.iter().filter(|vote| vote.view == ANY_VIEW);
+        let has_demanded =
+            self.first_live_view > 0 || demanded.all(|vote| self.votes.iter().any(|own| own.id == vote.id));
+        let accounts_for_it = has_log && has_votes && has_demanded;
         if accounts_for_it {
             self.votes.extend(cell.cast());
         }
@@ -163,6 +177,16 @@ mod tests {
         let mut sound = disk(&[1, 2, 3], &[]);
         assert!(sound.take_over(&cell) && sound.cell().votes.is_empty() && !cell.has_votes());
         assert!(!sound.take_over(&cell.demanding(u64::MAX)));
+    }
+
+    #[test]
+    fn a_vote_that_is_demanded_must_be_on_the_journal_until_that_has_a_finalization() {
+        let cell = disk(&[1], &[]).cell().demanding_vote([2; 8]).demanding(1);
+        let (mut sound, mut old) = (disk(&[1], &[(1, 1), (6, 2)]), disk(&[1], &[(1, 1)]));
+        assert!(sound.take_over(&cell) && sound.cell().votes.len() == 2 && !cell.has_votes());
+        assert!(!old.take_over(&cell));
+        old.end_views_before(1);
+        assert!(old.take_over(&cell));
     }
 
     #[test]

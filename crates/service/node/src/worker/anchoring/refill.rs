@@ -2,7 +2,7 @@
 //!
 //! A round fills its own cell, and the floor stands for old ones. But the floor passes no interval that is stuck, and rises
 //! only with the next round. And a log may be lost, short or unreadable. So each other cell is made to *demand* a log as long
-//! as the record says, or is *barred* by a demand that no log meets.
+//! as the record says and its last vote, or is *barred* by a demand that no log meets.
 //!
 //! A demand takes nothing from a cell. A lost log can still be recovered from one whose anchor turns out to have missed
 //! nothing, so none waits to find that out.
@@ -51,7 +51,7 @@ impl<E: Runtime> Refill<E> {
             let newest = versions.entry(interval).or_default();
             *newest = version.max(*newest);
             if version < *newest && self.services.anchor.lapse(interval).is_some() {
-                self.demand(client, interval, &read, |_| BARRED).await;
+                self.demand(client, interval, &read, |held| held.demanding(BARRED)).await;
             }
         }
     }
@@ -74,7 +74,7 @@ impl<E: Runtime> Refill<E> {
                 let is_lost = logs.as_ref().is_ok_and(|logs| !logs.contains(&interval))
                     || self.withheld.borrow().lost.contains(&interval);
                 if self.is_unattended(interval) {
-                    self.demand(client, interval, &read, |held| self.needed(interval, held, is_lost)).await;
+                    self.demand(client, interval, &read, |held| self.filled(interval, held, is_lost)).await;
                 }
             }
         }
@@ -87,14 +87,17 @@ impl<E: Runtime> Refill<E> {
                 || self.services.archive.is_published(interval))
     }
 
-    /// How many entries a log must have. The record cannot name all votes, so a cell is barred wherever that costs nothing.
-    fn needed(&self, interval: Interval, held: &Anchored, is_lost: bool) -> u64 {
+    /// A reboot erases the record's notes of votes, so the cell of a lost log is barred. A sound disk meets every other demand.
+    fn filled(&self, interval: Interval, held: Anchored, is_lost: bool) -> Anchored {
         let Services { anchor, archive, participation, .. } = &*self.services;
         let has_had_a_break = anchor.whole_since() > Some(self.membership.opening(interval));
+        if is_lost && (has_had_a_break || archive.is_published(interval)) {
+            return held.demanding(BARRED);
+        }
         let last_vote = participation.votes_needed(interval).pop();
-        let is_barred = is_lost && (has_had_a_break || archive.is_published(interval))
-            || last_vote.is_some_and(|id| held.votes.iter().all(|vote| vote.id != id));
-        if is_barred { BARRED } else { participation.entries_needed(interval) }
+        last_vote
+            .into_iter()
+            .fold(held.demanding(participation.entries_needed(interval)), Anchored::demanding_vote)
     }
 
     async fn demand(
@@ -102,7 +105,7 @@ impl<E: Runtime> Refill<E> {
         client: &Client,
         interval: Interval,
         read: &Read,
-        needed: impl Fn(&Anchored) -> u64,
+        fill: impl FnOnce(Anchored) -> Anchored,
     ) {
         let held = match read.cell.version {
             0 => Ok(Remembered::default().cell()),
@@ -111,7 +114,7 @@ impl<E: Runtime> Refill<E> {
         let floor = self.services.participation.floor();
         // No round goes on from a cell that it cannot read, or below a floor.
         let Some(held) = held.ok().filter(|_| interval >= read.floor.max(floor)) else { return };
-        let filled = held.clone().demanding(needed(&held));
+        let filled = fill(held.clone());
         if filled != held || read.floor < floor {
             // One that is refused is looked at again next time.
             let content = wire::encode_versioned(&filled);

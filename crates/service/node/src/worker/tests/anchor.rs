@@ -4,7 +4,7 @@ use super::*;
 use crate::gate::Gate;
 use crate::store::{WalEntry, WriteAheadLog};
 use crate::worker::round::cell::{CellWriter, Ground};
-use gridsum_aggregator::{Record, Remembered};
+use gridsum_aggregator::{Record, Remembered, Vote};
 use gridsum_anchor::{Cells, Client, InMemory, Key, Owner, Refusal, Stamp, Topic};
 use gridsum_protocol::{Interval, wire};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -125,6 +125,36 @@ fn counted(client: &Client, name: &str) -> f64 {
     family.unwrap().get_metric()[0].get_counter().get_value()
 }
 
+async fn write_a_log(context: &Context, worker: &Worker<Context>, interval: Interval) {
+    worker.archive().begin(interval).await.unwrap();
+    let wal = WriteAheadLog::open(context.child("wal"), interval, drop).await.unwrap();
+    let entry = WalEntry::Record(Record::Signed(unsigned_totals().signed.summary));
+    wal.append(&entry).await.unwrap().sync().await.unwrap();
+}
+
+/// The vote was noted and never anchored. The log's interval keeps the clock from being believed, so no round opens.
+#[test]
+fn a_vote_that_the_anchor_lacks_keeps_out_an_old_journal_and_no_sound_one() {
+    Runner::default().start(async |context| {
+        let ((seat, _, client), vote) = (anchored(), Vote { view: 3, id: [7; 8] });
+        let (earlier, _, tasks) =
+            start_with(&context.child("earlier"), seat.clone(), Arc::new(NoLinks)).await;
+        tasks.abort();
+        write_a_log(&context, &earlier, 100).await;
+        drop(earlier);
+
+        let parts = Parts { anchor: Some(client.clone()), ..parts(seat.into(), Arc::new(NoLinks)) };
+        parts.participation.note(100, 1, 0).await.unwrap();
+        parts.participation.note_vote(100, vote.id).unwrap();
+        let (_worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
+        context.sleep(Duration::from_secs(11)).await;
+        let cell = wire::decode_versioned(&client.read(Topic::Interval(100)).await.cell.content).unwrap();
+        let mut sound = disk_of(1);
+        sound.note_vote(vote);
+        assert_eq!([disk_of(1).take_over(&cell), sound.take_over(&cell)], [false, true]);
+    });
+}
+
 /// Interval 1 has no log. Interval 0 has a short one, or else 100 has one, which keeps the clock from being believed. None is
 /// published, and nothing tells the worker that its anchor has had a break.
 #[test]
@@ -135,10 +165,7 @@ fn a_blank_anchor_is_told_how_long_each_log_was_that_has_no_round() {
             let (earlier, _, tasks) =
                 start_with(&context.child("earlier"), seat.clone(), Arc::new(NoLinks)).await;
             tasks.abort();
-            earlier.archive().begin(logged).await.unwrap();
-            let wal = WriteAheadLog::open(context.child("wal"), logged, drop).await.unwrap();
-            let entry = WalEntry::Record(Record::Signed(unsigned_totals().signed.summary));
-            wal.append(&entry).await.unwrap().sync().await.unwrap();
+            write_a_log(&context, &earlier, logged).await;
             drop(earlier);
 
             let anchor = Some(client.clone().never_vouching());
