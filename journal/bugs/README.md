@@ -508,6 +508,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [rest-outlasts-promise](bug-rest-outlasts-promise.md): on a lossy mesh the last receipts are late.
 - [restart-drops-doubtful-reports](bug-restart-drops-doubtful-reports.md): a restart in a stall lost the reports of meters whose enrolment the node had missed.
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
+- [restart-forgets-lost-peers](bug-restart-forgets-lost-peers.md): a restart after a blackout that cost two disks stops totals.
 - [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.
 - [restarts-confirm-jump](bug-restarts-confirm-jump.md): nodes that restart during a jump of all clocks make the others follow it.
 - [restore-forgets-lost-key](bug-restore-forgets-lost-key.md): a restored office forgot a lost key, called no meter, and said that it was ready.
@@ -523,6 +524,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [resumed-anchor-vouches](bug-resumed-anchor-vouches.md): an anchor that had gone back could still vouch.
 - [retired-keys-date-reading](bug-retired-keys-date-reading.md): what three retired keys had dated stayed dated after the handover.
 - [return-hides-thaw](bug-return-hides-thaw.md): a leap that passed for a fall's return left the week before exact.
+- [returning-lost-disk-is-silent](bug-returning-lost-disk-is-silent.md): a node that returns without its data does not answer rebooted peers.
 - [rival-handover](bug-rival-handover.md): retired keys signed a handover to a false committee.
 - [rival-handover-in-history](bug-rival-handover-in-history.md): a history took a handover on one operator's word.
 - [rival-handover-on-the-only-route](bug-rival-handover-on-the-only-route.md) (a limit): a meter that hears only a liar takes its handover.

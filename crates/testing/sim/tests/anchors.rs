@@ -356,6 +356,24 @@ fn any_number_of_sites_restart_node_and_anchor_in_their_first_boot_and_need_nobo
     assert_eq!((1..8).into_par_iter().filter_map(broken).collect::<Vec<_>>(), []);
 }
 
+#[test]
+#[should_panic(expected = "known issue: restart-forgets-lost-peers")]
+fn a_restart_after_a_blackout_that_cost_two_disks_needs_nobody() {
+    let [control, broken] =
+        [false, true].map(|it| broken_rule(Plan::restart_after_a_blackout(it), Anchors::Kept));
+    assert!(control.is_none() && matches!(broken, None | Some(Rule::Liveness)), "{control:?} {broken:?}");
+    assert_eq!(broken, None, "known issue: restart-forgets-lost-peers");
+}
+
+#[test]
+#[should_panic(expected = "known issue: returning-lost-disk-is-silent")]
+fn a_node_that_returns_without_its_data_as_two_sites_lose_power_needs_nobody() {
+    let [control, broken] =
+        [false, true].map(|it| broken_rule(Plan::return_into_a_blackout(it), Anchors::Kept));
+    assert!(control.is_none() && matches!(broken, None | Some(Rule::Liveness)), "{control:?} {broken:?}");
+    assert_eq!(broken, None, "known issue: returning-lost-disk-is-silent");
+}
+
 /// Both must wait for as long as they look like two restores beside two liars.
 #[test]
 #[should_panic(expected = "known issue: blackout-and-restore")]

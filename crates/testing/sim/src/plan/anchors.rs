@@ -333,6 +333,45 @@ impl Plan {
         draft.plan
     }
 
+    /// Three sites lose power well before the cutoff, and two of them their data. The third's process may then restart.
+    pub fn restart_after_a_blackout(restarts: bool) -> Self {
+        let mut draft = Draft::of_seven();
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, 1);
+        draft.plan.schedule.cutoff_ms += 5_000;
+        draft.add_every_meter(0);
+        let (losers, cutoff_ms) = (draft.cast_all(Role::Unreliable), draft.plan.schedule.cutoff(0));
+        let (losers, third) = (draft.plan.hosts_of(losers), draft.split_honest(1).0);
+        for (hosts, loss) in [(losers, Loss::Everything), (third, Loss::Boot)] {
+            draft.strike(hosts, Effect::Kill(loss), Start::At(cutoff_ms - 4_000), Some(200));
+            draft.strike(hosts, Effect::Anchor(AnchorFault::Kill), Start::At(cutoff_ms - 4_000), Some(100));
+        }
+        if restarts {
+            draft.strike(third, Effect::Kill(Loss::Memory), Start::At(cutoff_ms - 500), Some(200));
+        }
+        draft.plan
+    }
+
+    /// One site is dark for over a notice, and may lose its data. It returns as two others come back from a power cut.
+    pub fn return_into_a_blackout(loses_data: bool) -> Self {
+        let (mut draft, last) = (Draft::of_seven(), NOTICE_INTERVALS + 2);
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, last + 1);
+        draft.add_every_meter(last);
+        let host = draft.split_honest(1).0.iter().next().expect("one was asked for");
+        let away = draft.plan.hosts[host].operator;
+        draft.plan.roles[away.index()] = Role::Unreliable;
+        let (away, dark) = (draft.plan.hosts_of(OperatorSet::from_iter([away])), draft.split_honest(2).0);
+        let (left_ms, at_ms) = (draft.plan.schedule.cutoff(0), draft.plan.schedule.cutoff(last) - 100);
+        for (hosts, from_ms) in [(away, left_ms), (dark, at_ms)] {
+            let (from, down_ms) = (Start::At(from_ms), at_ms - from_ms);
+            draft.strike(hosts, Effect::Kill(Loss::Boot), from, Some(down_ms + 200));
+            draft.strike(hosts, Effect::Anchor(AnchorFault::Kill), from, Some(down_ms + 100));
+        }
+        if loses_data {
+            draft.strike(away, Effect::Kill(Loss::Everything), Start::At(at_ms), Some(200));
+        }
+        draft.plan
+    }
+
     /// No machine of seven has rebooted since its first start. So many nodes are down for 7 s from just before the cutoff,
     /// and their anchors restart.
     pub fn slow_restarts_in_the_first_boot(sites: usize) -> Self {
