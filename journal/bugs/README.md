@@ -427,6 +427,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-frozen-by-long-answers](bug-page-frozen-by-long-answers.md): one liar froze the page at every poll.
 - [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
+- [parcel-file-has-no-owner](bug-parcel-file-has-no-owner.md): a gateway's file of parcels can be overwritten, or left behind.
 - [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
 - [part-outgrows-payload-limit](bug-part-outgrows-payload-limit.md): parts outgrew a limit that the broker does not name.
 - [partition-fills-mesh](bug-partition-fills-mesh.md): a partition between operators cost a mesh a tenth of its readings.
@@ -599,6 +600,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [slow-lossy-mesh-in-split](bug-slow-lossy-mesh-in-split.md): a slow and lossy mesh can lose a reading in a partition.
 - [slow-register-shows-load](bug-slow-register-shows-load.md) (a limit): a register that is updated every few minutes is read only under a low load.
 - [slow-rejection](bug-slow-rejection.md): two lying relays kept a meter from its answer for over a minute.
+- [slow-sensors-lose-minutes](bug-slow-sensors-lose-minutes.md): slow sensors of Home Assistant lose readings of one minute.
 - [slow-servers-keep-their-turns](bug-slow-servers-keep-their-turns.md): liars that served true handovers slowly made a meter late that slept through many.
 - [slow-start](bug-slow-start.md): a start waits for the whole filesystem.
 - [slow-syncs](bug-slow-syncs.md): slow disks made every view fail.

@@ -336,6 +336,15 @@ fn sensors_that_are_updated_up_to_a_minute_apart_lose_no_reading() {
     }
 }
 
+/// These are updates every 22 s at intervals of a minute with the default tolerance, all fifteen times as slow.
+#[test]
+#[should_panic(expected = "known issue: slow-sensors-lose-minutes")]
+fn nor_do_those_that_are_updated_two_or_three_times_in_an_interval() {
+    let read = |update_s| updated(450_000, 3600, &|second| second % update_s == 0).readings.len();
+    assert!(read(15) >= 7);
+    assert_eq!(read(330), read(15), "known issue: slow-sensors-lose-minutes");
+}
+
 /// The source is away for 200 s after it.
 #[test]
 #[should_panic(expected = "known issue: short-hold-up-moves-sample")]

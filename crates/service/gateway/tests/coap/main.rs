@@ -66,6 +66,25 @@ fn the_parcels_of_a_gateway_that_reaches_no_operator_outlive_its_deaths() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: parcel-file-has-no-owner")]
+fn nor_are_they_lost_if_another_gateway_is_given_the_same_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, parcels) = (folder.path().join("parcels"), [report(1), report(2)]);
+    let has = |parcel: &Parcel| {
+        let (all, bytes) = (std::fs::read(&path).unwrap(), parcel.encode());
+        all.windows(bytes.len()).any(|it| it == bytes)
+    };
+    let first = Site::for_a_mesh(0, [Role::Dead; 7], &path);
+    until(|| path.exists());
+    let second = Site::for_a_mesh(0, [Role::Dead; 7], &path);
+    for (site, parcel) in [&second, &first].into_iter().zip(&parcels) {
+        Wire::to(site.address).request(Request::parcel(parcel));
+        until(|| has(parcel));
+    }
+    assert!(parcels.iter().all(has), "known issue: parcel-file-has-no-owner");
+}
+
+#[test]
 fn a_gateway_that_starts_with_a_slow_clock_passes_on_what_operators_would_save() {
     let site = Site::with_a_clock_ahead_by(-DAY_MS, [Role::Dead, Role::Paused, ACKS, ACKS, ACKS, ACKS, ACKS]);
     assert_eq!(site.deliver(vec![report(1)], |_| {}), [SAVED]);
