@@ -1,6 +1,6 @@
 # A jump of over 12 hours into the first interval is followed
 
-**Open.** If five clocks jump from over 12 hours before a deployment's first interval to within 2 minutes after its first cutoff, the nodes follow until the clocks are mended, and may sign the first intervals early and empty.
+**Open.** If five clocks jump from over 12 hours before a deployment's first interval to within 2 minutes after its first cutoff, the nodes follow until the clocks are mended, and may sign the first intervals early and empty. So do five that restart during a shorter jump into the first interval.
 
 **Found by** the fix of [jump-before-first-interval](bug-jump-before-first-interval.md), of which it is what is left. It was not played on real processes.
 

@@ -1,6 +1,6 @@
 # A full mesh lost readings, or had late totals
 
-**Fixed.** For a full mesh whose meters send at once or by signs of life, a cutoff of 110 s lost readings, and the ceremony chose one of up to 240 s unasked.
+**Fixed.** For a full mesh whose meters send at once or by signs of life, a cutoff of 110 s lost readings, and the ceremony chose one of up to 240 s unasked. The fix only avoids that, by planning more room. [At the old density](bug-mesh-of-older-plan.md), which is the project's target, it is still open.
 
 **Found by** an independent reading of the tests that [the planner's fix](bug-burst-needs-wider-link.md) had replaced.
 

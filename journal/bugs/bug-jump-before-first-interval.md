@@ -10,4 +10,6 @@
 
 **Test.** `a_jump_shortly_before_the_first_interval_is_ignored_like_any_other` and `a_jump_that_passed_for_a_correction_ends_as_soon_as_the_clocks_are_mended` fail without the fix. In the first case every interval is now signed at its cutoff, with all 70 meters.
 
-**Cost.** In those 12 hours, a correction of five or more clocks that were wrong alike takes 15 minutes, as at any later time.
+**Cost.** In those 12 hours, a correction of five or more clocks that were wrong alike takes 15 minutes, or a restart.
+
+**A wrong first form.** It held a restarted node to the time that it had inherited, too. Three tests of `on_time_reports.py` correct all clocks by ten minutes before the first interval and restart, and failed. The tests stand, and a restart again takes on the wall clock there: `a_restart_before_the_first_interval_takes_on_a_corrected_clock_at_once`.

@@ -1,6 +1,6 @@
 # A mesh that was planned by the figures of 3acd3b40 still loses readings
 
-**Open.** A mesh that uses relays, is as full as build 3acd3b40 allowed, and has not been widened, can lose up to a quarter of an interval's readings in a partition beside two faulty operators, and some in a burst. The meters are told `late`. Ask `gridsum mesh` again, as [the changelog](../../CHANGELOG.md#upgrading-from-3acd3b40) says.
+**Open.** The target mesh of 2,000 meters on 150 kbit/s, which build 3acd3b40 allowed and the ceremony now refuses through relays, can lose up to a quarter of an interval's readings in a partition beside two faulty operators, and some in a burst. The meters are told `late`. Ask `gridsum mesh` again, as [the changelog](../../CHANGELOG.md#upgrading-from-3acd3b40) says.
 
 **Found by** the model of the exchange. These are the first cases of [the partition](bug-split-committee-overfills-mesh.md) and [the burst](bug-full-mesh-needs-late-cutoff.md), whose fixes ask for more room. An upgrade of the programs gives a running mesh none.
 

@@ -1,6 +1,6 @@
 # A partition beside two faulty operators cost a full link readings
 
-**Fixed.** If two operators were faulty and the rest were split over a cutoff, a mesh that was as full as `gridsum mesh` allowed lost up to a quarter of that interval's readings.
+**Fixed.** If two operators were faulty and the rest were split over a cutoff, a mesh that was as full as `gridsum mesh` allowed lost up to a quarter of that interval's readings. The fix only avoids that, by planning more room. [At the old density](bug-mesh-of-older-plan.md), which is the project's target, it is still open.
 
 **Found by** the model of the exchange, while [partition-fills-mesh](bug-partition-fills-mesh.md) was fixed.
 

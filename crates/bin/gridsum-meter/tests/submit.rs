@@ -328,6 +328,16 @@ fn a_change_of_class_that_a_wrong_clock_has_dated_holds_up_no_later_one() {
 }
 
 #[test]
+fn a_reading_that_another_process_has_signed_keeps_its_class() {
+    let site = Site::new(World::with_interval(2000));
+    let (stale, last) = (site.home(), site.last_closed());
+    site.submit(Answers::Receipts, 0, &format!("--wh 7 --interval {last}"));
+    stale.follow_class(last - 1, false).unwrap();
+    let classes = site.home().peek(|meter| [last, last + 1].map(|it| meter.class_at(it)));
+    assert_eq!(classes, [Class::Household, Class::Industrial]);
+}
+
+#[test]
 #[should_panic(expected = "known issue: lower-class-silences-meter")]
 fn an_industrial_meter_follows_a_roster_that_makes_it_a_households() {
     let site = Site::new(World::with_interval(2000));

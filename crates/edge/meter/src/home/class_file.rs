@@ -70,6 +70,7 @@ impl<M: BorrowMut<Meter<Records>>> Home<M> {
             meter.set_class_changes(changes);
             Ok::<_, StoreError>(is_due)
         };
-        Ok(self.with(|meter| Ok(follow(meter)))??)
+        // Another process may have signed a later reading.
+        Ok(self.with(|meter| meter.reload().map(|()| follow(meter)))??)
     }
 }

@@ -34,7 +34,8 @@ const OUTAGE_MS_FREE: u64 = 2 * 60_000;
 /// a little longer.
 const OUTAGE_PER_HOLD: u64 = 30;
 
-/// A time that peers have borne out passes for clocks that were never set only if it is this long before the first interval.
+/// Short of a restart, a time that peers have borne out passes for clocks that were never set only if it is this long
+/// before the first interval.
 const UNSET_LEAD_MS: u64 = 12 * 3_600_000;
 
 /// Both clocks at one moment.
@@ -148,7 +149,7 @@ impl Trust {
         let has_held = held_ms >= hold_ms && (hold_ms == 0 || contradicting < evidence.witnesses);
         // With an empty disk, a worker believes a clock that is far behind, since nothing contradicts it. So while the
         // trusted time is before the first interval, it gives way to any wall clock that would be believed at a start.
-        let lead_ms = if self.offered_ms(now.monotonic_ms).is_some() { UNSET_LEAD_MS } else { 0 };
+        let lead_ms = if self.trusted.is_some() && self.is_borne_out { UNSET_LEAD_MS } else { 0 };
         let is_too_early = self
             .kept_ms(now.monotonic_ms)
             .is_some_and(|ms| ms < evidence.first_opening_ms.saturating_sub(lead_ms));

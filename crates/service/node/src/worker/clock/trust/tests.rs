@@ -250,6 +250,12 @@ fn a_jump_shortly_before_the_first_interval_is_ignored_like_any_other() {
     }
 }
 
+#[test]
+fn a_restart_before_the_first_interval_takes_on_a_corrected_clock_at_once() {
+    let mut worker = Worker { first_opening_ms: TRUE_MS + 600_000, ..Worker::inheriting(0) };
+    assert_eq!(worker.run(600_000, 1), Some(600_000));
+}
+
 /// It looks like the correction of clocks that were all a day behind.
 #[test]
 #[should_panic(expected = "known issue: day-long-jump-before-first-interval")]
