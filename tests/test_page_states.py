@@ -176,8 +176,8 @@ def test_totals_from_before_the_pinned_committee_are_not_called_unpublished(page
     expect(page.get_by_role("button", name="Days as CSV")).to_be_disabled()
 
 
-@pytest.mark.parametrize("servers", [2, 3])
-def test_totals_from_before_the_pinned_committee_are_shown_once_three_operators_serve_them(page, past, servers):
+@pytest.mark.parametrize(("servers", "first"), [(2, 0), (3, 0), (3, 4)])
+def test_totals_from_before_the_pinned_committee_are_shown_once_three_operators_serve_them(page, past, servers, first):
     old = Cabal()
     new = old.strangers()
     recent = history({17: new}) | {
@@ -189,7 +189,7 @@ def test_totals_from_before_the_pinned_committee_are_shown_once_three_operators_
 
     def answer(route):
         origin, path = route.request.url.split("?")[0].split("/v1/")
-        body = (whole if origin in new.committee.urls()[:servers] else recent).get(f"/v1/{path}")
+        body = (whole if origin in new.committee.urls()[first : first + servers] else recent).get(f"/v1/{path}")
         route.fulfill(status=200 if body else 404, json=body or DENIAL, headers=ANY_ORIGIN)
 
     page.route("**/config.json", lambda route: route.fulfill(json={"committee": new.file}))

@@ -49,6 +49,11 @@ export class Denials {
     this.#counts.set(key, (this.#counts.get(key) ?? 0) + 1);
     return this.#counts.get(key) > this.#feed.committee.faults;
   }
+
+  /** Whether so many have denied it that the rest could all be lying, and need not be asked. */
+  areFinal(interval) {
+    return this.#counts.get(`${interval} ${UNPUBLISHED}`) >= this.#feed.committee.quorum;
+  }
 }
 
 export const range = (start, end) => Array.from({ length: Math.max(0, end - start) }, (_, index) => start + index);
