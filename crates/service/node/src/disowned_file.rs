@@ -30,6 +30,9 @@ pub(crate) struct Disownings {
     pub accepted: Discounts,
     /// What the register says, if that is a mass more.
     pub unconfirmed: Option<Discounts>,
+    /// Whether no check is stored, and none has been tried yet. No round may open then: if the first found a mass, that
+    /// round would go on with nothing disowned.
+    pub is_unread: bool,
     is_saved: bool,
 }
 
@@ -39,13 +42,14 @@ impl Disownings {
         let sound = [&own, &copy].map(|path| read(path));
         let unchecked =
             || wire::decode_versioned::<Disowned>(&std::fs::read(&own).ok()?).ok().map(Discounts::from);
-        let accepted: Discounts =
-            sound.iter().flatten().next().cloned().or_else(unchecked).unwrap_or_default();
+        let stored = sound.iter().flatten().next().cloned().or_else(unchecked);
         let waiting = data_dir.join(UNCONFIRMED_NAME);
         let unconfirmed = waiting.exists().then(|| read(&waiting).unwrap_or_default());
         let is_saved = sound[0].is_some() && sound[0] == sound[1];
-        let mut it = Self { data_dir: data_dir.into(), copy, accepted, unconfirmed, is_saved };
-        it.is_saved = is_saved || it.save();
+        let is_unread = stored.is_none() && unconfirmed.is_none();
+        let accepted = stored.unwrap_or_default();
+        let mut it = Self { data_dir: data_dir.into(), copy, accepted, unconfirmed, is_unread, is_saved };
+        it.is_saved = is_saved || !is_unread && it.save();
         it
     }
 
@@ -54,6 +58,11 @@ impl Disownings {
         let Discounts { all, later } = &self.accepted;
         let mut districts = all.values().chain(later.iter().flat_map(|(_, it)| it.values()));
         self.unconfirmed.is_some() || districts.any(BTreeSet::is_empty)
+    }
+
+    /// Notes that a check has been tried, and returns whether it was the first. A register that cannot be read stops no round.
+    pub fn end_first_try(&mut self) -> bool {
+        std::mem::take(&mut self.is_unread)
     }
 
     /// Takes what a check has found. `is_mass` weighs that against what has been accepted.
@@ -198,6 +207,18 @@ mod tests {
             std::fs::write(file, bytes).unwrap();
             assert_eq!(Disownings::open(&data, &folder.join("operator.key")).accepted, mass().into());
         }
+    }
+
+    #[test]
+    fn with_no_stored_check_no_round_opens_until_one_is_tried() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
+        for _restart in 0..2 {
+            let mut it = open();
+            assert!(it.is_unread && it.end_first_try() && !it.is_unread);
+        }
+        open().take(Discounts::default(), |_| false);
+        assert!(!open().is_unread);
     }
 
     #[test]

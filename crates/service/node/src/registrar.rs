@@ -145,6 +145,7 @@ impl Registrar {
     pub fn tell_disowned(&self, writer: &MembershipWriter) {
         writer.disown(self.disowned.accepted.clone());
         writer.await_confirmation(self.disowned.must_wait());
+        writer.await_register(self.disowned.is_unread);
     }
 
     /// Runs for as long as the worker lasts. The result is closed if it stops.
@@ -173,6 +174,9 @@ impl Registrar {
                     }
                     self.read_register(interval, applied.is_some() || self.is_check_due(&history, in_force));
                     self.check_roster(&history, interval, in_force, &membership_writer);
+                    if self.disowned.end_first_try() {
+                        self.tell_disowned(&membership_writer);
+                    }
                     self.step(applied.as_deref(), &history, interval, &membership_writer);
                     self.count_rows(&history);
                 }

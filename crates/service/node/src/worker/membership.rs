@@ -111,6 +111,7 @@ pub(super) struct Grounds {
     /// What its operator's register disowns, by district.
     pub discounts: Discounts,
     pub awaits_confirmation: bool,
+    pub awaits_register: bool,
 }
 
 /// The address of each worker that this one talks to.
@@ -200,6 +201,12 @@ impl Membership {
     /// Whether the register disowns a mass of meters, and the operator has yet to say that it is right.
     pub(crate) fn awaits_confirmation(&self) -> bool {
         self.grounds.borrow().awaits_confirmation
+    }
+
+    /// Whether rounds wait for that, or for the first check of the register.
+    pub(crate) fn holds_rounds_back(&self) -> bool {
+        let grounds = self.grounds.borrow();
+        grounds.awaits_confirmation || grounds.awaits_register
     }
 
     /// Which meters the operator's register disowns in an interval.

@@ -61,6 +61,11 @@ impl MembershipWriter {
         self.grounds.send_modify(|grounds| grounds.awaits_confirmation = is_awaited);
     }
 
+    /// The same for the first check of the register.
+    pub fn await_register(&self, is_awaited: bool) {
+        self.grounds.send_modify(|grounds| grounds.awaits_register = is_awaited);
+    }
+
     /// Says which application the operator has grounds for. Its lead worker signs for no other rows.
     pub fn confirm(&self, confirmation: Option<Confirmation>) {
         self.grounds.send_modify(|grounds| grounds.confirmation = confirmation);

@@ -1,0 +1,15 @@
+# At a first start, depot meters gave cover while their mass waited
+
+**Fixed.** If nodes first started while an interval was open, and their registers disowned a mass of meters, that interval's totals took those meters for cover. A utility that held them could have read a home.
+
+**Found by** the promise check's `depots-all-late`, with seed 52207 on a1a34b19. Four districts were opened that were one home short of their cover.
+
+**Cause.** A regression of [the wait for a mass](../mass-disowning.md). That keeps new rounds from opening, and leaves open ones with the last accepted check. A node with no stored check opened a round 20 ms before its first check ended, and so had nothing disowned.
+
+**Fix.** With a register and no stored check, no round opens until the first check has been tried.
+
+**Another option.** Giving open rounds the unconfirmed mass would refuse an interval for good after each bad export, since a check follows a round's opening.
+
+**Test.** `with_no_stored_check_no_round_opens_until_one_is_tried`, and that case.
+
+**Cost.** At its first start, or with a blank machine, a node opens no round until it has read its register or failed to. Reports wait on its disk.
