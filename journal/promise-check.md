@@ -491,3 +491,5 @@ The list has lost no line, and no older case has changed. It lacked 21 promises,
 | `gridsum-lab check` excuses a link that has no room. | Yes. Without `links.csv` it judges as before. |
 | DG3 said "copy" for "datagram". | **No.** It has its words again, and a note that the product promises less. So have M2 and DG5. |
 | A committee that is down may get 30 datagrams from a meter that knows of no link, and not 10. | Looser than that new test was. It is about what 8f8c1c2c sent, and what DG2 needs. |
+
+## All 149 cases, on a1a34b19

@@ -17,7 +17,7 @@ Both cures for late totals had flaws that their own simulator plans and models h
 
 ### What the fixes cost at two million meters
 
-They cost nothing that three runs can show. Each was a sharp burst through relays beside two liars, with seeds 6611 to 6613, in turn on one machine with 32 cores. All six passed the check, and counted every reading that was sent on time.
+The first fixes cost nothing that three runs can show. Each was a sharp burst through relays beside two liars, with seeds 6611 to 6613, in turn on one machine with 32 cores. All six passed the check, and counted every reading that was sent on time.
 
     gridsum-lab scenario --out town --meters 2000000 --interval-s 900 --cutoff-s 60 --intervals 1 --burst sharp --seed 6611 \
         --fault 'kind="lie", nodes=[2,5], strategy="all", at_s=0'
@@ -46,7 +46,33 @@ The next fixes cost nothing that shows either. These runs had one million meters
 | cutoff to the last total, ms | 296, 252, 305 | 242, 293, 250 |
 | readings not listed | 241, 259, 250 | 275, 277, 244 |
 
-The whole promise check, the campaign, the fuzzers and the mutants have not run on this code.
+Two million meters were played again near the end, as in the first table. All six passed, and none lost a reading that was owed a place. The host was busy in the first four runs.
+
+| | 3acd3b40 | a1a34b19 |
+|---|--:|--:|
+| the five honest nodes' CPU, s | 711, 733, 430 | 749, 619, 539 |
+| the largest honest node's memory, MB | 1,565, 1,496, 1,437 | 1,604, 1,543, 1,501 |
+| receipts' p99, s | 41, 51, 19 | 51, 33, 33 |
+| the slowest receipt, s | 101, 92, 98 | 107, 104, 104 |
+| cutoff to the last total, ms | 457, 706, 344 | 608, 515, 347 |
+| meters' datagrams, millions | 13.2, 13.8, 7.2 | 12.4, 9.5, 7.5 |
+| readings not listed, none of them owed a place | 399, 485, 456 | 442, 516, 500 |
+
+In each pair the newer build took 3 to 4% more memory, its slowest receipt came 6 to 12 s later, and it listed about 40 fewer readings. Those are probably of meters that die as they send, but were not traced.
+
+### The last checks
+
+[The promise check](promise-check.md#all-149-cases-on-a1a34b19) has its own entry. The fuzzers and the mutants last ran near 0bccd9cb. Eleven fuzzers found nothing in 200 s each, and `datagrams` failed on an outdated demand, which was replaced and not run again. With 20 seeds, 82 of 83 mutants were caught, and the last now has a direct test. Of 1,690 new seeds of the simulator one failed, by [forgetful-anchor-waits](bugs/bug-forgetful-anchor-waits.md). The campaign has not run since 3acd3b40.
+
+These leads are not traced, and have no test:
+
+- A new device that has run on a bench is billed 280 kWh for 523 after a swap that was put off. The invoice is marked, and its display is refused. So is that of a device which is fitted twice.
+- A rounded id passes `roster sync` on a lone `planned` or dated `removed` line, and one bad line holds up a followed file's dated swaps.
+- One stuck interval may hold up the auditor until later stubs are pruned.
+- A blank anchor and a node's restart begin cells' versions anew, which may let a resumed node in. An anchor's disk that is under 10 s old passes for whole.
+- A blank machine whose clock is in 1970, and which has no `anchor.first`, may pass for a timely first start.
+- One early parcel at a fast gateway may take away the receipts' share of a thin link.
+- The page goes by the browser's rules for a zone, which can be older than the programs'.
 
 ## From 1bd5d95f to 3acd3b40
 

@@ -192,6 +192,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [firmware-outgrew-flash](bug-firmware-outgrew-flash.md): the Cortex-M0's image no longer fitted 256 KB.
 - [firmware-reset](bug-firmware-reset.md): two liars ran the firmware out of memory.
 - [first-reading-late](bug-first-reading-late.md): the README's first reading could be told `late`.
+- [first-round-outruns-register](bug-first-round-outruns-register.md): at a first start, depot meters gave cover while their mass waited.
 - [first-sample-forgets-falls](bug-first-sample-forgets-falls.md): a new meter's wrong first sample has the old one's leap billed as exact.
 - [first-sign-ends-backlog](bug-first-sign-ends-backlog.md): a backlog that began at the meter's start was dated by its arrival.
 - [five-silent-hold-vetting](bug-five-silent-hold-vetting.md): a gateway held parcels past the cutoff while five operators were silent.
@@ -234,6 +235,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [gaps-fill-profile](bug-gaps-fill-profile.md) (a limit): with short intervals, frequent gaps shorten what a meter remembers.
 - [gaps-in-abstentions](bug-gaps-in-abstentions.md): five gaps in the first form of abstentions.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
+- [gateway-clock-fails-tls](bug-gateway-clock-fails-tls.md): a gateway whose clock is outside the operators' certificates loses every reading.
 - [gateway-keeps-first-authorities](bug-gateway-keeps-first-authorities.md): a gateway looked for handovers with the authorities of its start.
 - [gateway-only-meter-keeps-class](bug-gateway-only-meter-keeps-class.md): a meter with only a gateway did not follow its new class.
 - [gateway-reads-tokens-too-early](bug-gateway-reads-tokens-too-early.md): a gateway kept the tokens and authorities that its files had at a committee's announcement.
@@ -427,6 +429,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [page-frozen-by-long-answers](bug-page-frozen-by-long-answers.md): one liar froze the page at every poll.
 - [page-liar-hides-its-proofs](bug-page-liar-hides-its-proofs.md): old totals made the page misjudge true evidence.
 - [page-misreads-evidence](bug-page-misreads-evidence.md): much true evidence hid a liar, or was called false.
+- [page-stops-at-three-denials](bug-page-stops-at-three-denials.md): the page called an interval unpublished that three operators served.
 - [parcel-file-has-no-owner](bug-parcel-file-has-no-owner.md): a gateway's file of parcels can be overwritten, or left behind.
 - [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
 - [part-outgrows-payload-limit](bug-part-outgrows-payload-limit.md): parts outgrew a limit that the broker does not name.
@@ -623,6 +626,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [sslrootcert-adds-to-public-roots](bug-sslrootcert-adds-to-public-roots.md): the office trusted public authorities beside `sslrootcert`.
 - [stale-key-voids-handover](bug-stale-key-voids-handover.md): one liar voided every ceremony with an old key.
 - [stale-sockets](bug-stale-sockets.md): a meter with a new address never reported again.
+- [stale-submit-flips-class](bug-stale-submit-flips-class.md): a `submit` that outlived the next close turned a meter's class back.
 - [stale-time-shows-load](bug-stale-time-shows-load.md): an old time showed when a reading's last sample came.
 - [stale-tokens-lose-a-slice](bug-stale-tokens-lose-a-slice.md): a worker with an old copy of the tokens refuses its slice's uploads.
 - [stall-after-changes](bug-stall-after-changes.md): an outage in a roll-out multiplied a node's memory.
