@@ -492,4 +492,25 @@ The list has lost no line, and no older case has changed. It lacked 21 promises,
 | DG3 said "copy" for "datagram". | **No.** It has its words again, and a note that the product promises less. So have M2 and DG5. |
 | A committee that is down may get 30 datagrams from a meter that knows of no link, and not 10. | Looser than that new test was. It is about what 8f8c1c2c sent, and what DG2 needs. |
 
-## All 149 cases, on a1a34b19
+## All 146 cases, on a1a34b19
+
+These were played with the new seed 52207, on one release build, by an author of its fixes. **139 kept every rule. No saved reading was lost, no total was wrong, and no two differed.** B1 was judged 1,066,256 times, and the judge caught all 57 doctored copies of `small`.
+Seventeen ran at a time on 17 cores, and later on 22. Builds shared some of those, and the machine's load was often over 100, and once over 300.
+
+| case | rule | what happened |
+|---|---|---|
+| `depots-all-late` | E3, E4 | Disowned meters gave cover in the first interval. That leak [is fixed](bugs/bug-first-round-outruns-register.md). |
+| all five `depots-*` | B15, and B8 in one | Their registers disown a mass, which [waits for a person](mass-disowning.md), and the cases had nobody to answer. |
+| `relayed-busy` | M3 | 551 of 11,292 answers were late, and the last came 69.5 s after its totals. This was at the peak of the load. It was not traced, nor played again. |
+| `real-wrong-clocks` | B14 | A meter whose clock was an interval ahead asked one operator about one reading, was told `late`, and asked no more. It is not traced, and has no test. |
+
+The depots' operators now confirm by the runbook. A reader who did not write that change accepted it: faults, deadlines, rules and seeds are as they were. It would be stricter to answer only once. With it and the fix, all five cases kept every rule with the same seed.
+
+The last fixes, from 82e70a9c on, had only those five. The campaign's cases and `--anchors` were not played.
+
+Before that, 30 cases were played on c554f086 with seed 41109, and 28 kept every rule.
+
+| case | rule | what happened |
+|---|---|---|
+| `mesh-censor` | M2 | Two of 2,666 meters lost over half of their time. [It is open.](bugs/bug-held-meter-gives-way.md) |
+| `months-liars` | E2, M3 | `gridsum history` took 15.6 s as a handover was adopted, so a new device started after its first cutoff. That wait was not traced. The late reading [was never answered](bugs/bug-late-first-reading-never-answered.md). |

@@ -62,7 +62,7 @@ In each pair the newer build took 3 to 4% more memory, its slowest receipt came 
 
 ### The last checks
 
-[The promise check](promise-check.md#all-149-cases-on-a1a34b19) has its own entry. The fuzzers and the mutants last ran near 0bccd9cb. Eleven fuzzers found nothing in 200 s each, and `datagrams` failed on an outdated demand, which was replaced and not run again. With 20 seeds, 82 of 83 mutants were caught, and the last now has a direct test. Of 1,690 new seeds of the simulator one failed, by [forgetful-anchor-waits](bugs/bug-forgetful-anchor-waits.md). The campaign has not run since 3acd3b40.
+[The promise check](promise-check.md#all-146-cases-on-a1a34b19) has its own entry. The fuzzers and the mutants last ran near 0bccd9cb. Eleven fuzzers found nothing in 200 s each, and `datagrams` failed on an outdated demand, which was replaced and not run again. With 20 seeds, 82 of 83 mutants were caught, and the last now has a direct test. Of 1,690 new seeds of the simulator one failed, by [forgetful-anchor-waits](bugs/bug-forgetful-anchor-waits.md). The campaign has not run since 3acd3b40.
 
 These leads are not traced, and have no test:
 

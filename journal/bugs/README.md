@@ -707,6 +707,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unnamed-disowned-refuse-district](bug-unnamed-disowned-refuse-district.md) (a limit): silent disowned meters are discounted where workers cannot name them.
 - [unnoted-vote](bug-unnoted-vote.md): a vote whose note cannot be written leaves all the same.
 - [unpublished-pages-nobody](bug-unpublished-pages-nobody.md): a node that could publish nothing said that it was ready.
+- [unread-register-gives-cover](bug-unread-register-gives-cover.md): until a register has been read once, meters in a depot give cover.
 - [unread-requests-fill-node](bug-unread-requests-fill-node.md): a burst of requests was read before any was handled.
 - [unread-telegrams](bug-unread-telegrams.md): some meters and dongles gave no reading at all.
 - [unreceipted-statement-forgotten](bug-unreceipted-statement-forgotten.md): a meter forgot statements that had no receipt.

@@ -6,10 +6,12 @@
 
 **Cause.** A regression of [the wait for a mass](../mass-disowning.md). That keeps new rounds from opening, and leaves open ones with the last accepted check. A node with no stored check opened a round 20 ms before its first check ended, and so had nothing disowned.
 
-**Fix.** With a register and no stored check, no round opens until the first check has been tried.
+**Fix.** With a register and no stored check, no round opens until the first check has been tried. A reader of that fix saw that a data folder which is lost while a mass waits leaves only an empty copy, so that counts as no check too.
+
+A first read that fails [still leaves that hole](bug-unread-register-gives-cover.md).
 
 **Another option.** Giving open rounds the unconfirmed mass would refuse an interval for good after each bad export, since a check follows a round's opening.
 
-**Test.** `with_no_stored_check_no_round_opens_until_one_is_tried`, and that case.
+**Test.** `with_no_stored_check_no_round_opens_until_one_is_tried` and `nor_does_one_if_the_data_folder_is_lost_while_a_mass_waits`. That case now keeps every rule with the same seed.
 
-**Cost.** At its first start, or with a blank machine, a node opens no round until it has read its register or failed to. Reports wait on its disk.
+**Cost.** At its first start, or with a blank machine, a node is not ready until it has read its register or failed to, which takes 300 s for a URL that hangs. Three such nodes hold up the totals for that long. Reports wait on its disk.

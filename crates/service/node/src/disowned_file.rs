@@ -46,8 +46,9 @@ impl Disownings {
         let waiting = data_dir.join(UNCONFIRMED_NAME);
         let unconfirmed = waiting.exists().then(|| read(&waiting).unwrap_or_default());
         let is_saved = sound[0].is_some() && sound[0] == sound[1];
-        let is_unread = stored.is_none() && unconfirmed.is_none();
         let accepted = stored.unwrap_or_default();
+        // An empty copy may be all that is left of a mass that waited.
+        let is_unread = sound[0].is_none() && accepted == Discounts::default() && unconfirmed.is_none();
         let mut it = Self { data_dir: data_dir.into(), copy, accepted, unconfirmed, is_unread, is_saved };
         it.is_saved = is_saved || !is_unread && it.save();
         it
@@ -219,6 +220,15 @@ mod tests {
         }
         open().take(Discounts::default(), |_| false);
         assert!(!open().is_unread);
+    }
+
+    #[test]
+    fn nor_does_one_if_the_data_folder_is_lost_while_a_mass_waits() {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path().join("data");
+        assert!(start(folder.path()).must_wait());
+        std::fs::remove_dir_all(&data).unwrap();
+        assert!(Disownings::open(&data, &folder.path().join("operator.key")).is_unread);
     }
 
     #[test]

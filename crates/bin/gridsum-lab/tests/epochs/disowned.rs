@@ -201,6 +201,17 @@ fn a_district_that_has_gone_to_a_depot_shows_no_home_that_the_registers_call_rem
     assert!(one_home.is_barred(), "{one_home:?}");
 }
 
+/// For all that the nodes know, 49 of these meters are in a depot.
+#[test]
+#[should_panic(expected = "known issue: unread-register-gives-cover")]
+fn nor_any_home_while_they_have_never_been_read() {
+    let rows = String::from_iter((1..=50).map(|it| row(it, "Harbour", it)));
+    let mut it = Deployment::found(&FOUR, rows, "--interval 2s --cutoff 2s --notice 6");
+    FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
+    start(&mut it);
+    assert_eq!(statement_of(&it, 1..=50).wh(), None, "known issue: unread-register-gives-cover");
+}
+
 #[test]
 fn nor_a_new_home_that_is_approved_while_they_cannot_be_read() {
     let mut it = with_harbour_in_a_depot(50);

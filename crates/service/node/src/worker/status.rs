@@ -114,6 +114,9 @@ impl<E: Runtime> Worker<E> {
         if self.membership.awaits_confirmation() {
             return Err(crate::disowned_file::UNCONFIRMED.into());
         }
+        if self.membership.holds_rounds_back() {
+            return Err("it begins no interval until it has first read its register".into());
+        }
         let (configuration, withheld) = (self.membership.configuration(), self.withheld.borrow());
         if withheld.settled + 1 < configuration.settled {
             return Err(format!("catching up from interval {}", withheld.settled));
