@@ -216,7 +216,7 @@ mod tests {
         let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
         for _restart in 0..2 {
             let mut it = open();
-            assert!(it.is_unread && it.end_first_try() && !it.is_unread);
+            assert_eq!([it.is_unread, it.end_first_try(), it.is_unread], [true, true, false]);
         }
         open().take(Discounts::default(), |_| false);
         assert!(!open().is_unread);
