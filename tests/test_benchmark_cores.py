@@ -1,14 +1,14 @@
 """The stand-ins of `scripts/benchmark-cores` still speak the node's protocol."""
 
 import os
-import random
 import subprocess
 
 from conftest import GRIDSUM_LAB, ROOT
+from ports import reserve_port
 
 
 def test_one_node_passes_and_acks_every_reading_that_stand_ins_send_it(tmp_path):
-    cores, port = len(os.sched_getaffinity(0)) // 2, random.randrange(2_000, 3_000)
+    cores, port = len(os.sched_getaffinity(0)) // 2, reserve_port([*range(15), *range(1001, 1014, 2)])
     options = ["--gridsum", GRIDSUM_LAB, "--dir", tmp_path, "--meters", 9_000, "--cores", cores, "--port", port]
     done = subprocess.run([ROOT / "scripts/benchmark-cores", *map(str, options)], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr

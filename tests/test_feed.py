@@ -19,6 +19,7 @@ import pytest
 import requests
 from conftest import GRIDSUM, PAST_GAP, PATIENCE_S, PROGRAMS, ROOT, run_past
 from gridsum import Client, Stale
+from ports import reserve_port
 from pymodbus.client import ModbusTcpClient
 
 PATH = f"{PROGRAMS}:{Path(sys.executable).parent}:{os.environ['PATH']}:/usr/sbin"
@@ -37,11 +38,6 @@ def until(probe):
     return found
 
 
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
-
-
 def is_open(port):
     with socket.socket() as probe:
         return probe.connect_ex(("127.0.0.1", port)) == 0
@@ -51,7 +47,7 @@ class Room:
     """The programs of a control room. Each appends its output to NAME.out, and writes its log to NAME.log."""
 
     def __init__(self, folder, stack):
-        self.folder, self.stack, self.broker_port = folder, stack, free_port()
+        self.folder, self.stack, self.broker_port = folder, stack, reserve_port()
         self.mqtt = f"--mqtt=mqtt://127.0.0.1:{self.broker_port}"
         (folder / "areas.csv").write_text(AREAS)
 
@@ -199,7 +195,7 @@ def test_prometheus_has_each_figure_under_its_own_name_and_answers_the_dashboard
     text = requests.get(f"{room.url}/metrics", timeout=60).text
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     job = {"job_name": "gridsum-feed", "static_configs": [{"targets": [room.url.removeprefix("http://")]}]}
-    rules, port = str(ROOT / "deploy/prometheus/feed-alerts.yml"), free_port()
+    rules, port = str(ROOT / "deploy/prometheus/feed-alerts.yml"), reserve_port()
     settings = {"global": {"scrape_interval": "1s"}, "scrape_configs": [job], "rule_files": [rules]}
     (room.folder / "prometheus.yml").write_text(json.dumps(settings))
     options = "--config.file=prometheus.yml", "--storage.tsdb.path=series", f"--web.listen-address=127.0.0.1:{port}"
@@ -382,5 +378,6 @@ def test_a_wrong_setting_stops_the_feed_and_says_what_to_do(room, past, ticking)
     ],
 )
 def test_the_examples_run(script, signs):
-    done = subprocess.run([ROOT / "examples" / script], env=os.environ | {"PATH": PATH}, capture_output=True, text=True)
+    env = os.environ | {"PATH": PATH, "PORTS": " ".join(str(reserve_port()) for _ in range(3))}
+    done = subprocess.run([ROOT / "examples" / script], env=env, capture_output=True, text=True)
     assert done.returncode == 0 and all(sign in done.stdout for sign in signs), done.stdout + done.stderr

@@ -2,7 +2,6 @@
 
 import json
 import os
-import socket
 import subprocess
 import time
 from contextlib import ExitStack
@@ -10,6 +9,7 @@ from datetime import UTC, datetime
 
 import pytest
 from bridge import Board, Outside, provision
+from ports import reserve_port
 from world import BUILT, M4
 
 INTERVAL_S = 4
@@ -34,10 +34,9 @@ class Town:
 
     def __init__(self, folder, stack):
         self.folder, self.stack = folder, stack
-        listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(14)]
-        self.addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
-        for listener in listeners:
-            listener.close()
+        # Uploads are taken 1,000 above the port for peers.
+        ports = [reserve_port() for _ in range(7)] + [reserve_port([0, 1000]) for _ in range(7)]
+        self.addresses = [f"127.0.0.1:{port}" for port in ports]
 
     def run(self, line):
         program, *words = line.split()

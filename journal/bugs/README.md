@@ -669,6 +669,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [sync-service-says-no-error](bug-sync-service-says-no-error.md): `roster sync --follow` kept its errors to itself.
 - [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.
 - [table-loses-rows](bug-table-loses-rows.md): one flipped bit in a table of PostgreSQL hid a move, or left a meter out of a run.
+- [tests-guess-ports](bug-tests-guess-ports.md): tests-guess-ports: a test gives its programs a port that something else has.
 - [thaw-unnoticed](bug-thaw-unnoticed.md): four kinds of thaw left a wrong invoice unmarked.
 - [thin-link-turns](bug-thin-link-turns.md): on a thin link, two faulty relays can cost a meter most of its time.
 - [three-restarts-stop-totals](bug-three-restarts-stop-totals.md): three sites that restarted in their first boot stopped all totals.
