@@ -231,6 +231,34 @@ fn readings_that_a_wrong_clock_has_dated_remove_no_other() {
 }
 
 #[test]
+fn nor_do_those_whose_intervals_the_caller_took_from_that_clock() {
+    let jumps: [&[Interval]; 3] = [&[1000, 1001, 1002], &[1000, 2000, 3000, 4000], &[1000, 6, 2000, 2001, 7]];
+    for (intervals, is_dated) in jumps.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (_, mut meter) = World::new().factory();
+        match is_dated {
+            true => meter.post(close(5), 5, 500).unwrap(),
+            false => drop(meter.post_by_clock(close(5), 0, 5, 500).unwrap()),
+        }
+        intervals.iter().for_each(|&interval| meter.post(close(interval), interval, 6).unwrap());
+        assert_eq!(meter.reading(5), Some(500), "{intervals:?}");
+    }
+}
+
+#[test]
+fn a_meter_that_never_hears_the_operators_still_forgets_its_readings_even_after_a_jump() {
+    let world = World::new();
+    for (step, jump) in [(1, 0), (4, 0), (96, 0), (1, 1000), (96, 1000)] {
+        let config = Config { keep_ms: 2 * 96 * INTERVAL_MS, readings_max: 1000, ..config() };
+        let mut meter = Meter::open(world.factory().0, config, world.trusted()).unwrap();
+        let intervals = Vec::from_iter([5].into_iter().chain((5 + step..=5 + 5 * 96).step_by(step as usize)));
+        let named = |interval| if interval > 5 { interval + jump } else { interval };
+        intervals.iter().for_each(|&it| meter.post(close(named(it)), named(it), 6).unwrap());
+        let oldest = intervals.into_iter().find(|&it| meter.reading(named(it)).is_some());
+        assert_eq!(oldest, Some(5 + 3 * 96), "{step} {jump}");
+    }
+}
+
+#[test]
 fn no_reading_of_one_deployment_is_signed_for_another() {
     let (world, next) = (World::new(), World::beginning_at(close(20)));
     let (flash, mut meter) = world.factory();
