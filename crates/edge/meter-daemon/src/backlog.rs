@@ -15,13 +15,15 @@
 //! whatever waits in it.
 
 use crate::clock::ClockReading;
+use crate::lateness::{Arrivals, tolerance_in_force};
 use crate::rhythm::Rhythm;
+use crate::sample::SourceEvent;
 use gridsum_protocol::UnixMs;
 
 /// A sign of life that is read so soon after a hold-up may have waited through it.
 const SETTLE_MS: u64 = 1000;
 /// Signs that are closer together than this are a backlog's, whatever their usual pace.
-const BURST_GAP_MS: u64 = 50;
+pub(crate) const BURST_GAP_MS: u64 = 50;
 /// But for so many, which are one sign that was written with further line breaks.
 const TWINS_MAX: u8 = 2;
 /// A backlog takes no longer to read than it took to form, or than this. Signs that are still quick have a new pace.
@@ -63,9 +65,14 @@ impl TelegramBacklog {
         Self { opened_ms, earliest_ms: opened_ms, tolerance_ms: tolerance_ms.max(AGE_MS_MIN) }
     }
 
+    /// How long a telegram that arrives now can have waited.
+    pub fn age_ms(&self, uptime_ms: u64) -> u64 {
+        uptime_ms.saturating_sub(self.earliest_ms)
+    }
+
     /// Takes the arrival of a telegram, after which its meter stays silent for at least `period_ms`.
     pub fn arrive(&mut self, uptime_ms: u64, period_ms: u64) -> Age {
-        let age_ms = uptime_ms.saturating_sub(self.earliest_ms);
+        let age_ms = self.age_ms(uptime_ms);
         self.earliest_ms = self.earliest_ms.min(uptime_ms) + period_ms;
         match age_ms / self.tolerance_ms {
             0 => Age::Fresh,
@@ -77,11 +84,7 @@ impl TelegramBacklog {
     /// Takes the arrival of a damaged telegram. It earns no time, since anyone can make one. But the input is opened anew
     /// if the next could otherwise be stale.
     pub fn arrive_damaged(&self, uptime_ms: u64) -> Age {
-        if uptime_ms.saturating_sub(self.earliest_ms) < self.tolerance_ms / 2 {
-            Age::Fresh
-        } else {
-            Age::Ageing
-        }
+        if self.age_ms(uptime_ms) < self.tolerance_ms / 2 { Age::Fresh } else { Age::Ageing }
     }
 
     /// Whether the program has been held up since the input was opened.
@@ -100,6 +103,8 @@ pub(crate) struct SignBacklog {
     twins: u8,
     line_ms: u64,
     rhythm: Rhythm,
+    arrivals: Arrivals,
+    tolerance_ms: u64,
     hold_up: Option<HoldUp>,
     first_rows: FirstRows,
 }
@@ -131,12 +136,15 @@ impl SignBacklog {
     pub fn new(interval_ms: u64, tolerance_ms: u64) -> Self {
         let late_ms_max = tolerance_ms.min(interval_ms / LATE_PARTS).max(LATE_MS_MIN);
         let rhythm = Rhythm::new(late_ms_max, tolerance_ms);
+        let tolerance_ms = tolerance_in_force(interval_ms, tolerance_ms);
         Self {
             late_ms_max,
             last: None,
             twins: 0,
             line_ms: 0,
             rhythm,
+            arrivals: Arrivals::new(tolerance_ms),
+            tolerance_ms,
             hold_up: None,
             first_rows: FirstRows::Awaited,
         }
@@ -164,6 +172,11 @@ impl SignBacklog {
             self.first_rows = FirstRows::CaughtUp;
         }
         is_paced
+    }
+
+    /// Takes the same arrival, and says how long the sign may have waited if it counts.
+    pub fn lateness(&mut self, arrival: ClockReading) -> Option<SourceEvent> {
+        self.arrivals.note(arrival.uptime_ms, self.tolerance_ms)
     }
 
     fn is_paced(&mut self, ClockReading { uptime_ms: now_ms, resumed_ms, .. }: ClockReading) -> bool {

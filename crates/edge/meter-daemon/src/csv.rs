@@ -54,8 +54,9 @@ pub(crate) fn read_rows(
         let row = match (line, &mut paced) {
             (Line::Blank | Line::EmptyCells, None) => continue,
             (Line::Blank, Some((repeater, backlog))) => {
+                let late = backlog.lateness(arrival).into_iter();
                 match backlog.is_fresh(arrival) {
-                    true => repeater.sample(arrival.now_ms, arrival).into_iter().try_for_each(&mut tell)?,
+                    true => late.chain(repeater.sample(arrival.now_ms, arrival)).try_for_each(&mut tell)?,
                     false => tell(repeater.skip())?,
                 }
                 continue;

@@ -2,6 +2,7 @@
 
 use crate::error::DaemonError;
 use crate::late_moves;
+use crate::lateness::LateSamples;
 use crate::pace::PaceCheck;
 use crate::power_failures;
 use crate::power_watch::PowerWatch;
@@ -22,6 +23,7 @@ pub(crate) struct Feed {
     watch: PowerWatch,
     pace: PaceCheck,
     stand_ins: StandIns,
+    late: LateSamples,
     /// Whether a stand-in that was no repeat has been left out, so that the meter has yet to hear its values.
     has_news: bool,
     has_had_sample: bool,
@@ -40,6 +42,7 @@ impl Feed {
             watch,
             pace: PaceCheck::default(),
             stand_ins: StandIns::new(*schedule, tolerance_ms),
+            late: LateSamples::new(*schedule, tolerance_ms),
             has_news: false,
             has_had_sample: false,
             tolerance_ms,
@@ -64,15 +67,13 @@ impl Feed {
                 }
                 let power = self.watch(&sample, is_live.then(|| home.folder()));
                 self.has_news |= !std::mem::take(&mut self.is_repeat);
+                let mark_ms = home.peek(|meter| meter.mark_ms());
                 if let Some(taken_ms) = self.taken_ms.take()
-                    && self.stand_ins.would_mislead(
-                        sample.at_ms,
-                        taken_ms,
-                        home.peek(|meter| meter.mark_ms()),
-                    )
+                    && self.stand_ins.would_mislead(sample.at_ms, taken_ms, mark_ms)
                 {
                     return Ok(Vec::new());
                 }
+                let sample = self.late.date(sample, mark_ms);
                 let notes = SampleNotes { is_repeat: !std::mem::take(&mut self.has_news), power };
                 let entries = home.with(|meter| meter.sample_with(now, sample, notes))?;
                 let lags = matches!(power, Power::Uncounted | Power::NeverCounted);
@@ -92,6 +93,7 @@ impl Feed {
             SourceEvent::Power(power_w) => self.power_w = Some(power_w),
             SourceEvent::Repeat => self.is_repeat = true,
             SourceEvent::TakenAt(taken_ms) => self.taken_ms = Some(taken_ms),
+            SourceEvent::Late { uptime_ms, late_ms } => self.late.note(uptime_ms, late_ms),
             SourceEvent::Interrupted => home.with(|meter| meter.interrupt(now))?,
             SourceEvent::PowerFailures(counts) => power_failures::note(home, counts, now)?,
             SourceEvent::Skipped(_) => {}

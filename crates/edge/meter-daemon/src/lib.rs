@@ -16,6 +16,7 @@ mod fault_tests;
 mod feed;
 mod home_assistant;
 mod late_moves;
+mod lateness;
 mod lines;
 #[cfg(test)]
 mod load_tests;

@@ -14,6 +14,7 @@ use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Threshold, UnixMs};
+use std::cell::Cell;
 use std::fmt::Write;
 
 const INTERVAL_S: u64 = 900;
@@ -347,7 +348,6 @@ fn nor_do_those_that_are_updated_two_or_three_times_in_an_interval() {
 
 /// The source is away for 200 s after it.
 #[test]
-#[should_panic(expected = "known issue: short-hold-up-moves-sample")]
 fn a_last_sign_that_was_held_up_moves_no_boundary_beyond_the_tolerance() {
     let last_s = LEAD_S + 4 * INTERVAL_S - 50;
     let written = (LEAD_S % 10..SECONDS).step_by(10).filter(|it| !(last_s + 1..last_s + 200).contains(it));
@@ -369,10 +369,62 @@ fn a_last_sign_that_was_held_up_moves_no_boundary_beyond_the_tolerance() {
     csv::read_rows(text.as_bytes(), signs, || arrivals.next().unwrap(), tell).unwrap();
     let Outcome { readings, .. } = live(events, true, 30_000).unwrap();
     assert!(readings.len() >= 6, "{readings:?}");
-    assert!(
-        readings.iter().all(|wh| wh.abs_diff(900) <= 31),
-        "known issue: short-hold-up-moves-sample: {readings:?}"
-    );
+    assert!(readings.iter().all(|wh| wh.abs_diff(900) <= 31), "{readings:?}");
+}
+
+/// What a home of this power sends, whose telegrams have no time. Each is given with the second in which it is written and
+/// the one in which it arrives. Without `is_checked` they have no checksum either.
+fn held_up(watts: u64, is_checked: bool, telegrams: &[(u64, u64)]) -> Outcome {
+    let timing = Timing { clock: TimeSource::Host, winter_offset_hours: 1, tolerance_ms: 30_000 };
+    let (mut sampler, mut events, next) = (Sampler::new(timing), Vec::new(), Cell::new(0));
+    let text = |&(second, _): &(u64, u64)| {
+        let text = telegram(steady(watts, 1)(second).0 + second / 7 % 2 * watts.min(1), watts as i64);
+        if is_checked { text } else { format!("{}!\r\n", text.split_once('!').unwrap().0) }
+    };
+    while let Some(&(written_s, _)) = telegrams.get(next.get()) {
+        // The input is opened anew after the last arrival, or else while the source is away.
+        let last_s = next.get().checked_sub(1).map_or(0, |last| telegrams[last].1);
+        let opened_s = if written_s > last_s + 60 { written_s } else { last_s };
+        let backlog = TelegramBacklog::new(time_ms(opened_s), 30_000);
+        let input = String::from_iter(telegrams[next.get()..].iter().take(70).map(text));
+        let now = || at(time_ms(telegrams[next.replace(next.get() + 1)].1));
+        let mut tell = |event| {
+            events.push((time_ms(telegrams[next.get() - 1].1), event));
+            Ok(())
+        };
+        let source = SampleSource::Tcp(String::new());
+        source.read_telegrams(input.as_bytes(), backlog, now, &mut sampler, &mut tell).unwrap();
+    }
+    live(events, false, 30_000).unwrap()
+}
+
+/// Telegrams come every 10 s. One from before a close is held up, and the source is then away for 200 s.
+#[test]
+fn nor_does_a_last_telegram() {
+    let close_s = LEAD_S + 4 * INTERVAL_S;
+    for (before_s, late_s, count) in [(50, 25, 6), (40, 12, 6), (40, 29, 6), (20, 5, 8), (20, 0, 8)] {
+        for is_checked in [true, false] {
+            let last_s = close_s - before_s;
+            // Without checksums, one more must follow it.
+            let away = last_s + if is_checked { 1 } else { 11 }..last_s + 200;
+            let written = (LEAD_S % 10..SECONDS).step_by(10).filter(|it| !away.contains(it));
+            let arrival = |it| if (last_s..away.start).contains(&it) { it.max(last_s + late_s) } else { it };
+            let telegrams = Vec::from_iter(written.map(|it| (it, arrival(it))));
+            let [busy, idle] = [3600, 0].map(|watts| held_up(watts, is_checked, &telegrams));
+            let case = format!("{before_s} {late_s} {is_checked}: {busy:?}");
+            assert!(busy.readings.iter().all(|wh| wh.abs_diff(900) <= 31), "{case}");
+            assert!(!is_checked || busy.readings.len() == count, "{case}");
+            assert!(busy.readings.len() >= 6 && busy.sent == idle.sent, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_slow_dongle_that_keeps_its_pace_is_not_taken_to_be_late() {
+    for pace_s in [7, 19, 29, 31, 47, 59] {
+        let telegrams = Vec::from_iter((1..SECONDS).step_by(pace_s).map(|it| (it, it)));
+        assert_all_are_read(&held_up(3600, true, &telegrams), 3600, 60, &format!("every {pace_s} s"));
+    }
 }
 
 #[test]

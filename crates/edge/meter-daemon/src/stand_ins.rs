@@ -22,8 +22,8 @@ impl StandIns {
     /// sample that stands for the last boundary.
     pub fn would_mislead(&self, at_ms: UnixMs, taken_ms: UnixMs, mark_ms: Option<UnixMs>) -> bool {
         let Self { schedule, tolerance_ms } = *self;
-        let boundary_ms = self.nearest_boundary(at_ms);
-        let is_marked = mark_ms.is_some_and(|mark_ms| self.nearest_boundary(mark_ms) == boundary_ms);
+        let boundary_ms = nearest_boundary(&schedule, at_ms);
+        let is_marked = mark_ms.is_some_and(|mark_ms| nearest_boundary(&schedule, mark_ms) == boundary_ms);
         if is_marked || at_ms.abs_diff(boundary_ms) > tolerance_ms {
             return false;
         }
@@ -34,9 +34,9 @@ impl StandIns {
         !(boundary_ms.saturating_sub(tolerance_ms)..=boundary_ms + late_ms_max).contains(&taken_ms)
             || mark_ms.is_some_and(is_short)
     }
+}
 
-    fn nearest_boundary(&self, at_ms: UnixMs) -> UnixMs {
-        let closed = self.schedule.last_closed(at_ms.saturating_add(self.schedule.interval_ms / 2));
-        closed.map_or(self.schedule.start(0), |interval| self.schedule.close(interval))
-    }
+pub(crate) fn nearest_boundary(schedule: &Schedule, at_ms: UnixMs) -> UnixMs {
+    let closed = schedule.last_closed(at_ms.saturating_add(schedule.interval_ms / 2));
+    closed.map_or(schedule.start(0), |interval| schedule.close(interval))
 }
