@@ -26,4 +26,4 @@ The program is *held up* at its start, when nothing has read its clocks for 3 s,
 | Home Assistant | at the second poll in a row that is at most 5 s from the last |
 | a pipe | once two gaps in a row between signs are half their old length at least, or after as long as the hold-up lasted, and 10 s at least. Signs that are [still a little quick](bugs/bug-slow-backlog-in-mid-run.md) must first make up for it. At a start, [old rows prolong that](bugs/bug-slow-backlog-at-start.md). |
 
-Up to three empty lines that come together are one sign. Signs that [keep coming in bunches](bugs/bug-uneven-signs-silence-meter.md), at most the tolerance or 12 s apart, have their mean gap for a pace. A pipe is also held up at its first sign, and by one that is later than its pace by the tolerance, or by an eighth of the interval if that is less, and by 2 s in any case. A shorter hold-up goes unnoticed, and [moves a sample](bugs/bug-short-hold-up-moves-sample.md) by no more than its length. So does a writer that lets old signs through at a steady pace: the meter's host is trusted.
+Up to three empty lines that come together are one sign. Signs that [keep coming in bunches](bugs/bug-uneven-signs-silence-meter.md), at most the tolerance or 12 s apart, have their mean gap for a pace. A pipe is also held up at its first sign, and by one that is later than its pace by the tolerance, or by an eighth of the interval if that is less, and by 2 s in any case. After [a shorter hold-up](bugs/bug-short-hold-up-moves-sample.md), a sign or a telegram counts, but stands for no boundary that it may be too old for. A writer that lets old signs through at a steady pace goes unnoticed: the meter's host is trusted.

@@ -6,7 +6,9 @@
 
 **Cause.** That fix. Two updates are then under three quarters of the interval. Before it, such readings were signed, and covered 44 s of the 60. A wrong reading is worse than a missing one, so the fix stays.
 
-**A fix to try.** Wait for the next update, if that makes the reading long enough and is within the tolerance.
+**Looked at.** A reading lies between two updates, so it covers 44 s, which is too short, or at least 66 s. Each reading of 66 s moves the boundary's sample on by 6 s, and that must stay within 30 s of the boundary. So no choice of samples gives more than ten readings in a row: only a short or an interpolated reading would.
+
+To wait for the next update would move the loss, and not remove it. The first sample after a boundary is up to 22 s late, so waiting gains about one reading in a run before the tolerance ends it. It would also need real samples to be left out, whose merged movements [can pass for coarse steps](bug-hang-moves-boundary.md). Nothing was built.
 
 **Meanwhile.** Update the sensors at least four times in an interval.
 
