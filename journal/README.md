@@ -200,6 +200,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A mesh is planned with room for a partition](room-on-a-mesh.md).
 - [Keeping hidden branches from being decided, which was not enough](heavy-seals.md).
 - [Overlapping laps](overlapping-laps.md): where a far operator's 80 seconds went.
+- [The time by which a gateway checks certificates](time-for-certificates.md).
 - [Presumed links: any meter may be on a full one](presumed-links.md).
 - [Stays: how `submit` follows a handover on a tight link](stays.md).
 - [Abstentions: going on past an interval that is stuck](abstentions.md).

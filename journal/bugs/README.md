@@ -147,6 +147,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [early-enrolment-misses-contract](bug-early-enrolment-misses-contract.md): a meter that was enrolled a little early got the standard tariff.
 - [early-file-fails-by-http](bug-early-file-fails-by-http.md): by HTTP, a meter does not find its committee's predecessor.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
+- [early-parcel-puts-off-receipts](bug-early-parcel-puts-off-receipts.md): one early parcel at a fast gateway put off a mesh's receipts.
 - [early-reports-wait-longest](bug-early-reports-wait-longest.md): in a backlog, a report whose checker was its relay, or was absent, went to the back.
 - [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
 - [empty-cells-pass-for-life](bug-empty-cells-pass-for-life.md): a row with empty registers passed for a sign of life.
@@ -752,5 +753,6 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [write-points-drops-columns](bug-write-points-drops-columns.md): `--write-points` drops other columns.
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
 - [wrong-clock-empties-outbox](bug-wrong-clock-empties-outbox.md): two readings under a wrong clock removed all true ones.
+- [wrong-gateway-clock-needs-five](bug-wrong-gateway-clock-needs-five.md): a gateway whose clock is outside the certificates needs five operators to correct it.
 - [wrong-key-told-late](bug-wrong-key-told-late.md): a meter with another signing key was told that it was late.
 - [zones-differ-in-python](bug-zones-differ-in-python.md): Python and the programs gave different days in some zones.

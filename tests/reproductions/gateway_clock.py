@@ -1,7 +1,6 @@
-"""A gateway whose clock is over a day slow passes on no reading, if the operators have `https` and new certificates.
+"""Whether a gateway whose clock is outside the dates of the operators' certificates passes on readings.
 
-It checks their certificates by its own wall clock, so it never gets the signed times that would correct that.
-With --control the operators have `http`.
+All operators have `https`. With --mixed only three have, who are too few to prove the time, and with --control none.
 """
 
 import sys
@@ -24,20 +23,21 @@ from launcher import (
     upload_port,
 )
 
-SLOW_S = 2 * 86_400
+SLOW_S, FAST_S = 2 * 86_400, 400 * 86_400
 
 isolate()
 cards: dict[int, dict[str, str]] = {}
 trust: dict[str, str] = {}
 if "--control" not in sys.argv:
-    for o in ALL:
+    secured = [1, 2, 3] if "--mixed" in sys.argv else ALL
+    for o in secured:
         run(f"gridsum certificate --host 127.0.0.1 --out tls{o}")
         cards[o] = {
             "--url": f"https://127.0.0.1:{port(o)}",
             "--upload-url": f"https://127.0.0.1:{upload_port(o)}",
             "--authority": f"{WORK}/tls{o}/ca.pem",
         }
-    Path("authorities.pem").write_text("".join(Path(f"tls{o}/ca.pem").read_text() for o in ALL))
+    Path("authorities.pem").write_text("".join(Path(f"tls{o}/ca.pem").read_text() for o in secured))
     trust["GRIDSUM_CA"] = str(WORK / "authorities.pem")
 committee = by_ceremony(50, 600, 300, 10, cards=cards)
 committee.start()
@@ -56,5 +56,6 @@ def is_saved(meter: int, clock_ahead_s: int, timeout_s: int) -> bool:
 
 
 assert is_saved(1, 0, 60), "a gateway with a right clock does not work"
-is_lost = not is_saved(2, -SLOW_S, 10)
-finish(is_lost, f"a gateway that is two days slow passed on {'no' if is_lost else 'the'} reading")
+patience_s = 10 if "--mixed" in sys.argv else 60
+is_lost = not (is_saved(2, -SLOW_S, patience_s) and is_saved(3, FAST_S, patience_s))
+finish(is_lost, f"gateways that are 2 days slow and 400 fast {'lost a reading' if is_lost else 'lost no reading'}")

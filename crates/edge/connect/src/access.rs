@@ -1,7 +1,8 @@
 //! What it takes to be let in: whom to trust for TLS, and which token to show.
 
-use gridsum_protocol::Hash;
+use crate::certificate_clock::CheckedAt;
 use gridsum_protocol::committee::authority_hash;
+use gridsum_protocol::{Hash, UnixMs};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -30,6 +31,17 @@ impl Access {
     /// Starts an HTTP client for an operator whose card names this authority.
     pub fn operator_client(&self, authority: Option<Hash>) -> Result<reqwest::ClientBuilder, AccessError> {
         self.client_with(self.operator_tls(authority)?)
+    }
+
+    /// The same, but certificates must hold at this time instead of now. They may be long out of date, so it shows no token.
+    pub fn tokenless_client_at(
+        &self,
+        authority: Option<Hash>,
+        time_ms: UnixMs,
+    ) -> Result<reqwest::ClientBuilder, AccessError> {
+        let mut tls = self.operator_tls(authority)?;
+        tls.time_provider = Arc::new(CheckedAt::Time(time_ms));
+        self.anonymous().client_with(tls)
     }
 
     /// It takes `http` and `https`, and follows no redirect: a liar could aim one anywhere.
@@ -107,6 +119,7 @@ fn trusting(authorities: Vec<CertificateDer<'static>>) -> Result<rustls::ClientC
             .map_err(|error| AccessError::Client(error.to_string()))?
             .with_root_certificates(roots)
             .with_no_client_auth();
+    config.time_provider = Arc::new(CheckedAt::Now);
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(config)
 }

@@ -3,6 +3,7 @@
 //! [`access`] says whom to trust and which token to show, a [`port`] carries datagrams, and a [`probe`] tries both.
 
 pub mod access;
+pub mod certificate_clock;
 pub mod port;
 pub mod probe;
 pub mod url;

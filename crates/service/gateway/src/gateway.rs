@@ -89,7 +89,7 @@ impl Gateway {
     /// Each is pursued for as long as any report can be on time, since no operator may be there to correct the clock.
     pub fn resume(self: &Arc<Self>) {
         let Some(file) = &self.parcel_file else { return };
-        for parcel in file.read() {
+        for parcel in file.left_over() {
             let (gateway, tags) = (self.clone(), UploadTags::default());
             let kept = file.keep(&parcel, &tags);
             let schedule =
@@ -109,10 +109,12 @@ impl Gateway {
         }
     }
 
+    /// It is zero for an interval that has not opened. A fast clock lets such parcels in, and no receipt must wait for them.
     pub fn until_cutoff(&self, interval: Interval) -> Duration {
-        let cutoff =
-            self.uploaders.follower.committee_chain().committee_at(interval).schedule().cutoff(interval);
-        Duration::from_millis(cutoff.saturating_sub(self.uploaders.correct_time(now_ms())))
+        let schedule = *self.uploaders.follower.committee_chain().committee_at(interval).schedule();
+        let now = self.uploaders.correct_time(now_ms());
+        let is_open = schedule.last_opened(now) >= Some(interval);
+        Duration::from_millis(if is_open { schedule.cutoff(interval).saturating_sub(now) } else { 0 })
     }
 
     /// The times of the committee that is in charge of the newest interval, which is the one that meters ask.

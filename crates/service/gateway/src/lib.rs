@@ -25,7 +25,7 @@ mod vetting;
 pub use handover_file::HandoverFile;
 pub use listeners::Listeners;
 pub use mesh::Mesh;
-pub use parcel_file::ParcelFile;
+pub use parcel_file::{Claim, ParcelFile};
 pub use runtime::runtime;
 pub use serve::serve;
 pub use uploaders::{ReadConfig, Uploaders};

@@ -9,19 +9,22 @@ use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::wire;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How often the file is brought up to date. A parcel goes in once it has waited this long, so a gateway that is well writes
 /// nothing.
 const PERIOD: Duration = Duration::from_millis(500);
 
-/// A file with the parcels that still lack `f + 1` operators' tags.
+/// A file with the parcels that still lack `f + 1` operators' tags. While there are none, there is no file.
 pub struct ParcelFile {
     path: PathBuf,
+    /// If not, the file is only emptied of what an earlier process has left.
+    is_written: bool,
     /// By their numbers, which rise as they come.
     under_way: Mutex<BTreeMap<u64, (Parcel, UploadTags)>>,
     next: AtomicU64,
@@ -34,15 +37,74 @@ pub struct ParcelFile {
 /// Keeps a parcel in the file until it is dropped.
 pub(crate) struct Kept(Arc<ParcelFile>, u64);
 
+/// Keeps other gateways from a file until it is dropped.
+#[must_use = "hold it for as long as the gateway serves"]
+pub struct Claim {
+    _lock: Option<File>,
+}
+
+impl Claim {
+    /// It is `None` if another gateway has the file. Where no lock can be made, as on a full disk, the gateway must still serve.
+    fn take(path: &Path) -> Option<Self> {
+        let path = path.with_added_extension("lock");
+        let opened = File::options().append(true).create(true).open(&path).map_err(TryLockError::Error);
+        match opened.and_then(|file| file.try_lock().map(|()| file)) {
+            Ok(file) => Some(Self { _lock: Some(file) }),
+            Err(TryLockError::WouldBlock) => None,
+            Err(TryLockError::Error(error)) => {
+                tracing::warn!(%error, "cannot lock {}", path.display());
+                Some(Self { _lock: None })
+            }
+        }
+    }
+}
+
 impl ParcelFile {
+    /// For a mesh's gateway. It fails if another has the file for longer than `patience`.
+    ///
     /// It is first written once the gateway serves. If that fails, the gateway logs it and goes on.
-    pub fn new(path: PathBuf) -> Self {
+    pub fn claim(path: PathBuf, patience: Duration) -> anyhow::Result<(Self, Claim)> {
+        let end = Instant::now() + patience;
+        loop {
+            if let Some(claim) = Claim::take(&path) {
+                return Ok((Self { is_written: true, ..Self::only_left_over(path) }, claim));
+            }
+            anyhow::ensure!(
+                Instant::now() < end,
+                "another gateway uses {}; give each its own --handovers",
+                path.display()
+            );
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    /// For a gateway that keeps no parcels on disk. It takes over any that have been left here, and removes their file.
+    pub fn only_left_over(path: PathBuf) -> Self {
         let (under_way, next, written, is_failing) = Default::default();
-        Self { path, under_way, next, written, is_failing }
+        Self { path, is_written: false, under_way, next, written, is_failing }
     }
 
     /// What an earlier process has left.
-    pub(crate) fn read(&self) -> Vec<Parcel> {
+    pub(crate) fn left_over(&self) -> Vec<Parcel> {
+        if self.is_written {
+            return self.read();
+        }
+        let was_used = self.path.exists() || self.path.with_added_extension("lock").exists();
+        let Some(_claim) = was_used.then(|| Claim::take(&self.path)).flatten() else { return Vec::new() };
+        let parcels = self.read();
+        if let Err(error) = Draft::remove_abandoned(&self.path).and_then(|()| self.remove()) {
+            tracing::error!(%error, "cannot remove {}, which has whole reports", self.path.display());
+        }
+        parcels
+    }
+
+    /// Unlike writing an empty list, this works on a full disk.
+    fn remove(&self) -> io::Result<()> {
+        std::fs::remove_file(&self.path)
+            .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })
+    }
+
+    fn read(&self) -> Vec<Parcel> {
         let read = || match std::fs::read(&self.path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
             bytes => anyhow::Ok(wire::decode_versioned::<Vec<Vec<u8>>>(&bytes?)?),
@@ -68,6 +130,9 @@ impl ParcelFile {
 
     /// Saves the parcels with lower numbers than this.
     pub(crate) async fn save(self: &Arc<Self>, before: u64) {
+        if !self.is_written {
+            return;
+        }
         let file = self.clone();
         let result = tokio::task::spawn_blocking(move || file.write(before)).await.unwrap_or(Ok(()));
         if let (false, Err(error)) = (self.is_failing.swap(result.is_err(), Relaxed), result) {
@@ -85,8 +150,12 @@ impl ParcelFile {
             Draft::remove_abandoned(&self.path)?;
         }
         if written.as_ref() != Some(&numbers) {
-            let bytes = wire::encode_versioned(&Vec::from_iter(parcels.iter().map(Parcel::encode)));
-            Draft::with(&self.path, 0o600, &bytes).and_then(Draft::replace)?;
+            if parcels.is_empty() {
+                self.remove()?;
+            } else {
+                let bytes = wire::encode_versioned(&Vec::from_iter(parcels.iter().map(Parcel::encode)));
+                Draft::with(&self.path, 0o600, &bytes).and_then(Draft::replace)?;
+            }
             *written = Some(numbers);
         }
         Ok(())

@@ -54,6 +54,7 @@ pub async fn serve(
         () = watch_operators(uploaders) => {}
         () = keep_parcels => {}
         () = watch_epochs(uploaders) => {}
+        () = watch_certificate_clock(uploaders) => {}
         () = gateway.billing.run(|| gateway.status().congested) => {}
     }
     for uploader in uploaders.all() {
@@ -88,6 +89,19 @@ async fn watch_operators(uploaders: &Uploaders) {
         }
         for (operator, error) in uploaders.in_use().map(|uploader| uploader.troubles()).unwrap_or_default() {
             tracing::warn!(%operator, %error, "the last request to an operator failed");
+        }
+    }
+}
+
+/// A clock that is outside the dates of the operators' certificates would reach none of them, even to be corrected.
+async fn watch_certificate_clock(uploaders: &Uploaders) {
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        if uploaders.correct_certificate_clock().await {
+            tracing::warn!(
+                "certificates are checked by the operators' time from now on, not by this machine's clock"
+            );
+            uploaders.follow_handovers().await;
         }
     }
 }

@@ -108,6 +108,12 @@ impl Uploaders {
         }
     }
 
+    /// Has certificates checked by the newest committee's time, if that proves this machine's wrong. Returns whether it did.
+    pub(crate) async fn correct_certificate_clock(&self) -> bool {
+        let Ok(uploader) = self.to(self.follower.committee_chain().newest()) else { return false };
+        uploader.correct_certificate_clock().await
+    }
+
     /// A reading of this machine's clock, corrected as far as the newest committee that has told the time shows it to be wrong.
     pub(crate) fn correct_time(&self, own: UnixMs) -> UnixMs {
         let (newest, made) = (self.follower.committee_chain().newest().terms().epoch, self.made.lock());

@@ -14,6 +14,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
+/// How long to wait for a gateway that is stopping to let go of its parcels' file.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(10);
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -88,9 +91,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_GATEWAY_")?;
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
+    let (parcel_file, _claim) = match args.handovers.as_ref().map(|it| it.with_added_extension("parcels")) {
+        Some(path) if !limits.meshes.is_empty() => Some(ParcelFile::claim(path, CLAIM_PATIENCE)?).unzip(),
+        path => (path.map(ParcelFile::only_left_over), None),
+    };
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
-    let parcel_file = (args.handovers.as_ref().filter(|_| !limits.meshes.is_empty()))
-        .map(|path| ParcelFile::new(path.with_added_extension("parcels")));
     if parcel_file.is_none() && !limits.meshes.is_empty() {
         tracing::warn!("without --handovers, a restart loses the parcels that no operator has yet");
     }

@@ -37,6 +37,16 @@ pub enum LinkError {
     Misconduct(#[from] gridsum_meter::Misconduct),
 }
 
+impl LinkError {
+    /// Whether the server was reached, and TLS then failed, as it does for a certificate that is out of date.
+    pub(crate) fn is_of_tls(&self) -> bool {
+        match self {
+            Self::Connect(error) => error.get_ref().is_some_and(|it| it.is::<rustls::Error>()),
+            other => matches!(other, Self::UnknownIssuer),
+        }
+    }
+}
+
 impl From<UnusableUrl> for LinkError {
     fn from(UnusableUrl(url): UnusableUrl) -> Self {
         Self::Url(url)

@@ -70,12 +70,14 @@ impl TimeRelay {
 
 /// The first quorum's times. `f + 1` of those are honest.
 async fn fetch(committee: &Committee) -> Vec<SignedTime> {
-    let ask = |operator| async move { timeout(PATIENCE, ask(committee, operator)).await.ok().flatten() };
+    let ask = |operator| async move {
+        timeout(PATIENCE, ask_time_by_datagram(committee, operator)).await.ok().flatten()
+    };
     let answers = FuturesUnordered::from_iter(committee.threshold().operators().map(ask));
     answers.filter_map(std::future::ready).take(committee.threshold().quorum()).collect().await
 }
 
-async fn ask(committee: &Committee, operator: Operator) -> Option<SignedTime> {
+pub(crate) async fn ask_time_by_datagram(committee: &Committee, operator: Operator) -> Option<SignedTime> {
     let (_, authority) = split(&committee.worker(operator, Slice::default())?.url).ok()?;
     let (mut port, token) = (UdpPort::open(authority), rand::random::<[u8; 8]>());
     port.send(coap::request(rand::random(), &token, Request::time(1, false)));

@@ -4,6 +4,7 @@
 
 use super::clock_bounds::Sample;
 use super::{Uploader, UploaderState};
+use crate::LinkError;
 use gridsum_clock::monotonic_ms;
 use gridsum_protocol::signed_time::SignedTime;
 use gridsum_protocol::{Operator, UnixMs, wire};
@@ -23,6 +24,8 @@ pub(super) struct OperatorTime {
     heard: Option<(SignedTime, Instant)>,
     /// It is not asked before this.
     rests_until: Option<Instant>,
+    /// How TLS failed for the last request, if it did. A gateway with a slow clock makes no other request that would show it.
+    pub tls_failure: Option<LinkError>,
 }
 
 /// The best that a gateway can tell a meter of the time.
@@ -72,16 +75,22 @@ impl UploaderState {
         let ask = async {
             let answer =
                 route.clocks.first()?.as_ref().ok()?.fetch(vec![wire::VERSION].into(), 1 + SignedTime::BYTES);
-            wire::decode_versioned::<SignedTime>(&timeout(PATIENCE, answer).await.ok()?.ok()?).ok()
+            timeout(PATIENCE, answer).await.ok()
         };
+        let answer = ask.await;
+        let tls_failure = answer.clone().and_then(Result::err).filter(LinkError::is_of_tls);
+        let signed = answer.and_then(|it| wire::decode_versioned::<SignedTime>(&it.ok()?).ok());
         // A liar that passed on another's would make one operator count as two.
-        let signed = ask.await.filter(|it| it.verify(&self.committee) == Some(operator));
+        let signed = signed.filter(|it| it.verify(&self.committee) == Some(operator));
         if let Some(SignedTime { time_ms, .. }) = signed {
             let sample = Sample { time_ms, asked_ms, answered_ms: monotonic_ms() };
             self.clock_bounds.lock().note(self.committee.threshold(), operator, sample);
         }
         let (now, mut time) = (Instant::now(), route.time.lock());
-        *time =
-            OperatorTime { heard: signed.map(|it| (it, now)).or(time.heard), rests_until: Some(now + PAUSE) };
+        *time = OperatorTime {
+            heard: signed.map(|it| (it, now)).or(time.heard),
+            rests_until: Some(now + PAUSE),
+            tls_failure,
+        };
     }
 }

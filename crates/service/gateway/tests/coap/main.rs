@@ -10,7 +10,7 @@ mod stage;
 use gridsum_client::access::Access;
 use gridsum_client::survey::GatewayHealth;
 use gridsum_protocol::answer::{Notice, Verdict};
-use gridsum_protocol::datagram::{Credential, PIECE_BYTES_MAX, Request, Response, Wanted};
+use gridsum_protocol::datagram::{Credential, DEFERRAL_MS_MIN, PIECE_BYTES_MAX, Request, Response, Wanted};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::status::GatewayStatus;
 use site::{Site, Wire, get, until};
@@ -62,26 +62,32 @@ fn the_parcels_of_a_gateway_that_reaches_no_operator_outlive_its_deaths() {
     assert!(has_all());
 
     let third = Site::for_a_mesh(0, [ACKS; 7], &path);
-    until(|| third.events("receipt") == 40 && path.metadata().unwrap().len() < 100);
+    until(|| third.events("receipt") == 40 && !path.exists());
 }
 
 #[test]
-#[should_panic(expected = "known issue: parcel-file-has-no-owner")]
-fn nor_are_they_lost_if_another_gateway_is_given_the_same_file() {
+fn no_other_gateway_touches_their_file_until_it_has_died_and_then_any_empties_it() {
     let folder = tempfile::tempdir().unwrap();
-    let (path, parcels) = (folder.path().join("parcels"), [report(1), report(2)]);
-    let has = |parcel: &Parcel| {
-        let (all, bytes) = (std::fs::read(&path).unwrap(), parcel.encode());
+    let (path, parcel) = (folder.path().join("parcels"), report(1));
+    let has_it = || {
+        let (all, bytes) = (std::fs::read(&path).unwrap_or_default(), parcel.encode());
         all.windows(bytes.len()).any(|it| it == bytes)
     };
     let first = Site::for_a_mesh(0, [Role::Dead; 7], &path);
-    until(|| path.exists());
-    let second = Site::for_a_mesh(0, [Role::Dead; 7], &path);
-    for (site, parcel) in [&second, &first].into_iter().zip(&parcels) {
-        Wire::to(site.address).request(Request::parcel(parcel));
-        until(|| has(parcel));
-    }
-    assert!(parcels.iter().all(has), "known issue: parcel-file-has-no-owner");
+    Wire::to(first.address).request(Request::parcel(&parcel));
+    until(has_it);
+    let refusal = gridsum_gateway::ParcelFile::claim(path.clone(), Duration::ZERO).err().unwrap();
+    assert!(refusal.to_string().contains("give each its own --handovers"));
+    let beside = Site::for_no_mesh([ACKS; 7], &path);
+    assert_eq!(beside.deliver(vec![report(2)], |_| {}), [SAVED]);
+    assert!(has_it());
+    // A runtime that is dropped lets go of its parcels, which a kill does not.
+    let left = std::fs::read(&path).unwrap();
+    drop((first, beside));
+    std::fs::write(&path, left).unwrap();
+
+    let next = Site::for_no_mesh([ACKS; 7], &path);
+    until(|| next.events("receipt") == 1 && !path.exists());
 }
 
 #[test]
@@ -90,6 +96,28 @@ fn a_gateway_that_starts_with_a_slow_clock_passes_on_what_operators_would_save()
     assert_eq!(site.deliver(vec![report(1)], |_| {}), [SAVED]);
     let early = Request::parcel(&stage::report_for(50, 1));
     assert_eq!(notice(Wire::to(site.address).ask(early)), Some(Notice::Future));
+}
+
+#[test]
+fn a_parcel_that_only_a_fast_clock_lets_in_puts_off_no_other_meters_receipt() {
+    let folder = tempfile::tempdir().unwrap();
+    let site = Site::for_a_mesh(DAY_MS, [ACKS; 7], &folder.path().join("parcels"));
+    until(
+        || matches!(Wire::to(site.address).ask(Request::time(3, true)), Response::Times(it) if it.len() == 3),
+    );
+    let early = Request::parcel(&stage::report_for(50, 1));
+    Wire::to(site.address).ask(early);
+    assert_eq!(site.events("relayed"), 1);
+    // Parcels are deferred only while they come faster than the link could carry their receipts.
+    let mut wire = Wire::to(site.address);
+    let wait_s = (1..20).find_map(|burst| {
+        (50 * burst..50 * (burst + 1)).for_each(|meter| wire.request(Request::parcel(&report(meter))));
+        (0..50).find_map(|_| match wire.response() {
+            Response::Hint { notice: Notice::Pending, wait_ms } => wait_ms.checked_sub(DEFERRAL_MS_MIN),
+            _ => None,
+        })
+    });
+    assert!(wait_s.unwrap() < 4_000, "told to wait {wait_s:?} s, though the cutoff is within an hour");
 }
 
 #[test]

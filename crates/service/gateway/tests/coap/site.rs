@@ -2,7 +2,7 @@
 
 use crate::stage::{Role, Stage};
 use gridsum_client::{HandoverFollower, UploaderConfig, now_ms};
-use gridsum_gateway::{Limits, Listeners, ParcelFile, Uploaders};
+use gridsum_gateway::{Claim, Limits, Listeners, ParcelFile, Uploaders};
 use gridsum_http::Settings;
 use gridsum_meter::exchange::ViaGateway;
 use gridsum_protocol::answer::Verdict;
@@ -28,6 +28,7 @@ pub struct Site {
     pub admin: SocketAddr,
     pub runtime: Runtime,
     _actors: Runtime,
+    _claim: Option<Claim>,
 }
 
 impl Site {
@@ -41,7 +42,12 @@ impl Site {
     }
 
     pub fn for_a_mesh(ahead_ms: i64, roles: [Role; 7], parcel_file: &std::path::Path) -> Self {
-        Self::start(ahead_ms, roles, 1_000, Some(ParcelFile::new(parcel_file.into())), |_| {})
+        let (file, claim) = ParcelFile::claim(parcel_file.into(), PATIENCE).unwrap();
+        Self::start(ahead_ms, roles, 1_000, Some((file, Some(claim))), |_| {})
+    }
+
+    pub fn for_no_mesh(roles: [Role; 7], parcel_file: &std::path::Path) -> Self {
+        Self::start(0, roles, 1_000, Some((ParcelFile::only_left_over(parcel_file.into()), None)), |_| {})
     }
 
     pub fn with_a_clock_ahead_by(ahead_ms: i64, roles: [Role; 7]) -> Self {
@@ -53,10 +59,11 @@ impl Site {
         ahead_ms: i64,
         roles: [Role; 7],
         reports_max: usize,
-        parcel_file: Option<ParcelFile>,
+        parcel_file: Option<(ParcelFile, Option<Claim>)>,
         before: impl FnOnce(&Listeners),
     ) -> Self {
-        let meshes = Vec::from_iter(parcel_file.as_ref().map(|_| "150".parse().unwrap()));
+        let (parcel_file, _claim) = parcel_file.map_or((None, None), |(file, claim)| (Some(file), claim));
+        let meshes = Vec::from_iter(_claim.as_ref().map(|_| "150".parse().unwrap()));
         let start = |name, threads| {
             Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()
         };
@@ -82,7 +89,7 @@ impl Site {
             parcel_file,
             std::future::pending(),
         ));
-        Self { stage, address, admin, runtime, _actors }
+        Self { stage, address, admin, runtime, _actors, _claim }
     }
 
     /// Runs a real meter for each parcel until it has its outcome, or the gateway refuses it. `beside` is called with each one's first datagram.
