@@ -501,8 +501,8 @@ Seventeen ran at a time on 17 cores, and later on 22. Builds shared some of thos
 |---|---|---|
 | `depots-all-late` | E3, E4 | Disowned meters gave cover in the first interval. That leak [is fixed](bugs/bug-first-round-outruns-register.md). |
 | all five `depots-*` | B15, and B8 in one | Their registers disown a mass, which [waits for a person](mass-disowning.md), and the cases had nobody to answer. |
-| `relayed-busy` | M3 | 551 of 11,292 answers were late, and the last came 69.5 s after its totals. This was at the peak of the load. It was not traced, nor played again. |
-| `real-wrong-clocks` | B14 | A meter whose clock was an interval ahead asked one operator about one reading, was told `late`, and asked no more. It is not traced, and has no test. |
+| `relayed-busy` | M3 | 551 of 11,292 answers were late, and the last came 69.5 s after its totals. This was at the peak of the load. The machine [starved the threads that read lists](bugs/bug-busy-neighbour-delays-receipts.md), which is open. With cores of its own the case kept M3, but the first verdict stands. |
+| `real-wrong-clocks` | B14 | A meter whose clock was an interval ahead asked one operator about one reading, was told `late`, and asked no more. It had [presumed a full link](bugs/bug-presumed-link-delays-receipts.md), which is open. |
 
 The depots' operators now confirm by the runbook. A reader who did not write that change accepted it: faults, deadlines, rules and seeds are as they were. It would be stricter to answer only once. With it and the fix, all five cases kept every rule with the same seed.
 

@@ -56,6 +56,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
 - [bursty-holder-taken-for-dead](bug-bursty-holder-taken-for-dead.md): peers sealed between two bursts of a holder's messages.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
+- [busy-neighbour-delays-receipts](bug-busy-neighbour-delays-receipts.md): other programs on a node's cores delay the receipts after a stall.
 - [busy-neighbour-delays-totals](bug-busy-neighbour-delays-totals.md): other programs on a node's cores delayed the totals by two minutes.
 - [busy-notice-shortens-lead](bug-busy-notice-shortens-lead.md): just after three changes, a swap's overlap begins too late for an early visit.
 - [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md): beside two faulty operators, `busy` kept a relayed meter from its receipt for over a minute.

@@ -11,3 +11,6 @@
 **Test.** `a_peers_wrong_try_in_the_round_does_not_undo_the_report_that_it_forwarded_before`.
 
 **Cost.** None.
+
+**The finder's script** now stops at its set-up. It feigned an outage by setting the clocks ahead within one boot, and a node now [keeps its time across a restart](bug-restarts-confirm-jump.md), so it rightly takes that for a jump. The liar then opens no round, and forwards nothing.
+A copy that also removes the nodes' `*.time` files, and changes nothing else, was played. On 3acd3b40 it lists 6 of 12 readings, and with the fix all 12, in two runs of two.

@@ -92,6 +92,16 @@ mod tests {
     use super::*;
     use futures::future::join_all;
 
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    #[should_panic(expected = "known issue: busy-neighbour-delays-receipts")]
+    async fn meters_questions_about_a_list_yield_to_no_other_program() {
+        let (pool, niceness) = (BackgroundPool::threads().unwrap(), || rustix::process::nice(0).unwrap());
+        let found = pool.run(BackgroundWork::Datagrams, async move { niceness() }).await.unwrap();
+        // No niceness is above 19, so there the two could not differ.
+        assert!(found <= niceness().min(18), "known issue: busy-neighbour-delays-receipts");
+    }
+
     #[tokio::test]
     async fn a_caller_with_a_hundred_jobs_takes_turns_with_one_that_has_one() {
         let (pool, order) =
