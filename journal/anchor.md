@@ -134,7 +134,7 @@ An anchor can only make its own node absent, unless it also vouches falsely. It 
 |---|---|
 | Its operator runs `gridsum rejoin --accept-risk`. | the same |
 | It [resumes with its memory](bugs/bug-memory-snapshot.md), runs twice, or boots from a snapshot with a clock before the interval's opening. | only if the anchor goes back too |
-| It returns without its key folder from a clone that five peers never heard, or from [a spare that started blank before the first interval](bugs/bug-early-spare.md). | only if that had another anchor, or the anchor has lost its disk since |
+| It returns without its key folder from a clone that five peers never heard, or from [a spare that started blank before the first interval](bugs/bug-early-spare.md), or [whose clock showed the last two minutes before it](bugs/bug-unset-clock-passes-for-first-start.md). | only if that had another anchor, or the anchor has lost its disk since |
 | It is restored, and [other honest machines are restored or boot in the same interval](bugs/bug-booted-together.md), or [lose their disks](bugs/bug-blackout-and-lost-disk.md). | only if its anchor goes back too |
 | It is still running, or only paused, while [its anchor vouches for a spare](bugs/bug-move-waits.md). | only if the anchor goes back too |
 | It is restored, and its anchor's address has led to another anchor for a while, within one boot. | only if the first ran on, and has the address again |

@@ -29,6 +29,6 @@ Those two rows need three or four faults, and an anchor that goes back with its 
 
 **Tests.** `a_blackout_that_costs_one_or_two_disks_needs_nobody_once_all_are_back` has ten plans, and `a_peer_that_sits_out_does_not_stand_in_for_a_witness` the attack. `a_worker_that_sits_out_counts_as_a_lost_disk_only_if_its_record_shows_that` has the blank record. On real processes the first case now has all its totals, with three sites and with seven. The formal model leaves the rules on doubt out, and so this one too.
 
-**What is left.** An independent test of the fix found that [a later restart](bug-restart-forgets-lost-peers.md) undoes it if two disks were lost, and that [a node which was away](bug-returning-lost-disk-is-silent.md) does not answer.
+**What is left.** An independent test of the fix found that [a later restart](bug-restart-forgets-lost-peers.md) undid it if two disks were lost, which is mended, and that [a node which was away](bug-returning-lost-disk-is-silent.md) does not answer.
 
 **Cost.** One more message, and so peer protocol 10, and the table's last two rows.

@@ -29,6 +29,8 @@ The anchor now takes a write that names a later version only into a blank cell. 
 
 **Tests.** `a_blank_anchor_is_told_how_long_each_log_was_that_has_no_round`, `an_anchor_that_is_replaced_after_a_restore_still_refuses_what_the_record_has_forgotten` and `a_resumed_copy_does_not_overwrite_a_cell_that_was_filled_again_though_it_names_a_later_version`. On real processes the resumed node is now refused, and so it is in the earlier case with nothing stuck. The first test has a worker that never hears of the break. No test plays the wait for the clocks itself.
 
+A later reading suspected that a blank anchor and a restart of the node, which begin a cell's versions anew, let a resumed copy in. That is the table's last row. A write must name the hash of the content too, so an equal version is not enough either. Played on real processes, with 25 s between the restart and the resumption, the anchor stopped the copy and there was one total.
+
 **Cost.** One read every 10 s while a cell has no round, and after a break one for each such cell. The anchor must be upgraded with its node. A round that has rejoined or recovered sits out again if its anchor goes back to the cell of the lost log.
 
 **What is left.** A node still counts as having gone back *with* its anchor if it does so before it has run for 20 s with the new one. So does one that is restored twice, with the anchor lost between, before it has caught up and finished an interval.

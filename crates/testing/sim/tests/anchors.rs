@@ -357,12 +357,9 @@ fn any_number_of_sites_restart_node_and_anchor_in_their_first_boot_and_need_nobo
 }
 
 #[test]
-#[should_panic(expected = "known issue: restart-forgets-lost-peers")]
 fn a_restart_after_a_blackout_that_cost_two_disks_needs_nobody() {
-    let [control, broken] =
-        [false, true].map(|it| broken_rule(Plan::restart_after_a_blackout(it), Anchors::Kept));
-    assert!(control.is_none() && matches!(broken, None | Some(Rule::Liveness)), "{control:?} {broken:?}");
-    assert_eq!(broken, None, "known issue: restart-forgets-lost-peers");
+    let broken = |restarts| broken_rule(Plan::restart_after_a_blackout(restarts), Anchors::Kept);
+    assert_eq!([false, true].map(broken), [None; 2]);
 }
 
 #[test]

@@ -135,7 +135,6 @@ impl Restart {
         } else if confirmers.len() >= cx.threshold.quorum() {
             let rest = OperatorSet::from_iter(cx.others().filter(|peer| !confirmers.contains(*peer)));
             if rest.iter().all(|peer| self.has_nothing_to_tell(peer, lanes, cx)) {
-                self.booted = self.booted.iter().chain(rest.iter()).collect();
                 (self.has_caught_up, self.past.standing) =
                     (true, Standing::Confirmed(unwitnessed(lanes, cx)));
             }
@@ -243,7 +242,9 @@ impl Restart {
 
     fn restraint(&self, cx: &Context) -> Restraint {
         let is_lifted = self.past.is_vouched && cx.clock.since_cutoff_ms() >= VOUCHED_RESTRAINT_MS;
-        Restraint::new(if is_lifted { Standing::Sure } else { self.past.standing }, self.booted, cx)
+        // A peer that has lost its log is one of the faults, and a liar in its place could say that it has booted.
+        let forgetful = self.booted.iter().chain(self.sitting_out.iter()).collect();
+        Restraint::new(if is_lifted { Standing::Sure } else { self.past.standing }, forgetful, cx)
     }
 }
 

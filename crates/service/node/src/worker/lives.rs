@@ -8,7 +8,8 @@
 //! - Any other first only asks, and waits until `2f` peers name a life that it has had. Those include an honest one of any
 //!   `2f + 1`. It claims nothing until then, since that would wipe out what they know.
 //! - If `f + 1` name another, it has moved. One that starts late with no record must be noted too, and so must
-//!   one on time while the [first anchor](super::FirstAnchor) could vouch for another.
+//!   one on time while the [first anchor](super::FirstAnchor) could vouch for another. A clock that was never
+//!   set shows a start on time too, so one that is far before the first interval must be borne out by peers.
 //!
 //! The anchor may stand in for the last of the `2f + 1`. But a machine that this record does not know may have had another
 //! anchor, and only one honest peer of the `2f` need have heard of it. So a worker asks each peer before it claims, and
@@ -246,9 +247,14 @@ impl<E: Runtime> LifeKeeper<E> {
         let services = self.services.clone();
         let (record, lives) = (&services.participation, &services.lives);
         permit::end_if_declined(&services, &self.membership).await?;
+        // It is asked first, since the clock may be set between the two questions.
+        let may_be_unset = services.clock.may_be_unset(self.membership.opening(0));
         if !lives.is_waived() && (record.is_blank() || record.is_first_machine()) && self.has_never_served() {
             let first_anchor = self.start().and_then(|start| services.anchor.first_at(start));
             if !record.is_blank() || first_anchor.is_none() {
+                if may_be_unset {
+                    return Ok(());
+                }
                 record.begin_on_time().await?;
                 lives.waive();
             } else if permit::is_pending(&services) {

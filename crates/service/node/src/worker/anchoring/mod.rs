@@ -43,6 +43,8 @@ pub(super) struct Anchoring {
     whole: Mutex<Option<Whole>>,
     /// The stamp of the write by which this process last found that.
     written: Mutex<Option<Stamp>>,
+    /// Whether `whole` reaches back over a restart. The anchor may then lack writes that only this process remembers.
+    is_outlasted: AtomicBool,
     /// When the process started, by the monotonic clock.
     started_ms: u64,
     /// Whether this process has drawn the consequences of a permit that an earlier one gave.

@@ -30,8 +30,7 @@ pub(super) async fn review<E: Runtime>(
 ) -> Result<(), StoreError> {
     let (record, monotonic_ms) = (&services.participation, services.monotonic_ms());
     let running_ms = monotonic_ms.saturating_sub(services.anchor.started_ms);
-    // An inherited time goes by the uptime, and so would not show that the machine has stood still.
-    let unattended_ms = record.unattended_ms(monotonic_ms, services.clock.read().wall_ms, running_ms);
+    let unattended_ms = record.unattended_ms(monotonic_ms, services.clock.witnessed_or_wall_ms(), running_ms);
     if is_pending(services) && !is_as_left && unattended_ms >= Some(STAND_IN_MS) {
         record.count_as_boot(monotonic_ms, running_ms).await?;
         // Rounds that are open must be in doubt before any can be cleared. The supervisor sees to later ones.

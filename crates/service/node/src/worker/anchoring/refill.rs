@@ -16,6 +16,7 @@ use gridsum_anchor::{Client, Read, Topic};
 use gridsum_protocol::{Interval, wire};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use tokio::sync::watch;
 
@@ -69,7 +70,7 @@ impl<E: Runtime> Refill<E> {
         let logs = archive.unfinished().await;
         let start = Sighting::read(client, Topic::Machine, || self.services.now()).await.1.start();
         for interval in intervals.into_iter().rev() {
-            if !anchor.vouches(self.membership.opening(interval), start) {
+            if !anchor.vouches(self.membership.opening(interval), start) || anchor.is_outlasted.load(SeqCst) {
                 let read = client.read(Topic::Interval(interval)).await;
                 let is_lost = logs.as_ref().is_ok_and(|logs| !logs.contains(&interval))
                     || self.withheld.borrow().lost.contains(&interval);

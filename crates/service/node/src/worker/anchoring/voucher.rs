@@ -225,6 +225,7 @@ impl<E: Runtime> Voucher<E> {
         let next = next.filter(|_| machine.life.is_some());
         let whole = next.filter(|_| written.about.store == read.about.store && !written.was_behind)?.whole;
         *self.services.anchor.written.lock() = Some(written.stamp);
+        self.services.anchor.is_outlasted.store(outlasted.is_some(), SeqCst);
         // Only this process knows that it has forgotten nothing of an interval that opened during the break.
         Some(outlasted.map_or(whole, |since| Whole::new(since, seen)))
     }

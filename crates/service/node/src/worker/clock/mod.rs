@@ -86,6 +86,18 @@ impl<E: Runtime> WorkerClock<E> {
         self.trust.read().offered_ms(self.monotonic_ms())
     }
 
+    /// See [`Trust::may_be_unset`].
+    pub fn may_be_unset(&self, first_opening_ms: UnixMs) -> bool {
+        self.trust.read().may_be_unset(self.monotonic_ms(), first_opening_ms)
+    }
+
+    /// The wall clock, unless peers have borne out the time from which it has jumped. Without them that time may go by an
+    /// uptime that has stood still.
+    pub fn witnessed_or_wall_ms(&self) -> UnixMs {
+        let (reading, trust) = (self.read(), self.trust.read());
+        if trust.is_witnessed() { trust.time(reading) } else { reading.wall_ms }
+    }
+
     /// Reads both clocks.
     pub fn read(&self) -> ClockReading {
         let (monotonic_ms, wall_ms) = self.at_one_moment(|| {

@@ -37,6 +37,9 @@ const OUTAGE_PER_HOLD: u64 = 30;
 /// Short of a restart, a time that peers have borne out passes for clocks that were never set only if it is this long
 /// before the first interval.
 const UNSET_LEAD_MS: u64 = 12 * 3_600_000;
+/// A clock that no peer bears out passes for one that was set from so long before the first interval. That leaves the time
+/// to write to the anchor, which can then vouch for that interval.
+const SET_LEAD_MS: u64 = 2 * 60_000;
 
 /// Both clocks at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +84,8 @@ pub(super) struct Trust {
     holding: Option<ClockReading>,
     /// The last reading that `f + 1` wall clocks showed, this one among them.
     seconded: Option<ClockReading>,
+    /// The time that was kept when peers last bore it out to this process.
+    witnessed: Option<ClockReading>,
     /// The time that was offered when the first of the recent jumps was believed.
     former: Option<ClockReading>,
 }
@@ -104,6 +109,17 @@ impl Trust {
     /// The time that may confirm a peer's clock.
     pub fn offered_ms(&self, now: MonotonicMs) -> Option<UnixMs> {
         self.kept_ms(now).filter(|_| self.is_borne_out || self.trusted.is_none())
+    }
+
+    /// Whether peers have borne the trusted time out to this process. Unlike an offer, that never rests on a clock alone.
+    pub fn is_witnessed(&self) -> bool {
+        self.trusted.zip(self.witnessed).is_some_and(|(trusted, witnessed)| trusted.agrees_with(witnessed))
+    }
+
+    /// Whether the trusted time may be that of a clock which was never set, and so show no interval although many have opened.
+    pub fn may_be_unset(&self, now: MonotonicMs, first_opening_ms: UnixMs) -> bool {
+        !self.is_witnessed()
+            && self.trusted_ms(now).is_none_or(|ms| ms.saturating_add(SET_LEAD_MS) < first_opening_ms)
     }
 
     /// The time from which a jump is measured.
@@ -184,7 +200,7 @@ impl Trust {
             agreeing += usize::from(agrees(peer.trusted_ms.unwrap_or(peer.wall_ms)));
         }
         if offering >= evidence.witnesses || agreeing >= evidence.quorum {
-            (self.trusted, self.is_borne_out) = (Some(kept), true);
+            (self.trusted, self.is_borne_out, self.witnessed) = (Some(kept), true, Some(kept));
         }
     }
 }

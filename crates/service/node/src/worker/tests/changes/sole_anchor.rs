@@ -38,6 +38,33 @@ fn an_anchor_that_has_restarted_is_the_sole_one_only_from_then() {
     });
 }
 
+/// Too few peers have cleared the machine, so it serves on its anchor's word. That restarts just before the worker renews its
+/// own cell, on a disk which has the last renewal and nothing of interval 9.
+#[test]
+fn an_anchor_whose_disk_is_only_seconds_old_is_filled_without_delay() {
+    Runner::default().start(async |context| {
+        let mut it = Spare::noted(context).await.0;
+        it.scene.tasks.abort();
+        it.record = it.record.moved(it.scene.worker.services.monotonic_ms());
+        let mut it = it.restart(true).await;
+        it.hears(1..3, it.life()).await;
+        let client = it.scene.worker.services.anchor.client.clone().unwrap();
+        let version = async |topic| client.read(topic).await.cell.version;
+        let before = version(Topic::Machine).await;
+        while version(Topic::Machine).await == before {
+            it.scene.wait(10).await;
+        }
+        it.scene.wait(9_990).await;
+        it.record.note(9, 5, 0).await.unwrap();
+        it.anchor.restore(it.anchor.snapshot());
+        for tenth in 1..=101 {
+            it.scene.wait(100).await;
+            it.anchor.set_up_ms(100 * tenth);
+        }
+        assert!(version(Topic::Interval(9)).await > 0);
+    });
+}
+
 #[test]
 fn once_peers_tell_of_a_rival_the_anchor_is_the_sole_one_only_from_its_next_cell() {
     Runner::default().start(async |context| {
