@@ -10,7 +10,7 @@
 
 **Fix.** The publisher looks at the intervals of both folders, publishes what either has, and hands the archive what it lacks. The scrub reads both, so no restart is needed.
 
-**Not done.** [No peer is asked](bug-restores-lose-evidence.md). If both copies rot within one pass of the scrub, or the disk is lost, that operator no longer serves the proof. The others that saw the offence still do.
+If both copies rot within one pass of the scrub, or the disk is lost, [peers supply the proof](bug-restores-lose-evidence.md).
 
 **Test.** `evidence_that_rots_in_the_store_comes_back_from_its_public_copy` failed before the fix. The first case now passes on real processes.
 

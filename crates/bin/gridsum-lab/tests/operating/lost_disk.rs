@@ -144,7 +144,6 @@ fn a_node_refuses_the_data_folder_of_another_deployment() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: restores-lose-evidence")]
 fn a_wiped_node_takes_evidence_back_from_its_peers() {
     let mut site = Site::running();
     let has_evidence = |site: &Site, node: usize, interval: Interval| {
@@ -160,7 +159,7 @@ fn a_wiped_node_takes_evidence_back_from_its_peers() {
     site.start_all();
     let later = site.burst();
     site.assert_served(0, &later);
-    assert!(has_evidence(&site, 0, interval), "known issue: restores-lose-evidence");
+    until("it has the evidence again", || has_evidence(&site, 0, interval).then_some(()));
 }
 
 fn wipe(site: &mut Site, node: usize) {

@@ -71,6 +71,7 @@ impl Mender<'_> {
                         // If they have been pruned meanwhile, they must be again.
                         written.stubs.insert(interval);
                     }
+                    PublicFile::Index | PublicFile::Evidence(_) => {}
                 }
                 return Ok(());
             }
@@ -122,11 +123,7 @@ impl Mender<'_> {
         offset: u64,
         patience: Duration,
     ) -> Option<FilePiece> {
-        tokio::select! {
-            biased;
-            piece = self.shared.node.worker.files.ask(peer, file, offset) => piece.ok(),
-            () = self.context.sleep(patience) => None,
-        }
+        self.shared.node.worker.files.piece(peer, file, offset, self.context.sleep(patience)).await
     }
 
     async fn is_genuine(&self, file: PublicFile) -> bool {
@@ -134,6 +131,8 @@ impl Mender<'_> {
             PublicFile::Roster(digest) => File::open(self.scratch.path(file.item()))
                 .is_ok_and(|it| slice_roster::check_file(it, digest).is_ok()),
             PublicFile::Stubs(interval) => self.check_stubs(interval).await.is_some(),
+            // A peer's is not the same file as the node's own.
+            PublicFile::Index | PublicFile::Evidence(_) => false,
         }
     }
 

@@ -8,6 +8,7 @@
 
 mod bulk;
 mod documents;
+mod lost_evidence;
 mod mender;
 mod scrub;
 mod shelved_stubs;

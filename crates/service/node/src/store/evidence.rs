@@ -1,4 +1,4 @@
-//! The proofs of cheating. No peer is asked for them, so a write of more must never cost those that are there.
+//! The proofs of cheating. No peer may have them, so a write of more must never cost those that are there.
 
 use super::StoreError;
 use super::interval_store::IntervalStore;
@@ -8,7 +8,7 @@ use gridsum_protocol::evidence::Evidence;
 use std::ops::RangeBounds;
 
 /// Enough for every operator and a sample of meters.
-pub(super) const EVIDENCE_PER_INTERVAL_MAX: usize = 128;
+pub(crate) const EVIDENCE_PER_INTERVAL_MAX: usize = 128;
 
 pub(super) struct EvidenceStore<E> {
     files: IntervalStore<E>,

@@ -23,7 +23,7 @@ mod wal;
 
 pub(crate) use amendments::{AmendmentStore, PendingRecord};
 pub use archive::Archive;
-pub(crate) use evidence::merge_evidence;
+pub(crate) use evidence::{EVIDENCE_PER_INTERVAL_MAX, merge_evidence};
 pub use gridsum_public::Held;
 pub(crate) use interval_store::IntervalStore;
 pub(crate) use lists::list_path;

@@ -1,0 +1,184 @@
+//! Takes from peers the evidence that this worker lacks, as after a lost disk.
+//!
+//! After a start, and then daily, it goes through each peer's files. A proof is verified as an auditor would, so one peer's
+//! copy is enough. But a liar can make any number against itself, so each peer has a day's allowance.
+
+use super::Shared;
+use crate::net::{FILE_PIECE_BYTES, FilePiece, PublicFile};
+use crate::runtime::Context;
+use crate::store::{EVIDENCE_PER_INTERVAL_MAX, merge_evidence};
+use crate::worker::neighbours;
+use borsh::BorshDeserialize;
+use commonware_runtime::Clock;
+use futures::future::join_all;
+use gridsum_protocol::evidence::{Culprit, Evidence};
+use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::{Interval, wire};
+use gridsum_public::{Index, Item, blocks};
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+/// The wait before each file.
+const PAUSE: Duration = Duration::from_millis(100);
+/// How long a peer has to send a piece.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The wait after a failure doubles between these.
+const RETRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
+/// Enough for evidence in every quarter of an hour for 14 years.
+const INDEX_BYTES_MAX: u64 = 4 << 20;
+/// Three liars' wrong sums and all other proofs of an interval take half of this.
+const FILE_BYTES_MAX: u64 = 1 << 20;
+/// How much of a peer's files may be checked in a day. A liar can leave as much by sending wrong sums in each interval.
+const ALLOWANCE_BYTES: u64 = 16 << 20;
+/// What a file counts for at least. If so much of its end is as in the worker's own, it is not fetched.
+const PAGE_BYTES: u64 = 4 << 10;
+/// A check may read the whole roster. It is followed by a rest that is so many times as long.
+const REST: u32 = 4;
+
+pub(super) async fn run(context: &Context, shared: &Shared) {
+    let (recall, membership) = (Recall { context, shared, turn: ().into() }, &shared.node.worker.membership);
+    while !shared.node.has_caught_up.load(Relaxed) {
+        context.sleep(PAUSE).await;
+    }
+    loop {
+        let place = membership.current_or_next_committee(membership.configuration().settled);
+        let peers = place.iter().flat_map(|(committee, me)| neighbours(committee, *me));
+        let peers = peers.filter(|(peer, _)| peer.slice == membership.slice()).map(|(_, it)| it.link_key);
+        let mut day = std::pin::pin!(context.sleep(DAY));
+        tokio::select! {
+            _ = join_all(Vec::from_iter(peers).into_iter().map(|peer| recall.go_through(peer))) => day.await,
+            () = &mut day => {}
+        }
+    }
+}
+
+struct Recall<'a> {
+    context: &'a Context,
+    shared: &'a Shared,
+    /// Held for a check and its rest.
+    turn: tokio::sync::Mutex<()>,
+}
+
+impl Recall<'_> {
+    /// Ends once each of a peer's files has been seen, or its allowance is spent.
+    async fn go_through(&self, peer: PublicKey) {
+        let (mut seen, mut spent, mut retry) = (BTreeSet::new(), 0, RETRY.0);
+        loop {
+            if let Some((index, _)) = self.fetch::<Index>(peer, PublicFile::Index, INDEX_BYTES_MAX).await {
+                let mut is_complete = true;
+                for &interval in index.evidence.range(..self.end()).rev() {
+                    if spent >= ALLOWANCE_BYTES {
+                        return;
+                    }
+                    if !seen.contains(&interval) {
+                        self.context.sleep(PAUSE).await;
+                        let checked = self.take(peer, interval).await;
+                        seen.extend(checked.map(|_| interval));
+                        spent += checked.unwrap_or(0);
+                        is_complete &= checked.is_some();
+                    }
+                }
+                if is_complete {
+                    return;
+                }
+            }
+            self.context.sleep(retry).await;
+            retry = RETRY.1.min(2 * retry);
+        }
+    }
+
+    /// The first interval that has not opened, or whose committee and roster are not yet known.
+    fn end(&self) -> Interval {
+        let (worker, membership) = (&self.shared.node.worker, &self.shared.node.worker.membership);
+        membership
+            .last_opened(worker.now())
+            .map_or(0, |last| last + 1)
+            .min(membership.configuration().horizon())
+    }
+
+    /// Keeps what is new and true of a peer's file. Returns what that costs of its allowance, unless it must be tried again.
+    async fn take(&self, peer: PublicKey, interval: Interval) -> Option<u64> {
+        let (Shared { node, folder, .. }, file) = (self.shared, PublicFile::Evidence(interval));
+        if let Ok(own) = folder.path(Item::Evidence(interval)).metadata() {
+            let offset = own.len().saturating_sub(PAGE_BYTES);
+            if Some(self.piece(peer, file, offset).await?) == node.worker.files.read(file, offset) {
+                return Some(0);
+            }
+        }
+        let (offered, length) = self.fetch(peer, file, FILE_BYTES_MAX).await?;
+        let (_turn, archive) = (self.turn.lock().await, node.worker.archive());
+        // If only one of its two copies is damaged, the other mends it.
+        let public: Vec<_> = folder.value(Item::Evidence(interval)).unwrap_or_default();
+        let fresh = lacking(interval, &merge_evidence(&archive.evidence(interval).await, &public), offered);
+        if fresh.is_empty() {
+            return Some(0);
+        }
+        let began = Instant::now();
+        let proofs = self.verified(interval, fresh);
+        if let Some(proofs) = proofs.as_ref().filter(|it| !it.is_empty()) {
+            tracing::info!(interval, "took evidence from a peer");
+            proofs.iter().cloned().for_each(|proof| archive.add_evidence(proof));
+        }
+        self.context.sleep(REST * began.elapsed()).await;
+        proofs.map(|_| length.max(PAGE_BYTES))
+    }
+
+    /// Those that hold. `None` if that takes the roster, and it cannot be read.
+    fn verified(&self, interval: Interval, mut proofs: Vec<Evidence>) -> Option<Vec<Evidence>> {
+        let (node, membership) = (&self.shared.node, &self.shared.node.worker.membership);
+        let (committee, slice) = (membership.committee_at(interval), membership.slice());
+        let is_own =
+            |it: &Evidence| matches!(it.accused(), Culprit::Meter(it) if committee.slice_of(it) == slice);
+        let scan =
+            || node.first_roster.scan(&membership.configuration().history, interval, &committee, slice);
+        let roster = proofs.iter().any(is_own).then(scan).transpose().ok()?;
+        let find = |meter| roster.as_ref().and_then(|roster| Some(*roster.meter(roster.slot(meter)?)));
+        proofs.retain(|proof| proof.verify_with(&committee, find).is_some());
+        Some(proofs)
+    }
+
+    /// The value in a peer's file, and that file's length.
+    async fn fetch<T: BorshDeserialize>(
+        &self,
+        peer: PublicKey,
+        file: PublicFile,
+        bytes_max: u64,
+    ) -> Option<(T, u64)> {
+        let first = self.piece(peer, file, 0).await.filter(|it| it.length <= bytes_max)?;
+        let mut bytes = first.bytes.to_vec();
+        for offset in (0..first.length).step_by(FILE_PIECE_BYTES as usize).skip(1) {
+            bytes.extend(self.piece(peer, file, offset).await?.bytes);
+        }
+        let bytes = Some(bytes).filter(|it| it.len() as u64 == first.length)?;
+        Some((wire::decode_versioned(&blocks::decode(0, &bytes).ok()?).ok()?, first.length))
+    }
+
+    async fn piece(&self, peer: PublicKey, file: PublicFile, offset: u64) -> Option<FilePiece> {
+        self.shared.node.worker.files.piece(peer, file, offset, self.context.sleep(PATIENCE)).await
+    }
+}
+
+/// The `offered` proofs of other offences in an interval than those `held`, as far as there is room beside them.
+fn lacking(interval: Interval, held: &[Evidence], offered: Vec<Evidence>) -> Vec<Evidence> {
+    let offence = |proof: &Evidence| (proof.accused(), proof.kind());
+    let mut known = BTreeSet::from_iter(held.iter().map(offence));
+    let fresh = offered.into_iter().filter(|it| it.interval() == interval && known.insert(offence(it)));
+    fresh.take(EVIDENCE_PER_INTERVAL_MAX.saturating_sub(held.len())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::worker::tests::proof_against;
+
+    #[test]
+    fn a_peers_file_adds_each_offence_of_its_interval_once_and_pushes_out_no_proof() {
+        let proofs = |accused: &[u8]| Vec::from_iter(accused.iter().copied().map(proof_against));
+        assert_eq!(lacking(0, &proofs(&[2]), proofs(&[2, 3, 3, 4])), proofs(&[3, 4]));
+        assert_eq!(lacking(1, &[], proofs(&[3])), []);
+        let nearly_full = proofs(&Vec::from_iter(10..9 + EVIDENCE_PER_INTERVAL_MAX as u8));
+        assert_eq!(lacking(0, &nearly_full, proofs(&[3, 4])), proofs(&[3]));
+    }
+}
