@@ -476,6 +476,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [recall-misses-statements](bug-recall-misses-statements.md): a meter dropped statements that a restored office lacked.
 - [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
 - [receipt-before-standby](bug-receipt-before-standby.md): a receipt for a statement that the standby lacked.
+- [recent-anchor-disk-delays-refill](bug-recent-anchor-disk-delays-refill.md): an anchor on a disk that was seconds old was filled late.
 - [record-from-a-spare](bug-record-from-a-spare.md): the copy in memory overwrites a newer record.
 - [record-misses-offences](bug-record-misses-offences.md): the auditor's record of a liar was clean.
 - [recovery-not-retried](bug-recovery-not-retried.md): a recovery that was refused once stopped all totals.
@@ -516,6 +517,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restart-ends-witness-wait](bug-restart-ends-witness-wait.md): a meter that started anew each day never followed a lone operator.
 - [restart-forgets-lost-peers](bug-restart-forgets-lost-peers.md): a restart after a blackout that cost two disks stops totals.
 - [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.
+- [restart-in-jump-counts-as-boot](bug-restart-in-jump-counts-as-boot.md): a restart during a jump of the clocks counted as a boot.
 - [restarts-confirm-jump](bug-restarts-confirm-jump.md): nodes that restart during a jump of all clocks make the others follow it.
 - [restore-forgets-lost-key](bug-restore-forgets-lost-key.md): a restored office forgot a lost key, called no meter, and said that it was ready.
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
@@ -717,6 +719,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unseen-leap-billed-as-exact](bug-unseen-leap-billed-as-exact.md): a leap at a restart, or just after another, was billed as exact.
 - [unseen-outage](bug-unseen-outage.md) (a limit): a meter that is not told of an outage still signs 0 Wh.
 - [unsent-end-blocks-recovery](bug-unsent-end-blocks-recovery.md): a node that lost its disk just at a cutoff could not recover.
+- [unset-clock-passes-for-first-start](bug-unset-clock-passes-for-first-start.md): a blank spare whose clock was never set passed for the first machine.
 - [unset-date-swaps-at-once](bug-unset-date-swaps-at-once.md): a database's empty date made `roster sync` swap a meter at once.
 - [untold-meters-fill-link](bug-untold-meters-fill-link.md): meters that are not told of their thin link can fill it for good.
 - [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
