@@ -49,6 +49,22 @@ A statement that carries blank stays has parts in several periods. One test's ho
 
 What rows leave of it is shared over its other parts, in whichever period, by their metered intervals. A stay that is lost or not believed counts as time that was cut.
 
+## Gaps
+
+A meter spreads a gap's energy evenly. If the display is read in a gap in which two statements meet, [both are off](bugs/bug-gap-at-move-voids-display.md) by opposite amounts. One test's households took 168 and 840 kWh, and their meter stated 216 and 792.
+
+| option | why not, or why |
+|---|---|
+| Room for each statement by itself | With one row, the 48 kWh between are on no bill, or on two. |
+| Share neighbouring statements out as one | Gaps at both ends join three or more, and what a row leaves goes by time, against what the others have stated. Every boot makes a gap, so rows that are settled today would change. |
+| Settle before the neighbour's statement has come | Nothing shows yet that the gap crossed the reading. A display that was read some hours late would be believed, and those hours be billed twice. |
+| **A refused row moves its difference across the gap** | 168 and 840, from either row or from both. No energy is made or lost, and no row that was settled is spoilt. |
+
+Both statements must be of one key, and have spread intervals. No more moves than the class allows in the fewer of those, or than the giver has. A statement does not say where its gaps lie, so a row with a gap at each end uses the longer first, and a neighbour's row may send that on or back. With one row alone, that is a guess, on a marked invoice.
+A neighbour that is blank, or whose device was replaced before it stated, has no figure to change, and its own display settles it.
+
+The first design looked only at the two parts that border on the reading, and moved import and export through the same gap. Random towns refused true displays for three reasons: the gap reached over a period's end a day from the move, or the energy was in a carried share, or the neighbour's device had been replaced.
+
 ## Forgotten falls
 
 A meter that has lost all its records [takes a register's return for use](bugs/bug-lost-records-forget-dip.md). Its statements say whether a fall is open, and whether it knows that the last one said so. If those disagree, that invoice and all later ones are marked, under any key, since a lost folder means a new key on the same register.
@@ -66,8 +82,8 @@ the series, the losses and other homes' estimates make no use of it. In JSON, an
 |---|---|
 | `days_not_billed` | span a day without a calendar, or before the meter's first enrolment, or after its last |
 | `cuts_statement` | begin or end among a statement's days, at neither a move nor a change of key. If one key read two displays, add both up in one row |
-| `below_statements` | come to less than the statements, by more than their rounding |
+| `below_statements` | come to less than the statements, by more than their rounding and [their gaps](#gaps) explain |
 | `above_statements` | come to more, and the statements leave no interval out. A move counts from midnight, so the hours until the display was read can cause either |
 | `beyond_class` | leave more energy than the meter's class allows |
 
-`shared_by` is `display` or `enrolment` if that has decided the invoice's part of a statement. `forgotten_fall` is true as above, and the basis is then `spread` at best.
+`shared_by` is `display` or `enrolment` if that has decided the invoice's part of a statement. `gap_kwh` is the import and export that displays have moved into the invoice [across a gap](#gaps), and is negative for what they moved out. `forgotten_fall` is true as above, and the basis is then `spread` at best.

@@ -1,13 +1,17 @@
-# Displays do not settle a gap across a move
+# Displays did not settle a gap across a move
 
-**Open.** If a meter's reader is off across a move, the gap's energy is spread evenly over both households' marked invoices, and their true display figures are refused. Correct those two invoices by hand.
+**Fixed.** If a meter's reader was off across a move, the gap's energy was spread evenly over both households' marked invoices, and their true display figures were refused.
 
 **Found by** an independent test of the clients, on real processes.
 
-**How it showed.** A household that used 28 kWh was billed 56, with `below_statements`. The next used 404 and was billed 376, with `above_statements`. If the move is recorded too late to cut the statement, both are billed right. A gap across the end of a row's last period is refused likewise.
+**How it showed.** A household that used 28 kWh was billed 56, with `below_statements`. The next used 404 and was billed 376, with `above_statements`. If the move was recorded too late to cut the statement, both were billed right. A gap across the end of a row's last period was refused likewise.
 
-**Cause.** A display may change a statement's share only where that was cut down, or covers another household too. Intervals that the meter has marked as spread give it no room.
+**Cause.** A display could change a statement's share only where that was cut down, or covered another household too. Intervals that the meter had marked as spread gave it no room.
 
-**Looked at.** Room for each statement by itself would bill energy twice, or to nobody, unless both rows are given. So neighbouring statements with spread intervals must be shared out as one, also across periods, and a statement does not say at which end its gaps lie. An invoice could then exceed its own statement, which the home's check calls wrong. Nothing was built.
+**Fix.** A row that would be refused [moves its difference across the gap](../displays.md#gaps), into the neighbouring statement or out of it. Both invoices name the amount as `gap_kwh`, and the home's check says that it cannot tell.
 
-**Test.** `displays_settle_the_energy_of_a_gap_across_a_move` is expected to fail.
+**Test.** `displays_settle_the_energy_of_a_gap_across_a_move` failed without the fix. `each_household_pays_for_what_its_display_moved_though_the_reader_is_off_at_each_move` plays real meters. `no_energy_moves_where_a_gap_cannot_explain_the_display` pins the refusals.
+
+**Cost.** Where two statements that meet both have a gap, a mistyped figure is believed as far as the class allows in it, until the neighbour's row contradicts it. Both invoices are marked. The row is refused, with its reason, until the neighbour's statement has come, which after a move on a period's first day takes that period.
+
+**Rerun.** On real processes, the two households are now billed 28 and 404 kWh, like those of a home with no gap.

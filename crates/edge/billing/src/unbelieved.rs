@@ -13,6 +13,7 @@ pub struct Grounds {
     basis: String,
     unmetered_intervals: u16,
     shared_by: Option<SharedBy>,
+    gap_kwh: Option<[i64; 2]>,
     forgotten_fall: bool,
     display: Option<String>,
 }
@@ -41,6 +42,12 @@ pub enum Doubt {
          or on what was read from the display"
     )]
     Shared,
+    /// It differs by energy that lay in a gap between samples.
+    #[error(
+        "it moves energy that this meter spread over a gap between these days and those before or after, \
+         which is right only if the display was read in that gap and showed so"
+    )]
+    Gap,
     /// It is the statement, with a mark that only an earlier statement can explain.
     #[error(
         "it bills the statement but is marked, which is right only if this meter lost its records while a register was too low"
@@ -112,6 +119,16 @@ impl Grounds {
             // A household that had the key for the whole statement owes all of it.
             let is_part = is_carrier || invoice.stay != statement.stay || unmetered > statement.unmetered;
             let found = invoice.check_with(&Statement { unmetered, ..most }, calendar, |it| it.kwh);
+            if let Some(moved) = self.gap_kwh.filter(|_| statement.spread.iter().any(|&count| count > 0)) {
+                let gained = moved.iter().map(|&kwh| kwh.max(0) as u64).sum();
+                let left = found.iter().try_fold(gained, |left: u64, it| match it {
+                    Discrepancy::Energy { billed, stated, .. } => {
+                        left.checked_sub(billed.saturating_sub(*stated))
+                    }
+                    other => is_smaller(other).then_some(left),
+                });
+                return left.map(|_| Doubt::Gap);
+            }
             return (is_part && found.iter().all(is_smaller)).then_some(Doubt::Shared);
         }
         let own = place(statement, calendar);

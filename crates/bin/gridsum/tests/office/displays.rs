@@ -491,30 +491,106 @@ fn a_meter_that_runs_on_through_a_vacancy_is_billed_all_that_it_took_while_enrol
     assert!(bill.ends_with(" 384 0"), "known issue: running-meter-cut-in-vacancy: {bill}");
 }
 
-/// The reader is off on Sunday and Monday, and the household moves between them. The first took 24 kWh a day, and the
-/// second 120, but the meter can only spread those two days' energy evenly.
+/// Each week has another household, which takes so many Wh in each interval. The reader is off on each Sunday and
+/// Monday between them, and the meter can only spread those two days' energy evenly.
+fn with_gaps(weeks: &[Calendar; 3], meter: MeterId, wh: [i64; 3]) -> [Statement; 3] {
+    let gaps = [0, 1].map(|at| weeks[at].midnight(6)..weeks[at + 1].midnight(1));
+    let gap = |at| gaps.iter().position(|it| it.contains(&at));
+    [0, 1, 2].map(|number| {
+        let week = &weeks[number];
+        let stated =
+            statement(week, meter, WEEK, |at| gap(at).map_or(wh[number], |it| (wh[it] + wh[it + 1]) / 2));
+        let in_band =
+            |band| week.period().filter(|&at| gap(at).is_some() && week.band(at) == Some(band)).count();
+        Statement { spread: vec![in_band(0) as u16, in_band(1) as u16], ..stated }
+    })
+}
+
+/// A row for each of these weeks in which the display moved by so much.
+fn weekly_rows(meter: MeterId, kwh: [Option<u64>; 3]) -> String {
+    let days = [DAYS[0].0, DAYS[1].0, DAYS[2].0, "2025-11-17"];
+    let row = |week: usize| Some(format!("{meter},{},0,0,{},{},0\n", days[week], days[week + 1], kwh[week]?));
+    (0..3).filter_map(row).collect()
+}
+
+/// The first household took 24 kWh a day, and the others 120.
 #[test]
-#[should_panic(expected = "known issue: gap-at-move-voids-display")]
 fn displays_settle_the_energy_of_a_gap_across_a_move() {
     let town = town(None, &[("Harbour", 1..3)]);
-    let [a, b, _] = weeks(&town);
+    let weeks = weeks(&town);
     let office = town.open_office();
     town.write("moves.csv", "meter,day\n1,2025-11-03\n");
     town.run(0, "moves moves.csv");
-    let gap = a.midnight(6)..b.midnight(1);
-    let stated = |week: &Calendar, wh| {
-        let statement = statement(week, 1, WEEK, |at| if gap.contains(&at) { 750 } else { wh });
-        let in_band = |band| gap.clone().filter(|&at| week.band(at) == Some(band)).count() as u16;
-        Statement { spread: vec![in_band(0), in_band(1)], ..statement }
-    };
-    town.send(&office, [stated(&a, 250), stated(&b, 1250)]);
+    let stated = with_gaps(&weeks, 1, [250, 1250, 1250]);
+    town.send(&office, stated[..2].to_vec());
     assert_eq!([0, 1].map(|week| billed(&town, 1, week)), ["spread 216 0", "spread 792 0"]);
-    record(&town, 0, "", "1,2025-10-27,0,0,2025-11-03,168,0\n1,2025-11-03,168,0,2025-11-10,1008,0");
-    let bills = [0, 1].map(|week| billed(&town, 1, week));
-    assert!(
-        bills[0].contains(" 168 0") && bills[1].contains(" 840 0"),
-        "known issue: gap-at-move-voids-display: {bills:?}"
+    for (kwh, expected) in [
+        ([Some(168), None, None], ["spread 168 0 settled", "spread 840 0"]),
+        ([None, Some(840), None], ["spread 168 0", "spread 840 0 settled"]),
+        ([Some(168), Some(840), None], ["spread 168 0 settled", "spread 840 0 settled"]),
+    ] {
+        record(&town, 0, "", &weekly_rows(1, kwh));
+        assert_eq!([0, 1].map(|week| billed(&town, 1, week)), expected);
+        for week in 0..2 {
+            assert_eq!(doubt(&town, DAYS[week].0, (&stated[week], &weeks[week]), |_| ()), Some(Doubt::Gap));
+        }
+        let one_more = |it: &mut Invoice| {
+            let line = &mut it.lines[0];
+            (line.kwh, line.amount) = (line.kwh + 1, line.amount + line.price);
+            it.total = Invoice::sum(&it.lines, &[], 2).unwrap();
+        };
+        assert_eq!(doubt(&town, DAYS[1].0, (&stated[1], &weeks[1]), one_more), None);
+        let without_gaps = Statement { spread: vec![0, 0], ..stated[1].clone() };
+        assert_eq!(doubt(&town, DAYS[1].0, (&without_gaps, &weeks[1]), |_| ()), None);
+        record(&town, 0, "--undo", &weekly_rows(1, kwh));
+    }
+}
+
+/// The second household of meter 1 gains as much in one gap as it loses in the other. That of meter 2 takes nothing,
+/// and the first of meter 3 has a blank statement.
+#[test]
+fn displays_settle_a_household_that_has_a_gap_at_each_end_or_a_blank_neighbour() {
+    let town = town(None, &[("Harbour", 1..4)]);
+    let weeks = weeks(&town);
+    let loads = [[250, 1250, 2250], [1000, 0, 500], [250, 1250, 1250]];
+    let mut stated = [1, 2, 3].map(|meter| with_gaps(&weeks, meter, loads[meter as usize - 1]));
+    stated[2][0] = Statement { spread: stated[2][0].spread.clone(), ..blank(&weeks[0], 3) };
+    town.send(&town.open_office(), stated.concat());
+    let used = loads.map(|it| it.map(|wh| wh as u64 * 672 / 1000));
+    let rows = (1..).zip(used).map(|(meter, kwh)| weekly_rows(meter, kwh.map(Some)));
+    record(&town, 0, "", &rows.collect::<String>());
+    assert_eq!(
+        [1, 2, 3].map(|meter| [0, 1, 2].map(|week| billed(&town, meter, week).replace(" settled", ""))),
+        [
+            ["spread 168 0", "spread 840 0", "spread 1512 0"],
+            ["spread 672 0", "spread 0 0", "spread 336 0"],
+            ["display 168 0", "spread 840 0", "spread 840 0"]
+        ]
     );
+}
+
+/// Meter 1's second statement has no gap, and meter 2's has one of one interval. Meter 3's agrees with its own display.
+/// Meter 4's is another device's, and meter 5's has not come.
+#[test]
+fn no_energy_moves_where_a_gap_cannot_explain_the_display() {
+    let town = town(None, &[("Harbour", 1..6)]);
+    let weeks = weeks(&town);
+    town.amend(weeks[1].first, &[], &[(4, 104)]);
+    let office = town.open_office();
+    for meter in 1..6 {
+        let [first, second, _] = with_gaps(&weeks, meter, [250, 1250, 1250]);
+        town.send(&office, [first]);
+        match meter {
+            1 | 2 => town.send(&office, [Statement { spread: vec![meter as u16 - 1, 0], ..second }]),
+            3 => town.send(&office, [second]),
+            4 => send_as(&town, &office, 104, second),
+            _ => {}
+        }
+        record(&town, 0, "", &weekly_rows(meter, [Some(168), (meter == 3).then_some(792), None]));
+        assert_eq!(billed(&town, meter, 0), "spread 216 0 below_statements", "meter {meter}");
+    }
+    assert_eq!([2, 3, 4].map(|meter| billed(&town, meter, 1)), ["spread 792 0"; 3]);
+    assert_eq!(billed(&town, 1, 1), "statement 792 0");
 }
 
 /// The first household took 576 kWh, of which the display shows a quarter.

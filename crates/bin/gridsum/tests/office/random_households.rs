@@ -31,6 +31,8 @@ pub enum Moves {
     Orderly,
     /// Some lie inside vacancies. Most are recorded late, so that blank stays are carried past them.
     Awkward,
+    /// They are recorded in time, and the meter's reader is off from before each until after it.
+    Unplugged,
 }
 
 struct Home {
@@ -88,6 +90,11 @@ impl Home {
             if kind == Moves::Awkward && !is_swap && rng.random_bool(0.6) {
                 let from = rng.random_range(midnight(day - 2)..at);
                 vacate(from, rng.random_range(at + 1..midnight(day + 3)), rng);
+            }
+            if kind == Moves::Unplugged && !is_swap {
+                let from = rng.random_range(midnight(day - 2)..at);
+                let until = rng.random_range(at + 1..midnight(day + 2));
+                device.faults.push((from * TICKS..until * TICKS, Fault::Blackout));
             }
             if is_swap {
                 let keys = device.keys + 1000;
@@ -158,7 +165,7 @@ impl Life {
             Vec::from_iter((0..count).map(|it| Home::new(it, &town, &midnights, &mut amendments, kind, rng)));
 
         let (office, mut lived) = (town.open_office(), 0);
-        let in_time = if kind == Moves::Orderly { homes.len() } else { homes.len() / 3 };
+        let in_time = if kind == Moves::Awkward { homes.len() / 3 } else { homes.len() };
         record_moves(&town, &homes[..in_time]);
         for days in bounds.windows(2) {
             let bands = if rng.random_bool(0.5) { FLAT } else { NIGHT_AND_DAY };
@@ -174,6 +181,12 @@ impl Life {
             let fitted =
                 homes.iter_mut().flat_map(|it| &mut it.devices).filter(|it| it.fitted.contains(&call));
             hold_sessions(&town, &office, fitted.collect(), call);
+            // A meter that was off at a call has two periods to answer for.
+            if kind == Moves::Unplugged {
+                let fitted =
+                    homes.iter_mut().flat_map(|it| &mut it.devices).filter(|it| it.fitted.contains(&call));
+                hold_sessions(&town, &office, fitted.collect(), call + 1);
+            }
             lived = call + 1;
         }
         record_moves(&town, &homes[in_time..]);
@@ -198,6 +211,7 @@ impl Life {
         seen.extend(
             all.iter().map(|(_, it)| format!("{} {}", it["basis"], it["shared_by"]).replace('"', "")),
         );
+        seen.extend(all.iter().filter(|(_, it)| !it["gap_kwh"].is_null()).map(|_| "gap".into()));
         let carrying = all.iter().filter(|(_, it)| !it["carried_intervals"].is_null());
         seen.extend(carrying.map(|(_, it)| format!("carried {}", it["shared_by"]).replace('"', "")));
         for home in &self.homes {
@@ -293,11 +307,16 @@ fn each_household_pays_for_what_its_display_moved_at_each_length_of_interval() {
 }
 
 #[test]
+fn each_household_pays_for_what_its_display_moved_though_the_reader_is_off_at_each_move() {
+    assert!(play(4..7, Moves::Unplugged).contains("gap"));
+}
+
+#[test]
 #[ignore = "by hand: a town takes some seconds; GRIDSUM_SEEDS=100..200 chooses them"]
 fn the_same_for_many_more_households() {
     let seeds = std::env::var("GRIDSUM_SEEDS").unwrap_or("100..200".into());
     let (from, until) = seeds.split_once("..").unwrap();
-    for kind in [Moves::Awkward, Moves::Orderly] {
+    for kind in [Moves::Awkward, Moves::Orderly, Moves::Unplugged] {
         play(from.parse().unwrap()..until.parse().unwrap(), kind);
     }
 }

@@ -108,6 +108,22 @@ impl Settlement {
     }
 }
 
+/// Adds energy to a part's figures, or takes some away, in the bands in which the statement has spread any.
+pub(super) fn shift(figures: &mut Figures, statement: &Statement, kwh: [i64; 2]) {
+    for (figures, kwh) in figures.iter_mut().zip(kwh) {
+        let spread = |it: &Figure| it.bands().map(|band| u64::from(statement.spread[band])).sum::<u64>();
+        // A band that has no gap is used last.
+        let claim = |it: &Figure| Claim {
+            weight: spread(it) * 1_000_000 + 1,
+            room: if kwh < 0 { it.kwh } else { u64::MAX },
+        };
+        let moved = apportion(kwh.unsigned_abs(), figures.iter().map(claim));
+        for (figure, moved) in figures.iter_mut().zip(moved) {
+            figure.kwh = if kwh < 0 { figure.kwh - moved } else { figure.kwh + moved };
+        }
+    }
+}
+
 pub(super) fn figures(statement: &Statement) -> Figures {
     [statement.import.clone(), statement.export.clone()]
 }

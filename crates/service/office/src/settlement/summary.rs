@@ -109,7 +109,7 @@ impl fmt::Display for Summary {
         if *settled > 0 {
             write!(
                 f,
-                "\n{settled} invoice(s) are settled by display figures. Run again the other periods that those span, or that share their statements."
+                "\n{settled} invoice(s) are settled by display figures. Run again the other periods that those span, or that share their statements or gaps."
             )?;
         }
         if *unused > 0 {

@@ -1,5 +1,6 @@
 //! All that is billed between two readings of a display.
 
+use super::spread::{self, Gap, has_spread};
 use super::{Displayed, Row, Unstated};
 use crate::displays::Display;
 use crate::settlement::Settlement;
@@ -20,6 +21,8 @@ pub(super) type StayKey = (i64, u8);
 pub(super) struct Ledger {
     pub stated: Vec<Stated>,
     pub unstated: Vec<Unstated>,
+    /// The longest first.
+    pub gaps: Vec<Gap>,
 }
 
 /// A statement, some of whose parts lie between the readings. Pairs are of import and export.
@@ -52,9 +55,9 @@ struct Reach {
 }
 
 impl Ledger {
-    /// Whether another row may have a part of one of its statements.
+    /// Whether another row may have a part of one of its statements, or of a gap.
     pub fn shares(&self) -> bool {
-        self.stated.iter().any(|it| !it.outside.is_empty())
+        !self.gaps.is_empty() || self.stated.iter().any(|it| !it.outside.is_empty())
     }
 }
 
@@ -134,19 +137,27 @@ impl Settlement {
                 let Some(account) = settlement.account(account.meter).await? else { continue };
                 other = Some((settlement, account));
             }
-            let Account { shares, statements, .. } = other.as_ref().map_or(account, |it| &it.1);
+            let Account { shares, statements, blanks, .. } = other.as_ref().map_or(account, |it| &it.1);
             wanted.extend(shares.iter().any(|it| it.carrier > period.key()).then_some(at + 1));
             wanted.extend(at.checked_sub(1).filter(|_| statements.iter().any(|it| it.carried > 0)));
+            // A gap may reach from a reading into the period before or after.
+            if reaches(&reach.days, period) && statements.iter().chain(blanks).any(has_spread) {
+                wanted.extend(at.checked_sub(1).into_iter().chain([at + 1]));
+            }
             others.insert(at, other);
         }
         let mut ledger = Ledger::default();
-        for other in others.values() {
-            let (settlement, account) = other.as_ref().map_or((self, account), |it| (&it.0, &it.1));
+        let periods = Vec::from_iter(
+            others.values().map(|it| it.as_ref().map_or((self, account), |it| (&it.0, &it.1))),
+        );
+        for (settlement, account) in &periods {
             if !settlement.enter_period(&mut ledger, account, reach) {
                 return Ok(None);
             }
         }
         ledger.stated.retain(|it| !it.inside.is_empty());
+        let is_own = |key| ledger.stated.iter().flat_map(|it| &it.inside).any(|it| it.0 == key);
+        ledger.gaps = spread::gaps(&periods, &reach.billed, is_own);
         Ok(Some(ledger))
     }
 

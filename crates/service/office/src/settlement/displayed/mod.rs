@@ -5,8 +5,10 @@
 //! household pays for just what its display showed. Only invoices and the export use this: no mean, balance or series
 //! rests on a person's figures.
 
+mod gaps;
 mod ledger;
 mod share_out;
+mod spread;
 
 use super::Settlement;
 use super::accounts::Account;
@@ -63,6 +65,8 @@ pub(super) struct Settled {
     pub parts: BTreeMap<u8, [u64; 2]>,
     /// What that leaves for the other parts of those statements.
     pub rests: BTreeMap<u8, [u64; 2]>,
+    /// What parts have gained or lost [across gaps](gaps), on top of all that.
+    pub shifts: BTreeMap<u8, [i64; 2]>,
     pub unstated: Vec<Unstated>,
 }
 
@@ -70,18 +74,20 @@ impl Settlement {
     pub(super) async fn settle_displays(&self, account: &Account) -> anyhow::Result<Settled> {
         let mut near = Vec::new();
         for display in &account.displays {
-            // A row of other periods may take a part of a statement that this one shares.
-            let may_bear = !account.shares.is_empty() || ledger::reaches(&display.days()?, &self.period);
+            // A row of other periods may take a part of a statement that this one shares, or of a gap.
+            let may_bear = !account.shares.is_empty()
+                || account.statements.iter().any(spread::has_spread)
+                || ledger::reaches(&display.days()?, &self.period);
             near.extend(may_bear.then_some(display));
         }
         let mut rows = self.ledgers(account, near).await?;
-        // Rows that share a statement bear on each other, and every period must come to the same result.
+        // Rows that share a statement or a gap bear on each other, and every period must come to the same result.
         if rows.len() < account.displays.len()
             && rows.iter().any(|(_, it)| it.as_ref().is_ok_and(Ledger::shares))
         {
             rows = self.ledgers(account, account.displays.iter().collect()).await?;
         }
-        let (outcome, mut settled) = (share_out::all(&rows, account.class()), Settled::default());
+        let ((outcome, shifts), mut settled) = (gaps::settle(&rows, account.class()), Settled::default());
         for ((display, _), displayed) in rows.iter().zip(outcome.rows) {
             settled.rows.extend(self.clip(&display.days()?).map(|days| (days, displayed)));
         }
@@ -89,6 +95,9 @@ impl Settlement {
         settled.parts.extend(own.map(|((_, day), it)| (day, it.kwh)));
         let own = outcome.rests.into_iter().filter(|((period, _), _)| *period == self.period.key());
         settled.rests.extend(own.map(|((_, day), kwh)| (day, kwh)));
+        let own =
+            shifts.into_iter().filter(|((period, _), it)| *period == self.period.key() && it.kwh != [0; 2]);
+        settled.shifts.extend(own.map(|((_, day), it)| (day, it.kwh)));
         settled.unstated.extend(outcome.unstated.into_iter().filter(|it| it.period == self.period.key()));
         Ok(settled)
     }
