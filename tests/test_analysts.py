@@ -230,10 +230,45 @@ def test_an_areas_name_has_one_limit_everywhere(past, tmp_path):
     assert takes_areas(past, tmp_path / "areas.csv", "é" * 129) == (False, False)
 
 
+@pytest.mark.parametrize(
+    ("cell", "is_taken"),
+    [('"F1" ', True), (' "F1"', True), ('"F,1"', True), (' "F,1"', False), ('"F1', False), ('"F1\nB,F2"', False)],
+)
+def test_the_command_and_python_take_the_same_quotation_marks(past, tmp_path, cell, is_taken):
+    assert takes_areas(past, tmp_path / "areas.csv", cell) == (is_taken, is_taken)
+
+
+@pytest.mark.parametrize(
+    "clock",
+    ["", " 09", "t0915", "T09:14:60", "T09:15:00,5z", "T091500.000000001Z", "T09:00+0530", "T09-02"]
+    + ["T09:00+01:00:30", "T09:00+02:00[Europe/Amsterdam]"],
+)
+def test_a_time_means_the_same_everywhere(past, clock):
+    assert len(everywhere(past, None, day(-6) + clock, day(-5).replace("-", ""), [WELL])) > 0
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["{:%Y}", "{:%Y-%m}", " {}", "{}T9:00", "{}T09:00 UTC", "{}T09:00 Z", "{}T09:00+2", "{}T09:0000", "{}T24:00"]
+    + ["{}T09:00[Europe/Amsterdam]"],
+)
+def test_another_spelling_of_a_time_is_refused_everywhere(past, text):
+    query = {"from": text.format(TODAY - timedelta(days=6)), "to": day(-5), "tz": TZ}
+    assert run(past, *(f"--{name}={value}" for name, value in query.items())).returncode == 2
+    assert requests.get(f"{past.page}/v1/totals", params=query, timeout=60).status_code == 400
+    with pytest.raises(ValueError):
+        Client(past.file).totals(WELL, start=query["from"], end=query["to"], tz=TZ)
+
+
+def test_the_command_does_not_take_an_unknown_zone_for_utc(past):
+    assert "no zone's name" in run(past, "--per=day", "--tz=Etc/Unknown").stderr
+
+
 @known_issue("clients-accept-unlike-input")
-def test_the_command_and_python_take_the_same_quotation_marks(past, tmp_path):
-    by_command, by_python = takes_areas(past, tmp_path / "areas.csv", '"F1" ')
-    demand(by_command == by_python, f"the command takes it: {by_command}; Python does: {by_python}")
+def test_a_range_with_no_interval_gives_the_same_in_the_command_and_in_python(past):
+    assert Client(past.file).totals(start="2001-01-01", end="2001-01-02", tz=TZ).empty
+    printed = run(past, "--csv", "--from=2001-01-01", "--to=2001-01-02", f"--tz={TZ}")
+    demand(printed.returncode == 0, printed.stderr)
 
 
 def test_a_refusal_is_never_zero_nor_hidden_in_a_sum(past):

@@ -1,24 +1,27 @@
 # Python and the command do not take quite the same input
 
-**Open.** A few odd spellings of a time, and spaces beside quotation marks in a file of areas, are taken by Python and refused by the command, or the other way round. Where both take an input, the sums agree.
+**Open.** A range with no interval is an error in the command, and an empty table in the API and Python. No figure is wrong.
 
 **Found by** an independent test of the readers.
 
-| input | taken by |
-|---|---|
-| the times `2026-06`, `2026`, `...T9:00`, `... UTC` and `...+2` | Python |
-| the times `...:60`, `...,5Z` and `...+02:00[Europe/Amsterdam]` | the command and the API |
-| the zone `Etc/Unknown` | the command |
-| a range with no interval | the API and Python, as an empty table |
-| the area ` "F,1"`, with a space before it | Python |
-| the area `"F1" `, with a space after it | the command |
+**Cause.** Each left times and CSV to its own language's library, and chose for itself what an empty range gives.
 
-**Cause.** Each leaves times and CSV to its own language's library.
+**Mended.**
 
-**Mended.** Python now takes a zone's name in any case, and refuses an area's name of over 256 bytes.
+| input | was taken by | is now |
+|---|---|---|
+| the times `2026-06`, `2026`, `...T9:00`, `... UTC` and `...+2` | Python | refused by all |
+| the times `...:60`, `...,5Z` and `...+02:00[Europe/Amsterdam]` | the command and the API | taken by all |
+| the zone `Etc/Unknown` | the command | refused by all |
+| a zone's name in another case | the command and the API | taken by all |
+| the area ` "F,1"`, with a space before it, or one of over 256 bytes | Python | refused by both |
+| the area `"F1" `, with a space after it | the command | taken by both |
+| rows between two stray quotation marks, as one area's name | Python | refused by both |
 
-**Not tried.** One grammar for both. Programs that follow the manual use some of Python's forms, so Rust would have to learn those.
+Python follows Rust, since rosters' dates go through the same parser, and a bare year should not pass there. No manual has shown the forms that Python now refuses.
 
-**Meanwhile.** Write times as `2027-01-31T18:00+01:00`, and no space beside a quotation mark.
+**Not done.** If Python raised for an empty range, a program that polls from its last row would break. If the command printed an empty table, a job with a wrong date would seem to succeed. Python also still refuses what only Rust's parser knows, such as a year with a sign, a calendar in brackets, or an offset of 24 hours.
 
-**Test.** `test_the_command_and_python_take_the_same_quotation_marks` is expected to fail.
+**Cost.** A Python program that gives a bare year or month must give its first day.
+
+**Test.** `test_a_time_means_the_same_everywhere`, `test_another_spelling_of_a_time_is_refused_everywhere` and `test_the_command_and_python_take_the_same_quotation_marks`. `test_a_range_with_no_interval_gives_the_same_in_the_command_and_in_python` is expected to fail.

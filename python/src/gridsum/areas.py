@@ -4,6 +4,7 @@ import csv
 import io
 import re
 from collections.abc import Iterator
+from itertools import chain
 from os import PathLike
 from pathlib import Path
 from unicodedata import normalize
@@ -136,10 +137,24 @@ def _read(text: str) -> tuple[list[tuple[str, _Area]], dict[_Area, _Area | None]
 def _rows(text: str) -> Iterator[tuple[int, list[str]]]:
     """The rows that are not empty, as a spreadsheet may have saved them, each with its line."""
     separator = re.search(r"[,;\t]", re.sub(r'"[^"]*"', "", text[:4096]))
+    delimiter = separator[0] if separator else ","
     lines = io.StringIO(re.sub(r"\Asep=.\n", "\n", text))
-    reader = csv.reader(lines, delimiter=separator[0] if separator else ",", skipinitialspace=True, strict=True)
+    # Only a row that is still within quotation marks asks for more after the last line, which closes the text.
+    reader, line = csv.reader(chain(lines, iter(lines.close, None)), delimiter=delimiter), 1
     for row in reader:
-        # The apostrophe keeps a spreadsheet from taking a name for a formula.
-        cells = [re.sub(r"^'(?=['\s]*[-=+@])", "", cell.strip().strip("\u200b\ufeff")) for cell in row]
-        if any(cells):
-            yield reader.line_num, [normalize("NFC", cell) for cell in cells]
+        # A remark may have several lines. But one that looks like a row was swallowed between two stray marks.
+        further = (rest for cell in row for rest in cell.split("\n")[1:])
+        if lines.closed or any(rest.count(delimiter) >= max(len(row), 2) - 1 for rest in further):
+            raise ValueError(f"line {line}: a quotation mark is not closed, so the rows after it are in one cell")
+        if any(cells := [normalize("NFC", _bare(cell)) for cell in row]):
+            yield line, cells
+        line = reader.line_num + 1
+
+
+def _bare(cell: str) -> str:
+    """A cell without the blanks around it, or the quotation marks that came after a space."""
+    text = re.sub(r"\A[\s\u200b\ufeff]+|[\s\u200b\ufeff]+\Z", "", cell)
+    if not cell.startswith('"') and len(text) > 1 and text[0] == text[-1] == '"':
+        text = text[1:-1]
+    # The apostrophe keeps a spreadsheet from taking a name for a formula.
+    return re.sub(r"^'(?=['\s]*[-=+@])", "", text)

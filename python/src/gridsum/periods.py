@@ -3,6 +3,7 @@
 import re
 from bisect import bisect_left
 from datetime import UTC, date, datetime, timedelta
+from datetime import time as time_of_day
 from functools import cache
 from importlib.resources import files
 from typing import Literal
@@ -18,8 +19,15 @@ Per = Literal["hour", "day", "month"]
 
 _HOUR_S = 3600
 _MILLION = 1_000_000
-# Of other forms pandas guesses which number is the month, and it turns the sign in "UTC+2".
-_ISO_TIME = re.compile(r"\d{4}(-\d\d)?|\d{4}(\d{4}|-\d\d-\d\d)([T ][\d:.]+ ?(Z|UTC|[+-][\d:]+)?)?", re.IGNORECASE)
+# The forms that the command and the API take. Of others pandas guesses the month, and it turns the sign in "UTC+2".
+_ISO_TIME = re.compile(
+    r"""(?P<year>\d{4})(?P<dash>-?)(?P<month>\d\d)(?P=dash)(?P<day>\d\d)
+    ([T ](?P<hour>\d\d)
+      ((?P<colon>:?)(?P<minute>\d\d)((?P=colon)(?P<second>[0-5]\d|60)([.,](?P<fraction>\d{1,9}))?)?)?
+      ((?P<offset>Z|[+-]\d\d((?P<mark>:?)[0-5]\d((?P=mark)[0-5]\d)?)?)(\[([A-Z._][\w./+-]*|[+-]\d\d(:?\d\d)?)\])?)?
+    )?""",
+    re.ASCII | re.IGNORECASE | re.VERBOSE,
+)
 
 
 @cache
@@ -34,14 +42,22 @@ def zone_named(name: str) -> ZoneInfo:
 
 def to_ms(time: Time, zone: ZoneInfo | None) -> int:
     """Milliseconds since the Unix epoch, rounded up, which keeps both "at or after" and "before" true."""
-    if isinstance(time, str) and not _ISO_TIME.fullmatch(time.strip()):
-        raise ValueError(f"{time!r} is not a date like 2027-01-31, or a time like 2027-01-31T18:00+01:00")
-    timestamp = pd.Timestamp(time)
+    timestamp = _parse(time) if isinstance(time, str) else pd.Timestamp(time)
     if timestamp.tzinfo is None:
         if zone is None:
             raise ValueError(f"{time!r} has no time zone; add tz='Europe/Amsterdam', tz='UTC' or the like")
         timestamp = pd.Timestamp(timestamp.to_pydatetime().replace(tzinfo=zone).astimezone(UTC))
     return int(timestamp.tz_convert("UTC").ceil("ms").as_unit("ms").asm8.astype("int64"))
+
+
+def _parse(text: str) -> pd.Timestamp:
+    """A leap second counts as the one before, and an offset overrules a zone in brackets."""
+    if not (match := _ISO_TIME.fullmatch(text)):
+        raise ValueError(f"{text!r} is not a date like 2027-01-31, or a time like 2027-01-31T18:00+01:00")
+    parts = match.groupdict("00")
+    parts |= {"second": min(parts["second"], "59"), "offset": (match["offset"] or "").upper()}
+    local = pd.Timestamp("{year}-{month}-{day}T{hour}:{minute}:{second}.{fraction}".format_map(parts))
+    return local.tz_localize(time_of_day.fromisoformat("00" + parts["offset"]).tzinfo)
 
 
 def around(per: Per, zone: ZoneInfo, time_ms: int) -> tuple[int, int, str]:

@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long, value_name = "PERIOD", value_parser = parse_per)]
     per: Option<Per>,
     /// The time zone of dates and periods, as in Europe/Amsterdam [default: this machine's]
-    #[arg(long, value_name = "ZONE", value_parser = TimeZone::get)]
+    #[arg(long, value_name = "ZONE", value_parser = parse_zone)]
     tz: Option<TimeZone>,
     /// Leave out intervals that the operators say they lack, where that would be an error
     #[arg(long)]
@@ -171,6 +171,12 @@ fn write_sums(
         writeln!(out, "{}  {:width$}  {wh:>16}  {percent:>7.1}%{why}", row.period, name(named))?;
     }
     Ok(())
+}
+
+fn parse_zone(name: &str) -> anyhow::Result<TimeZone> {
+    let zone = TimeZone::get(name)?;
+    ensure!(!zone.is_unknown(), "that is no zone's name, as Europe/Amsterdam is");
+    Ok(zone)
 }
 
 fn parse_per(text: &str) -> Result<Per, serde::de::value::Error> {
