@@ -796,7 +796,7 @@ A reader who wrote none of them compared the tests and the promises up to 65232a
 | The two partitions of `stalls.rs` and the two bursts of `shared_links.rs` that were expected failures | **Weaker.** They now pass on 434 or 1,156 kbit/s, and not on 150. The old cases were not wrong, and [still fail](bugs/bug-mesh-of-older-plan.md) as expected failures. |
 | The mesh's target, of 2,000 meters on 150 kbit/s with a cutoff of 110 s | **Still missed through relays** in those cases, and the ceremony now refuses that plan. What is promised "by the timetable of `gridsum mesh`" covers a third as many meters. |
 | `half_a_telegram_from_a_slow_socket…` | **Weaker.** The old case was wrong. But the new one wraps its own input and skips the rule of 12 s, so it passes even if sockets are opened as before. It should open a real one. |
-| The wait for the roster in the lab's test of billing (7e22dc02) | **Weaker.** It passes without [the fix](bugs/bug-office-retries-roster-late.md) too. A test should pin the retry after a second. |
+| The wait for the roster in the lab's test of billing (7e22dc02) | **Weaker, and mended.** It passes without [the fix](bugs/bug-office-retries-roster-late.md) too, so that has a test of its own. |
 | `next_id` in the tests of events | **Weaker.** Any id may now have leading zeros, and only two are pinned. It should demand none unless the event overtakes another. |
 | The two tests of `clocks.rs` | **Weaker, and mended.** They waited until the nodes had noted their time, and now jump as early as before. |
 | `run_two_hours_ago` | As strict for an outage. It also happened to play a restart after all clocks are corrected, which [now waits 15 minutes](bugs/bug-restarts-confirm-jump.md), and has no test. |

@@ -8,6 +8,6 @@
 
 **Fix.** After such a failure it does not wait for totals, and tries again in a second.
 
-**Test.** That test now waits for the roster as it does for the calendar. None pins the second.
+**Test.** `an_office_that_lacks_the_roster_does_not_wait_for_totals_before_it_asks_again` reads how long the office asks operators to wait, and fails without the fix. The first test now waits for the roster as it does for the calendar.
 
 **Cost.** None.

@@ -68,6 +68,8 @@ pub struct Served {
     pub hides_adoptions: bool,
     /// The oldest interval that the operators say that they lack, if they are stalled.
     pub stalled_at: Option<Interval>,
+    /// The query of each request for totals that were not there, which says how long to wait for them.
+    pub waits: Vec<String>,
 }
 
 impl Town {
@@ -384,9 +386,14 @@ const DENIAL: (axum::http::StatusCode, &str) =
 fn operators(served: Arc<RwLock<Served>>) -> Router {
     type Shared = State<Arc<RwLock<Served>>>;
     let roster = async |served: Shared| served.read().unwrap().roster.clone();
-    let totals = async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, usize)>| {
-        served.read().unwrap().publications.get(interval).cloned().map(Json).ok_or(DENIAL)
-    };
+    let totals =
+        async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, usize)>, RawQuery(query): RawQuery| {
+            let found = served.read().unwrap().publications.get(interval).cloned();
+            if found.is_none() {
+                served.write().unwrap().waits.extend(query);
+            }
+            found.map(Json).ok_or(DENIAL)
+        };
     let calendar = async |served: Shared, RawQuery(query): RawQuery| {
         let (from, served) = (query.unwrap().replace("from=", "").parse().unwrap(), served.read().unwrap());
         let next = served.calendars.iter().filter(|it| it.calendar.period().end > from);
