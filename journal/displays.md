@@ -64,6 +64,9 @@ Both statements must be of one key, and have spread intervals. No more moves tha
 A neighbour that is blank, or whose device was replaced before it stated, has no figure to change, and its own display settles it.
 
 The first design looked only at the two parts that border on the reading, and moved import and export through the same gap. Random towns refused true displays for three reasons: the gap reached over a period's end a day from the move, or the energy was in a carried share, or the neighbour's device had been replaced.
+A row that shares a statement can also hide its gap's error in that share, so among equals the row with the longer gap goes later.
+
+With the reader off for up to four days at every move, 29 towns of 6 to 40 homes were played on the way, though not all on the last version. One home in seed 101 and one in 108 failed when last played. Their rows are settled, but up to 7 kWh off, since the rounding that a row is allowed adds up over shared statements.
 
 ## Forgotten falls
 

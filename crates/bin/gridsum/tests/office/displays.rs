@@ -606,3 +606,32 @@ fn a_display_without_its_ratio_moves_no_energy_to_the_next_household() {
     let bills = billed(&town, 1, 0);
     assert!(bills.contains(" 96 0"), "known issue: display-lacks-ratio: {bills}");
 }
+
+/// The swap is planned for Monday, put off, and made at noon on Thursday. The new device ran idle on a bench until then.
+#[test]
+#[should_panic(expected = "known issue: benched-device-voids-display")]
+fn displays_settle_a_swap_that_was_put_off_while_the_new_device_ran_on_a_bench() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, b, c] = weeks(&town);
+    let swap = b.midnight(3) + 48;
+    town.amend(b.midnight(0) + 24, &[], &[(1, 101)]);
+    town.amend(b.midnight(1) + 48, &[], &[(1, 1)]);
+    town.amend(swap, &[], &[(1, 101), (2, 102)]);
+    let office = town.open_office();
+    for meter in [1, 2] {
+        town.send(&office, [stated(&a, meter)]);
+        send_as(
+            &town,
+            &office,
+            100 + meter,
+            statement(&b, meter, WEEK, |at| if at < swap { 0 } else { 1000 }),
+        );
+        send_as(&town, &office, 100 + meter, stated(&c, meter));
+        let rows =
+            format!("{meter},2025-10-27,0,0,2025-11-06,772,0\n{meter},2025-11-06,0,0,2025-11-17,1008,0");
+        record(&town, 0, "", &rows);
+    }
+    let [put_off, planned_once] = [1, 2].map(|meter| billed(&town, meter, 1));
+    assert_eq!(planned_once, "partial 436 0 settled");
+    assert!(put_off == planned_once, "known issue: benched-device-voids-display: {put_off}");
+}
