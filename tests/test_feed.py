@@ -305,6 +305,15 @@ def test_an_interval_that_was_never_published_is_passed_over_and_remembered(room
     assert f"interval {PAST_GAP} is passed over" in caplog.text
 
 
+def test_a_byte_order_mark_is_no_part_of_the_password(room, past):
+    subprocess.run(["mosquitto_passwd", "-c", "-b", room.folder / "users", "grid", "sesame"], check=True)
+    (room.folder / "password").write_text("sesame\r\n", encoding="utf-8-sig")
+    room.broker("password_file users")
+    with room.feed(past, f"--mqtt=mqtt://grid@127.0.0.1:{room.broker_port}", "--mqtt-password-file=password") as feed:
+        assert room.logged("publishing to the broker|NotAuthorized")[0] != "NotAuthorized"
+        feed.kill()
+
+
 def test_a_broker_is_reached_by_tls_and_what_it_refuses_is_not_taken_as_delivered(room, past):
     assert room.run("certificate", "--host=127.0.0.1", "--out=tls").returncode == 0
     subprocess.run(["mosquitto_passwd", "-c", "-b", room.folder / "users", "grid@utility", "sesame"], check=True)

@@ -45,6 +45,15 @@ def test_exports_pass_the_audit_and_evidence_still_names_its_culprits():
     assert {it["kind"] for it in printed("export.json")["evidence"]} == {"fork", "bad_sums", "two_readings"}
 
 
+def test_python_reads_files_with_a_byte_order_mark(tmp_path):
+    marked = tmp_path / "marked"
+    marked.write_text(Path(COMMITTEE).read_text(), encoding="utf-8-sig")
+    assert Committee.load(marked) == Committee.load(COMMITTEE)
+    for encoding in ("utf-8", "utf-16-le", "utf-16-be"):
+        marked.write_text("\ufeff" + Path(receipt(1)).read_text(), encoding=encoding)
+        assert Receipt.load(marked) == Receipt.load(receipt(1))
+
+
 @pytest.mark.parametrize("meter", [1, 2], ids=["from a gateway", "from the operators"])
 def test_a_receipt_verifies_and_is_on_the_list(meter):
     assert "is on the list" in run(GRIDSUM, "audit", "--bundle", "printed/export.bundle", "--receipt", receipt(meter))

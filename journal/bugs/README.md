@@ -35,6 +35,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
 - [begun-worker-passes-for-new](bug-begun-worker-passes-for-new.md): a snapshot of one of the lab's running nodes passed for a first start.
 - [bench-time-takes-share](bug-bench-time-takes-share.md): days on a test bench take a share of a new meter's first whole period.
+- [benched-device-voids-display](bug-benched-device-voids-display.md): displays do not settle a swap that was put off, if the new device ran meanwhile.
 - [besieged-audit-fails](bug-besieged-audit-fails.md): an audit through a besieged mirror gives up.
 - [bill-lags-a-move](bug-bill-lags-a-move.md): a bill lags a move.
 - [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
@@ -340,6 +341,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [margin-on-readers-word](bug-margin-on-readers-word.md): the margin rested on the reader's word in the API and on the page.
 - [margin-unchecked](bug-margin-unchecked.md): the margin rested on the reader's word.
 - [marks-show-load](bug-marks-show-load.md): a power cut or a gap made a statement show whether a home had just used 1.1 kWh.
+- [marks-spoil-passwords](bug-marks-spoil-passwords.md): a byte order mark spoilt a password, a token or a file for Python.
 - [memory-snapshot](bug-memory-snapshot.md): a machine that is restored with its memory does not know it.
 - [mended-boot-confirms-next-jump](bug-mended-boot-confirms-next-jump.md): the wrong time of a boot confirmed a later jump.
 - [mended-clock-drops-readings](bug-mended-clock-drops-readings.md): a jump of the clocks for four seconds lost all readings for 15 minutes.

@@ -150,7 +150,7 @@ class Committee(_Closed):
     def load(cls, path: str | PathLike[str]) -> Self:
         """Reads a `committee.toml`."""
         try:
-            return cls.parse(tomllib.loads(Path(path).read_text(encoding="utf-8")))
+            return cls.parse(tomllib.loads(Path(path).read_text(encoding="utf-8-sig")))
         except (tomllib.TOMLDecodeError, UnicodeDecodeError, Invalid) as error:
             raise Invalid(f"{path} is not a valid committee file: {error}") from None
 

@@ -1,7 +1,6 @@
 """A meter's proof that its report was saved, or that it will never count."""
 
 from os import PathLike
-from pathlib import Path
 from typing import Literal, Self, get_args
 
 from . import ed25519
@@ -9,6 +8,7 @@ from .committee import Committee
 from .encoding import U8, U32, U64, Bytes32, Many, Record, Signature, u8, u32, u64
 from .errors import require
 from .hashing import climb, digest
+from .text import read_text
 
 Verdict = Literal["saved", "late", "conflict", "invalid"]
 _GROUP_SIZE_MAX = 32
@@ -81,7 +81,7 @@ class Receipt(Record):
     @classmethod
     def load(cls, path: str | PathLike[str]) -> Self:
         """Reads a receipt in JSON, as a meter keeps it."""
-        return cls.parse(Path(path).read_bytes())
+        return cls.parse(read_text(path))
 
     def verify(self, committee: Committee) -> Literal["saved", "rejected"]:
         """Says what the receipt proves, or raises `Invalid` if it proves nothing."""

@@ -4,15 +4,14 @@ mod credentials;
 mod log;
 mod manuals;
 mod sending;
-mod text;
 mod trust;
 mod unprinted;
 
 pub use credentials::{read_ca, read_tokens};
+pub use gridsum_client::read_text;
 pub use log::Log;
 pub use manuals::WithManuals;
 pub use sending::{Sending, UtilityCa};
-pub use text::read_text;
 pub use trust::Trust;
 
 use std::process::ExitCode;

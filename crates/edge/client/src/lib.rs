@@ -36,6 +36,7 @@ mod operator_clients;
 pub mod reader;
 mod server_text;
 pub mod survey;
+mod text;
 pub mod uplink;
 pub mod uploader;
 
@@ -43,4 +44,5 @@ pub use follower::HandoverFollower;
 pub use gridsum_clock::wall_ms as now_ms;
 pub use gridsum_connect::access;
 pub use link::{LinkError, Traffic};
+pub use text::read_text;
 pub use uploader::{Delivery, SendOptions, SignedTimes, UploadTags, Uploader, UploaderConfig};

@@ -37,7 +37,7 @@ impl Topic {
             MqttOptions::new(format!("gridsum{:016x}", rand::random::<u64>()), &self.host, self.port);
         options.set_keep_alive(KEEP_ALIVE).set_max_packet_size(MESSAGE_BYTES_MAX, MESSAGE_BYTES_MAX);
         if let Some((user, file)) = &self.login {
-            let password = std::fs::read_to_string(file)
+            let password = gridsum_client::read_text(file)
                 .map_err(|error| io::Error::other(format!("{}: {error}", file.display())))?;
             options.set_credentials(user, password.trim_end_matches(['\r', '\n']));
         }

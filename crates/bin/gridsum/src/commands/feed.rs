@@ -150,7 +150,7 @@ impl Mqtt {
             _ => bail!(FORM),
         };
         let read = |path: PathBuf| {
-            std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
+            gridsum_cli::read_text(&path).with_context(|| format!("cannot read {}", path.display()))
         };
         let password = self.mqtt_password_file.map(read).transpose()?;
         let user = percent_encoding::percent_decode_str(url.username()).decode_utf8().context(FORM)?;

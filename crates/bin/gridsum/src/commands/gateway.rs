@@ -75,7 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     );
     let mut office = args.office.as_ref().map(|url| OfficeLink::new(url, Transport::Http, &to_office));
     if let Some(path) = &args.office_token_file {
-        let token = std::fs::read_to_string(path)
+        let token = gridsum_cli::read_text(path)
             .map_err(|error| anyhow::anyhow!("cannot read {}: {error}", path.display()))?;
         office = office.map(|link| link?.with_token(token.trim()));
     }

@@ -54,7 +54,7 @@ pub(crate) struct ApiClient<'a> {
 
 impl<'a> ApiClient<'a> {
     pub fn new(source: &'a HomeAssistant) -> io::Result<Self> {
-        let token = std::fs::read_to_string(&source.token_file)
+        let token = gridsum_client::read_text(&source.token_file)
             .map_err(|error| io::Error::other(format!("{}: {error}", source.token_file.display())))?;
         let token = token.trim().to_owned();
         let access = Access { ca_pem: None, token: Some(token.as_str().into()) };

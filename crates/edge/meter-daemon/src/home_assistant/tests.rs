@@ -226,6 +226,12 @@ fn with_token(token: &str) -> (HomeAssistant, tempfile::NamedTempFile) {
 }
 
 #[test]
+fn a_byte_order_mark_is_no_part_of_the_token() {
+    let (source, _file) = with_token("\u{feff}secret");
+    ApiClient::new(&source).unwrap().fetch(source.alive.as_slice()).unwrap();
+}
+
+#[test]
 fn values_are_read_in_any_unit_and_each_mistake_has_its_error() {
     let fetch = |source: HomeAssistant| ApiClient::new(&source).unwrap().fetch(source.alive.as_slice());
     let (source, _file) = with_token("secret");
