@@ -185,6 +185,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
 - [far-operator-only-probed](bug-far-operator-only-probed.md): a counted meter could wait for its receipt for ever.
 - [farther-haul](bug-farther-haul.md) (a limit): liars can still make a far operator fetch too much.
+- [fast-clock-stops-new-auditor](bug-fast-clock-stops-new-auditor.md): an auditor that first started with a fast clock audited nothing.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
 - [feeder-name-goes-to-namesake](bug-feeder-name-goes-to-namesake.md): a feeder's name went to its namesake.
@@ -424,6 +425,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [outage-memory](bug-outage-memory.md): a round for each interval of an outage.
 - [outage-vouches-for-gateway](bug-outage-vouches-for-gateway.md): a meter took a gateway's rival handover just after an outage.
 - [outline-without-signatures](bug-outline-without-signatures.md): one liar kept a wiped node from ever catching up.
+- [overdue-interval-holds-up-follow](bug-overdue-interval-holds-up-follow.md): an overdue interval holds up `gridsum totals --follow`.
 - [overlap-of-one-interval](bug-overlap-of-one-interval.md): a swapped meter's two keys shared one interval.
 - [overload-loses-readings](bug-overload-loses-readings.md): meters that waited for receipts kept others' first copies off the operators' links.
 - [overtaking-copies](bug-overtaking-copies.md): a stranger's copies denied a meter its receipt.
@@ -659,6 +661,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [stuck-interval-delays-totals](bug-stuck-interval-delays-totals.md) (a limit): one undecided interval later holds up all totals.
 - [stuck-interval-fails-readiness](bug-stuck-interval-fails-readiness.md): a node that restarted beside a stuck interval was never ready.
+- [stuck-interval-stops-auditor](bug-stuck-interval-stops-auditor.md): one overdue interval stopped the auditor, and later ones were pruned.
 - [stuck-interval-stops-intake](bug-stuck-interval-stops-intake.md): twelve intervals after an undecided one, every reading is lost.
 - [stuck-interval-stops-pruning](bug-stuck-interval-stops-pruning.md): nothing was pruned after a stuck interval.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.

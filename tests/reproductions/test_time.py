@@ -12,3 +12,7 @@ def test_a_gateway_that_is_days_slow_reaches_operators_that_have_https():
 @known_issue("wrong-gateway-clock-needs-five")
 def test_it_does_so_too_if_only_three_of_them_have():
     reproduce("gateway_clock.py", "--mixed")
+
+
+def test_an_auditor_that_starts_with_a_fast_clock_audits_once_that_is_mended():
+    reproduce("auditor_clock.py")

@@ -12,11 +12,12 @@ use gridsum_audit::record::{Entry, Outcome, Record};
 use gridsum_ceremony::files::establish_key;
 use gridsum_cli::printable;
 use gridsum_client::now_ms;
-use gridsum_client::reader::{Reader, WAIT_MAX, Which};
+use gridsum_client::reader::{NoTotals, Reader, Stale, WAIT_MAX, Which};
 use gridsum_files::{Draft, create_folder};
-use gridsum_protocol::Interval;
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::totals::Publication;
+use gridsum_protocol::{Interval, UnixMs};
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::BufWriter;
 use std::path::{Path, PathBuf};
@@ -46,14 +47,25 @@ pub fn run(
     let key = establish_key(&key_file, &mut rand::rng())?;
     let (record, auditor) =
         (Record::new(&folder, reader.committee(), key.public()), hex::encode(key.public().0));
-    let (recent, metrics) = (record.resume()?, Metrics::new(now_ms())?);
+    let (recent, mut metrics) = (record.resume()?, Metrics::new(now_ms())?);
     Draft::with(&folder.join(PUBLIC_KEY), 0o644, format!("{auditor}\n").as_bytes())?.replace()?;
     recent.iter().for_each(|entry| metrics.note(entry, reader.committee().schedule()));
 
     let (router, handle, downloads) = (metrics.router(), runtime.handle().clone(), Downloads::default());
     let watched = Watched::resume(&recent);
-    let follower =
-        Follower { runtime: handle, reader, downloads, watched, folder, record, key, metrics, json };
+    let has_last_failed = recent.last().is_some_and(|last| last.outcome == Outcome::Failed);
+    let follower = Follower {
+        runtime: handle,
+        reader,
+        downloads,
+        watched,
+        folder,
+        record,
+        key,
+        metrics,
+        json,
+        has_last_failed,
+    };
     let outcome = runtime.block_on(async {
         let admin = gridsum_http::Server::bind(options.admin_listen, Default::default());
         let admin = admin
@@ -62,7 +74,7 @@ pub fn run(
         tracing::info!(auditor, admin = admin.url()?, "auditing every interval");
         tokio::select! {
             served = admin.serve(router, gridsum_http::stop_signal()?) => served?,
-            ended = tokio::task::spawn_blocking(move || follower.run(recent.last().cloned())) => ended?,
+            ended = tokio::task::spawn_blocking(move || follower.run(recent)) => ended?,
         }
         anyhow::Ok(ExitCode::SUCCESS)
     });
@@ -81,38 +93,90 @@ struct Follower {
     key: SigningKey,
     metrics: Metrics,
     json: bool,
+    has_last_failed: bool,
+}
+
+/// An interval that has no line yet, and how often its audit has been tried.
+struct Wanted {
+    interval: Interval,
+    tries: u64,
+}
+
+impl From<Interval> for Wanted {
+    fn from(interval: Interval) -> Self {
+        Self { interval, tries: 0 }
+    }
 }
 
 enum Step {
     NotDue,
-    Recorded(Entry),
+    /// Its totals cannot be had, though they are due.
+    Overdue(NoTotals),
+    Recorded,
 }
 
 impl Follower {
-    fn run(mut self, mut last: Option<Entry>) {
+    fn run(mut self, recent: Vec<Entry>) {
         let schedule = *self.reader.committee().schedule();
         let pause = Duration::from_millis((schedule.interval_ms / 8).max(500));
-        let first = schedule.last_closed(now_ms()).unwrap_or(0).saturating_sub(TRIES);
-        let mut interval = last.as_ref().map_or(first, |last| last.interval + 1);
-        let (mut tries, mut said) = (0, String::new());
+        let first = || schedule.last_closed(now_ms()).unwrap_or(0).saturating_sub(TRIES);
+        let holes = recent.windows(2).flat_map(|pair| pair[0].interval + 1..pair[1].interval);
+        let mut passed_over = VecDeque::from_iter(holes.map(Wanted::from));
+        let mut next = Wanted::from(recent.last().map_or_else(first, |last| last.interval + 1));
+        let (mut has_begun, mut said) = (!recent.is_empty(), String::new());
+        drop(recent);
         loop {
             self.look_again();
-            let has_proof = last.as_ref().is_some_and(|last| last.outcome == Outcome::Failed);
-            match self.step(interval, &mut tries, has_proof) {
-                Ok(Step::NotDue) => {}
-                Ok(Step::Recorded(entry)) => {
-                    self.metrics.note(&entry, &schedule);
-                    self.print(&entry);
-                    self.watched.begin(entry.clone());
-                    (interval, last, tries) = (interval + 1, Some(entry), 0);
-                }
-                Err(error) => {
-                    if std::mem::replace(&mut said, format!("{interval}: {error}")) != said {
-                        tracing::warn!(interval, "{}; trying again", printable(&error));
-                    }
-                    self.rest(pause);
+            // A clock that was fast at the first start may have been mended.
+            if !has_begun && first() < next.interval {
+                next = first().into();
+            }
+            // They take turns, and only one that fails costs the next interval any time.
+            while let Some(mut wanted) = passed_over.pop_front() {
+                if !matches!(self.step(&mut wanted, Duration::ZERO), Ok(Step::Recorded)) {
+                    passed_over.push_back(wanted);
+                    break;
                 }
             }
+            let interval = next.interval;
+            let until_due = Duration::from_millis(self.due_ms(interval).saturating_sub(now_ms()));
+            let error = match self.step(&mut next, self.watched.rest(WAIT_MAX.min(until_due.max(pause)))) {
+                Ok(Step::NotDue) => continue,
+                Ok(Step::Recorded) => {
+                    (next, has_begun) = ((interval + 1).into(), true);
+                    continue;
+                }
+                // Nodes prune later intervals' reports while this one waits.
+                Ok(Step::Overdue(_)) if self.newest_published() > Some(interval) => {
+                    tracing::warn!(interval, "its totals are overdue, so later intervals are audited first");
+                    passed_over.push_back(std::mem::replace(&mut next, (interval + 1).into()));
+                    has_begun = true;
+                    continue;
+                }
+                Ok(Step::Overdue(why)) => anyhow::Error::new(why).context("cannot fetch the totals"),
+                Err(error) => error,
+            };
+            if std::mem::replace(&mut said, format!("{interval}: {error}")) != said {
+                tracing::warn!(interval, "{}; trying again", printable(&error));
+            }
+            self.rest(pause);
+        }
+    }
+
+    fn due_ms(&self, interval: Interval) -> UnixMs {
+        *self.reader.committee_chain().freshness(interval.saturating_sub(1)).end()
+    }
+
+    /// The newest interval whose totals verify, whether or not they are fresh.
+    fn newest_published(&self) -> Option<Interval> {
+        match self.runtime.block_on(self.reader.publication(Which::Latest, Duration::ZERO)) {
+            Ok(publication) => Some(publication.interval()),
+            Err(NoTotals::Stale(
+                Stale::Overdue { interval, .. }
+                | Stale::Early { interval }
+                | Stale::Unwitnessed { interval, .. },
+            )) => Some(interval),
+            Err(_) => None,
         }
     }
 
@@ -149,13 +213,13 @@ impl Follower {
     }
 
     /// Adds an interval to the record, if it can.
-    fn step(&mut self, interval: Interval, tries: &mut u64, has_proof: bool) -> anyhow::Result<Step> {
-        let due_ms = *self.reader.committee_chain().freshness(interval.saturating_sub(1)).end();
-        let fetch =
-            remote::wait_for(&mut self.reader, Which::Interval(interval), self.watched.rest(WAIT_MAX));
+    fn step(&mut self, wanted: &mut Wanted, patience: Duration) -> anyhow::Result<Step> {
+        let (interval, tries) = (wanted.interval, &mut wanted.tries);
+        let due_ms = self.due_ms(interval);
+        let fetch = remote::wait_for(&mut self.reader, Which::Interval(interval), patience);
         let publication = match self.runtime.block_on(fetch) {
-            Err(_) if now_ms() <= due_ms => return Ok(Step::NotDue),
-            fetched => fetched.context("cannot fetch the totals")?,
+            Ok(publication) => publication,
+            Err(why) => return Ok(if now_ms() <= due_ms { Step::NotDue } else { Step::Overdue(why) }),
         };
         let behind =
             self.reader.committee().schedule().last_closed(now_ms()).unwrap_or(0).saturating_sub(interval);
@@ -184,9 +248,10 @@ impl Follower {
             }
         };
         self.record.append(&entry, &self.key)?;
+        self.metrics.note(&entry, self.reader.committee().schedule());
         // A bundle can take half a gigabyte, so a run of failures gets one.
-        if entry.outcome == Outcome::Failed && !has_proof {
-            self.metrics.note(&entry, self.reader.committee().schedule());
+        let has_proof = std::mem::replace(&mut self.has_last_failed, entry.outcome == Outcome::Failed);
+        if self.has_last_failed && !has_proof {
             let path = self.folder.join(format!("{interval}.bundle"));
             match self.export(&publication, &path) {
                 Ok(()) => tracing::error!(interval, "the audit has failed; {} is the proof", path.display()),
@@ -197,7 +262,9 @@ impl Follower {
                 ),
             }
         }
-        Ok(Step::Recorded(entry))
+        self.print(&entry);
+        self.watched.begin(entry);
+        Ok(Step::Recorded)
     }
 
     fn export(&mut self, publication: &Publication, path: &Path) -> anyhow::Result<()> {

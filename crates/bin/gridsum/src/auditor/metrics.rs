@@ -3,8 +3,8 @@
 use axum::Router;
 use axum::routing::get;
 use gridsum_audit::record::{Entry, Outcome};
-use gridsum_protocol::UnixMs;
 use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::{Interval, UnixMs};
 use prometheus::{IntGauge, Opts, Registry, TextEncoder};
 
 pub struct Metrics {
@@ -12,6 +12,8 @@ pub struct Metrics {
     reached: IntGauge,
     failed: IntGauge,
     missed: IntGauge,
+    /// An overdue interval gets its line after later ones.
+    newest: Interval,
 }
 
 impl Metrics {
@@ -27,11 +29,12 @@ impl Metrics {
         let failed = gauge("failed", "When an interval last failed its audit, or 0.")?;
         let missed = gauge("missed", "When an interval was last given up, or 0.")?;
         reached.set(seconds(start_ms));
-        Ok(Self { registry, reached, failed, missed })
+        Ok(Self { registry, reached, failed, missed, newest: 0 })
     }
 
-    pub fn note(&self, entry: &Entry, schedule: &Schedule) {
-        self.reached.set(seconds(schedule.close(entry.interval)));
+    pub fn note(&mut self, entry: &Entry, schedule: &Schedule) {
+        self.newest = self.newest.max(entry.interval);
+        self.reached.set(seconds(schedule.close(self.newest)));
         match entry.outcome {
             Outcome::Passed => {}
             Outcome::Failed => self.failed.set(seconds(entry.audited_ms)),

@@ -120,6 +120,63 @@ fn evidence_that_is_served_only_after_the_audit_comes_into_the_record_and_slande
     assert_eq!(found, [(Outcome::Passed, cheats.clone()), (Outcome::Failed, cheats)]);
 }
 
+/// Seven intervals of a minute, of which two are overdue.
+fn town_with_holes() -> town::Town {
+    let meters = Vec::from_iter((0..60).map(|meter| ("Harbour", meter)));
+    let town = town::Town::with_interval(60_000, &std::env::temp_dir(), None, &meters);
+    town.served.write().unwrap().lists = Some(Default::default());
+    town.publish(7, |_, _| Some(100));
+    town.served.write().unwrap().overdue = vec![2, 4];
+    town
+}
+
+fn start(town: &town::Town, arguments: &str) -> Killed {
+    let (mut command, log) =
+        (Command::new(env!("CARGO_BIN_EXE_gridsum")), File::create(town.path("office.log")).unwrap());
+    command.args(arguments.split(' ')).args(["--committee", "committee.toml"]).current_dir(town.path(""));
+    Killed(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+}
+
+#[test]
+fn overdue_intervals_hold_up_no_later_audit_and_get_their_own_even_after_a_restart() {
+    let town = town_with_holes();
+    let (key, folder) =
+        (establish_key(&town.path("record.key"), &mut rand::rng()).unwrap(), town.path("record"));
+    std::fs::create_dir(&folder).unwrap();
+    let record = Record::new(&folder, &town.committee, key.public());
+    let (outcome, (summary, findings, offences)) = (Outcome::Passed, Default::default());
+    record
+        .append(
+            &Entry { interval: 0, outcome, audited_ms: 0, summary, reports: 60, findings, offences },
+            &key,
+        )
+        .unwrap();
+    let has =
+        |intervals: &[u64]| record.read(0..7).unwrap().entries.iter().map(|it| &it.interval).eq(intervals);
+
+    let follow = "audit --follow --record record --admin-listen 127.0.0.1:0";
+    let auditor = start(&town, follow);
+    town.eventually("the later ones", || has(&[0, 1, 3, 5, 6]));
+    town.served.write().unwrap().overdue = vec![4];
+    town.eventually("one that has come", || has(&[0, 1, 2, 3, 5, 6]));
+    drop(auditor);
+    town.served.write().unwrap().overdue.clear();
+    let _auditor = start(&town, follow);
+    town.eventually("the other", || has(&[0, 1, 2, 3, 4, 5, 6]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: overdue-interval-holds-up-follow")]
+fn nor_do_they_hold_up_the_command_that_follows_the_totals() {
+    let town = town_with_holes();
+    let _follower = start(&town, "totals --interval 1 --follow");
+    town.eventually("the first", || town.log().contains("Interval 1,"));
+    town.eventually("the next, or a warning", || {
+        ["Interval 3,", "still waiting"].iter().any(|it| town.log().contains(it))
+    });
+    assert!(town.log().contains("Interval 3,"), "known issue: overdue-interval-holds-up-follow");
+}
+
 struct Killed(std::process::Child);
 
 impl Drop for Killed {

@@ -70,6 +70,8 @@ pub struct Served {
     pub stalled_at: Option<Interval>,
     /// The query of each request for totals that were not there, which says how long to wait for them.
     pub waits: Vec<String>,
+    /// Intervals whose totals are kept back. While there are any, the latest totals are served too.
+    pub overdue: Vec<usize>,
 }
 
 impl Town {
@@ -388,12 +390,23 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
     let roster = async |served: Shared| served.read().unwrap().roster.clone();
     let totals =
         async |served: Shared, UrlPath((_, interval)): UrlPath<(u8, usize)>, RawQuery(query): RawQuery| {
-            let found = served.read().unwrap().publications.get(interval).cloned();
+            let is_out = !served.read().unwrap().overdue.contains(&interval);
+            let found = served.read().unwrap().publications.get(interval).filter(|_| is_out).cloned();
             if found.is_none() {
                 served.write().unwrap().waits.extend(query);
             }
             found.map(Json).ok_or(DENIAL)
         };
+    let latest = async |served: Shared| {
+        let served = served.read().unwrap();
+        served
+            .publications
+            .last()
+            .filter(|_| !served.overdue.is_empty())
+            .cloned()
+            .map(Json)
+            .ok_or(StatusCode::BAD_REQUEST)
+    };
     let calendar = async |served: Shared, RawQuery(query): RawQuery| {
         let (from, served) = (query.unwrap().replace("from=", "").parse().unwrap(), served.read().unwrap());
         let next = served.calendars.iter().filter(|it| it.calendar.period().end > from);
@@ -435,6 +448,7 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
         .route("/{operator}/v1/adoptions/{index}", get(adoption))
         .route("/{operator}/v1/rosters/{digest}", get(roster))
         .route("/{operator}/v1/intervals/{interval}", get(totals))
+        .route("/{operator}/v1/intervals/latest", get(latest))
         .route("/{operator}/v1/calendars", get(calendar))
         .fallback(async || DENIAL)
         .with_state(served)
