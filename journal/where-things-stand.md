@@ -64,13 +64,11 @@ In each pair the newer build took 3 to 4% more memory, its slowest receipt came 
 
 [The promise check](promise-check.md#all-146-cases-on-a1a34b19) has its own entry. The fuzzers and the mutants last ran near 0bccd9cb. Eleven fuzzers found nothing in 200 s each, and `datagrams` failed on an outdated demand, which was replaced and not run again. With 20 seeds, 82 of 83 mutants were caught, and the last now has a direct test. Of 1,690 new seeds of the simulator one failed, by [forgetful-anchor-waits](bugs/bug-forgetful-anchor-waits.md). The campaign has not run since 3acd3b40.
 
-Four leads are traced. [A clock in 1970](bugs/bug-unset-clock-passes-for-first-start.md) and [an anchor's recent disk](bugs/bug-recent-anchor-disk-delays-refill.md) were bugs, and are fixed. [Versions that begin anew](bugs/bug-refill-skips-short-log.md) let nobody in. [An early parcel at a gateway](bugs/bug-early-parcel-puts-off-receipts.md) was a bug too, and is fixed.
+Most leads are traced. [A clock in 1970](bugs/bug-unset-clock-passes-for-first-start.md) and [an anchor's recent disk](bugs/bug-recent-anchor-disk-delays-refill.md) were bugs, and are fixed. [Versions that begin anew](bugs/bug-refill-skips-short-log.md) let nobody in. [An early parcel at a gateway](bugs/bug-early-parcel-puts-off-receipts.md) and [an auditor behind a stuck interval](bugs/bug-stuck-interval-stops-auditor.md) were bugs too, and are fixed. [A device that has run on a bench](bugs/bug-benched-device-voids-display.md) has its own entry.
 
 These leads are not traced, and have no test:
 
-- A new device that has run on a bench is billed 280 kWh for 523 after a swap that was put off. The invoice is marked, and its display is refused. So is that of a device which is fitted twice.
 - A rounded id passes `roster sync` on a lone `planned` or dated `removed` line, and one bad line holds up a followed file's dated swaps.
-- One stuck interval may hold up the auditor until later stubs are pruned.
 - The page goes by the browser's rules for a zone, which can be older than the programs'.
 
 ## From 1bd5d95f to 3acd3b40

@@ -10,6 +10,6 @@ The other uses of that word are safe. What the anchor may lack is only what this
 
 **Fix.** The refill does not go by a word that has outlasted a restart.
 
-**Test.** `an_anchor_whose_disk_is_only_seconds_old_is_filled_without_delay`.
+**Test.** `an_anchor_whose_disk_is_only_seconds_old_is_filled_without_delay` failed before the fix.
 
 **Cost.** None. The same reads are made 10 s sooner.

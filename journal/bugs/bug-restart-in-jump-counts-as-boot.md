@@ -11,6 +11,6 @@
 **No promised case is less safe.** The uptime still shows every gap in which the machine ran. The time of day is there for a machine that stood still, and whose inherited time is behind by as much. Peers bear that out only if an honest one's is within 5 s.
 So a pause can newly hide only if it is that short, and the wall clock has jumped too. It matters only if the anchor has also lost what a spare wrote, which is [outside the promises](../anchor.md#reference). A pause in which the wall clock stands still has always been hidden.
 
-**Test.** `a_quick_restart_in_a_jump_is_no_boot_if_peers_bear_the_time_out`. It also requires a boot where only a liar agrees, and after a pause of 6 s. On real processes the first case now has all its totals.
+**Test.** `a_quick_restart_in_a_jump_is_no_boot_if_peers_bear_the_time_out` failed before the fix. It also requires a boot where only a liar agrees, and after a pause of 6 s. On real processes the first case now has all its totals.
 
 **Cost.** That pause.
