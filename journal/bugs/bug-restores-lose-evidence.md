@@ -19,7 +19,7 @@ A liar can sign any number of true proofs against itself. These bounds hold for 
 | proofs | none that would push out one of an interval's 128 |
 | checks, which read the roster if a meter is accused | one at a time, for a fifth of the time, for all peers together |
 
-**Tests.** `a_wiped_node_takes_evidence_back_from_its_peers` was an expected failure, and now waits for the evidence. `a_peers_file_adds_each_offence_of_its_interval_once_and_pushes_out_no_proof` has the choice of proofs.
+**Tests.** `a_wiped_node_takes_evidence_back_from_its_peers` was an expected failure, and now waits for the evidence. `a_peers_file_adds_each_offence_of_its_interval_once_and_pushes_out_no_proof` has the choice of proofs. In the first case all seven now serve that evidence. No test has a peer that sends false proofs, or that uses up its allowance.
 The first form of the fix took a peer's proof in place of one that only the store had lost, which `evidence_that_rots_in_the_store_comes_back_from_its_public_copy` caught.
 
 **Cost.** Peer protocol 11. A check of a meter's proof holds a second copy of the worker's slice of the roster for a moment. A node is ready before it has its evidence back, and over 4,096 files from one peer take more than a day.
