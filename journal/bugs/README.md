@@ -298,6 +298,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [late-first-start](bug-late-first-start.md): a committee that first starts late needs all seven.
 - [late-ids-miss-the-seal](bug-late-ids-miss-the-seal.md): a dozen readings that only a far operator held were left out.
 - [late-lane-forgets-discount](bug-late-lane-forgets-discount.md): a node that was down while a removal took effect counted the removed meters as cover.
+- [late-put-off-swap-voids-display](bug-late-put-off-swap-voids-display.md): a swap that was put off until a period's last hours made the displays useless.
 - [later-try-takes-note](bug-later-try-takes-note.md): a later reading took a retry's note.
 - [leap-across-period-end](bug-leap-across-period-end.md): a leap that was undone after the period was billed as exact.
 - [leap-before-swap](bug-leap-before-swap.md): a leap stayed in the statement if its meter was replaced just after.

@@ -635,3 +635,22 @@ fn displays_settle_a_swap_that_was_put_off_while_the_new_device_ran_on_a_bench()
     assert_eq!(planned_once, "partial 436 0 settled");
     assert!(put_off == planned_once, "known issue: benched-device-voids-display: {put_off}");
 }
+
+/// Both devices are replaced five hours before the second week ends. Meter 1's swap was first planned for Monday.
+#[test]
+fn a_swap_that_was_put_off_until_a_periods_last_hours_is_settled_like_any_other() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, b, c] = weeks(&town);
+    town.amend(b.midnight(0) + 24, &[], &[(1, 101)]);
+    town.amend(b.midnight(1) + 48, &[], &[(1, 1)]);
+    town.amend(c.first - 20, &[], &[(1, 101), (2, 102)]);
+    let office = town.open_office();
+    for meter in [1, 2] {
+        town.send(&office, [stated(&a, meter)]);
+        send_as(&town, &office, 100 + meter, Statement { unmetered: 652, ..blank(&b, meter) });
+        let with_carried = statement(&c, meter, WEEK, |at| if at < c.first + 20 { 2000 } else { 1000 });
+        send_as(&town, &office, 100 + meter, Statement { carried: 20, ..with_carried });
+        record(&town, 0, "", &format!("{meter},2025-10-27,0,0,2025-11-09,772,0"));
+    }
+    assert_eq!([1, 2].map(|meter| billed(&town, meter, 1)), ["partial 120 0 settled"; 2]);
+}
