@@ -40,6 +40,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Keeping the roster from one file](roster-sync.md): swaps with a date, and a register that plans.
 - [Silent meters](silent-meters.md), [a node's backup](backups.md) and [an auditor's record](audit-record.md): the daily work around the totals.
 - [Mass disowning](mass-disowning.md): telling a depot from a bad register by its size.
+- [Unread registers](unread-registers.md): why a node that has never read its register runs no round.
 - [Annexes](annexes.md): workers that their leads cannot reach, and why renamed districts are spared no more.
 - [A limit on open rounds](round-limit.md), whatever the notice.
 - [The office's journal](office-journal.md): a receipt that stands for two copies. [Settling by the display](displays.md).

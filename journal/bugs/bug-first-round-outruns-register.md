@@ -8,10 +8,10 @@
 
 **Fix.** With a register and no stored check, no round opens until the first check has been tried. A reader of that fix saw that a data folder which is lost while a mass waits leaves only an empty copy, so that counts as no check too.
 
-A first read that fails [still leaves that hole](bug-unread-register-gives-cover.md).
+A first read that failed [still left that hole](bug-unread-register-gives-cover.md), so now the check must succeed.
 
 **Another option.** Giving open rounds the unconfirmed mass would refuse an interval for good after each bad export, since a check follows a round's opening.
 
-**Test.** `with_no_stored_check_no_round_opens_until_one_is_tried` and `nor_does_one_if_the_data_folder_is_lost_while_a_mass_waits`. That case now keeps every rule with the same seed.
+**Test.** `with_no_stored_check_no_round_opens_until_one_succeeds` and `nor_does_one_if_the_data_folder_is_lost_while_a_mass_waits`. That case now keeps every rule with the same seed.
 
-**Cost.** At its first start, or with a blank machine, a node is not ready until it has read its register or failed to, which takes 300 s for a URL that hangs. Three such nodes hold up the totals for that long. Reports wait on its disk.
+**Cost.** At its first start, or with a blank machine, a node is not ready until it has read its register. Three such nodes [hold up the totals](bug-hung-first-register-stops-totals.md) for that long. Reports wait on its disk.

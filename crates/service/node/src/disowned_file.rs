@@ -30,8 +30,8 @@ pub(crate) struct Disownings {
     pub accepted: Discounts,
     /// What the register says, if that is a mass more.
     pub unconfirmed: Option<Discounts>,
-    /// Whether no check is stored, and none has been tried yet. No round may open then: if the first found a mass, that
-    /// round would go on with nothing disowned.
+    /// Whether no check is stored, and none has succeeded yet. No round may open then, since a lane that names no meter
+    /// vouches for all.
     pub is_unread: bool,
     is_saved: bool,
 }
@@ -61,13 +61,9 @@ impl Disownings {
         self.unconfirmed.is_some() || districts.any(BTreeSet::is_empty)
     }
 
-    /// Notes that a check has been tried, and returns whether it was the first. A register that cannot be read stops no round.
-    pub fn end_first_try(&mut self) -> bool {
-        std::mem::take(&mut self.is_unread)
-    }
-
     /// Takes what a check has found. `is_mass` weighs that against what has been accepted.
     pub fn take(&mut self, found: Discounts, is_mass: impl FnOnce(&Disowned) -> bool) {
+        self.is_unread = false;
         self.look_for_confirmation();
         if is_mass(&self.accepted.all) {
             if self.unconfirmed.is_none() {
@@ -99,11 +95,12 @@ impl Disownings {
     fn save(&self) -> bool {
         let write = |path: &Path, discounts| Draft::with(path, 0o600, &encode(discounts))?.replace();
         let waiting = self.data_dir.join(UNCONFIRMED_NAME);
-        let written =
-            write(&self.data_dir.join(NAME), &self.accepted).and_then(|()| match &self.unconfirmed {
-                Some(unconfirmed) => write(&waiting, unconfirmed),
-                None => remove(&waiting),
-            });
+        let write_accepted = || write(&self.data_dir.join(NAME), &self.accepted);
+        // Without the mass that a first check has found, the accepted meters would pass for a check that found none.
+        let written = match &self.unconfirmed {
+            Some(unconfirmed) => write(&waiting, unconfirmed).and_then(|()| write_accepted()),
+            None => write_accepted().and_then(|()| remove(&waiting)),
+        };
         let copied = write(&self.copy, &self.accepted);
         for (path, outcome) in [(&self.data_dir.join(NAME), &written), (&self.copy, &copied)] {
             if let Err(error) = outcome {
@@ -120,6 +117,10 @@ impl Disownings {
 /// For the log and the status.
 pub(crate) const UNCONFIRMED: &str = "the register newly disowns over 5% of all meters, so no interval is begun; \
     put the register right, or if it is, rename disowned-meters.unconfirmed in the data folder to disowned-meters";
+
+/// The same.
+pub(crate) const UNREAD: &str = "it begins no interval until it has first read its register; \
+    if that lasts, run `gridsum node --check`";
 
 const CHECKSUM: &str = "gridsum/1 file of disowned meters";
 
@@ -211,15 +212,26 @@ mod tests {
     }
 
     #[test]
-    fn with_no_stored_check_no_round_opens_until_one_is_tried() {
+    fn with_no_stored_check_no_round_opens_until_one_succeeds() {
         let folder = tempfile::tempdir().unwrap();
         let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
         for _restart in 0..2 {
-            let mut it = open();
-            assert_eq!([it.is_unread, it.end_first_try(), it.is_unread], [true, true, false]);
+            assert!(open().is_unread);
         }
-        open().take(Discounts::default(), |_| false);
-        assert!(!open().is_unread);
+        let mut it = open();
+        it.take(Discounts::default(), |_| false);
+        assert!(!it.is_unread && !open().is_unread);
+    }
+
+    #[test]
+    fn nor_does_one_after_a_first_mass_that_could_not_be_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
+        let (mut it, in_the_way) = (open(), folder.path().join(UNCONFIRMED_NAME));
+        std::fs::create_dir(&in_the_way).unwrap();
+        it.take(mass().into(), |_| true);
+        std::fs::remove_dir(in_the_way).unwrap();
+        assert!(it.must_wait() && open().is_unread);
     }
 
     #[test]

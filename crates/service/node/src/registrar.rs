@@ -32,6 +32,8 @@ const PERIOD: Duration = Duration::from_millis(100);
 const CHECK_PERIOD: Duration = Duration::from_secs(24 * 3600);
 /// The same while that finds a fault, so that an alert ends soon after the register is put right.
 const RECHECK_PERIOD: Duration = Duration::from_secs(3600);
+/// While rounds wait for a first check, the pause after a failed one doubles from the first of these to the second.
+const RETRY_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(16)];
 
 pub(crate) struct Registrar {
     source: Option<RegisterSource>,
@@ -48,6 +50,8 @@ pub(crate) struct Registrar {
     /// The last check of the whole roster: the end of the history and the interval that it was for, and its time.
     checked: Option<((Hash, Option<Interval>), Instant)>,
     disowned: Disownings,
+    /// When a first check was last tried, and the pause before the next try.
+    retry: Option<(Instant, Duration)>,
     /// How many amendments were in force at that check, if those that were still to come would leave fewer disowned.
     disowned_until: Option<[u64; 2]>,
     /// What the last assessment was made from.
@@ -121,6 +125,7 @@ impl Registrar {
                 .filter(|_| config.worker == 0)
                 .map(|_| Disownings::open(&config.data_dir, &config.key_file))
                 .unwrap_or_default(),
+            retry: None,
             disowned_until: None,
             source,
             takes_utilitys_word: config.take_utilitys_word,
@@ -157,6 +162,9 @@ impl Registrar {
         let (worker, (running, stopped)) = (Arc::downgrade(worker), oneshot::channel());
         let work = move || {
             let _running = running;
+            if self.disowned.is_unread {
+                tracing::info!("{}", disowned_file::UNREAD);
+            }
             // A register that is slow to answer must not keep the worker from being dropped.
             let look = |worker: Arc<Worker<Context>>| {
                 let applied = worker.amendments.applied();
@@ -172,10 +180,14 @@ impl Registrar {
                     if self.disowned.look_for_confirmation() {
                         self.tell_disowned(&membership_writer);
                     }
-                    self.read_register(interval, applied.is_some() || self.is_check_due(&history, in_force));
-                    self.check_roster(&history, interval, in_force, &membership_writer);
-                    if self.disowned.end_first_try() {
-                        self.tell_disowned(&membership_writer);
+                    if self.disowned.is_unread {
+                        self.try_first_check(&history, interval, in_force, &membership_writer);
+                    } else {
+                        self.read_register(
+                            interval,
+                            applied.is_some() || self.is_check_due(&history, in_force),
+                        );
+                        self.check_roster(&history, interval, in_force, &membership_writer);
                     }
                     self.step(applied.as_deref(), &history, interval, &membership_writer);
                     self.count_rows(&history);
@@ -184,6 +196,24 @@ impl Registrar {
             }
         };
         std::thread::Builder::new().name("registrar".into()).spawn(work).map(|_| stopped)
+    }
+
+    /// Rounds wait for this, so a failure is not left until the next interval.
+    fn try_first_check(
+        &mut self,
+        history: &History,
+        interval: Option<Interval>,
+        in_force: InForce,
+        writer: &MembershipWriter,
+    ) {
+        if self.retry.is_some_and(|(failed, pause)| failed.elapsed() < pause) {
+            return;
+        }
+        (self.read_in, self.checked) = (None, None);
+        self.read_register(interval, true);
+        self.check_roster(history, interval, in_force, writer);
+        let [first, longest] = RETRY_PAUSES;
+        self.retry = Some((Instant::now(), self.retry.map_or(first, |(_, pause)| longest.min(2 * pause))));
     }
 
     /// Reads the register, if that is due. It is read at the start, so that a mistake shows at once. After that it is
@@ -197,7 +227,8 @@ impl Registrar {
             let read = source.read().map_err(|error| format!("{error:#}"));
             let error = read.as_ref().err().cloned();
             if let Some(error) = error.as_ref().filter(|_| error != error_before) {
-                tracing::error!("{error}; until it can be read, it confirms no rows");
+                let more = if self.disowned.is_unread { ", and this node begins no interval" } else { "" };
+                tracing::error!("{error}; until it can be read, it confirms no rows{more}");
             }
             self.findings.send_modify(|findings| findings.register_error = error);
             (self.read_in, self.register) = (Some(interval), read.ok());

@@ -201,15 +201,58 @@ fn a_district_that_has_gone_to_a_depot_shows_no_home_that_the_registers_call_rem
     assert!(one_home.is_barred(), "{one_home:?}");
 }
 
-/// For all that the nodes know, 49 of these meters are in a depot.
+fn awaits_register(it: &Deployment, operator: usize) -> bool {
+    let answer = it.ask((operator, 0), "/readyz", None);
+    answer.is_some_and(|(status, why)| status == 503 && why.contains("first read its register"))
+}
+
+/// Three registers are missing. The fourth is a pipe, which hangs as a lost mount does.
 #[test]
-#[should_panic(expected = "known issue: unread-register-gives-cover")]
 fn nor_any_home_while_they_have_never_been_read() {
+    let rows = |meters: std::ops::Range<u64>| String::from_iter(meters.map(|it| row(it, "Harbour", it)));
+    let mut it = Deployment::found(&FOUR, rows(1..151), "--interval 4s --cutoff 8s --notice 6");
+    let register = String::from_iter((1..=49).map(|meter| format!("{meter},,,,,removed\n"))) + &rows(50..151);
+    it.write("late.csv", register);
+    assert!(std::process::Command::new("mkfifo").arg(it.path("hung.csv")).status().unwrap().success());
+    (1..=3).for_each(|operator| it.set(operator, "register = '../register.csv'"));
+    it.set(4, "register = '../hung.csv'");
+    FOUR.iter().for_each(|&operator| it.start_node((operator, 0)));
+    let is_told =
+        |operator| awaits_register(&it, operator) && metric(&it, operator, "gridsum_register_failing") == 1;
+    eventually("the nodes to say why they wait", || FOUR.into_iter().all(is_told));
+
+    let (committee, interval) = (it.committee("epoch0"), it.next_interval() + 1);
+    let reports = reports(&committee, interval, own_keys(1..=50));
+    std::thread::scope(|scope| {
+        scope.spawn(|| it.deliver(&committee, reports));
+        let overdue = committee.schedule().cutoff(interval) + 3_000;
+        std::thread::sleep(Duration::from_millis(overdue.saturating_sub(now_ms())));
+        it.run(3, &format!("totals --interval {interval}"));
+        std::fs::copy(it.path("late.csv"), it.path("register.new")).unwrap();
+        std::fs::rename(it.path("register.new"), it.path("register.csv")).unwrap();
+    });
+    let one_home = it.publication(interval).statements.remove(0);
+    assert!(one_home.is_barred() && one_home.counted == 50, "{one_home:?}");
+    assert_eq!(statement_of(&it, 1..=99).wh(), Some((1..=99).sum()));
+
+    eventually("the fourth to wait on", || is_told(4));
+    std::fs::write(it.path("hung.csv"), std::fs::read(it.path("late.csv")).unwrap()).unwrap();
+    eventually("its register", || it.is_ready((4, 0)));
+}
+
+#[test]
+fn a_node_that_has_never_read_its_register_tries_again_before_the_next_interval() {
     let rows = String::from_iter((1..=50).map(|it| row(it, "Harbour", it)));
-    let mut it = Deployment::found(&FOUR, rows, "--interval 2s --cutoff 2s --notice 6");
-    FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
-    start(&mut it);
-    assert_eq!(statement_of(&it, 1..=50).wh(), None, "known issue: unread-register-gives-cover");
+    let mut it = Deployment::found(&FOUR, rows.clone(), "--interval 15m --cutoff 60s --notice 6");
+    it.set(1, "register = '../register.csv'");
+    eventually("the first interval", || it.next_interval() > 0);
+    it.start_node((1, 0));
+    let log = it.path("logs/1");
+    eventually("a failure", || std::fs::read_to_string(&log).unwrap().contains("cannot use the register"));
+    it.write("register.new", rows);
+    std::fs::rename(it.path("register.new"), it.path("register.csv")).unwrap();
+    eventually("the check", || it.path("op1/data/disowned-meters").exists());
+    assert_eq!(it.next_interval(), 1);
 }
 
 #[test]

@@ -103,7 +103,8 @@ impl Snapshot {
         let (findings, membership) = (node.findings.borrow().clone(), &node.worker.membership);
         let fails = findings.register_error.is_some()
             || findings.assessment_error.is_some()
-            || findings.roster_error.is_some();
+            || findings.roster_error.is_some()
+            || membership.awaits_register();
         let help = "Whether the register, or another file that rows are judged by, cannot be used.";
         self.gauge("register_failing", help, fails.into());
         let help = "Rows that the utility has applied for, and that wait for this operator's approval.";

@@ -203,7 +203,12 @@ impl Membership {
         self.grounds.borrow().awaits_confirmation
     }
 
-    /// Whether rounds wait for that, or for the first check of the register.
+    /// Whether the operator has a register, and this worker has no check of it.
+    pub(crate) fn awaits_register(&self) -> bool {
+        self.grounds.borrow().awaits_register
+    }
+
+    /// Whether new rounds wait for either of those.
     pub(crate) fn holds_rounds_back(&self) -> bool {
         let grounds = self.grounds.borrow();
         grounds.awaits_confirmation || grounds.awaits_register

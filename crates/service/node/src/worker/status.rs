@@ -114,8 +114,8 @@ impl<E: Runtime> Worker<E> {
         if self.membership.awaits_confirmation() {
             return Err(crate::disowned_file::UNCONFIRMED.into());
         }
-        if self.membership.holds_rounds_back() {
-            return Err("it begins no interval until it has first read its register".into());
+        if self.membership.awaits_register() {
+            return Err(crate::disowned_file::UNREAD.into());
         }
         let (configuration, withheld) = (self.membership.configuration(), self.withheld.borrow());
         if withheld.settled + 1 < configuration.settled {

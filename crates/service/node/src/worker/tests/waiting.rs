@@ -304,6 +304,35 @@ fn reports_beyond_the_horizon_outlast_a_restart_and_count_once_the_stuck_interva
 }
 
 #[test]
+fn no_round_opens_or_is_resumed_before_a_first_check_of_the_register_and_reports_wait_for_that() {
+    Runner::default().start(async |context| {
+        let mut site = Site::new(context, Arc::new(Unmeasured)).await.with_pads();
+        site.membership_writer.await_register(true);
+        site.wait_until(site.schedule().close(0)).await;
+        site.send_by_each_route(0, 0).await;
+        site.wait_until(site.schedule().cutoff(0) + 1).await;
+        assert!(site.worker.progress().is_empty());
+        assert!(site.worker.has_its_rounds().is_err_and(|why| why.contains("its register")));
+        site.membership_writer.await_register(false);
+        assert_eq!(site.admitted(0).await, 4);
+
+        site.wait_until(site.schedule().close(1)).await;
+        site.send_by_each_route(0, 1).await;
+        site.wait(1_000).await;
+        let mut site = site.restart().await;
+        site.membership_writer.await_register(true);
+        site.send_by_each_route(4, 1).await;
+        site.send_by_each_route(8, 1).await;
+        site.wait_until(site.schedule().cutoff(1) + 1).await;
+        assert!(site.worker.progress().is_empty());
+        site.membership_writer.await_register(false);
+        // After a restart the round waits for its peers, so it does not show when its admission ends. It counts this run's reports.
+        site.wait(2_000).await;
+        assert_eq!(site.worker.progress()[&1].counters.admitted, 8);
+    });
+}
+
+#[test]
 fn a_long_notice_opens_only_so_many_rounds_and_the_reports_of_later_intervals_wait_for_theirs() {
     Runner::default().start(async |context| {
         let mut site = Site::with_terms(context, |terms| {
