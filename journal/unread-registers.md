@@ -20,7 +20,7 @@ The wrong guess was that a register which fails is different from one that hangs
 
 ## What counts as read
 
-A stored check does, however old. So a node that has read its register once carries on through any later failure or restart. An empty copy beside the keys does not count, since it may be all that is left of [a mass that waited](mass-disowning.md).
+A check in the data folder does, however old. So a node that has read its register once carries on through any later failure or restart. The copy beside the keys does not count once the data folder is lost, since [it knows nothing of a mass that waited](bugs/bug-stale-copy-passes-for-check.md).
 
 Further workers do not wait. One that hears nothing from its lead vouches for no meter, and the leads' counts bound the discount, as when a lead is down.
 

@@ -16,4 +16,4 @@ The siblings have `no_round_opens_or_is_resumed_before_a_first_check_of_the_regi
 `a_new_meter_is_not_enrolled_among_the_utilitys_own_and_the_other_rows_need_nobody` demanded that nodes be ready with a register that had never existed, which is the leak. Its nodes now read one, and restart without it. All its assertions are unchanged.
 
 **Cost.** Such a node is one of the two faults until it has read its register. Three of them, or one beside two absent operators, delay totals and receipts for as long as their registers are down. Reports wait on disk.
-That goes for a first start, a lost data folder unless its copy names disowned meters, and the first start after 3acd3b40, which stored no check that found nothing.
+That goes for a first start, a lost data folder, and the first start after 3acd3b40, which stored no check that found nothing.

@@ -47,8 +47,9 @@ impl Disownings {
         let unconfirmed = waiting.exists().then(|| read(&waiting).unwrap_or_default());
         let is_saved = sound[0].is_some() && sound[0] == sound[1];
         let accepted = stored.unwrap_or_default();
-        // An empty copy may be all that is left of a mass that waited.
-        let is_unread = sound[0].is_none() && accepted == Discounts::default() && unconfirmed.is_none();
+        // A copy may come from a backup, or have outlasted a mass that waited. So it stands in only for a file that has rotted.
+        let is_checked = sound[0].is_some() || (own.exists() && accepted != Discounts::default());
+        let is_unread = !is_checked && unconfirmed.is_none();
         let mut it = Self { data_dir: data_dir.into(), copy, accepted, unconfirmed, is_unread, is_saved };
         it.is_saved = is_saved || !is_unread && it.save();
         it
@@ -241,6 +242,23 @@ mod tests {
         assert!(start(folder.path()).must_wait());
         std::fs::remove_dir_all(&data).unwrap();
         assert!(Disownings::open(&data, &folder.path().join("operator.key")).is_unread);
+    }
+
+    #[test]
+    fn nor_if_the_copy_has_meters_that_were_disowned_before_that_mass() {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path().join("data");
+        let open = || Disownings::open(&data, &folder.path().join("operator.key"));
+        let earlier = Discounts::from(Disowned::from([("Hill".into(), [5000].into())]));
+        std::fs::create_dir(&data).unwrap();
+        open().take(earlier.clone(), |_| false);
+        assert!(start(folder.path()).must_wait());
+        std::fs::remove_dir_all(&data).unwrap();
+        std::fs::create_dir(&data).unwrap();
+        for _restart in 0..2 {
+            let it = open();
+            assert!(it.is_unread && it.accepted == earlier);
+        }
     }
 
     #[test]
