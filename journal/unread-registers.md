@@ -24,6 +24,6 @@ A check in the data folder does, however old. So a node that has read its regist
 
 Further workers do not wait. One that hears nothing from its lead vouches for no meter, and the leads' counts bound the discount, as when a lead is down.
 
-## Not examined
+## What is left
 
-A blank node makes its first check with the history that it has at that moment. If it is still catching up, a disowned meter that was enrolled later is missing from its figures until its check in the next interval. This was only read, and not shown on real nodes.
+A blank node makes its first check with the history that it has at that moment, so [it can miss rows that were enrolled later](bugs/bug-blank-node-checks-old-roster.md).

@@ -42,6 +42,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [blackout-and-lost-disk](bug-blackout-and-lost-disk.md): a power cut that cost one disk stopped all totals.
 - [blackout-and-restore](bug-blackout-and-restore.md): a power cut beside a restored machine waits for a person.
 - [blank-last-stay](bug-blank-last-stay.md): a household's last stay is estimated for good if it is blank.
+- [blank-node-checks-old-roster](bug-blank-node-checks-old-roster.md): a node that is catching up can vouch for meters that it has not checked.
 - [blank-spare](bug-blank-spare.md): a spare with no record passes for a first start.
 - [blank-stay-drops-energy](bug-blank-stay-drops-energy.md): the energy of a blank stay was never billed.
 - [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
@@ -268,6 +269,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [home-assistant-without-life](bug-home-assistant-without-life.md): with Home Assistant and no sign of life, a sound meter stops for good.
 - [honest-gateway-marks-wrongly](bug-honest-gateway-marks-wrongly.md): a gateway marked uploads by its own clock, and by their first sending.
 - [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
+- [hung-first-register-stops-totals](bug-hung-first-register-stops-totals.md): nodes that waited for a hung register did not say so.
 - [hung-operator-drains-python](bug-hung-operator-drains-python.md): a hung operator drains Python of files.
 - [hung-request-freezes-bill](bug-hung-request-freezes-bill.md): one unanswered request froze a bill.
 - [idle-restart-shows-load](bug-idle-restart-shows-load.md) (a limit): a restart just after an idle interval shows one bit of the load.
@@ -633,6 +635,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [split-committee-overfills-mesh](bug-split-committee-overfills-mesh.md): a partition beside two faulty operators can cost a full link readings.
 - [spot-thousands-between-tabs](bug-spot-thousands-between-tabs.md): between tabs, a price of `1.234` was read as one.
 - [sslrootcert-adds-to-public-roots](bug-sslrootcert-adds-to-public-roots.md): the office trusted public authorities beside `sslrootcert`.
+- [stale-copy-passes-for-check](bug-stale-copy-passes-for-check.md): after restores, a mass that waited was forgotten.
 - [stale-key-voids-handover](bug-stale-key-voids-handover.md): one liar voided every ceremony with an old key.
 - [stale-sockets](bug-stale-sockets.md): a meter with a new address never reported again.
 - [stale-submit-flips-class](bug-stale-submit-flips-class.md): a `submit` that outlived the next close turned a meter's class back.

@@ -4,6 +4,7 @@ use crate::deployment::{Deployment, eventually, own_keys, reports, row};
 use crate::stalls::metric;
 use gridsum_client::now_ms;
 use gridsum_protocol::totals::Statement;
+use rustix::process::Signal;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -266,4 +267,30 @@ fn nor_a_new_home_that_is_approved_while_they_cannot_be_read() {
     eventually("the change to hold", || it.next_interval() >= holds_from);
     let one_home = statement_of(&it, 1..=51);
     assert!(one_home.is_barred(), "{one_home:?}");
+}
+
+/// Its register goes after the first check, which keeps the node as it would otherwise be only until the next interval.
+#[test]
+#[should_panic(expected = "known issue: blank-node-checks-old-roster")]
+fn a_wiped_node_is_not_ready_before_it_has_checked_the_meters_that_were_enrolled_later() {
+    let rows = String::from_iter((1..=60).map(|it| row(it, "Harbour", it)));
+    let mut it = Deployment::found(&FOUR, rows.clone(), "--interval 2s --cutoff 2s --notice 3");
+    start(&mut it);
+    it.write("later.csv", row(61, "Harbour", 61));
+    let holds_from = it.amend("roster change --enrol later.csv");
+    it.publication(holds_from);
+
+    it.kill_node((1, 0));
+    std::fs::remove_dir_all(it.path("op1/data")).unwrap();
+    it.write("register.csv", rows + "61,,,,,removed\n");
+    it.set(1, "register = '../register.csv'");
+    (2..=4).for_each(|operator| it.signal((operator, 0), Signal::STOP));
+    (2..=4).for_each(|operator| it.await_stop((operator, 0)));
+    it.start_node((1, 0));
+    eventually("the first check", || it.path("op1/data/disowned-meters").exists());
+    std::fs::remove_file(it.path("register.csv")).unwrap();
+    (2..=4).for_each(|operator| it.signal((operator, 0), Signal::CONT));
+
+    eventually("the node", || it.is_ready((1, 0)));
+    assert_eq!(metric(&it, 1, "gridsum_meters_disowned"), 1, "known issue: blank-node-checks-old-roster");
 }
