@@ -13,4 +13,4 @@ But it gets a mark, and the node signs for it only after `gridsum epoch approve`
 
 **Test.** `a_restore_brings_back_all_that_a_node_needs_in_doubt_and_nothing_that_must_not_go_back` had demanded the old behaviour. It now demands the opposite, and so fails without the fix.
 
-**Cost.** Rows that still wait, the standing file and a coming committee must be approved again.
+**Cost.** Rows that still wait, the standing file and a coming committee must be approved again. Rows that were adopted [count against the allowance](bug-restore-forgets-allowance.md).

@@ -4,9 +4,11 @@
 
 use gridsum_ceremony::{KeyFolder, files};
 use gridsum_protocol::Threshold;
+use gridsum_protocol::amendment::{Change, Overlap, RosterChange};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::rehearsal::Rehearsal;
-use gridsum_protocol::roster::Roster;
+use gridsum_protocol::roster::{Class, Enrolment, Roster};
+use gridsum_register::{Approval, ApprovalFolder, Basis, Case, Register, assess};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
@@ -289,4 +291,40 @@ fn a_trial_restore_makes_its_folder_however_that_is_spelled() {
     for root in ["first-trial/.", "./second-trial/", "third/./trial"] {
         it.run(0, &format!("restore first --key key --root {root}"), "now holds your keys");
     }
+}
+
+/// A district of 400 has had 30 removals approved and adopted. Its register then asks for one more.
+#[test]
+#[should_panic(expected = "known issue: restore-forgets-allowance")]
+fn rows_that_were_approved_and_adopted_take_nothing_of_the_allowance_after_a_restore() {
+    let it = Machine::new();
+    let (signing_key, exchange_key) = (gridsum_crypto::Point([1; 32]), gridsum_crypto::Point([1; 32]));
+    let row = |meter| ("Harbour", Enrolment { meter, class: Class::Household, signing_key, exchange_key });
+    let (first, rows) =
+        (Roster::new((0..400).map(row)).unwrap(), RosterChange::split(&Vec::from_iter(0..30), []));
+    let (adopted, next) = (Change::Roster(rows[0].clone()), RosterChange::split(&[30], []));
+    let (register, approvals) = (
+        Register::parse(&b"30,,,,,removed\n"[..]).unwrap(),
+        ApprovalFolder::beside(&it.path("lib/keys/operator.key")),
+    );
+    fs::remove_dir_all(it.path("lib/keys/approved-rows")).unwrap();
+    approvals.add(&Approval { seen: 0, rows, planned: Vec::new() }).unwrap();
+    let objections = || {
+        let case = Case {
+            first: &first,
+            adopted: &[&adopted],
+            ending_overlaps: &Default::default(),
+            overlaps: &[Overlap::ForANotice],
+            rule: it.1.terms.rule(),
+            approvals: &approvals.read().unwrap(),
+            basis: Basis::Register(&register),
+            rows_max: None,
+        };
+        assess(&case, &[&next[0]]).objections
+    };
+    assert_eq!(objections(), [None]);
+    it.run(0, "backup second", "");
+    it.lose();
+    it.run(0, "restore second --key key", "");
+    assert_eq!(objections(), [None], "known issue: restore-forgets-allowance");
 }
