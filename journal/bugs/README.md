@@ -170,6 +170,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [estimates-of-two-runs](bug-estimates-of-two-runs.md): two estimates for one period show the statement that came between.
 - [events-skip-after-restart](bug-events-skip-after-restart.md): a subscriber of events loses intervals after a restart.
 - [events-skip-before-bare-id](bug-events-skip-before-bare-id.md): a subscriber that left right after an event missed the gap before it.
+- [evidence-index-starts-empty](bug-evidence-index-starts-empty.md): a wiped node whose peers had just started took back only the newest evidence.
 - [evidence-lost](bug-evidence-lost.md): more evidence cost the evidence that was there.
 - [exit-1-for-a-counted-reading](bug-exit-1-for-a-counted-reading.md): submit said that a counted reading would never count.
 - [export-stale](bug-export-stale.md): a corrected feed looked no newer.
@@ -526,6 +527,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [restart-hides-small-leap](bug-restart-hides-small-leap.md): a leap at a restart was believed if a home could have caused it.
 - [restart-in-jump-counts-as-boot](bug-restart-in-jump-counts-as-boot.md): a restart during a jump of the clocks counted as a boot.
 - [restarts-confirm-jump](bug-restarts-confirm-jump.md): nodes that restart during a jump of all clocks make the others follow it.
+- [restore-forgets-allowance](bug-restore-forgets-allowance.md): a restored node counts every row that was ever approved as unattended.
 - [restore-forgets-lost-key](bug-restore-forgets-lost-key.md): a restored office forgot a lost key, called no meter, and said that it was ready.
 - [restore-loses-statements](bug-restore-loses-statements.md): a restore lost statements that had a receipt.
 - [restore-revives-approvals](bug-restore-revives-approvals.md): a restore brought back an approval that had been taken back.

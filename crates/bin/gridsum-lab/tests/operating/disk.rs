@@ -248,6 +248,23 @@ fn evidence_that_rots_in_the_store_comes_back_from_its_public_copy() {
     }
 }
 
+/// A peer that has lost its evidence goes by the index that it first reads.
+#[test]
+fn the_first_index_after_a_start_names_all_evidence() {
+    let mut site = Site::running();
+    let (interval, public) = (site.cheat(), Folder::at(site.nodes[0].folder.data().join("public")));
+    site.nodes[0].kill();
+    let copies = interval + 1_000..interval + 1_400;
+    for copy in copies.clone() {
+        fs::copy(public.path(Item::Evidence(interval)), public.path(Item::Evidence(copy))).unwrap();
+    }
+    fs::remove_file(public.path(Item::Index)).unwrap();
+    site.start_all();
+    let index = until("there is an index", || public.index().ok());
+    assert!(index.evidence.contains(&interval));
+    assert_eq!(index.evidence.range(copies).count(), 400);
+}
+
 #[test]
 fn another_workers_folder_of_an_earlier_format_keeps_its_label() {
     let site = Site::prepare("http");

@@ -65,7 +65,9 @@ impl Documents {
             let stored = archive.evidence(interval).await;
             let evidence = crate::store::merge_evidence(&stored, &public);
             evidence.iter().filter(|it| !stored.contains(it)).for_each(|it| archive.add_evidence(it.clone()));
-            if !evidence.is_empty() {
+            if evidence.is_empty() {
+                index.evidence.remove(&interval);
+            } else {
                 folder.write_value(Item::Evidence(interval), &evidence)?;
                 index.evidence.insert(interval);
             }

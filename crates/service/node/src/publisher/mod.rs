@@ -115,8 +115,14 @@ impl Publisher {
             folder.remove(Item::List(interval))?;
         }
         let membership = &shared.node.worker.membership;
-        let index =
-            Index { slice: membership.slice(), link_key: membership.link_key().0, ..Index::default() };
+        // Evidence is looked over slowly, and peers and the mirror take what the index lacks for none.
+        let evidence = folder.numbers(Item::Evidence)?;
+        let index = Index {
+            slice: membership.slice(),
+            link_key: membership.link_key().0,
+            evidence,
+            ..Index::default()
+        };
         let documents = Documents::new(&shared.node, folder)?;
         Ok(Self { shared, index, index_written: None, is_chain_written: false, was_level: None, documents })
     }
