@@ -23,6 +23,8 @@ Arrivals cannot show a delay that stays the same, or grows evenly. One that has 
 
 **Cost.** Such a hold-up now costs the reading on each side. So may a sign or telegram that was lost in the minute before the source's last, since that looks the same.
 
+An independent test found that punctual signs or telegrams pass for late if they come in pairs, or after their pace has slowed, since the median gap is then too short. No sample from before a close then stands for it. At intervals of a minute, 4 of 11 readings were late after a change from 1 to 28 s.
+
 ## Signs in bunches are not this
 
 Rows and signs that were passed on every 7 s, at intervals of 10 s and a tolerance of 4 s, gave 130 Wh for 100. Plain rows every 7 s, each with its true time, give 140 Wh on the same real programs. Both are what the register moved between two samples within the tolerance. The readings between span 7 s, and are refused as too short. So samples should be much closer together than an interval.

@@ -20,4 +20,4 @@ The C library names no intervals, so what it has signed always went by the opera
 
 **Rerun.** The script with `--interval` passes, unchanged, and so does that of request-keeps-readings.
 
-**Cost.** A meter that is cut off from all operators keeps its readings for longer, by as much as it has left intervals out.
+**Cost.** A meter that is cut off from all operators keeps its readings for longer, by as much as it has left intervals out. An independent test found that this can be far longer: readings that are over a day apart are then never removed by age, and one short step among daily readings kept them for 54 days and not 2.
