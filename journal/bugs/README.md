@@ -431,6 +431,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [outline-without-signatures](bug-outline-without-signatures.md): one liar kept a wiped node from ever catching up.
 - [overdue-interval-holds-up-follow](bug-overdue-interval-holds-up-follow.md): an overdue interval holds up `gridsum totals --follow`.
 - [overlap-of-one-interval](bug-overlap-of-one-interval.md): a swapped meter's two keys shared one interval.
+- [overlapping-rows-pass-for-fall](bug-overlapping-rows-pass-for-fall.md): rows that are given again can pass for a register that fell.
 - [overload-loses-readings](bug-overload-loses-readings.md): meters that waited for receipts kept others' first copies off the operators' links.
 - [overtaking-copies](bug-overtaking-copies.md): a stranger's copies denied a meter its receipt.
 - [padded-replies](bug-padded-replies.md): a liar's replies could hold four times the memory that was reckoned.
@@ -632,6 +633,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
 - [spare-hides-calendar](bug-spare-hides-calendar.md): a machine that came back after its spare approved a second calendar.
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
+- [sparse-readings-never-age](bug-sparse-readings-never-age.md): readings that are over a day apart outlast `--keep-days`.
 - [spent-copy-misread](bug-spent-copy-misread.md): a meter read another user's file as its copy of `spent`, and passed over its own.
 - [spent-runs](bug-spent-runs.md): two hours of false times silenced a meter for years.
 - [split-committee-overfills-mesh](bug-split-committee-overfills-mesh.md): a partition beside two faulty operators can cost a full link readings.
@@ -711,6 +713,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [undercut-boundary-billed](bug-undercut-boundary-billed.md): a sample that the next one showed to be too high was billed as exact.
 - [unenrolled-days-charged](bug-unenrolled-days-charged.md): days before enrolment were charged.
 - [unenrolled-time-believed](bug-unenrolled-time-believed.md): a key was believed for time in which it was not enrolled.
+- [uneven-signs-pass-for-late](bug-uneven-signs-pass-for-late.md): punctual signs that come in pairs are taken to be late.
 - [uneven-signs-silence-meter](bug-uneven-signs-silence-meter.md): uneven signs of life silence a meter.
 - [unfinished-headers-fill-mirror](bug-unfinished-headers-fill-mirror.md): half a block of headers held 143 KiB.
 - [unheard-amendment-billed](bug-unheard-amendment-billed.md): an office that could not hear of amendments billed a thief's statement as exact.

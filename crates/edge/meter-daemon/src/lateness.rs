@@ -104,3 +104,27 @@ impl LateSamples {
         Sample { at_ms: sample.at_ms - moved_ms, uptime_ms: sample.uptime_ms - moved_ms, ..sample }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: uneven-signs-pass-for-late")]
+    fn punctual_signs_that_come_in_pairs_are_not_late() {
+        let late_ms = |offsets_ms: &[u64]| {
+            let mut arrivals = Arrivals::new(30_000);
+            let times_ms = (0..100).flat_map(|n| offsets_ms.iter().map(move |it| n * 10_000 + it));
+            let events = Vec::from_iter(times_ms.map(|it| arrivals.note(it, 30_000)));
+            let latest = events.into_iter().rev().take(10).map(|event| match event {
+                Some(SourceEvent::Late { late_ms, .. }) => late_ms,
+                _ => 0,
+            });
+            latest.max().unwrap()
+        };
+        assert_eq!([late_ms(&[0]), late_ms(&[0, 20])], [0, 0]);
+        // Half a period is allowed, so that the mean gap would do as the pace.
+        let paired_ms = late_ms(&[0, 120]);
+        assert!(paired_ms <= 5000, "known issue: uneven-signs-pass-for-late: {paired_ms} ms");
+    }
+}

@@ -259,6 +259,20 @@ fn a_meter_that_never_hears_the_operators_still_forgets_its_readings_even_after_
 }
 
 #[test]
+#[should_panic(expected = "known issue: sparse-readings-never-age")]
+fn it_forgets_readings_that_are_over_a_day_apart_too() {
+    let world = World::new();
+    let first_after_thirty = |step: Interval| {
+        let config = Config { keep_ms: 2 * 96 * INTERVAL_MS, readings_max: 1000, ..config() };
+        let mut meter = Meter::open(world.factory().0, config, world.trusted()).unwrap();
+        (0..=30).map(|n| 5 + n * step).for_each(|it| meter.post(close(it), it, 6).unwrap());
+        meter.reading(5)
+    };
+    assert_eq!(first_after_thirty(96), None);
+    assert_eq!(first_after_thirty(97), None, "known issue: sparse-readings-never-age");
+}
+
+#[test]
 fn no_reading_of_one_deployment_is_signed_for_another() {
     let (world, next) = (World::new(), World::beginning_at(close(20)));
     let (flash, mut meter) = world.factory();
