@@ -807,3 +807,29 @@ A reader who wrote none of them compared the tests and the promises up to 65232a
 | [A blackout may cost a disk](bugs/bug-blackout-and-lost-disk.md), and no promised case is less safe | **Refuted, and mended.** A blank record answered too, and is no fault. It holds since 25a78696, if a data folder that alone has gone back counts as a lost disk. |
 | [A retry cannot be told from the next reading](bugs/bug-submit-drops-next-reading.md) | Upheld. With equal values no rule can tell, and to tell unequal ones would show whether two readings are equal. |
 | [A meter cannot follow to a lower class](bugs/bug-lower-class-silences-meter.md) | Upheld for the meter. A check at enrolment is not ruled out. The expected failure demands just what would leak. |
+
+## The fixes since 95b42e6e
+
+A reader who wrote none of them compared the tests and the promises.
+
+| test | verdict |
+|---|---|
+| `test_a_gateway_that_is_days_slow_reaches_operators_that_have_https` | **Weaker, and mended.** The slow gateway's receipt had to come within 10 s, and was given 60 s. The fix does not need that, since it costs a second or two. It is stricter in having a fast gateway too. The 10 s are back. |
+| `a_wiped_node_takes_evidence_back_from_its_peers` | **Weaker in its timing.** It demanded the evidence as soon as the node served a later total, and now waits up to 90 s more. The fault and the evidence are the same. No promise says how soon evidence is back, and the bug's entry names the wait. |
+| `the_parcels_of_a_gateway_that_reaches_no_operator_outlive_its_deaths` | Stricter. The file must be gone, and not only short. |
+| `nor_are_they_lost_if_another_gateway_is_given_the_same_file`, now `no_other_gateway_touches_their_file_until_it_has_died_and_then_any_empties_it` | As strict. A second mesh gateway is now refused, so it has no parcel to lose. The first one's parcel must still survive, and must now get its receipt too. The refusal is tested in the library, and not in the command. |
+| `a_restart_after_a_blackout_that_cost_two_disks_needs_nobody` | As strict. Its plans are the same, and neither may break a rule. |
+| `a_last_sign_that_was_held_up_moves_no_boundary_beyond_the_tolerance` | As strict. Only the mark of an expected failure has gone. |
+| `displays_settle_the_energy_of_a_gap_across_a_move` | Stricter. It demands the same figures, and also from either row alone. The second statement now has a gap at its other end too. That eases nothing, since the shorter gap sets the bound. |
+| The office's random households | As strict. The two old kinds draw the same numbers from the same seeds, and have the same checks. The new kind passes for seeds 4 to 6. By the journal it fails for 101 and 108, which the test that is run by hand includes. |
+| The office's made-up operators | As strict. They answer as before unless a test keeps totals back. |
+| `test_the_command_and_python_take_the_same_quotation_marks` | Stricter. It has the old cell and five more, and says what each must give. |
+| The tests of the feed, of the benchmark and of the firmware's committee, which now reserve their ports | As strict. Only the ports differ. The feed's example is no longer run with ports of its own choice. |
+| `a_new_meter_is_not_enrolled_among_the_utilitys_own_and_the_other_rows_need_nobody` | As strict, but for one demand that was wrong. Nodes had to be ready with a register that they had never read, which is the leak. All assertions and times are the same, and it adds a restart. No test now asks such a node for a change of the roster. |
+| `nor_any_home_while_they_have_never_been_read` | As strict about the leak, and **weaker about totals.** It demanded a signed refusal while no register had been read. It now demands no totals until then, and afterwards a refusal with all 50 reports counted. Its interval and cutoff went from 2 s and 2 s to 4 s and 8 s, and it has one try where it had many. It adds a register that hangs. |
+| `with_no_stored_check_no_round_opens_until_one_is_tried`, now `with_no_stored_check_no_round_opens_until_one_succeeds` | Stricter. A failed try no longer opens a round. |
+| The runbook's word that totals go on while a register fails | **Weaker, on purpose.** It no longer holds for a register that has never been read. Three such nodes stop totals and receipts, also at the first start after 3acd3b40. The changelog and the limits say so. |
+| The promise on a gateway's wrong clock (DG14) | Stricter. Its exception is smaller. |
+| The promise of an answer within 60 s | The promise is the same. Two more cases are listed as not yet kept: a wrong clock, and crowded cores. Both have open bugs. The second is also on the page of limits, and must leave it with its bug. |
+| The promise that a wrong clock removes no reading, and the threat model's word on a gateway's parcels | As strict or stricter. |
+| The argument that [slow sensors](bugs/bug-slow-sensors-lose-minutes.md) have no fix | **Half right.** The bound holds: with whole updates, no more than ten readings come in a row. It is also right that waiting only moves the loss. But it does not show that the loss must be 3 in 11. If the run after a lost reading began one update earlier, about 1 in 7 would be lost. So no fix removes the loss, and one could halve it. The bug stays open. |

@@ -8,7 +8,7 @@
 
 **Cause,** by reading. A batch is anchored before it is sent, and a node ends its lane some 20 ms after the cutoff. One that dies in between owes a head that no peer has.
 
-**What remains.** A batch of passes cannot be made again, nor is a seal. Those still take `--accept-risk`, as [the anchor's entry](../anchor.md#what-it-still-gets-wrong) says.
+**What remains.** [A batch of passes](bug-unsent-passes-block-recovery.md) cannot be made again, nor is a seal. Those still take `--accept-risk`, as [the anchor's entry](../anchor.md#what-it-still-gets-wrong) says.
 
 **Test.** `a_lost_log_is_recovered_though_its_end_was_anchored_and_never_sent`.
 

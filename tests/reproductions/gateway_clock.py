@@ -56,6 +56,5 @@ def is_saved(meter: int, clock_ahead_s: int, timeout_s: int) -> bool:
 
 
 assert is_saved(1, 0, 60), "a gateway with a right clock does not work"
-patience_s = 10 if "--mixed" in sys.argv else 60
-is_lost = not (is_saved(2, -SLOW_S, patience_s) and is_saved(3, FAST_S, patience_s))
+is_lost = not (is_saved(2, -SLOW_S, 10) and is_saved(3, FAST_S, 10))
 finish(is_lost, f"gateways that are 2 days slow and 400 fast {'lost a reading' if is_lost else 'lost no reading'}")
