@@ -62,11 +62,11 @@ In each pair the newer build took 3 to 4% more memory, its slowest receipt came 
 
 ### The last checks
 
-[The promise check](promise-check.md#all-146-cases-on-a1a34b19) has its own entry. The fuzzers and the mutants last ran near 0bccd9cb. Eleven fuzzers found nothing in 200 s each, and `datagrams` failed on an outdated demand, which was replaced and not run again. With 20 seeds, 82 of 83 mutants were caught, and the last now has a direct test. Of 1,690 new seeds of the simulator one failed, by [forgetful-anchor-waits](bugs/bug-forgetful-anchor-waits.md). The campaign has not run since 3acd3b40.
+[The promise check](promise-check.md#all-146-cases-on-a1a34b19) has its own entry. The fuzzers and the mutants last ran near 0bccd9cb. Eleven fuzzers found nothing in 200 s each, and `datagrams` failed on an outdated demand, which was replaced and not run again. With 20 seeds, 82 of 83 mutants were caught, and the last now has a direct test. Of 1,690 new seeds of the simulator one failed, by [forgetful-anchor-waits](bugs/bug-forgetful-anchor-waits.md). Of the campaign, all 46 scenarios kept every promise on 95b42e6e, through relays and with one worker and 5,000 meters. It has not run in full since 3acd3b40.
 
 Most leads are traced. [A clock in 1970](bugs/bug-unset-clock-passes-for-first-start.md) and [an anchor's recent disk](bugs/bug-recent-anchor-disk-delays-refill.md) were bugs, and are fixed. [Versions that begin anew](bugs/bug-refill-skips-short-log.md) let nobody in. [An early parcel at a gateway](bugs/bug-early-parcel-puts-off-receipts.md) and [an auditor behind a stuck interval](bugs/bug-stuck-interval-stops-auditor.md) were bugs too, and are fixed. [A device that has run on a bench](bugs/bug-benched-device-voids-display.md) has its own entry.
 
-These leads are not traced, and have no test:
+[Some later finds](finds-without-tests.md) have no test yet. Nor have these leads, which are not traced:
 
 - A rounded id passes `roster sync` on a lone `planned` or dated `removed` line, and one bad line holds up a followed file's dated swaps.
 - The page goes by the browser's rules for a zone, which can be older than the programs'.

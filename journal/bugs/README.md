@@ -733,6 +733,7 @@ One entry for each bug: how it showed, its cause, the fix, its test and its cost
 - [unseen-leap-billed-as-exact](bug-unseen-leap-billed-as-exact.md): a leap at a restart, or just after another, was billed as exact.
 - [unseen-outage](bug-unseen-outage.md) (a limit): a meter that is not told of an outage still signs 0 Wh.
 - [unsent-end-blocks-recovery](bug-unsent-end-blocks-recovery.md): a node that lost its disk just at a cutoff could not recover.
+- [unsent-passes-block-recovery](bug-unsent-passes-block-recovery.md): a node that loses its disk just as it passes reports cannot recover.
 - [unset-clock-passes-for-first-start](bug-unset-clock-passes-for-first-start.md): a blank spare whose clock was never set passed for the first machine.
 - [unset-date-swaps-at-once](bug-unset-date-swaps-at-once.md): a database's empty date made `roster sync` swap a meter at once.
 - [untold-meters-fill-link](bug-untold-meters-fill-link.md): meters that are not told of their thin link can fill it for good.
