@@ -833,3 +833,4 @@ A reader who wrote none of them compared the tests and the promises.
 | The promise of an answer within 60 s | The promise is the same. Two more cases are listed as not yet kept: a wrong clock, and crowded cores. Both have open bugs. The second is also on the page of limits, and must leave it with its bug. |
 | The promise that a wrong clock removes no reading, and the threat model's word on a gateway's parcels | As strict or stricter. |
 | The argument that [slow sensors](bugs/bug-slow-sensors-lose-minutes.md) have no fix | **Half right.** The bound holds: with whole updates, no more than ten readings come in a row. It is also right that waiting only moves the loss. But it does not show that the loss must be 3 in 11. If the run after a lost reading began one update earlier, about 1 in 7 would be lost. So no fix removes the loss, and one could halve it. The bug stays open. |
+| A wait in `beside_an_absent_operator_a_wiped_node_that_has_not_voted_rejoins_without_risk`, by a second reader | **Weaker, and undone.** The test was not wrong. The wait avoided [a real bug](bugs/bug-unsent-passes-block-recovery.md), and late reports could have failed it. |

@@ -10,4 +10,4 @@
 
 **Meanwhile.** Follow [the runbook](../../docs/runbooks.md#a-lost-disk). Later intervals go on.
 
-**Test.** `so_is_one_whose_last_passes_were_anchored_and_never_sent` is expected to fail. [The test that found it was split](../replaced-tests.md#the-fixes-since-95b42e6e): it now wipes the node only once its peer has its passes.
+**Test.** `so_is_one_whose_last_passes_were_anchored_and_never_sent` is expected to fail. The test that found it is unchanged, and can fail now and then until this is fixed. We had it wait until the peer had the passes, and 36 runs of 36 passed. But [an independent check](../replaced-tests.md#the-fixes-since-95b42e6e) found that weaker, so it was undone.

@@ -120,14 +120,10 @@ fn beside_an_absent_operator_a_wiped_node_that_has_not_voted_rejoins_without_ris
     let (interval, reports) = site.reports();
     // Two nodes cannot seal, so node 0 does not vote.
     site.nodes[2].kill();
-    let (sent, pending) = (reports.len() as f64, site.send(reports));
+    let pending = site.send(reports);
     let log = site.nodes[0].folder.data().join(format!("store/ledger-{interval}"));
     until("node 0 has a log", || log.exists().then_some(()));
     until("it is past the cutoff", || (now_ms() > site.committee.schedule().cutoff(interval)).then_some(()));
-    // Passes that no peer has are unsent-passes-block-recovery. The absent operator's lane is empty, so it trails by the
-    // shorter of the two that grow.
-    let lag = r#"gridsum_peer_lag_reports{peer="2",peer_worker="0"}"#;
-    until("its peer has its passes", || site.metric(3, lag).filter(|followed| *followed >= sent));
     wipe(&mut site, 0);
     [0, 2].into_iter().for_each(|node| site.nodes[node].start());
     until("it sits out", || sits_out(&site, interval).then_some(()));
