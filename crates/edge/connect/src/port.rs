@@ -12,8 +12,6 @@ use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-/// How many of a name's addresses are tried.
-const ADDRESSES_MAX: usize = 4;
 const QUEUE_DATAGRAMS: usize = 2;
 /// A meter that has been held up has several due at once, and does not repeat a report that a newer one has replaced.
 const OUTGOING_DATAGRAMS: usize = 16;
@@ -133,7 +131,7 @@ async fn receive(socket: &UdpSocket) -> io::Result<Vec<u8>> {
 /// none is left.
 async fn connect_all(authority: &str) -> io::Result<Vec<UdpSocket>> {
     let (mut sockets, mut failure) = (Vec::new(), io::Error::other("its name has no address"));
-    for address in tokio::net::lookup_host(authority).await?.take(ADDRESSES_MAX) {
+    for address in crate::dial::resolve(authority).await? {
         match connect(address).await {
             Ok(socket) => sockets.push(socket),
             Err(error) => failure = error,

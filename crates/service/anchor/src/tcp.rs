@@ -8,6 +8,7 @@ use crate::Transport;
 use crate::key::{Key, MAC_BYTES, Purpose};
 use crate::message::MESSAGE_BYTES_MAX;
 use futures::future::BoxFuture;
+use gridsum_connect::dial;
 use parking_lot::Mutex;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
@@ -64,8 +65,11 @@ impl Tcp {
     }
 
     async fn ask_anew(&self, request: &[u8]) -> io::Result<Vec<u8>> {
-        let mut connection = Connection::new(TcpStream::connect(&self.address).await?)?;
-        connection.show_key(&self.key).await?;
+        let greet = |stream| async {
+            let mut connection = Connection::new(stream)?;
+            connection.show_key(&self.key).await.map(|()| connection)
+        };
+        let connection = dial::tcp_then(&dial::resolve(&self.address).await?, greet).await?;
         self.ask_on(connection, request).await
     }
 
