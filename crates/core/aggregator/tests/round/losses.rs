@@ -90,6 +90,37 @@ fn a_lost_report_is_fetched_from_the_peers_that_passed_its_rival() {
     assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
 }
 
+/// Meter 50 signs four reports. Operator 1 holds two that no live peer has, and so has not fetched the two that they pass.
+#[test]
+fn an_operator_that_loses_both_sides_of_a_conflict_fetches_the_rivals_that_it_had_passed_over() {
+    let mut bench = Bench::new(&[51]);
+    bench.node(7).round = None;
+    bench.send_own_numbers(0..49);
+    bench.run_until(300);
+    bench.link = |from, to, _| [1, 6].contains(&from) == [1, 6].contains(&to);
+    // Their lanes cannot settle beyond this report until operator 1 has passed it too.
+    let earlier = bench.report(49, 49);
+    bench.send(&[earlier], &[2, 3, 4, 5]);
+    for (wh, holders) in [(1, &[1][..]), (2, &[6]), (3, &[2, 3]), (4, &[4, 5])] {
+        let report = bench.report(50, wh);
+        bench.send(&[report], holders);
+    }
+    bench.run_until(CUTOFF_MS + 500);
+    bench.node(6).round = None;
+    bench.link = |from, _, message| from != 1 || !matches!(message, Message::Fetch { .. });
+    bench.run_until(CUTOFF_MS + 1_500);
+    assert_eq!([1, 2].map(|operator| bench.counters(operator).conflicts), [1; 2]);
+    bench.node(1).spool.clear();
+    bench.restart(1);
+    bench.link = |_, _, _| true;
+    // Its jobs find the loss only after it has looked at what it lacks.
+    bench.node(1).is_busy = true;
+    bench.run_until(CUTOFF_MS + 1_520);
+    bench.node(1).is_busy = false;
+    bench.run_until(2 * DECLARED_MS);
+    assert_eq!(system(&bench.finish()), (Some((0..50).sum()), 50));
+}
+
 /// Operator 1's pass is one of only five, so the reading would not count if declaring the loss withdrew it.
 #[test]
 fn a_pass_still_counts_after_its_report_was_declared_lost() {
