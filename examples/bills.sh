@@ -5,13 +5,13 @@
 # gridsum and gridsum-lab come from the path, or else from this repository's release build. The check needs Python 3.11.
 #
 #   examples/bills.sh [FOLDER]    FOLDER must be new, and is kept. By default a temporary one is used.
-#   HOUSEHOLDS    the folder of measured homes (default: ../shared/data/households). If there is none, homes are generated
+#   HOUSEHOLDS    the folder of measured homes (default: households/ in $GRIDSUM_SAMPLES). Without one, homes are generated
 set -euo pipefail
 
 examples=$(realpath "$(dirname "$0")")
 PATH=$PATH:$examples/../target/release
 hash gridsum gridsum-lab || { echo "run: cargo build --release" >&2 && exit 1; }
-HOUSEHOLDS=${HOUSEHOLDS:-$examples/../../shared/data/households}
+HOUSEHOLDS=${HOUSEHOLDS:-${GRIDSUM_SAMPLES:+$GRIDSUM_SAMPLES/households}}
 
 if [[ $# -gt 0 ]]; then folder=$1; else scratch=$(mktemp -d) && folder=$scratch/week && trap 'rm -rf "$scratch"' EXIT; fi
 say() { printf '\n== %s\n' "$*"; }

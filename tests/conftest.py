@@ -103,7 +103,7 @@ def run_demo(folder):
 def browser():
     installed = filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"]))
     program = os.environ.get("CHROMIUM") or next(installed, None)
-    assert program, "install Chromium, as scripts/test does, or name it in $CHROMIUM"
+    assert program, "install Chromium, as scripts/test --all does, or name it in $CHROMIUM"
     with sync_playwright() as playwright:
         # Chromium's sandbox cannot run as root.
         arguments = [f"--host-resolver-rules=MAP {LAN_HOST} 127.0.0.1"]

@@ -10,8 +10,8 @@ from pathlib import Path
 import pytest
 import requests
 from lxml import etree
+from samples import ESPI_SCHEMA, needs_samples
 
-ESPI_SCHEMA = Path(__file__).resolve().parents[2] / "shared/data/green-button/espi.xsd"
 NAMESPACES = {"atom": "http://www.w3.org/2005/Atom", "espi": "http://naesb.org/espi"}
 
 
@@ -77,7 +77,7 @@ def test_green_button_links_lead_to_each_districts_totals(get, span):
     }
 
 
-@pytest.mark.skipif(not ESPI_SCHEMA.exists(), reason=f"there is no {ESPI_SCHEMA}")
+@needs_samples
 def test_green_button_is_valid_espi(get, span):
     schema = etree.XMLSchema(etree.parse(ESPI_SCHEMA))
     resources = etree.fromstring(get("/v1/totals.xml", **span).content).findall(".//atom:content/*", NAMESPACES)

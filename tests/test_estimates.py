@@ -8,9 +8,9 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from samples import HOMES, needs_samples
 
 ROOT = Path(__file__).resolve().parent.parent
-HOMES = ROOT.parent / "shared/data/households/swiss-15min-2018-w47.csv"
 SIZES = (50, 100, 200, 500)
 DISTRICTS_OF_EACH_SIZE = 300
 
@@ -35,7 +35,7 @@ def mean_errors_wh(readings, choose):
         yield round(np.mean([abs(jumps[:, choose(others, bills)].sum(axis=1)) for others in districts]))
 
 
-@pytest.mark.skipif(not HOMES.exists(), reason="needs ../shared/data")
+@needs_samples
 @pytest.mark.parametrize(
     ("row", "choose"), [("Every other home is listed", everyone), ("Only the homes with the lowest", lowest_bills)]
 )

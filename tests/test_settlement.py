@@ -18,13 +18,13 @@ from zoneinfo import ZoneInfo
 
 import pytest
 import requests
-from conftest import GRIDSUM, GRIDSUM_LAB, LAN_HOST, PATIENCE_S, ROOT
+from conftest import GRIDSUM, GRIDSUM_LAB, LAN_HOST, PATIENCE_S
 from lxml import etree
 from playwright.sync_api import expect
+from samples import ESPI_SCHEMA, needs_samples
 from test_page_states import expect_stale_in_sight
 
 OVERVIEW = "v1/periods/2025-10-20"
-ESPI_SCHEMA = ROOT.parent / "shared/data/green-button/espi.xsd"
 
 
 @dataclass
@@ -135,7 +135,7 @@ def test_the_green_button_export_has_the_figures_of_the_csv(week):
     assert found == billed and len(found) > 200
 
 
-@pytest.mark.skipif(not ESPI_SCHEMA.exists(), reason="needs ../shared/data")
+@needs_samples
 def test_the_green_button_export_is_valid_espi(week):
     schema = etree.XMLSchema(etree.parse(ESPI_SCHEMA))
     resources = etree.fromstring(week.gridsum("office export --green-button").stdout.encode()).findall("*/{*}content/*")

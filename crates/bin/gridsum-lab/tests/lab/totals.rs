@@ -62,10 +62,9 @@ fn plays_each_behaviour(path: &str) {
 }
 
 #[test]
-#[ignore = "needs ../shared/data"]
+#[ignore = "needs samples"]
 fn real_homes_give_exact_totals() {
-    let homes =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../shared/data/households/swiss-15min-2018-w47.csv");
+    let homes = std::env::var("GRIDSUM_SAMPLES").unwrap() + "/households/swiss-15min-2018-w47.csv";
     let table = fs::read_to_string(homes).unwrap();
     let rows: Vec<Vec<i64>> = table
         .lines()

@@ -22,6 +22,7 @@ const HOME_WH: i64 = 5 * 60;
 const LIVE: &str = "--tolerance 600";
 
 #[test]
+#[ignore = "needs Mosquitto"]
 fn telegrams_and_csv_end_up_in_the_total() {
     let running = committee();
     let close = running.testbed.committee().schedule().close(0);
@@ -122,7 +123,7 @@ fn through_a_socket_that_drops(running: &Running, span: Span) {
     meter.wait_for("interval 0: saved");
 }
 
-/// The broker is a real mosquitto, which `scripts/test` installs.
+/// The broker is a real mosquitto, which `scripts/test --all` installs.
 fn through_a_broker_that_restarts(running: &Running, span: Span) {
     let (home, reserved) = (Home::new(running, 57), Port::reserve().unwrap());
     let port = reserved.address().port();

@@ -221,10 +221,9 @@ fn in_random_lives_each_reading_and_each_figure_is_right_or_missing_or_marked() 
 }
 
 #[test]
-#[ignore = "needs ../shared/data"]
+#[ignore = "needs samples"]
 fn the_same_in_the_lives_of_real_homes() {
-    let path =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../../shared/data/households/swiss-15min-2018-w47.csv");
+    let path = std::env::var("GRIDSUM_SAMPLES").unwrap() + "/households/swiss-15min-2018-w47.csv";
     let table = std::fs::read_to_string(path).unwrap();
     let row = |line: &str| Vec::from_iter(line.split(',').skip(1).map(|wh| wh.parse::<i64>().unwrap()));
     let rows = Vec::from_iter(table.lines().skip(1).map(row));
