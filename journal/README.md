@@ -1,10 +1,26 @@
 # The journal
 
 One entry for each key decision: the problem, the options with their numbers, the choice, and what went wrong on the way.
-[Where things stand](where-things-stand.md) is the place to start.
 
 An entry is not rewritten when the design moves on. Its first line says whether it is **current**, or what has **replaced** it in whole or in part, or that it is **a record** of
 runs or of a review. Even a current entry keeps the figures and the names of its day. Only a closing section named "Reference" is kept up to date: it has the rules that are too fine for the manual.
+
+## Read these first
+
+1. [Where things stand](where-things-stand.md): each target beside its figure.
+2. [Dealing](dealing.md): why a report is one short message, and not seven shares.
+3. [Lanes, ids and acks](lanes.md): how operators learn what the others hold.
+4. [Agreement](agreement.md): how they fix one list for an interval.
+5. [The wait before a seal](seal-wait.md): why totals come so soon after the cutoff.
+6. [Relaying](relaying.md): why a meter sends one datagram.
+7. [The short report](short-report.md): the range proof, and the attacks on it.
+8. [The anchor](anchor.md): why a node needs a second machine.
+9. [Certified changes](certified-changes.md): why the utility cannot change the roster alone.
+10. [Statements](statements.md): bills without readings.
+11. [The data path](the-data-path.md): where a node's time goes.
+12. [The check of the promises](promise-check.md): how all of it is tested.
+
+[The index of bugs](bugs/README.md) is by subject and state.
 
 ## The protocol
 
@@ -17,34 +33,10 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Timing every feature](timing-every-feature.md), at two sizes, and the walls that are left before a national fleet.
 - [Many districts](many-districts.md): sums in pieces, totals in 70 bytes, and one district's own proof. [Countersigning](countersigning.md), so that dead workers stop no totals.
 - [Slices](slices.md): a worker and an audit that hold only one slice of the roster, and the lab at twenty million.
-- [The ceremony](ceremony.md): making 21 keys among seven operators who trust nobody.
-- [The roll call](roll-call.md): one command for each operator, and how short a code read aloud can be.
-- [A false predecessor](false-predecessor.md): how a ceremony approved two committees, and where the next one now starts.
-- [Rotation without a meeting](rotation.md), and [standing calendars](standing-calendars.md): routine approvals that need no person.
-- [Intervals of one and five minutes](short-intervals.md): a month's bill in a meter's flash, and defaults in time.
-- [Clocks](clocks.md): one monotonic runtime, and when to believe a jump.
-- [Amendments](amendments.md): changing the roster and the committee without stopping.
-- [Certified changes](certified-changes.md): five signatures before any proposal, and what a node signs by itself.
-- [Vouching](vouching.md): cover that neither the utility nor the network can take away. It has since been removed.
-- [One count](one-count.md): why vouching went, why a node keeps one roster, and how a home learns its district.
-- [Statements](statements.md): bills that the meter adds up itself, and what building them changed in the design.
-- [The office](office.md): one SQL for two databases, and how large a gap between bills and totals is honest.
-- [A figure for the whole district](whole-districts.md): a margin without the variance, and a final series that first moved the sun into the night.
-- [A week in a minute](a-week-in-a-minute.md): whose clock to wind on, too many open rounds, and a page that shows bills.
 - [Stalls](stalls.md): totals in pieces, what a liar can do with "lost", and a seal on command.
 - [Breaking up the round](breaking-up-the-round.md): one owner for each piece of state, and how we knew that nothing changed.
 - [Owners in the round](owners-in-the-round.md): the synchronizer in parts, one writer for each field, and types for ids.
-- [The anchor](anchor.md): a second machine that may only say no. [Its service](anchor-service.md): cells, their store, and what an answer proves.
-- [Skipping the history](skipping-history.md), so that a wiped node takes part at once.
-- [Announced handovers](announced-handovers.md), and rows that overlap, so that a stall loses no reading.
-- [Keeping the roster from one file](roster-sync.md): swaps with a date, and a register that plans.
 - [Silent meters](silent-meters.md), [a node's backup](backups.md) and [an auditor's record](audit-record.md): the daily work around the totals.
-- [Mass disowning](mass-disowning.md): telling a depot from a bad register by its size.
-- [Unread registers](unread-registers.md): why a node that has never read its register runs no round.
-- [Annexes](annexes.md): workers that their leads cannot reach, and why renamed districts are spared no more.
-- [A limit on open rounds](round-limit.md), whatever the notice.
-- [The office's journal](office-journal.md): a receipt that stands for two copies. [Settling by the display](displays.md).
-- [A steady pace](steady-pace.md): samples that do not follow the load, and homes that use nothing.
 
 ## Getting in
 
@@ -53,6 +45,83 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The cutoff](the-cutoff.md): exact, or with a drain.
 - [Late through a gateway](late-through-gateways.md): two waits for a core, and a fix that only moved one.
 - [Dating uploads by the kernel's stamps](upload-stamps.md): tried, and not kept.
+
+## Restarts, disks and clocks
+
+- [The anchor](anchor.md): a second machine that may only say no. [Its service](anchor-service.md): cells, their store, and what an answer proves.
+- [The first anchor](first-anchor.md).
+- [Two anchors](two-anchors.md).
+- [A disk that forgets or fills](forgetful-disks.md): sitting out, failed reads and syncs, and room in a stall.
+- [Disks](disks.md): three things look like a damaged file.
+- [Restarts](restarts.md): rebuild the sums on idle cores, and wait for nobody after the cutoff.
+- [Abstentions: going on past an interval that is stuck](abstentions.md).
+- [Skipping the history](skipping-history.md), so that a wiped node takes part at once.
+- [Salvaging a list from the totals](salvaging-a-list.md).
+- [One root across an upgrade](one-root-across-an-upgrade.md).
+- [Clocks](clocks.md): one monotonic runtime, and when to believe a jump.
+- [A limit on open rounds](round-limit.md), whatever the notice.
+
+## Rosters, registers and handovers
+
+- [The ceremony](ceremony.md): making 21 keys among seven operators who trust nobody.
+- [The roll call](roll-call.md): one command for each operator, and how short a code read aloud can be.
+- [A false predecessor](false-predecessor.md): how a ceremony approved two committees, and where the next one now starts.
+- [Rotation without a meeting](rotation.md), and [standing calendars](standing-calendars.md): routine approvals that need no person.
+- [Amendments](amendments.md): changing the roster and the committee without stopping.
+- [Certified changes](certified-changes.md): five signatures before any proposal, and what a node signs by itself.
+- [Vouching](vouching.md): cover that neither the utility nor the network can take away. It has since been removed.
+- [One count](one-count.md): why vouching went, why a node keeps one roster, and how a home learns its district.
+- [Announced handovers](announced-handovers.md), and rows that overlap, so that a stall loses no reading.
+- [Overlaps that last, and turns for dated rows](lasting-overlaps.md).
+- [Keeping the roster from one file](roster-sync.md): swaps with a date, and a register that plans.
+- [Rows that wait](waiting-rows.md), and how the next change keeps them.
+- [Carrying rows](carried-rows.md) past the operators' own amendments.
+- [Mass disowning](mass-disowning.md): telling a depot from a bad register by its size.
+- [Unread registers](unread-registers.md): why a node that has never read its register runs no round.
+- [Annexes](annexes.md): workers that their leads cannot reach, and why renamed districts are spared no more.
+
+## Bills
+
+- [Statements](statements.md): bills that the meter adds up itself, and what building them changed in the design.
+- [The office](office.md): one SQL for two databases, and how large a gap between bills and totals is honest.
+- [The office's journal](office-journal.md): a receipt that stands for two copies. [Settling by the display](displays.md).
+- [Intervals of one and five minutes](short-intervals.md): a month's bill in a meter's flash, and defaults in time.
+- [A figure for the whole district](whole-districts.md): a margin without the variance, and a final series that first moved the sun into the night.
+- [A week in a minute](a-week-in-a-minute.md): whose clock to wind on, too many open rounds, and a page that shows bills.
+- [Wrong bills](wrong-bills.md): the office believed what meters said of themselves, and no price is right for merged bands.
+- [A margin that cannot be known](industrial-meters.md): three works among 5,000 homes, and why a signed count of them was not needed.
+
+## Meters and their sources
+
+- [Real meters](real-meters.md): from a P1 port to readings.
+- [Readings from Home Assistant](home-assistant.md): telling a frozen sensor from a quiet home.
+- [Real inputs](real-inputs.md): real meters' telegrams, and real people's files.
+- [A steady pace](steady-pace.md): samples that do not follow the load, and homes that use nothing.
+- [Input that has waited](backlogs.md).
+- [A meter's clocks](meter-clocks.md): restarts, held-up telegrams, and a clock that is wrong for a moment.
+- [One core for every meter](meter-core.md): no second signature on flash that fails, and handovers in datagrams.
+- [One sender for every meter](one-device.md): Linux drives the firmware's device, with HTTP underneath it.
+- [A meter in 35 KB of RAM](small-meters.md): tables in flash, full words, power cuts, and two aims that were missed.
+- [The short report in firmware](short-report-in-firmware.md): room for announcements on a Cortex-M0, and traces of branches and addresses.
+- [Answers that a later command cannot take back](lasting-answers.md).
+- [Telling a retry from the next reading](retries-of-submit.md).
+- [How a meter follows a row that changes its class](following-the-class.md).
+- [A meter whose committee has yet to take over](early-committee-file.md).
+
+## Thin links, relays and gateways
+
+- [Relaying](relaying.md): why polls choked the links, one datagram against seven, and a lane that ran ahead.
+- [A meter's timers](meter-timers.md): when to send, to send again, and to give up on UDP.
+- [Thin links and slow receipts](thin-links.md): a meter asks before it resends, and readings go before receipts.
+- [Meshes](meshes.md): shared links in the lab, a gateway that paces its receipts, and the planner.
+- [Gateways that speak datagrams](gateways.md): send the receipt and do not predict it, and make room for newcomers.
+- [First copies go before what only waits](first-copies-first.md).
+- [Meters that only wait give way to first copies](waiting-meters.md).
+- [A thin link's spare room goes to second copies](second-copies.md).
+- [A mesh is planned with room for a partition](room-on-a-mesh.md).
+- [Presumed links: any meter may be on a full one](presumed-links.md).
+- [Stays: how `submit` follows a handover on a tight link](stays.md).
+- [The time by which a gateway checks certificates](time-for-certificates.md).
 
 ## Speed
 
@@ -85,13 +154,10 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Long lanes](long-lanes.md): liars that show theirs to all but one.
 - [One scheduler](one-scheduler.md): one window for all that is asked of peers, liars' lanes at an honest price, and polls that starved the close.
 - [A full link that looked idle](uploads-in-order.md): why a narrow node fetched what was on its way, and what a liar can still push.
-- [Restarts](restarts.md): rebuild the sums on idle cores, and wait for nobody after the cutoff.
 - [Sending](sending.md) two million reports to seven operators.
-- [Relaying](relaying.md): why polls choked the links, one datagram against seven, and a lane that ran ahead.
 - [The links between operators](links.md): a task for each peer, and what two liars cost an honest node.
-- [Thin links and slow receipts](thin-links.md): a meter asks before it resends, and readings go before receipts.
-- [Meshes](meshes.md): shared links in the lab, a gateway that paces its receipts, and the planner.
-- [Gateways that speak datagrams](gateways.md): send the receipt and do not predict it, and make room for newcomers.
+- [Keeping hidden branches from being decided, which was not enough](heavy-seals.md).
+- [Overlapping laps](overlapping-laps.md): where a far operator's 80 seconds went.
 
 ## Running and using it
 
@@ -102,7 +168,6 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Strangers](strangers.md): two sides that share nothing, and no queue that is first come, first served.
 - [The mirror](mirror.md): no anonymous HTTP beside the keys, and why plain serving passed the siege and was not taken.
 - [Dialling](dialling.md): one of each pair calls.
-- [Disks](disks.md): three things look like a damaged file.
 - [One owner in the node](one-owner-in-the-node.md): views that can only read, and the names that changed.
 - [Names at the edge](names-at-the-edge.md): what the meter's, the client's and the gateway's types used to be called.
 - [Seeing it](seeing-it.md): saying why a total is late.
@@ -112,17 +177,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Staleness](staleness.md): readers that fail closed.
 - [Hostile answers](hostile-answers.md): why a reader's limit is on the socket, and not on the body.
 - [Flapping](flapping.md): naming meters that keep dropping out.
-- [Real meters](real-meters.md): from a P1 port to readings.
-- [Readings from Home Assistant](home-assistant.md): telling a frozen sensor from a quiet home.
-- [One core for every meter](meter-core.md): no second signature on flash that fails, and handovers in datagrams.
-- [One sender for every meter](one-device.md): Linux drives the firmware's device, with HTTP underneath it.
-- [The short report in firmware](short-report-in-firmware.md): room for announcements on a Cortex-M0, and traces of branches and addresses.
-- [A meter in 35 KB of RAM](small-meters.md): tables in flash, full words, power cuts, and two aims that were missed.
-- [A meter's timers](meter-timers.md): when to send, to send again, and to give up on UDP.
-- [Real inputs](real-inputs.md): real meters' telegrams, and real people's files.
 - [Inherited settings](inherited-settings.md): one place for an operator's tokens and certificate.
-- [Rows that wait](waiting-rows.md), and how the next change keeps them.
-- [Carrying rows](carried-rows.md) past the operators' own amendments.
 - [Months](months.md) of rotations and changes, in the check of the promises.
 - [Totals into a control room](the-feed.md): fresh and complete as two streams, Modbus, and a page for 34,000 districts.
 - [Districts from the network](districts-from-the-network.md): why 63 meters, and what a second plan would show.
@@ -132,7 +187,9 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [What is written twice](repeats.md): the limiters and windows that were merged or kept, and distinct types.
 - [The manual](the-manual.md): nine pages from nineteen, and where the rest went.
 - [One harness](one-harness.md) for real processes.
-- [What changed before the anchor](changes-before-the-anchor.md): the long changelog of version 0.3.0.
+- [What changed before the anchor](changes-before-the-anchor.md): the long changelog of version 0.3.0, and [its sequel](changes-up-to-cc2582cd.md).
+- [A trial of the manual](manual-trial.md): how far a model got with the packages and the manual alone.
+- [Where the manual contradicted itself, and what shortening it dropped](contradictions-resolved.md).
 
 ## Attacking it
 
@@ -158,15 +215,12 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The fault campaign](fault-campaign.md), its [results before the cutoff was exact](earlier-results.md), and [rare failures of the tests](rare-failures.md).
 - [The check of the promises](promise-check.md): real processes that fail under load, judged from the wire, after the fixes below.
 - [The promises under faults, through relays](fault-check-relayed.md): power cuts, lost disks and liars with two million meters, and six changes to the simulator's tests.
-- [A disk that forgets or fills](forgetful-disks.md): sitting out, failed reads and syncs, and room in a stall.
 - [The limits and suspicions that had never been tried](settled-leads.md), and what came of each.
+- [The limits, judged again](limits-judged-again.md).
 - [Replaced tests](replaced-tests.md): which were weaker than the old ones, and how they were mended.
 - [Attacking bills](attacking-bills.md): six ways to a reading through a meter's clock or its gaps, and why the uptime closed them.
 - [Specifying the prover](specifying-the-prover.md): how a vendor's meter could pass every check and leak, and the vectors that show whether it does.
-- [A meter's clocks](meter-clocks.md): restarts, held-up telegrams, and a clock that is wrong for a moment.
-- [Wrong bills](wrong-bills.md): the office believed what meters said of themselves, and no price is right for merged bands.
 - [Attacking the estimate, the series and the export](attacking-the-series.md): a rival's statement on an invoice, and wrong figures that came with no warning.
-- [A margin that cannot be known](industrial-meters.md): three works among 5,000 homes, and why a signed count of them was not needed.
 - [Secrets in logs](secrets-in-logs.md): a search, and eight planted leaks.
 - Reviews by others than the authors: [cryptography](cryptography-review.md), [amendments and late changes](second-review.md),
   [a second implementation](second-implementation.md), [a newcomer](newcomer.md), and [outside readers of the code](outside-readers.md).
@@ -176,34 +230,3 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Attacking an overloaded committee](attacking-overload.md): a lost reading reproduced, and why the slowest receipts take 80 s beside liars.
 - [Attacking a home's privacy and the one total](attacking-homes-and-totals.md): old keys that a restore leaves behind, and which attack had which aim.
 - Attacks on [the anchor](attacking-the-anchor.md), [the office's journal](attacking-the-office-journal.md), [the steady pace](attacking-the-steady-pace.md) and [announced handovers](attacking-announced-handovers.md).
-
-## Bugs
-
-[Each bug has an entry](bugs/README.md): how it showed, its cause, the fix, its test and its cost.
-
-[A trial of the manual](manual-trial.md) records how far a model got with the packages and the manual alone.
-
-## Mending the known bugs
-
-- [lasting-answers](lasting-answers.md): answers that a later command cannot take back.
-- [first-copies-first](first-copies-first.md): first copies go before what only waits.
-- [lasting-overlaps](lasting-overlaps.md): overlaps that last, and turns for dated rows.
-- [one-root-across-an-upgrade](one-root-across-an-upgrade.md): one root across an upgrade.
-- [salvaging-a-list](salvaging-a-list.md): salvaging a list from the totals.
-- [two-anchors](two-anchors.md): two anchors.
-- [backlogs](backlogs.md): input that has waited.
-- [early-committee-file](early-committee-file.md): a meter whose committee has yet to take over.
-- [retries-of-submit](retries-of-submit.md): telling a retry from the next reading.
-- [following-the-class](following-the-class.md): how a meter follows a row that changes its class.
-- [contradictions-resolved](contradictions-resolved.md): where the manual contradicted itself, and what shortening it dropped.
-- [limits-judged-again](limits-judged-again.md): the limits, judged again.
-- [waiting-meters](waiting-meters.md): meters that only wait give way to first copies.
-- [A thin link's spare room goes to second copies](second-copies.md).
-- [A mesh is planned with room for a partition](room-on-a-mesh.md).
-- [Keeping hidden branches from being decided, which was not enough](heavy-seals.md).
-- [Overlapping laps](overlapping-laps.md): where a far operator's 80 seconds went.
-- [The time by which a gateway checks certificates](time-for-certificates.md).
-- [Presumed links: any meter may be on a full one](presumed-links.md).
-- [Stays: how `submit` follows a handover on a tight link](stays.md).
-- [Abstentions: going on past an interval that is stuck](abstentions.md).
-- [The first anchor](first-anchor.md).
