@@ -1,6 +1,6 @@
 # Settling by the display
 
-**Current.**
+**Current,** but [one rule of conservation](conserving-energy.md) has replaced the order of rows and the search across gaps that are described here.
 
 [A blank last stay](bugs/bug-blank-last-stay.md) has no later statement to carry its energy, and the meter may not state it, since that figure is the leak. Utilities read the display at each move and swap anyway.
 

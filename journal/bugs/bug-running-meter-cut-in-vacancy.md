@@ -1,6 +1,6 @@
 # A meter that runs on through a vacancy is billed too little
 
-**Open.** If a meter runs on while its empty home is out of the roster, the invoice is a marked estimate that is too low, until the display's figures are recorded.
+**A limit.** If a meter runs on while its empty home is out of the roster, the invoice is a marked estimate that is too low, until the display's figures are recorded.
 
 **Found by** an independent test of the office's fixes.
 
@@ -10,4 +10,6 @@
 
 **Looked at.** A home that took the same energy evenly, also while out of the roster, makes the very same statement. So no rule of the office is right for both, and never to cut would believe a key for time in which it was not enrolled. The meter would have to state the vacancy apart, and a short one would give single days away. Nothing was built.
 
-**Test.** `a_meter_that_runs_on_through_a_vacancy_is_billed_all_that_it_took_while_enrolled` is expected to fail.
+**Judged again.** Two fixes were designed, and [an internal review refused both](../conserving-energy.md). Never to cut for a vacancy bills 672 kWh to a home that took 384 while enrolled, or another place's energy if the meter was taken away and came back. A call that names the enrolled time would let the office choose a figure's intervals. The review upheld the limit.
+
+**Test.** `only_the_display_tells_what_a_meter_that_runs_on_through_a_vacancy_took_while_enrolled` pins both histories: one statement, one marked invoice, and each right after its row.

@@ -208,21 +208,28 @@ fn time_on_a_test_bench_takes_no_share_of_the_next_statement(database: Option<St
     assert!(benched >= 672, "{benched} kWh");
 }
 
-/// The same, but the meter was on the bench for one day only.
+/// The same, but the meter was on the bench for one day only. The home takes 768 kWh in its eight days.
+///
+/// Pins a limit: journal/bugs/bug-last-bench-day-takes-share.md.
 #[test]
-#[should_panic(expected = "known issue: last-bench-day-takes-share")]
-fn a_last_day_on_a_test_bench_takes_no_share_of_the_next_statement() {
+fn a_last_day_on_a_test_bench_takes_one_days_share_of_the_next_statement_until_the_display_is_read() {
     let mut town = town(None, &[("Harbour", 1..2)]);
     let [a, b] = [0, 1].map(|week| town.calendar(DAYS[week].0, DAYS[week].1, NIGHT_AND_DAY));
     town.enrol(a.midnight(6), "Harbour", &[2]);
     town.write("tariff.toml", "currency = 'EUR'\nimport = { '*' = 0.3 }\nexport = { '*' = 0.05 }");
     let office = town.open_office();
     town.send(&office, [Statement { unmetered: 480, ..blank(&a, 2, 0) }]);
-    let is_carried = household_from(&town, &office, 2, &b) <= a.midnight(5);
-    let (wh, carried, stated_kwh) = if is_carried { (8000 / 7, 192, 767) } else { (1000, 0, 672) };
-    town.send(&office, [stated(&b, 2, wh, carried)]);
-    let kwh = [0, 1].map(|week| billed(&town, 2, week).2).iter().sum::<u64>();
-    assert!(kwh >= stated_kwh, "known issue: last-bench-day-takes-share: {kwh} kWh");
+    assert_eq!(household_from(&town, &office, 2, &b), a.midnight(5));
+    town.send(&office, [stated(&b, 2, 8000 / 7, 192)]);
+    let kwh = || {
+        let both = [0, 1].map(|week| billed(&town, 2, week));
+        assert!(both.iter().all(|it| it.0.estimated));
+        both[0].2 + both[1].2
+    };
+    assert_eq!(kwh(), 768 - 768 / 9);
+    town.write("displays.csv", &format!("{}\n2,2025-11-02,0,0,2025-11-10,768,0", crate::displays::HEADER));
+    town.run(0, "displays displays.csv");
+    assert_eq!(kwh(), 768);
 }
 
 fn household_from(town: &Town, office: &Office, meter: MeterId, due: &Calendar) -> Interval {

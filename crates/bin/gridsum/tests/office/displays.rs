@@ -474,21 +474,27 @@ fn a_row_may_open_at_the_move_or_at_the_change_of_key_on_its_day() {
     );
 }
 
-/// The home takes nothing, and is out of the roster, from Wednesday to Friday.
+/// Both homes are out of the roster from Wednesday to Friday, and state the same. The first takes 384 kWh on its other
+/// days. The second takes as much evenly, and its row adds up only the days on which it was enrolled.
+///
+/// Pins a limit: journal/bugs/bug-running-meter-cut-in-vacancy.md.
 #[test]
-#[should_panic(expected = "known issue: running-meter-cut-in-vacancy")]
-fn a_meter_that_runs_on_through_a_vacancy_is_billed_all_that_it_took_while_enrolled() {
+fn only_the_display_tells_what_a_meter_that_runs_on_through_a_vacancy_took_while_enrolled() {
     let town = town(None, &[("Harbour", 1..3)]);
     let [a, ..] = weeks(&town);
     let vacancy = a.midnight(2)..a.midnight(5);
-    town.amend(vacancy.start, &[1], &[]);
-    town.amend(vacancy.end, &[], &[(1, 1)]);
-    town.send(
-        &town.open_office(),
-        [statement(&a, 1, WEEK, |at| if vacancy.contains(&at) { 0 } else { 1000 })],
+    town.amend(vacancy.start, &[1, 2], &[]);
+    town.amend(vacancy.end, &[], &[(1, 1), (2, 2)]);
+    let idle = statement(&a, 1, WEEK, |at| if vacancy.contains(&at) { 0 } else { 1000 });
+    let even = statement(&a, 2, WEEK, |_| 571);
+    assert_eq!(idle.import, even.import);
+    town.send(&town.open_office(), [idle, even]);
+    assert_eq!([1, 2].map(|meter| billed(&town, meter, 0)), ["apportioned 219 0"; 2]);
+    record(&town, 0, "", "1,2025-10-27,0,0,2025-11-03,384,0\n2,2025-10-27,0,0,2025-11-03,219,0");
+    assert_eq!(
+        [1, 2].map(|meter| billed(&town, meter, 0)),
+        ["apportioned 384 0 settled", "apportioned 219 0 settled"]
     );
-    let bill = billed(&town, 1, 0);
-    assert!(bill.ends_with(" 384 0"), "known issue: running-meter-cut-in-vacancy: {bill}");
 }
 
 /// Each week has another household, which takes so many Wh in each interval. The reader is off on each Sunday and
@@ -500,10 +506,14 @@ fn with_gaps(weeks: &[Calendar; 3], meter: MeterId, wh: [i64; 3]) -> [Statement;
         let week = &weeks[number];
         let stated =
             statement(week, meter, WEEK, |at| gap(at).map_or(wh[number], |it| (wh[it] + wh[it + 1]) / 2));
-        let in_band =
-            |band| week.period().filter(|&at| gap(at).is_some() && week.band(at) == Some(band)).count();
-        Statement { spread: vec![in_band(0) as u16, in_band(1) as u16], ..stated }
+        Statement { spread: spread(week, |at| gap(at).is_some()), ..stated }
     })
+}
+
+/// How many of each band's intervals lie in gaps.
+fn spread(week: &Calendar, is_in_gap: impl Fn(u64) -> bool) -> Vec<u16> {
+    let in_band = |band| week.period().filter(|&at| is_in_gap(at) && week.band(at) == Some(band)).count();
+    vec![in_band(0) as u16, in_band(1) as u16]
 }
 
 /// A row for each of these weeks in which the display moved by so much.
@@ -609,7 +619,6 @@ fn a_display_without_its_ratio_moves_no_energy_to_the_next_household() {
 
 /// The swap is planned for Monday, put off, and made at noon on Thursday. The new device ran idle on a bench until then.
 #[test]
-#[should_panic(expected = "known issue: benched-device-voids-display")]
 fn displays_settle_a_swap_that_was_put_off_while_the_new_device_ran_on_a_bench() {
     let town = town(None, &[("Harbour", 1..3)]);
     let [a, b, c] = weeks(&town);
@@ -633,7 +642,7 @@ fn displays_settle_a_swap_that_was_put_off_while_the_new_device_ran_on_a_bench()
     }
     let [put_off, planned_once] = [1, 2].map(|meter| billed(&town, meter, 1));
     assert_eq!(planned_once, "partial 436 0 settled");
-    assert!(put_off == planned_once, "known issue: benched-device-voids-display: {put_off}");
+    assert_eq!(put_off, planned_once);
 }
 
 /// Both devices are replaced five hours before the second week ends. Meter 1's swap was first planned for Monday.
@@ -653,4 +662,68 @@ fn a_swap_that_was_put_off_until_a_periods_last_hours_is_settled_like_any_other(
         record(&town, 0, "", &format!("{meter},2025-10-27,0,0,2025-11-09,772,0"));
     }
     assert_eq!([1, 2].map(|meter| billed(&town, meter, 1)), ["partial 120 0 settled"; 2]);
+}
+
+/// The second household stays for six days of the second week, and the reader is off from before each move until the
+/// next period. Each home has other loads, or other displays that are read.
+#[test]
+fn true_displays_settle_a_short_stay_that_has_a_gap_at_each_end() {
+    let town = town(None, &[("Harbour", 0..27 * 7)]);
+    let weeks = weeks(&town);
+    let bounds = [weeks[0].first, weeks[1].first, weeks[1].midnight(6), weeks[2].period().end];
+    let days = ["2025-10-27", "2025-11-03", "2025-11-09", "2025-11-17"];
+    let gaps = [weeks[0].midnight(6)..weeks[1].midnight(2), weeks[1].midnight(5)..weeks[2].midnight(3)];
+    let wh = |meter: u64, household: usize| [0, 250, 2000][(meter / 3u64.pow(household as u32) % 3) as usize];
+    let used =
+        |meter, household: usize| wh(meter, household) * (bounds[household + 1] - bounds[household]) / 1000;
+    let is_read = |meter: u64, household: usize| (meter / 27 + 1) >> household & 1 == 1;
+    let (mut moves, mut rows, mut statements) = (String::from("meter,day\n"), String::new(), Vec::new());
+    for meter in 0..27 * 7 {
+        let truly = |at| wh(meter, bounds.partition_point(|it| *it <= at) - 1) as i64;
+        let means = gaps.clone().map(|gap| gap.clone().map(truly).sum::<i64>() / gap.count() as i64);
+        let gap = |at| gaps.iter().position(|it| it.contains(&at));
+        statements.extend(weeks.iter().map(|week| Statement {
+            spread: spread(week, |at| gap(at).is_some()),
+            ..statement(week, meter, WEEK, |at| gap(at).map_or(truly(at), |it| means[it]))
+        }));
+        moves += &format!("{meter},{}\n{meter},{}\n", days[1], days[2]);
+        for at in (0..3).filter(|&at| is_read(meter, at)) {
+            rows += &format!("{meter},{},0,0,{},{},0\n", days[at], days[at + 1], used(meter, at));
+        }
+    }
+    town.send(&town.open_office(), statements);
+    town.write("moves.csv", &moves);
+    town.run(0, "moves moves.csv");
+    record(&town, 0, "", &rows);
+    let mut billed = [[0; 3]; 27 * 7];
+    for bill in
+        DAYS.iter().flat_map(|it| town.json(0, &format!("invoices --tariff tariff.toml --period {}", it.0)))
+    {
+        assert!(bill["display"].is_null() || bill["display"] == "settled", "{bill}");
+        let invoice: Invoice = serde_json::from_value(bill).unwrap();
+        let household = days.partition_point(|day| **day <= *invoice.first_day.to_string()) - 1;
+        billed[invoice.meter as usize][household] += invoice.lines.iter().map(|it| it.kwh).sum::<u64>();
+    }
+    for (meter, billed) in (0..).zip(billed) {
+        let used = [0, 1, 2].map(|household| used(meter, household));
+        let is_own = (0..3).all(|at| !is_read(meter, at) || billed[at].abs_diff(used[at]) <= 3);
+        let is_whole = billed.iter().sum::<u64>().abs_diff(used.iter().sum()) <= 3;
+        assert!(is_own && is_whole, "meter {meter}: {billed:?} for {used:?}");
+    }
+}
+
+/// Without figures on its other side, a gap of a day can explain any row that the class allows.
+#[test]
+fn a_row_beside_a_blank_statement_is_believed_as_far_as_the_class_allows_in_their_gap() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let (weeks, office) = (weeks(&town), town.open_office());
+    for (meter, kwh) in [(1, 216 + 3146), (2, 216 + 3160)] {
+        let [first, second, _] = with_gaps(&weeks, meter, [250, 1250, 1250]);
+        town.send(&office, [first, Statement { spread: second.spread, ..blank(&weeks[1], meter) }]);
+        record(&town, 0, "", &weekly_rows(meter, [Some(kwh), None, None]));
+    }
+    assert_eq!(
+        [1, 2].map(|meter| billed(&town, meter, 0)),
+        ["spread 3362 0 settled", "spread 216 0 above_statements"]
+    );
 }

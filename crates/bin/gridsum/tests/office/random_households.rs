@@ -33,6 +33,9 @@ pub enum Moves {
     Awkward,
     /// They are recorded in time, and the meter's reader is off from before each until after it.
     Unplugged,
+    /// They are recorded in time. Most swaps are first planned for the day of the reading before, or a later one, and
+    /// put off, and their devices may run on a bench meanwhile.
+    PutOff,
 }
 
 struct Home {
@@ -40,6 +43,8 @@ struct Home {
     /// Import and export until each boundary.
     wh: Vec<[i64; 2]>,
     devices: Vec<Device>,
+    /// When each came to the home. One that runs before then is idle on a bench.
+    arrivals: Vec<Interval>,
     /// Each reading of the display, in order.
     readings: Vec<Reading>,
     vacancies: Vec<Range<Interval>>,
@@ -65,6 +70,7 @@ impl Home {
         let (midnight, end) = (|day: u64| midnights[day as usize], midnights[midnights.len() - 1] + 1);
         let mut readings = vec![Reading { day: FIRST_DAY, at: midnight(FIRST_DAY), is_move: true }];
         let (mut devices, mut vacancies) = (vec![Device::new(&committee, meter, meter, 0..end)], Vec::new());
+        let mut arrivals = vec![0];
         loop {
             let (opened, device) = (readings.last().unwrap().day, devices.last_mut().unwrap());
             let day =
@@ -97,10 +103,22 @@ impl Home {
                 device.faults.push((from * TICKS..until * TICKS, Fault::Blackout));
             }
             if is_swap {
-                let keys = device.keys + 1000;
+                let (keys, mut runs_from) = (device.keys + 1000, at);
+                if kind == Moves::PutOff && rng.random_bool(0.8) {
+                    let planned_day =
+                        if rng.random_bool(0.5) { opened } else { rng.random_range(opened..day) };
+                    let earliest = midnight(planned_day).max(readings.last().unwrap().at + 1);
+                    let planned = rng.random_range(earliest..=midnight(planned_day + 1)).min(at - 2);
+                    let undone =
+                        rng.random_range(planned + 1..at.min(midnight((planned_day + 3).min(last_day))));
+                    amendments.entry(planned).or_default().1.push((meter, keys));
+                    amendments.entry(undone).or_default().1.push((meter, device.keys));
+                    runs_from = if rng.random_bool(0.5) { planned } else { at };
+                }
+                arrivals.push(at);
                 device.fitted.end = at + 1;
                 amendments.entry(at).or_default().1.push((meter, keys));
-                devices.push(Device::new(&committee, meter, keys, at..end));
+                devices.push(Device::new(&committee, meter, keys, runs_from..end));
             }
             readings.push(Reading { day, at, is_move });
         }
@@ -114,7 +132,7 @@ impl Home {
             let moved = watts.map(|watts| is_home * rng.random_range(0..=2 * watts * minutes / 60));
             wh.push([0, 1].map(|flow| wh[at as usize][flow] + moved[flow]));
         }
-        Self { meter, wh, devices, readings, vacancies }
+        Self { meter, wh, devices, arrivals, readings, vacancies }
     }
 
     fn kwh(&self, at: Interval) -> [i64; 2] {
@@ -174,18 +192,17 @@ impl Life {
             amendments
                 .range(lived..=call)
                 .for_each(|(&from, (remove, rekey))| town.amend(from, remove, rekey));
-            homes.par_iter_mut().for_each(|Home { devices, wh, .. }| {
-                (lived..=call).for_each(|at| devices.iter_mut().for_each(|it| it.pass(at, wh[at as usize])));
+            homes.par_iter_mut().for_each(|Home { devices, arrivals, wh, .. }| {
+                for (device, &arrival) in devices.iter_mut().zip(&*arrivals) {
+                    (lived..=call).for_each(|at| device.pass(at, wh[at.max(arrival) as usize]));
+                }
             });
             town.await_office();
-            let fitted =
-                homes.iter_mut().flat_map(|it| &mut it.devices).filter(|it| it.fitted.contains(&call));
-            hold_sessions(&town, &office, fitted.collect(), call);
-            // A meter that was off at a call has two periods to answer for.
-            if kind == Moves::Unplugged {
-                let fitted =
-                    homes.iter_mut().flat_map(|it| &mut it.devices).filter(|it| it.fitted.contains(&call));
-                hold_sessions(&town, &office, fitted.collect(), call + 1);
+            // A meter that was off at a call, or out of the roster, has two periods to answer for.
+            for salt in call..=call + u64::from(matches!(kind, Moves::Unplugged | Moves::PutOff)) {
+                let all = homes.iter_mut().flat_map(|it| it.devices.iter_mut().zip(&it.arrivals));
+                let fitted = all.filter(|(it, arrival)| (**arrival..it.fitted.end).contains(&call));
+                hold_sessions(&town, &office, fitted.map(|it| it.0).collect(), salt);
             }
             lived = call + 1;
         }
@@ -251,6 +268,20 @@ impl Life {
                 let is_true = (0..2).all(|flow| kwh(invoice)[flow].abs_diff(until[flow] - from[flow]) <= 2);
                 demand(is_true, format!("the invoice from {} is called exact", invoice.first_day));
             }
+            // Whichever displays are read, the periods' runs together bill one device's statements once.
+            let is_stated = |(it, bill): &(Invoice, serde_json::Value)| {
+                ["statement", "spread", "apportioned"].contains(&bill["basis"].as_str().unwrap())
+                    && it.lines.iter().all(|line| line.estimated.is_none())
+            };
+            if home.devices.len() == 1 && home.vacancies.is_empty() && own().all(is_stated) {
+                let [from, until] = [0, 4].map(|at| home.kwh(self.midnights[self.bounds[at] as usize]));
+                for flow in 0..2 {
+                    let (billed, used) =
+                        (own().map(|(it, _)| kwh(it)[flow]).sum::<i64>(), until[flow] - from[flow]);
+                    let is_whole = billed.abs_diff(used) <= own().count() as u64 + 1;
+                    demand(is_whole, format!("in all, {billed} kWh are billed for {used}"));
+                }
+            }
             for (_, readings) in (0..).zip(home.households()).filter(|it| is_read(it.0)) {
                 let (came, went) = (readings[0], readings[readings.len() - 1]);
                 let theirs =
@@ -312,11 +343,16 @@ fn each_household_pays_for_what_its_display_moved_though_the_reader_is_off_at_ea
 }
 
 #[test]
+fn each_household_pays_for_what_its_display_moved_though_swaps_are_put_off() {
+    assert!(play(4..7, Moves::PutOff).contains("partial null"));
+}
+
+#[test]
 #[ignore = "by hand: a town takes some seconds; GRIDSUM_SEEDS=100..200 chooses them"]
 fn the_same_for_many_more_households() {
     let seeds = std::env::var("GRIDSUM_SEEDS").unwrap_or("100..200".into());
     let (from, until) = seeds.split_once("..").unwrap();
-    for kind in [Moves::Awkward, Moves::Orderly, Moves::Unplugged] {
+    for kind in [Moves::Awkward, Moves::Orderly, Moves::Unplugged, Moves::PutOff] {
         play(from.parse().unwrap()..until.parse().unwrap(), kind);
     }
 }

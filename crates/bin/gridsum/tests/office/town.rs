@@ -58,6 +58,8 @@ pub struct Served {
     pub roster: axum::body::Bytes,
     calendars: Vec<SignedCalendar>,
     adoptions: Vec<Arc<Adoption>>,
+    /// What they come to.
+    history: Option<History>,
     pub publications: Vec<Publication>,
     /// Each interval's list, unless it is pruned. Totals name no list until this is set.
     pub lists: Option<BTreeMap<Interval, axum::body::Bytes>>,
@@ -184,16 +186,19 @@ impl Town {
 
     /// Has the committee adopt a change that holds from this interval on.
     pub fn adopt(&self, from: Interval, change: RosterChange) {
-        let (mut history, mut served) =
-            (History::new(self.committee.clone().into()), self.served.write().unwrap());
-        served.adoptions.iter().for_each(|adoption| history.extend(adoption.clone()).unwrap());
+        let mut served = self.served.write().unwrap();
+        let mut history =
+            served.history.take().unwrap_or_else(|| History::new(self.committee.clone().into()));
         let change = Change::Roster(change);
         let amendment = Amendment::sign(history.next_place(), change, &self.rehearsal.utility);
         let interval = from - self.committee.terms().notice_intervals;
         let proof = self.sign(interval, Some(amendment.digest()), Vec::new()).signed;
         let motion = Motion { interval, head: amendment.place(), last: amendment.digest() };
         let certificate = self.rehearsal.certify(&self.committee, motion);
-        served.adoptions.push(Arc::new(Adoption { proof, certificate, amendments: vec![amendment.into()] }));
+        let adoption = Arc::new(Adoption { proof, certificate, amendments: vec![amendment.into()] });
+        history.extend(adoption.clone()).unwrap();
+        served.adoptions.push(adoption);
+        served.history = Some(history);
     }
 
     /// Enrols meters in a district from this interval on, whether they are new or stood in another.

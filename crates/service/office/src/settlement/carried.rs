@@ -20,8 +20,8 @@ pub(super) struct Share {
     pub carrier: i64,
     /// All of that statement, in this period's bands.
     pub whole: Figures,
-    /// How many figures its meter gave.
-    pub figures: u64,
+    /// How many figures of import and of export its meter gave.
+    pub figures: [u64; 2],
     /// All the intervals that share it.
     pub intervals: u64,
 }
@@ -35,7 +35,7 @@ impl Settlement {
             stay: statement.stay,
             carrier: period.key(),
             whole: figures(carrier).map(in_own_bands),
-            figures: (carrier.import.len() + carrier.export.len()) as u64,
+            figures: [carrier.import.len() as u64, carrier.export.len() as u64],
             intervals: place(carrier, &period.calendar).end,
         }
     }

@@ -1,21 +1,23 @@
 //! Settles estimates by what a display has shown.
 //!
-//! A row of figures spans any number of periods. Its [`ledger`] has all that is billed in that time. What the display
-//! moved beyond the statements that are all its own is [shared out](share_out) over whatever was estimated. So a
+//! A row of figures spans any number of periods. Its [`ledger`] has all that is billed in that time, and the energy
+//! is [shared out](share_out) over that under one rule: none is made or lost. So a
 //! household pays for just what its display showed. Only invoices and the export use this: no mean, balance or series
 //! rests on a person's figures.
 
-mod gaps;
 mod ledger;
+mod network;
+mod reach;
 mod share_out;
-mod spread;
 
 use super::Settlement;
 use super::accounts::Account;
 use crate::displays::Display;
-use gridsum_protocol::billing::Stay;
+use gridsum_protocol::billing::{Statement, Stay};
+use gridsum_protocol::roster::Class;
 use jiff::civil::Date;
 use ledger::Ledger;
+use reach::{Timeline, reaches};
 use serde::Serialize;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -65,41 +67,64 @@ pub(super) struct Settled {
     pub parts: BTreeMap<u8, [u64; 2]>,
     /// What that leaves for the other parts of those statements.
     pub rests: BTreeMap<u8, [u64; 2]>,
-    /// What parts have gained or lost [across gaps](gaps), on top of all that.
+    /// What parts have gained or lost [across gaps](ledger::Gap), on top of all that.
     pub shifts: BTreeMap<u8, [i64; 2]>,
     pub unstated: Vec<Unstated>,
 }
 
 impl Settlement {
     pub(super) async fn settle_displays(&self, account: &Account) -> anyhow::Result<Settled> {
-        let mut near = Vec::new();
+        // A row of other periods may take a part of a statement that this one shares, or of a gap.
+        let is_open = !account.shares.is_empty() || account.statements.iter().any(has_spread);
+        let mut rows = Vec::new();
         for display in &account.displays {
-            // A row of other periods may take a part of a statement that this one shares, or of a gap.
-            let may_bear = !account.shares.is_empty()
-                || account.statements.iter().any(spread::has_spread)
-                || ledger::reaches(&display.days()?, &self.period);
-            near.extend(may_bear.then_some(display));
+            rows.extend((is_open || reaches(&display.days()?, &self.period)).then_some(display));
         }
-        let mut rows = self.ledgers(account, near).await?;
+        if rows.is_empty() {
+            return Ok(Settled::default());
+        }
+        let mut ledger = self.ledger(account, &rows).await?;
         // Rows that share a statement or a gap bear on each other, and every period must come to the same result.
-        if rows.len() < account.displays.len()
-            && rows.iter().any(|(_, it)| it.as_ref().is_ok_and(Ledger::shares))
-        {
-            rows = self.ledgers(account, account.displays.iter().collect()).await?;
+        if rows.len() < account.displays.len() && ledger.is_shared() {
+            rows = account.displays.iter().collect();
+            ledger = self.ledger(account, &rows).await?;
         }
-        let ((outcome, shifts), mut settled) = (gaps::settle(&rows, account.class()), Settled::default());
-        for ((display, _), displayed) in rows.iter().zip(outcome.rows) {
+        let (verdicts, mut settled) = ledger.settle(self.period.key());
+        for (display, displayed) in rows.iter().zip(verdicts) {
             settled.rows.extend(self.clip(&display.days()?).map(|days| (days, displayed)));
         }
-        let own = outcome.parts.into_iter().filter(|((period, _), _)| *period == self.period.key());
-        settled.parts.extend(own.map(|((_, day), it)| (day, it.kwh)));
-        let own = outcome.rests.into_iter().filter(|((period, _), _)| *period == self.period.key());
-        settled.rests.extend(own.map(|((_, day), kwh)| (day, kwh)));
-        let own =
-            shifts.into_iter().filter(|((period, _), it)| *period == self.period.key() && it.kwh != [0; 2]);
-        settled.shifts.extend(own.map(|((_, day), it)| (day, it.kwh)));
-        settled.unstated.extend(outcome.unstated.into_iter().filter(|it| it.period == self.period.key()));
         Ok(settled)
+    }
+
+    /// Reads the periods that these rows reach, and those with which they share a statement or a gap.
+    async fn ledger(&self, account: &Account, rows: &[&Display]) -> anyhow::Result<Ledger> {
+        let days: Vec<_> = rows.iter().map(|it| it.days()).collect::<Result<_, _>>()?;
+        let is_reached = |at: usize| days.iter().any(|days| reaches(days, &self.periods[at]));
+        let mut wanted = Vec::from_iter((0..self.periods.len()).filter(|&at| is_reached(at)));
+        // This period's own entry is `None`.
+        let mut others = BTreeMap::new();
+        while let Some(at) = wanted.pop() {
+            let Some(period) = self.periods.get(at).filter(|_| !others.contains_key(&at)) else { continue };
+            let mut other = None;
+            if period.key() != self.period.key() {
+                let settlement = self.other(period).await?;
+                let Some(account) = settlement.account(account.meter).await? else { continue };
+                other = Some((settlement, account));
+            }
+            let Account { shares, statements, blanks, .. } = other.as_ref().map_or(account, |it| &it.1);
+            wanted.extend(shares.iter().any(|it| it.carrier > period.key()).then_some(at + 1));
+            wanted.extend(at.checked_sub(1).filter(|_| statements.iter().any(|it| it.carried > 0)));
+            if is_reached(at) && statements.iter().chain(blanks).any(has_spread) {
+                wanted.extend(at.checked_sub(1).into_iter().chain([at + 1]));
+            }
+            others.insert(at, other);
+        }
+        let periods = Vec::from_iter(
+            others.values().map(|it| it.as_ref().map_or((self, account), |it| (&it.0, &it.1))),
+        );
+        let class =
+            if periods.iter().any(|it| it.1.is_industrial) { Class::Industrial } else { Class::Household };
+        Ledger::new(&periods, &Timeline::of(account, &self.periods)?, class, rows)
     }
 
     /// The days of this period among these, if there are any.
@@ -113,5 +138,6 @@ impl Settlement {
     }
 }
 
-/// A row of figures with its ledger, or why it has none.
-type Row<'a> = (&'a Display, Result<Ledger, Displayed>);
+fn has_spread(statement: &Statement) -> bool {
+    statement.spread.iter().any(|&count| count > 0)
+}

@@ -1,202 +1,291 @@
-//! Shares what each display moved over its ledger.
+//! Shares a meter's energy out over its ledger, as a flow through a [`Network`].
+//!
+//! A statement supplies just what it states: to its cells, to the time that was cut from it, or across a gap to its
+//! neighbour. A row takes its cells and its unstated intervals, and passes on what its display moved, within rounding.
+//! Rows are used if such a flow exists. What that leaves open is then guessed, in order of trust.
 
 use super::ledger::{Ledger, Stated, StayKey};
-use super::{Displayed, Row, Unstated};
+use super::network::{Edge, Network, Node, UNBOUNDED};
+use super::{Displayed, Settled, Unstated};
 use crate::settlement::accounts::kwh_max;
-use crate::settlement::apportion::{Claim, apportion, by_weight};
-use gridsum_protocol::roster::Class;
-use std::collections::BTreeMap;
+use crate::settlement::apportion::by_weight;
 
-/// What some rows of one meter settle, in all periods.
-#[derive(Clone, Default)]
-pub(super) struct Outcome {
-    pub rows: Vec<Displayed>,
-    pub parts: BTreeMap<StayKey, Taken>,
-    /// The import and export that are left for the other parts of the same statements.
-    pub rests: BTreeMap<StayKey, [u64; 2]>,
-    pub unstated: Vec<Unstated>,
-    /// For each row, by its number, that comes to more or less than its statements.
-    pub misfits: BTreeMap<usize, Misfit>,
+/// The import or the export of a ledger, of which some rows are used.
+struct Flow<'a> {
+    ledger: &'a Ledger,
+    register: usize,
+    network: Network,
+    rows: Vec<RowEdges>,
+    /// For each of the ledger's statements.
+    stated: Vec<StatedEdges>,
+    /// The shortest first.
+    gaps: Vec<Edge>,
 }
 
-/// The nearest that a refused row has come.
-#[derive(Clone)]
-pub(super) struct Misfit {
-    /// What the display moved beyond that, in each flow in which rounding cannot explain it.
-    pub left: Shift,
-    pub parts: BTreeMap<StayKey, Taken>,
+struct RowEdges {
+    row: usize,
+    shown: Edge,
+    unstated: Edge,
+    /// For the hours between its opening move and a change of key.
+    spare: Edge,
 }
 
-/// Some energy that a part is billed on top of its share of a statement, or that a row would need.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Shift {
-    /// Import and export.
-    pub kwh: [i64; 2],
-    /// By how much rounding may have put each off.
-    pub rounding: [u64; 2],
+struct StatedEdges {
+    cells: Vec<Claim>,
+    cut: Claim,
+    /// The gaps at its start and at its end. Both flow to the later statement.
+    gaps: [Option<Edge>; 2],
 }
 
-pub(super) type Shifts = BTreeMap<StayKey, Shift>;
-
-/// What a row has taken of a statement, for one of its parts.
-#[derive(Clone)]
-pub(super) struct Taken {
-    /// Import and export.
-    pub kwh: [u64; 2],
-    /// By how much rounding may have put that off, or `None` if the row had other estimates to choose from.
-    rounding: Option<u64>,
+/// An edge that shares energy with others, by its intervals.
+#[derive(Clone, Copy)]
+struct Claim {
+    edge: Edge,
+    intervals: u64,
+    /// The used row to which it leads.
+    row: Option<usize>,
 }
 
-/// How much of one flow of a statement can be a row's.
-struct Bounds {
-    least: u64,
-    likely: u64,
-    most: u64,
-    /// The intervals by which it shares whatever the display moved beyond the likely figures.
-    weight: u64,
-    /// That of the rows which left this.
-    rounding: u64,
-}
-
-/// Rows with the fewest estimates go first, since what one takes of a statement tells the next what is left.
-/// Among equals, one that has used a gap or has a longer one goes later, since its other statements may be off.
-pub(super) fn all(rows: &[Row], shifts: &Shifts, class: Class) -> Outcome {
-    let reasons = rows.iter().map(|(_, ledger)| ledger.as_ref().err().copied().unwrap_or(Displayed::Settled));
-    let mut outcome = Outcome { rows: reasons.collect(), ..Outcome::default() };
-    let mut open = BTreeMap::from_iter((0..).zip(rows).filter_map(|(at, (it, ledger))| {
-        let (ledger, mut moved) =
-            (ledger.as_ref().ok()?, Shift { kwh: it.kwh.map(|it| it as i64), rounding: [0; 2] });
-        for shift in ledger.stated.iter().flat_map(|it| &it.inside).filter_map(|(key, _)| shifts.get(key)) {
-            moved.kwh = [0, 1].map(|flow| moved.kwh[flow] - shift.kwh[flow]);
-            moved.rounding = [0, 1].map(|flow| moved.rounding[flow] + shift.rounding[flow]);
+impl Ledger {
+    /// What becomes of each row, and what they settle in one period.
+    pub fn settle(&self, period: i64) -> (Vec<Displayed>, Settled) {
+        let mut verdicts = Vec::from_iter(
+            self.rows.iter().map(|it| it.reach.as_ref().err().copied().unwrap_or(Displayed::Settled)),
+        );
+        let mut used =
+            Vec::from_iter((0..self.rows.len()).filter(|&row| verdicts[row] == Displayed::Settled));
+        if self.flows(&used, true).is_err() {
+            // Of two rows that contradict each other, one that agrees with the statements as they stand is believed.
+            let mut left = std::mem::take(&mut used);
+            for has_gaps in [false, true] {
+                left.retain(|&row| {
+                    verdicts[row] = self
+                        .flows(&[&used[..], &[row]].concat(), has_gaps)
+                        .err()
+                        .unwrap_or(Displayed::Settled);
+                    used.extend((verdicts[row] == Displayed::Settled).then_some(row));
+                    verdicts[row] != Displayed::Settled
+                });
+            }
+            used.sort_unstable();
         }
-        let doubt = (moved.kwh != it.kwh.map(|it| it as i64), ledger.gaps.first().map(|it| it.intervals));
-        Some((at, (moved, ledger, doubt)))
-    }));
-    let mut refused = Vec::new();
-    while let Some((&at, &(moved, ledger, _))) =
-        open.iter().min_by_key(|(_, it)| (outcome.estimates(it.1, class), it.2))
-    {
-        if let Err((why, misfit)) = outcome.settle(moved, ledger, class) {
-            outcome.rows[at] = why;
-            refused.extend((why != Displayed::BeyondClass).then_some((at, moved, ledger, misfit)));
+        let mut settled = Settled::default();
+        if let Ok(mut flows) = self.flows(&used, true) {
+            flows.iter_mut().for_each(Flow::guess);
+            settled.enter_unstated(&flows, period);
+            (0..self.stated.len()).for_each(|at| settled.enter_parts(&flows, at, period));
         }
-        open.remove(&at);
+        (verdicts, settled)
     }
-    for (at, moved, ledger, misfit) in refused {
-        // Later rows may have told more of its statements.
-        let misfit = outcome.clone().settle(moved, ledger, class).err().map_or(misfit, |it| it.1);
-        outcome.misfits.insert(at, misfit);
+
+    /// Fails with the reason why the first row that does not fit those before it cannot be used.
+    fn flows(&self, used: &[usize], has_gaps: bool) -> Result<[Flow<'_>; 2], Displayed> {
+        Ok([Flow::new(self, 0, used, has_gaps)?, Flow::new(self, 1, used, has_gaps)?])
     }
-    let ledgers = rows.iter().flat_map(|(_, ledger)| ledger);
-    ledgers.flat_map(|it| &it.stated).for_each(|it| outcome.share_rest(it));
-    outcome
+
+    /// By how much rounding can put a row off, in these registers' figures. Its own two may each be cut short.
+    fn rounding(&self, row: usize, registers: &[usize]) -> i64 {
+        let own = self.stated.iter().filter(|it| it.cells.iter().any(|cell| cell.row == Some(row)));
+        let figures: u64 = own.flat_map(|it| registers.iter().map(|&register| it.figures[register])).sum();
+        figures.div_ceil(2) as i64 + 1
+    }
+
+    fn kwh_max(&self, intervals: u64) -> i64 {
+        kwh_max(intervals, self.class) as i64
+    }
 }
 
-impl Outcome {
-    /// If rows have taken some parts of a statement, the others share what is left.
-    fn share_rest(&mut self, stated: &Stated) {
-        let (taken, open): (Vec<_>, Vec<(StayKey, u64)>) =
-            stated.inside.iter().chain(&stated.outside).partition(|(key, _)| self.parts.contains_key(key));
-        if taken.is_empty() {
-            return;
+impl<'a> Flow<'a> {
+    fn new(ledger: &'a Ledger, register: usize, used: &[usize], has_gaps: bool) -> Result<Self, Displayed> {
+        let mut network = Network::default();
+        let rows = Vec::from_iter(used.iter().map(|&row| {
+            let most = |count: fn(&Unstated) -> u64| {
+                ledger.rows[row].unstated.iter().map(|it| ledger.kwh_max(count(it))).sum()
+            };
+            RowEdges {
+                row,
+                shown: network.add(Node::Row(row), Node::World, 0, UNBOUNDED),
+                unstated: network.add(Node::World, Node::Row(row), 0, most(|it| it.weight)),
+                spare: network.add(Node::World, Node::Row(row), 0, most(|it| it.spare)),
+            }
+        }));
+        let (mut gaps, mut ends) = (Vec::new(), vec![[None; 2]; ledger.stated.len()]);
+        for gap in ledger.gaps.iter().filter(|it| has_gaps && it.rows.iter().any(|row| used.contains(row))) {
+            let node = |at: usize| {
+                if ledger.stated[at].cells.is_empty() { Node::World } else { Node::Statement(at) }
+            };
+            let ([earlier, later], most) = (gap.between, ledger.kwh_max(gap.intervals));
+            let edge = network.add(node(earlier), node(later), -most, most);
+            (ends[earlier][1], ends[later][0]) = (Some(edge), Some(edge));
+            gaps.push(edge);
         }
-        // Their order decides the rounding, and must not depend on whose ledger this is.
-        let open = BTreeMap::from_iter(open);
-        let [import, export] = [0, 1].map(|flow| {
-            let taken = taken.iter().map(|(key, _)| self.parts[key].kwh[flow]).sum();
-            by_weight(stated.kwh[flow].saturating_sub(taken), open.values().copied().chain([stated.cut]))
-        });
-        self.rests.extend(open.into_keys().zip(import.into_iter().zip(export).map(<[u64; 2]>::from)));
-    }
-
-    /// Among how many estimates a row would have to choose. All unstated intervals count as one.
-    fn estimates(&self, ledger: &Ledger, class: Class) -> usize {
-        let is_open = |it: &&Stated| {
-            [0, 1].map(|flow| self.bounds(it, flow, class)).iter().any(|it| it.least < it.most)
-        };
-        ledger.stated.iter().filter(is_open).count()
-            + usize::from(ledger.unstated.iter().any(|it| it.weight > 0))
-    }
-
-    fn bounds(&self, stated: &Stated, flow: usize, class: Class) -> Bounds {
-        let taken = Vec::from_iter(stated.outside.iter().filter_map(|(key, _)| self.parts.get(key)));
-        let most = stated.kwh[flow].saturating_sub(taken.iter().map(|it| it.kwh[flow]).sum());
-        let own = stated.inside.iter().map(|(_, intervals)| intervals).sum();
-        if taken.len() < stated.outside.len() {
-            return Bounds { least: 0, likely: 0, most, weight: own, rounding: 0 };
-        }
-        let likely =
-            if taken.is_empty() { stated.billed[flow] } else { by_weight(most, [own, stated.cut])[0] };
-        let rounding: Option<u64> = taken.iter().map(|it| it.rounding).sum();
-        let least = rounding.map_or(0, |_| most.saturating_sub(kwh_max(stated.cut, class)).min(likely));
-        Bounds { least, likely, most, weight: stated.cut, rounding: rounding.unwrap_or(0) }
-    }
-
-    /// It changes nothing if it fails.
-    fn settle(&mut self, moved: Shift, ledger: &Ledger, class: Class) -> Result<(), (Displayed, Misfit)> {
-        // Each of the display's own two figures may be cut short by up to one.
-        let rounding = ledger.stated.iter().map(|it| it.figures).sum::<u64>().div_ceil(2)
-            + ledger.stated.iter().map(|it| self.bounds(it, 0, class).rounding).sum::<u64>()
-            + 1;
-        let rounding = moved.rounding.map(|more| rounding + more);
-        let shares =
-            [0, 1].map(|flow| self.share(moved.kwh[flow].max(0) as u64, rounding[flow], ledger, flow, class));
-        let left = [0, 1].map(|flow| moved.kwh[flow] - shares[flow].iter().sum::<u64>() as i64);
-        let left = [0, 1].map(|flow| if left[flow].unsigned_abs() > rounding[flow] { left[flow] } else { 0 });
-        let [import, export] = shares;
-        let mut shares = import.into_iter().zip(export).map(<[u64; 2]>::from);
-        let (mut parts, known) =
-            (BTreeMap::new(), (self.estimates(ledger, class) <= 1).then_some(rounding[0].max(rounding[1])));
-        for (stated, kwh) in ledger.stated.iter().zip(&mut shares) {
-            if stated.cut > 0 || !stated.outside.is_empty() {
-                let [import, export] = kwh.map(|kwh| by_weight(kwh, stated.inside.iter().map(|it| it.1)));
-                for (at, &(key, _)) in stated.inside.iter().enumerate() {
-                    parts.insert(key, Taken { kwh: [import[at], export[at]], rounding: known });
+        let mut this = Self { ledger, register, network, rows, stated: Vec::new(), gaps };
+        ends.into_iter().enumerate().for_each(|(at, gaps)| this.add_statement(at, gaps, used));
+        for &RowEdges { row, shown, .. } in &this.rows {
+            let (kwh, rounding) = (ledger.rows[row].kwh[register] as i64, ledger.rounding(row, &[0, 1]));
+            match this.network.narrow(shown, kwh - rounding, kwh + rounding) {
+                0 => {}
+                1.. => return Err(Displayed::BelowStatements),
+                _ if ledger.rows[row].unstated.iter().any(|it| it.weight > 0) => {
+                    return Err(Displayed::BeyondClass);
                 }
+                _ => return Err(Displayed::AboveStatements),
             }
         }
-        if let Some(kwh) = left.into_iter().find(|&kwh| kwh != 0) {
-            let why = match kwh {
-                ..0 => Displayed::BelowStatements,
-                _ if ledger.unstated.iter().any(|it| it.weight > 0) => Displayed::BeyondClass,
-                _ => Displayed::AboveStatements,
-            };
-            return Err((why, Misfit { left: Shift { kwh: left, rounding }, parts }));
-        }
-        self.parts.extend(parts);
-        self.unstated.extend(ledger.unstated.iter().zip(shares).map(|(it, kwh)| Unstated { kwh, ..*it }));
-        Ok(())
+        Ok(this)
     }
 
-    /// The kWh of one flow for each of a ledger's statements, and then for its unstated intervals. They come as
-    /// near to `moved` as they can.
-    fn share(&self, moved: u64, rounding: u64, ledger: &Ledger, flow: usize, class: Class) -> Vec<u64> {
-        let unstated = |it: &Unstated| Bounds {
-            least: 0,
-            likely: 0,
-            most: kwh_max(it.weight, class),
-            weight: it.weight,
-            rounding: 0,
+    fn add_statement(&mut self, at: usize, gaps: [Option<Edge>; 2], used: &[usize]) {
+        let (stated, node) = (&self.ledger.stated[at], Node::Statement(at));
+        let (kwh, mut cut) = (stated.kwh[self.register] as i64, stated.cut);
+        let keyed = stated.cells.iter().map(|it| it.keyed).sum();
+        let cells = Vec::from_iter(stated.cells.iter().map(|cell| {
+            let row = cell.row.filter(|row| used.contains(row));
+            let distances = [cell.stay.start - stated.stay.start, stated.stay.end - cell.stay.end];
+            let is_near_gap = (0..2).any(|end| gaps[end].is_some() && distances[end] < stated.spread);
+            let is_put_off = cell.is_put_off && row.is_some();
+            cut += if is_put_off { cell.metered } else { 0 };
+            let most = if is_put_off {
+                0
+            } else if is_near_gap {
+                UNBOUNDED
+            } else {
+                kwh
+            };
+            // No row pushes another household beyond its class.
+            let usual = (stated.billed[self.register] * cell.keyed).div_ceil(keyed) as i64;
+            let most =
+                if row.is_some() { most } else { most.min(self.ledger.kwh_max(cell.keyed).max(usual)) };
+            Claim {
+                edge: self.network.add(node, row.map_or(Node::World, Node::Row), 0, most),
+                intervals: cell.metered,
+                row,
+            }
+        }));
+        let most = self.ledger.kwh_max(cut).max(self.usual_cut(stated));
+        let cut = Claim { edge: self.network.add(node, Node::World, 0, most), intervals: cut, row: None };
+        let supply = self.network.add(Node::World, node, 0, kwh);
+        self.network.fix(supply, kwh);
+        self.stated.push(StatedEdges { cells, cut, gaps });
+    }
+
+    /// What is cut from a statement without a display.
+    fn usual_cut(&self, stated: &Stated) -> i64 {
+        stated.kwh[self.register].saturating_sub(stated.billed[self.register]) as i64
+    }
+
+    /// Fixes every edge. Each guess gives way to all before it, and none can spoil a row.
+    fn guess(&mut self) {
+        let rounding =
+            Vec::from_iter(self.rows.iter().map(|it| self.ledger.rounding(it.row, &[self.register])));
+        let hold_rounding = |this: &mut Self, most: i64| {
+            for (it, own) in this.rows.iter().zip(&rounding) {
+                let kwh = this.ledger.rows[it.row].kwh[this.register] as i64;
+                this.network.narrow(it.shown, kwh - most.min(*own), kwh + most.min(*own));
+            }
         };
-        let stated = ledger.stated.iter().map(|it| self.bounds(it, flow, class));
-        let bounds = Vec::from_iter(stated.chain(ledger.unstated.iter().map(unstated)));
-        let mut shares = Vec::from_iter(bounds.iter().map(|it| it.least));
-        let steps: [fn(&Bounds) -> Claim; 2] = [
-            |it| Claim { weight: it.likely - it.least, room: it.likely - it.least },
-            |it| Claim { weight: it.weight, room: it.most - it.likely },
-        ];
-        for claim in steps {
-            let more = apportion(moved.saturating_sub(shares.iter().sum()), bounds.iter().map(claim));
-            shares.iter_mut().zip(more).for_each(|(share, more)| *share += more);
+        // Nothing crosses a gap, or goes to the hours before a change of key, for what rounding explains.
+        hold_rounding(self, UNBOUNDED);
+        let doubtful = Vec::from_iter(self.gaps.iter().copied().chain(self.rows.iter().map(|it| it.spare)));
+        doubtful.iter().for_each(|&edge| self.network.close_if_possible(edge));
+        // Rows that share statements share their rounding evenly.
+        (0..rounding.iter().copied().max().unwrap_or(0)).rev().for_each(|most| hold_rounding(self, most));
+        for edge in doubtful {
+            self.network.fix(edge, 0);
         }
-        // What is still left shows that the display was read at the move, before the key changed.
-        let left = moved.saturating_sub(shares.iter().sum());
-        if left > rounding {
-            let claim = |it: &Unstated| Claim { weight: it.spare, room: kwh_max(it.spare, class) };
-            let more = apportion(left, ledger.unstated.iter().map(claim));
-            shares[ledger.stated.len()..].iter_mut().zip(more).for_each(|(share, more)| *share += more);
+        for (edges, stated) in self.stated.iter().zip(&self.ledger.stated) {
+            if edges.cells.iter().all(|it| it.row.is_some()) {
+                self.network.fix(edges.cut.edge, self.usual_cut(stated));
+            }
         }
-        shares
+        for &RowEdges { row, unstated: edge, .. } in &self.rows {
+            let cells = self.stated.iter().flat_map(|it| &it.cells).filter(|it| it.row == Some(row));
+            let intervals = self.ledger.rows[row].unstated.iter().map(|it| it.weight).sum();
+            share(
+                &mut self.network,
+                cells.copied().chain([Claim { edge, intervals, row: None }]).map(|it| (it, 0)),
+            );
+        }
+        for edges in &self.stated {
+            // What has crossed a gap is for the household beside it.
+            let ([first, last], count) = (self.gained(edges), edges.cells.len());
+            let extra = |at: usize| i64::from(at == 0) * first + i64::from(at + 1 == count) * last;
+            let cells = edges.cells.iter().enumerate().map(|(at, &it)| (it, extra(at)));
+            share(&mut self.network, cells.chain([(edges.cut, 0)]));
+        }
+    }
+
+    /// What a statement has gained across the gap at its start, and that at its end.
+    fn gained(&self, edges: &StatedEdges) -> [i64; 2] {
+        let [first, last] = edges.gaps.map(|gap| gap.map_or(0, |it| self.network.kwh(it)));
+        [first, -last]
+    }
+
+    /// Each part of a statement, with its share of that, and what it has gained across gaps on top.
+    fn parts(&self, at: usize) -> Vec<(StayKey, i64, i64)> {
+        let cells = Vec::from_iter(self.ledger.stated[at].cells.iter().zip(&self.stated[at].cells));
+        let part = |cells: &[(&super::ledger::Cell, &Claim)]| {
+            (cells[0].0.part, cells.iter().map(|it| self.network.kwh(it.1.edge)).sum::<i64>(), 0)
+        };
+        let mut parts = Vec::from_iter(cells.chunk_by(|one, next| one.0.part == next.0.part).map(part));
+        // Losses come first, since a part may have passed on what it gained.
+        let mut ends = [0, 1].map(|end| (self.gained(&self.stated[at])[end], end));
+        ends.sort_unstable();
+        for (mut left, end) in ends {
+            for step in 0..parts.len() {
+                let nearest = if end == 0 { step } else { parts.len() - 1 - step };
+                let (_, share, gained) = &mut parts[nearest];
+                let kwh = left.min(*share);
+                (*share, *gained, left) = (*share - kwh, *gained + kwh, left - kwh);
+            }
+        }
+        parts
+    }
+}
+
+/// Shares the energy of the edges that are still free by their intervals, after giving each so much extra.
+fn share(network: &mut Network, claims: impl Iterator<Item = (Claim, i64)>) {
+    let mut free = Vec::from_iter(claims.filter(|it| network.is_free(it.0.edge)));
+    free.sort_by_key(|it| it.1 == 0);
+    for (at, (claim, extra)) in free.iter().enumerate() {
+        let left: i64 = free[at..].iter().map(|(it, extra)| network.kwh(it.edge) - extra).sum();
+        let due = by_weight(left.max(0) as u64, free[at..].iter().map(|it| it.0.intervals))[0];
+        network.fix(claim.edge, due as i64 + extra);
+    }
+}
+
+impl Settled {
+    fn enter_unstated(&mut self, flows: &[Flow; 2], period: i64) {
+        for (at, RowEdges { row, .. }) in flows[0].rows.iter().enumerate() {
+            let mut all = flows[0].ledger.rows[*row].unstated.clone();
+            for Flow { network, rows, register, .. } in flows {
+                let usual = by_weight(network.kwh(rows[at].unstated) as u64, all.iter().map(|it| it.weight));
+                let spare = by_weight(network.kwh(rows[at].spare) as u64, all.iter().map(|it| it.spare));
+                all.iter_mut()
+                    .zip(usual)
+                    .zip(spare)
+                    .for_each(|((it, usual), spare)| it.kwh[*register] = usual + spare);
+            }
+            self.unstated.extend(all.into_iter().filter(|it| it.period == period));
+        }
+    }
+
+    fn enter_parts(&mut self, flows: &[Flow; 2], at: usize, period: i64) {
+        let (StatedEdges { cells, cut, .. }, stated) = (&flows[0].stated[at], &flows[0].ledger.stated[at]);
+        let is_touched = cells.iter().any(|it| it.row.is_some())
+            || flows.iter().any(|it| it.gained(&it.stated[at]) != [0; 2]);
+        let is_shared_out = is_touched && (cells.len() > 1 || cut.intervals > 0);
+        let own = flows[0].parts(at).into_iter().zip(flows[1].parts(at)).filter(|it| it.0.0.0 == period);
+        for ((part @ (_, day), import, import_gained), (_, export, export_gained)) in own {
+            if is_shared_out {
+                let is_read = cells
+                    .iter()
+                    .zip(&stated.cells)
+                    .any(|(claim, cell)| cell.part == part && claim.row.is_some());
+                (if is_read { &mut self.parts } else { &mut self.rests })
+                    .insert(day, [import as u64, export as u64]);
+            }
+            self.shifts.extend(Some((day, [import_gained, export_gained])).filter(|it| it.1 != [0; 2]));
+        }
     }
 }
