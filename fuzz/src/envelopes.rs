@@ -65,6 +65,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Envelope::Relay(RelayMessage::Forward(Forward { number: 1, interval: 0, groups })),
         Envelope::Relay(RelayMessage::Received(1)),
         Envelope::Relay(RelayMessage::Held(vec![Default::default()])),
+        Envelope::Relay(RelayMessage::Custody(vec![Default::default()])),
         Envelope::Relay(RelayMessage::Verdicts(vec![signed])),
         Envelope::Engine(0, EngineChannel::Votes, vote.encode()),
         Envelope::Engine(0, EngineChannel::Certificates, Bytes::from(vec![1; 300])),

@@ -8,9 +8,10 @@ use gridsum_aggregator::relay::message::{FORWARD_GROUPS_MAX, Forward, Forwarded}
 use gridsum_aggregator::relay::*;
 use gridsum_protocol::answer::{Answer, Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::custody::CustodyTag;
 use gridsum_protocol::datagram::{Request, Response, Subject};
 use gridsum_protocol::keys::PublicKey;
-use gridsum_protocol::note::SavedTag;
+use gridsum_protocol::note::{NOTES_MAX, SavedTag};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, Interval, MeterId, Operator, ReportId, Threshold, coap};
@@ -41,13 +42,14 @@ enum Step {
         is_next_interval: bool,
         line: u8,
         has_report: bool,
-        wants_note: bool,
+        /// A bit each for a note, for custody and for being parked.
+        wants: u8,
         padding: u8,
     },
     Wait {
         steps: u8,
     },
-    /// These operators' rounds answer for some members of their latest forwards.
+    /// These operators' rounds answer for, or take custody of, some members of their latest forwards.
     Answer {
         operators: u8,
         members: u64,
@@ -69,6 +71,7 @@ enum Step {
 struct Meter {
     interval: Interval,
     bytes_left: usize,
+    notes: u8,
     has_receipt: bool,
 }
 
@@ -98,6 +101,10 @@ impl Host for Marks {
 
     fn backlog_ms(&self, interval: Interval) -> u64 {
         interval * u64::MAX
+    }
+
+    fn is_in_backlog(&self, _: Interval, slot: u32) -> bool {
+        !self.0.was_forwarded(slot)
     }
 }
 
@@ -144,6 +151,10 @@ fn tag(operator: Operator, meter: u64) -> SavedTag {
     SavedTag([operator.0, meter as u8, (meter >> 8) as u8, 0, 0, 0])
 }
 
+fn custody_tag(operator: Operator, meter: u64) -> CustodyTag {
+    CustodyTag { said: (meter as u16).to_le_bytes(), mac: [operator.0; 5] }
+}
+
 fn link_key(index: usize) -> PublicKey {
     KEYS.1.worker(Operator(index as u8 + 1), 0).unwrap().link_key
 }
@@ -151,7 +162,7 @@ fn link_key(index: usize) -> PublicKey {
 impl Stage {
     fn take(&mut self, step: Step) {
         match step {
-            Step::Ask { meters, is_next_interval, line, has_report, wants_note, padding } => {
+            Step::Ask { meters, is_next_interval, line, has_report, wants, padding } => {
                 let (interval, kind) =
                     (is_next_interval.into(), GroupingKey { is_new: has_report, line: line % 4 });
                 let datagram = coap::observe(
@@ -162,7 +173,12 @@ impl Stage {
                 let caller = coap::read_request(&datagram).unwrap().0;
                 for _ in 0..meters % 40 {
                     let (from, meter) = (self.meters.len(), self.meters.len() as u64);
-                    self.meters.push(Meter { interval, bytes_left: datagram.len(), has_receipt: false });
+                    self.meters.push(Meter {
+                        interval,
+                        bytes_left: datagram.len(),
+                        notes: 0,
+                        has_receipt: false,
+                    });
                     let question =
                         Question { from, caller, meter, id: ReportId::default(), key: None, counter: 1 };
                     // A relay never reads a report, so the meter's number stands for it.
@@ -174,7 +190,9 @@ impl Stage {
                         kind,
                         question,
                         tickets,
-                        wants_note,
+                        wants_note: wants & 1 != 0,
+                        wants_custody: wants & 2 != 0,
+                        parked: (wants & 4 != 0).then_some((from % SLOTS) as u32),
                         own_ticket,
                         report,
                     }]);
@@ -187,7 +205,10 @@ impl Stage {
                     Vec::from_iter(positions.map(|position| (position, ANSWERS[usize::from(answer % 4)])));
                 for index in (0..4).filter(|index| operators >> index & 1 == 1) {
                     let (open, latest) = &mut self.operators[index];
-                    latest.iter().for_each(|&forward| _ = open.note(forward, answers.clone()));
+                    latest.iter().for_each(|&forward| match answer {
+                        ..128 => _ = open.note(forward, answers.clone()),
+                        _ => open.note_custody(forward, answers.iter().map(|it| it.0)),
+                    });
                 }
             }
             Step::Confirm { peer, number } => {
@@ -210,6 +231,7 @@ impl Stage {
         for ((open, _), operator) in self.operators.iter_mut().zip(KEYS.1.threshold().operators()) {
             let is_forger = self.forgers >> operator.index() & 1 == 1;
             let key = &KEYS.0.operators[if is_forger { 0 } else { operator.index() }].signing;
+            self.relay.take_custody(link_key(operator.index()), &open.take_custody());
             let answers = Answers::sign(open.take_due(now), |digest| key.sign(digest));
             match operator {
                 Operator(1) => self.relay.take_own_answers(answers),
@@ -235,6 +257,11 @@ impl Stage {
                     "a note has a quorum's tags for its meter"
                 );
             }
+            if let Response::Custody(note) = &response {
+                meter.notes += 1;
+                assert!(meter.notes <= NOTES_MAX, "a meter would not read it");
+                assert!(note.tags().all(|(by, it)| *it == custody_tag(by, to as u64)));
+            }
             meter.has_receipt = response.is_receipt();
             if meter.has_receipt {
                 let receipt = response.into_receipt(0, subject).unwrap();
@@ -259,6 +286,8 @@ impl Stage {
                 serial,
                 notes: group.notes,
                 tags: noted.map(|(&it, _)| tag(to, it)).collect(),
+                custody: group.custody,
+                custody_tags: meters.iter().map(|&it| custody_tag(to, it)).collect(),
             });
             signed.push(Group::new(
                 interval,

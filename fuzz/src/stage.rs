@@ -80,6 +80,7 @@ impl Stage {
                 report,
                 on_time: self.now <= CUTOFF_MS,
                 waits: true,
+                wants_custody: false,
                 relaying: None,
             })
         };

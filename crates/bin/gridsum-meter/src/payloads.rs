@@ -186,7 +186,7 @@ fn verify(file: &Path, committee: &Committee, subject: Subject) -> anyhow::Resul
         Response::Notice { notice, wait_ms, .. } | Response::Hint { notice, wait_ms } => {
             anyhow::bail!("no verdict: {notice} (wait {wait_ms} ms)")
         }
-        Response::Note(_) | Response::Holders(_) => {
+        Response::Note(_) | Response::Holders(_) | Response::Custody(_) => {
             anyhow::bail!("no verdict: it is a note; a relay poll brings the receipt")
         }
         Response::Times(_) => anyhow::bail!("no verdict: it tells the time"),

@@ -70,14 +70,16 @@ pub struct Arrival<R = Option<Bytes>> {
     pub on_time: bool,
     /// Whether the asker waits for a verdict. If not, it gets a notice when there is none yet.
     pub waits: bool,
+    /// Whether the asker is also to hear of [`Action::Custody`].
+    pub wants_custody: bool,
     /// What it means for this worker as the report's relay, if anything.
     pub relaying: Option<Relaying>,
 }
 
 impl<R> Arrival<R> {
     pub(crate) fn with<T>(&self, report: T) -> Arrival<T> {
-        let &Self { asker, entry, on_time, waits, relaying, .. } = self;
-        Arrival { asker, entry, report, on_time, waits, relaying }
+        let &Self { asker, entry, on_time, waits, wants_custody, relaying, .. } = self;
+        Arrival { asker, entry, report, on_time, waits, wants_custody, relaying }
     }
 }
 
@@ -138,6 +140,8 @@ pub enum Action {
     Announce(Vec<Peer>, Batch),
     /// Answer the reports at these positions of a request.
     Answer(RequestId, Vec<(u16, Answer)>),
+    /// Say that the reports at these positions of a request are stored, and will be judged before the lane ends.
+    Custody(RequestId, Vec<u16>),
     /// Start the engine for this interval: there is something to decide on.
     StartEngine,
     /// Have the engine send no votes, but only the certificates that its own complete.

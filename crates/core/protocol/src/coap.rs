@@ -10,7 +10,8 @@
 //! A meter's half is spelt out here. The library allocates for each option, so one datagram could fill a small heap. So is a
 //! server's half for what our own meters send, which it has by the million.
 
-use crate::datagram::{Request, Response};
+use crate::custody::{self, CustodyTicket};
+use crate::datagram::{Request, Response, envelope_kind};
 use crate::note::UploadTag;
 use crate::wire;
 use alloc::vec::Vec;
@@ -37,6 +38,13 @@ const OBSERVE_OPTIONS: &[u8] = &[0x60, 0x51, b'r', 0x11, 42];
 const OBSERVE: u8 = 0x60;
 /// An elective option of the experimental range, which a client that does not know it skips.
 const TAGS_OPTION: u16 = 65_000;
+/// Another, by which a meter asks for custody. A server that does not know it still takes the report.
+const CUSTODY_OPTION: u16 = 65_004;
+/// Its distance from Content-Format, as CoAP writes one of over 268.
+const CUSTODY_DELTA: [u8; 2] = (CUSTODY_OPTION - 12 - 269).to_be_bytes();
+/// The head of that option, if it has only the ticket. If padding follows, a further byte gives its length less 13.
+const BARE_CUSTODY: &[u8] = &[0xe4, CUSTODY_DELTA[0], CUSTODY_DELTA[1]];
+const PADDED_CUSTODY: &[u8] = &[0xed, CUSTODY_DELTA[0], CUSTODY_DELTA[1]];
 /// The marker and a deferral, which follow it.
 const AFTER_TAGS_BYTES: usize = 6;
 const PAYLOAD_MARKER: u8 = 0xff;
@@ -52,6 +60,21 @@ pub fn request(message_id: u16, token: &[u8], payload: Vec<u8>) -> Vec<u8> {
 /// Writes a confirmable request whose sender also wants a notice, if the answer is slow.
 pub fn observe(message_id: u16, token: &[u8], payload: Vec<u8>) -> Vec<u8> {
     write_request(FETCH, OBSERVE_OPTIONS, message_id, token, &payload)
+}
+
+/// The same for a [`Request::Relay`] that asks for custody. An envelope for a receipt is padded, to make room for the notes.
+pub fn observe_custody(message_id: u16, token: &[u8], payload: Vec<u8>, ticket: CustodyTicket) -> Vec<u8> {
+    let least = 4 + token.len() + OBSERVE_OPTIONS.len() + PADDED_CUSTODY.len() + 1 + 13 + 1 + payload.len();
+    let spare =
+        custody::PADDED_BYTES.checked_sub(least).filter(|_| payload.get(1) == Some(&envelope_kind(false)));
+    let options = match spare.map(|bytes| bytes.min(u8::MAX.into())) {
+        Some(spare) => {
+            let padding = alloc::vec![0; 13 + spare - ticket.len()];
+            [OBSERVE_OPTIONS, PADDED_CUSTODY, &[spare as u8], &ticket, &padding].concat()
+        }
+        None => [OBSERVE_OPTIONS, BARE_CUSTODY, &ticket].concat(),
+    };
+    write_request(FETCH, &options, message_id, token, &payload)
 }
 
 fn write_request(method: u8, options: &[u8], message_id: u16, token: &[u8], payload: &[u8]) -> Vec<u8> {
@@ -105,30 +128,43 @@ pub fn message_id(datagram: &[u8]) -> Option<u16> {
 
 /// Reads a request. The error is what CoAP would have a server send back, if anything; it is never longer.
 pub fn read_request(datagram: &[u8]) -> Result<(Caller, Request), Option<Vec<u8>>> {
-    let (caller, payload) = read_usual(datagram).map_or_else(|| read_any(datagram), Ok)?;
+    let (caller, custody, payload) = read_usual(datagram).map_or_else(|| read_any(datagram), Ok)?;
     if payload.first() == Some(&FORMAT_3_REFUSAL[0]) {
         return Err(caller.succeed_with(&FORMAT_3_REFUSAL, false));
     }
-    let request = Request::decode(&payload.into()).map_err(|_| caller.refuse(ResponseType::BadRequest))?;
+    let mut request =
+        Request::decode(&payload.into()).map_err(|_| caller.refuse(ResponseType::BadRequest))?;
+    if let Request::Relay(relay) = &mut request {
+        relay.custody = custody.filter(|_| caller.observes);
+    }
     Ok((caller, request))
 }
 
-/// Reads what [`request`] or [`observe`] wrote, as far as its payload.
-fn read_usual(datagram: &[u8]) -> Option<(Caller, Vec<u8>)> {
+/// A request's sender, its ticket for custody, and its payload.
+type Unwrapped = (Caller, Option<CustodyTicket>, Vec<u8>);
+
+/// Reads what this module writes, as far as its payload.
+fn read_usual(datagram: &[u8]) -> Option<Unwrapped> {
     let token = token(datagram).filter(|it| it.len() <= 8 && datagram[0] & 0xf0 == CONFIRMABLE)?;
     let (observes, options) = match datagram[1] {
         POST => (false, POST_OPTIONS),
         FETCH => (true, OBSERVE_OPTIONS),
         _ => return None,
     };
-    let payload = datagram[4 + token.len()..].strip_prefix(options)?.strip_prefix(&[PAYLOAD_MARKER])?;
+    let rest = datagram[4 + token.len()..].strip_prefix(options)?;
+    let (custody, rest) = match (rest.strip_prefix(BARE_CUSTODY), rest.strip_prefix(PADDED_CUSTODY)) {
+        (Some(rest), _) if observes => rest.split_at_checked(size_of::<CustodyTicket>())?,
+        (_, Some([spare, rest @ ..])) if observes => rest.split_at_checked(13 + usize::from(*spare))?,
+        _ => (&[][..], rest),
+    };
+    let payload = rest.strip_prefix(&[PAYLOAD_MARKER])?;
     let caller =
         Caller { is_fetch: observes, observes, ..Caller::new(datagram, message_id(datagram)?, token) };
-    (!payload.is_empty()).then(|| (caller, payload.into()))
+    (!payload.is_empty()).then(|| (caller, custody.first_chunk().copied(), payload.into()))
 }
 
 /// The same for any client's request.
-fn read_any(datagram: &[u8]) -> Result<(Caller, Vec<u8>), Option<Vec<u8>>> {
+fn read_any(datagram: &[u8]) -> Result<Unwrapped, Option<Vec<u8>>> {
     let packet = Packet::from_bytes(datagram).ok().filter(|it| it.header.get_version() == 1).ok_or(None)?;
     let (kind, message_id) = (packet.header.get_type(), packet.header.message_id);
     let method = match (kind, packet.header.code) {
@@ -155,7 +191,8 @@ fn read_any(datagram: &[u8]) -> Result<(Caller, Vec<u8>), Option<Vec<u8>>> {
     if !matches!(method, RequestType::Post | RequestType::Fetch) {
         return Err(refuse(ResponseType::MethodNotAllowed));
     }
-    Ok((caller, packet.payload))
+    let custody = packet.get_first_option(CUSTODY_OPTION.into()).and_then(|it| it.first_chunk().copied());
+    Ok((caller, custody, packet.payload))
 }
 
 /// All that it takes to respond to a request, but the address.
@@ -295,7 +332,9 @@ mod tests {
 
     #[test]
     fn whatever_is_read_without_the_library_it_reads_the_same() {
-        for usual in [request(7, b"", vec![1, 2]), observe(7, b"12345678", vec![PAYLOAD_MARKER; 9])] {
+        let for_custody = [11, 12].map(|kind| observe_custody(7, b"t", vec![4, kind], *b"abcd"));
+        let plain = [request(7, b"", vec![1, 2]), observe(7, b"12345678", vec![PAYLOAD_MARKER; 9])];
+        for usual in [plain, for_custody].concat() {
             assert!(read_usual(&usual).is_some());
             for (place, byte) in (0..usual.len()).flat_map(|place| (0..=u8::MAX).map(move |it| (place, it))) {
                 let mut changed = usual.clone();

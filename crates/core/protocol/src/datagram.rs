@@ -6,6 +6,7 @@
 //! A poll without its padding is a *probe*, which has room for a notice or a note.
 
 use crate::answer::{GROUP_REPORTS, Group, Notice, Verdict};
+use crate::custody::{CustodyNote, CustodyTicket};
 use crate::keys::Signature;
 use crate::note::Note;
 use crate::parcel::Parcel;
@@ -200,6 +201,7 @@ impl Request {
                     tickets,
                     report: None,
                     wants_note: rest.is_empty(),
+                    custody: None,
                 }))
             }
             8 => Ok(Self::Time { is_whole: rest.len() >= PIECE_BYTES_MAX }),
@@ -228,6 +230,8 @@ pub struct Relay {
     pub report: Option<Report>,
     /// Whether acks are to come as a [`Note`], in place of a receipt.
     pub wants_note: bool,
+    /// It comes [beside the payload](crate::coap::observe_custody). If it is good, notes are of custody, and a poll is parked.
+    pub custody: Option<CustodyTicket>,
 }
 
 impl Relay {
@@ -239,7 +243,8 @@ impl Relay {
             let (tickets, ticket) = (ShortTickets::read(peers, rest).ok()?, wire::take(rest).ok()?);
             let (credential, report) =
                 (Credential { counter, ticket }, Report::decode(part_of(bytes, rest)).ok()?);
-            Some(Self { credential, subject: (&report).into(), tickets, report: Some(report), wants_note })
+            let subject = (&report).into();
+            Some(Self { credential, subject, tickets, report: Some(report), wants_note, custody: None })
         };
         let relay = [6, 3, 9].into_iter().find_map(with_peers);
         relay.ok_or_else(|| DecodeError::Malformed("the envelope holds no report".into()))
@@ -375,6 +380,8 @@ pub enum Response {
     ShortReceipt(ShortReceipt),
     /// From a relay whose note is overdue: the peers that hold the report, each by its [`TicketKey::held_tag`].
     Holders(Note),
+    /// From a relay that was asked for it: these operators have custody of the report, if their tags are right.
+    Custody(CustodyNote),
 }
 
 impl From<Receipt> for Response {

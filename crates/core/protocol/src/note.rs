@@ -8,6 +8,9 @@ use alloc::vec;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
+/// How many notes of any kind a meter reads for one request. A liar could guess at tags with more.
+pub const NOTES_MAX: u8 = 4;
+
 /// An operator's ack, which only the meter can check: see [`crate::ticket::TicketKey::saved_tag`]. Its word that it merely holds
 /// the report has the same form.
 ///

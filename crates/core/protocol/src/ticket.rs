@@ -4,6 +4,7 @@
 //! proves nothing to anyone else: the report's signature is still to be checked.
 
 use crate::answer::Notice;
+use crate::custody::CustodyTicket;
 use crate::datagram::envelope_kind;
 use crate::note::{SavedTag, UploadTag};
 use crate::{Hash, Operator, ReportId, Threshold, wire};
@@ -159,6 +160,16 @@ impl TicketKey {
     pub fn upload_tag(&self, id: &ReportId) -> UploadTag {
         let [a, b, c, ..] = self.derive("gridsum/2 uploaded", &id.0);
         [a, b, c]
+    }
+
+    /// What a request for custody shows beside its own ticket, so that nobody else can ask for it in the meter's name.
+    pub fn custody_ticket(&self, id: &ReportId, counter: u32) -> CustodyTicket {
+        truncate(hash("gridsum/2 custody request", &[&self.0, &id.0, &counter.to_le_bytes()]))
+    }
+
+    /// The end of a [`crate::custody::CustodyTag`] that begins with these bytes.
+    pub fn custody_mac(&self, id: &ReportId, said: [u8; 2]) -> [u8; 5] {
+        truncate(hash("gridsum/2 custody", &[&self.0, &id.0, &said]))
     }
 
     /// Bits that only the meter and this operator can work out, and that differ for each `purpose` and `input`.

@@ -4,6 +4,7 @@ use crate::net::Envelope;
 use gridsum_aggregator::{Action, Arrival, Seat};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Answer;
+use gridsum_protocol::custody::Outlook;
 use gridsum_protocol::keys::PublicKey;
 use std::sync::Arc;
 
@@ -36,6 +37,16 @@ pub trait FaultHook: Send + Sync + 'static {
     /// May answer some of a request's arrivals in the worker's place, by their positions.
     fn arrivals(&self, _interval: Interval, _arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
         Vec::new()
+    }
+
+    /// What the worker is to say in its tags of custody.
+    fn outlook(&self, truth: Outlook) -> Outlook {
+        truth
+    }
+
+    /// Whether the worker starts no job, as if its cores had an endless backlog.
+    fn is_overloaded(&self) -> bool {
+        false
     }
 
     /// Whether the worker acks and votes without waiting for witnesses, as a liar is free to.

@@ -12,6 +12,7 @@ use gridsum_aggregator::relay::message::RelayMessage;
 use gridsum_node::FaultHook;
 use gridsum_node::net::{Envelope, Transport};
 use gridsum_protocol::answer::Answer;
+use gridsum_protocol::custody::Outlook;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
 use gridsum_protocol::lane::{Batch, Body};
 use gridsum_protocol::{Interval, Operator, UnixMs};
@@ -164,6 +165,12 @@ impl FaultHook for Liar {
         self.facing(from, envelope, |active, from| active.inbound(from, envelope))
     }
 
+    fn outlook(&self, truth: Outlook) -> Outlook {
+        let mut state = self.state.lock();
+        let opened = state.opened;
+        state.active(opened).map_or(truth, |_| relaying::false_outlook(truth))
+    }
+
     fn arrivals(&self, interval: Interval, arrivals: &[Arrival]) -> Vec<(u16, Answer)> {
         let mut state = self.state.lock();
         let Some(Active { attack, plot, .. }) = state.active(interval) else { return Vec::new() };
@@ -180,6 +187,10 @@ impl Active {
             Envelope::Round(interval, message) => self.retell(*interval, to, message),
             Envelope::Relay(RelayMessage::Forward(forward)) => {
                 relaying::forward(&mut self.plot, to, forward);
+                return false;
+            }
+            Envelope::Relay(RelayMessage::Custody(groups)) => {
+                relaying::custody(&mut self.plot, to, groups);
                 return false;
             }
             Envelope::Relay(RelayMessage::Verdicts(verdicts)) => {
@@ -247,8 +258,8 @@ impl Active {
     fn inbound(&mut self, from: Operator, envelope: &Envelope) -> bool {
         let plot = &mut self.plot;
         plot.observe(from, envelope);
-        let would_make_receipts = matches!(envelope, Envelope::Relay(RelayMessage::Verdicts(_)));
-        if would_make_receipts || !self.attack.inbound(plot, from, envelope) {
+        let is_withheld = matches!(envelope, Envelope::Relay(message) if relaying::is_withheld(message));
+        if is_withheld || !self.attack.inbound(plot, from, envelope) {
             return false;
         }
         let Envelope::Round(interval, request) = envelope else { return true };

@@ -57,6 +57,11 @@ impl NodeFolder {
         self.0.join("node.toml")
     }
 
+    /// While this file exists, a lab node verifies nothing.
+    pub fn overload(&self) -> PathBuf {
+        self.path().join("overload")
+    }
+
     /// The node's data folder.
     pub fn data(&self) -> PathBuf {
         self.0.join("data")

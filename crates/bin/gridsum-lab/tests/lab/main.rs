@@ -5,6 +5,7 @@
 #[path = "../support/mod.rs"]
 mod support;
 
+mod custody;
 mod demo;
 mod errors;
 mod faults;

@@ -117,18 +117,26 @@ impl Running {
     }
 
     pub fn start_with(scenario: &Scenario, operators: usize, workers: u16) -> Self {
-        Self::start_routed(scenario, operators, workers, |_| Route::default())
+        Self::start_routed(scenario, operators, workers, OperatorSet::default(), |_| Route::default())
     }
 
     /// The same as [`Self::start`], but each meter sends its own datagrams.
     pub fn start_direct(scenario: &Scenario) -> Self {
-        Self::start_routed(scenario, 7, 1, |testbed| Route::Datagrams(testbed.network(Lossy::default())))
+        Self::start_routed(scenario, 7, 1, OperatorSet::default(), |testbed| {
+            Route::Datagrams(testbed.network(Lossy::default()))
+        })
+    }
+
+    /// The same as [`Self::start`], with lab nodes.
+    pub fn start_hooked(scenario: &Scenario) -> Self {
+        Self::start_routed(scenario, 7, 1, keys(7).threshold.operators().collect(), |_| Route::default())
     }
 
     fn start_routed(
         scenario: &Scenario,
         operators: usize,
         workers: u16,
+        hooked: OperatorSet,
         route: fn(&Testbed) -> Route,
     ) -> Self {
         let turn = Turn::wait();
@@ -142,7 +150,7 @@ impl Running {
             folder: folder.path().to_owned(),
             logs: folder.path().join("logs"),
             threads: Some(2),
-            hooked: OperatorSet::default(),
+            hooked,
             gateways: 0,
             links: Vec::new(),
         };

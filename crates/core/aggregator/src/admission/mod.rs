@@ -13,7 +13,7 @@ use crate::{Action, Arrival, Context, Stage, Table};
 use gridsum_protocol::answer::{Answer, Notice};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{OperatorSet, UnixMs};
-use verdict::final_answer;
+use verdict::{final_answer, has_custody};
 use waiters::Waiters;
 
 /// Whether reports are still admitted, and who waits for a verdict.
@@ -57,10 +57,16 @@ impl Admission {
     /// Gives an asker the final answer if there is one. Otherwise the asker waits for it, or is told whether its report
     /// is here.
     pub fn answer_or_wait(&mut self, arrival: &Arrival<()>, stage: Stage, table: &mut Table, cx: &Context) {
-        let Arrival { asker, entry, on_time, waits, .. } = *arrival;
+        let Arrival { asker, entry, on_time, waits, wants_custody, .. } = *arrival;
+        let is_kept = wants_custody && self.is_open() && has_custody(&entry, stage, table, cx);
+        if is_kept {
+            self.waiters.confirm_custody(asker);
+        }
         let answer = match final_answer(&entry, stage, table, cx) {
             Some(answer) => answer,
             None if waits => return self.waiters.wait(asker, entry, table),
+            // A notice waits for no anchor, and would end the request before its custody had left.
+            None if is_kept => return,
             None if self.is_open() && on_time && !table.stores_any(entry.slot) => {
                 Answer::Notice(Notice::Missing)
             }
@@ -101,6 +107,9 @@ impl Admission {
             self.waiters.slots(table).into_iter().for_each(|slot| self.review(slot, stage, table, cx));
         }
         self.waiters.shrink();
+        for (request, positions) in self.waiters.take_custody() {
+            cx.act(Action::Custody(request, positions));
+        }
         for (request, answers) in self.waiters.take_answers() {
             cx.act(Action::Answer(request, answers));
         }

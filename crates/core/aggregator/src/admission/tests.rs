@@ -8,7 +8,7 @@ use gridsum_protocol::lane::Entry;
 
 fn arrival(entry: Entry, on_time: bool, position: u16) -> Arrival<()> {
     let asker = Asker::new(RequestId(0), position);
-    Arrival { asker, entry, report: (), on_time, waits: true, relaying: None }
+    Arrival { asker, entry, report: (), on_time, waits: true, wants_custody: false, relaying: None }
 }
 
 fn answers(admission: &mut Admission, stage: Stage, table: &mut Table) -> Vec<(u16, Answer)> {
@@ -102,4 +102,27 @@ fn every_waiter_is_answered_once_and_those_without_room_are_told_to_ask_again() 
     admission.review_all_soon();
     let saved = [0, 2, 3, 4].map(|position| (position, Answer::Verdict(Verdict::Saved)));
     assert_eq!(answers(&mut admission, Stage::Saving, &mut table), saved);
+}
+
+#[test]
+fn custody_is_confirmed_only_of_a_meters_one_stored_report_while_admission_is_open() {
+    let mut table = Table::new(METERS);
+    for (slot, version) in [(0, 1), (1, 1), (1, 2)] {
+        store(&mut table, entry(slot, version), Origin::Meter);
+    }
+    table.intern(&entry(2, 1));
+    let mut confirmed = |mut admission: Admission, stage, wants_custody| {
+        let mut cx = context();
+        for ((slot, version), position) in [(0, 2), (0, 1), (1, 2), (2, 1), (3, 1)].into_iter().zip(0..) {
+            let it = Arrival { wants_custody, ..arrival(entry(slot, version), true, position) };
+            admission.answer_or_wait(&it, stage, &mut table, &cx);
+        }
+        admission.tick(stage, &mut table, &mut cx);
+        let kept = |action| if let Action::Custody(_, positions) = action { positions } else { Vec::new() };
+        Vec::from_iter(actions(&mut cx).into_iter().flat_map(kept))
+    };
+    assert_eq!(confirmed(Admission::default(), Stage::Saving, true), [1]);
+    assert_eq!(confirmed(Admission::default(), Stage::Saving, false), [0; 0]);
+    assert_eq!(confirmed(Admission::default(), Stage::Recovering, true), [0; 0]);
+    assert_eq!(confirmed(Admission { closed: true, ..Admission::default() }, Stage::Saving, true), [0; 0]);
 }

@@ -26,7 +26,16 @@ pub(super) fn final_answer(entry: &Entry, stage: Stage, table: &Table, cx: &Cont
     }
 }
 
-/// The same for a candidate. That seldom needs its id, which would have to come from memory.
+/// Whether this is the one report that the round stores for its meter, and nothing is known against it. While admission is open
+/// such a report is due, so the lane cannot end without its verdict. A round that is recovering may yet sit the interval out.
+pub(super) fn has_custody(entry: &Entry, stage: Stage, table: &Table, cx: &Context) -> bool {
+    let Some(key) = table.find(entry).filter(|_| stage.takes_part()) else { return false };
+    table.keys_of(entry.slot).all(|it| table[it].is_stored() == (it == key))
+        && table[key].verification != Verification::Forged
+        && !table[key].is_invalid(cx.threshold)
+}
+
+/// [`final_answer`] for a candidate. That seldom needs its id, which would have to come from memory.
 #[inline]
 pub(super) fn final_answer_on(key: Key, stage: Stage, table: &Table, cx: &Context) -> Option<Answer> {
     match table.twin(table.slot(key)) {

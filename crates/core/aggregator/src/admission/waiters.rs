@@ -23,6 +23,8 @@ pub(super) struct Waiters {
     extras: HashMap<Slot, Vec<(Asker, ReportId)>, FixedState>,
     /// The answers that go out at the next tick.
     answers: HashMap<RequestId, Vec<(u16, Answer)>, FixedState>,
+    /// The positions in each request whose custody goes out then.
+    custody: BTreeMap<RequestId, Vec<u16>>,
 }
 
 impl Waiters {
@@ -30,6 +32,14 @@ impl Waiters {
         let answers =
             self.answers.entry(asker.request()).or_insert_with(|| Vec::with_capacity(GROUP_REPORTS));
         answers.push((asker.position(), answer));
+    }
+
+    pub fn confirm_custody(&mut self, asker: Asker) {
+        self.custody.entry(asker.request()).or_default().push(asker.position());
+    }
+
+    pub fn take_custody(&mut self) -> BTreeMap<RequestId, Vec<u16>> {
+        std::mem::take(&mut self.custody)
     }
 
     /// Has an asker wait for the verdict on a report. If too many wait for that meter, the oldest is told to ask again.

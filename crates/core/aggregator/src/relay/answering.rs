@@ -2,10 +2,11 @@
 //!
 //! A forward is looked at only when it has had answers, or when its timer runs out. So those in a backlog cost no time.
 
-use super::message::{GroupSignature, SIGNATURES_MAX};
+use super::message::{FORWARD_GROUPS_MAX, GroupCustody, GroupSignature, SIGNATURES_MAX};
 use super::{FIRST_FOLLOW_UP, Framer, UnsignedFrame, positions};
 use gridsum_protocol::Hash;
-use gridsum_protocol::answer::{Answer, FrameBody, Group, Notice, Verdict};
+use gridsum_protocol::answer::{Answer, FrameBody, GROUP_REPORTS, Group, Notice, Verdict};
+use gridsum_protocol::custody::CustodyTag;
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::note::SavedTag;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,8 @@ pub struct OpenForwards {
     next: u64,
     /// When each forward that has unsent answers is to be looked at.
     due: BTreeSet<(SystemTime, ForwardId)>,
+    /// The tags that may leave.
+    custody: Vec<GroupCustody>,
 }
 
 /// Names an open forward. Older ones are less.
@@ -37,7 +40,8 @@ struct OpenForward {
     framer: Framer,
 }
 
-/// What goes back with the verdicts on a group.
+/// What goes back with the verdicts on a group, or before them.
+#[derive(Default)]
 pub struct Asked {
     /// The relay's number for it.
     pub serial: u64,
@@ -45,6 +49,10 @@ pub struct Asked {
     pub notes: u32,
     /// This operator's tag for each of those. None leaves but with an ack of its member.
     pub tags: Vec<SavedTag>,
+    /// The members that want tags of custody, and have had none.
+    pub custody: u32,
+    /// This operator's, by position, if any member wants one.
+    pub custody_tags: Vec<CustodyTag>,
 }
 
 /// A frame that is due, with what goes beside it.
@@ -102,8 +110,36 @@ impl OpenForwards {
         self.open.contains_key(&id)
     }
 
+    /// Takes the round's word that it has custody of the reports at these positions.
+    pub fn note_custody(&mut self, id: ForwardId, kept: impl IntoIterator<Item = u16>) {
+        let Some(OpenForward { asked, framer }) = self.open.get_mut(&id) else { return };
+        let mut groups = [0; FORWARD_GROUPS_MAX];
+        for position in kept.into_iter().map(usize::from) {
+            groups[position / GROUP_REPORTS] |= 1 << (position % GROUP_REPORTS);
+        }
+        for ((asked, group), kept) in asked.iter_mut().zip(framer.groups()).zip(groups) {
+            let members = asked.custody & kept;
+            asked.custody &= !kept;
+            if members != 0 {
+                let tags = positions(members).map(|position| asked.custody_tags[position]).collect();
+                self.custody.push(GroupCustody { serial: asked.serial, root: group.root, members, tags });
+            }
+        }
+    }
+
+    /// Takes out the tags that may leave.
+    pub fn take_custody(&mut self) -> Vec<GroupCustody> {
+        std::mem::take(&mut self.custody)
+    }
+
     /// Takes answers from the round, and returns whether the forward still waited for any.
+    ///
+    /// An ack promises more than custody, so it brings the tag of a report that came only after the relay's question.
     pub fn note(&mut self, id: ForwardId, answers: Vec<(u16, Answer)>) -> bool {
+        self.note_custody(
+            id,
+            answers.iter().filter(|it| it.1 == Answer::Verdict(Verdict::Saved)).map(|it| it.0),
+        );
         let Some(forward) = self.open.get_mut(&id) else { return false };
         forward.framer.note(answers);
         self.due.insert((UNIX_EPOCH, id));

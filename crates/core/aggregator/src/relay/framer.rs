@@ -72,6 +72,10 @@ impl Framer {
         Self { group_wait_max, ..self }
     }
 
+    pub(super) fn groups(&self) -> impl Iterator<Item = &Group> {
+        self.groups.iter().map(|pending| &pending.group)
+    }
+
     /// When it started.
     pub fn began(&self) -> SystemTime {
         self.began

@@ -2,6 +2,7 @@
 //! meter's receipt or note. A set of its members is a `u32` with one bit for each.
 
 use super::cargo::Cargo;
+use super::custody_notes::CustodyNotes;
 use super::holders::Holders;
 use super::message::{Forwarded, ForwardedGroup, GroupSignature};
 use super::verdicts::Verdicts;
@@ -17,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// How long a note waits for the other operators' tags once it has a quorum's. A relay cannot check tags, so some may be junk.
-const NOTE_WAIT_MS: u64 = 250;
+pub(super) const NOTE_WAIT_MS: u64 = 250;
 
 pub(super) struct RelayedGroup<A> {
     pub committee: Arc<Committee>,
@@ -39,9 +40,10 @@ pub(super) struct RelayedGroup<A> {
     pub verdicts: Verdicts,
     notes: Notes,
     pub holders: Holders,
+    pub custody: CustodyNotes,
 }
 
-/// For the members that want a note in place of their receipt.
+/// For the members that want a note of acks in place of their receipt.
 struct Notes {
     wanted: u32,
     /// Every member's, if any wants one.
@@ -63,7 +65,9 @@ impl<A: Copy> RelayedGroup<A> {
         requests: &[RelayRequest<A>],
         now_ms: u64,
     ) -> Self {
-        let (threshold, wanted) = (committee.threshold(), mask(requests.iter().map(|it| it.wants_note)));
+        let (noted, kept) =
+            (mask(requests.iter().map(|it| it.wants_note)), mask(requests.iter().map(|it| it.wants_custody)));
+        let (threshold, wanted) = (committee.threshold(), noted & !kept);
         let notes = if wanted == 0 { Vec::new() } else { vec![Note::new(threshold); requests.len()] };
         Self {
             committee,
@@ -77,6 +81,7 @@ impl<A: Copy> RelayedGroup<A> {
             firsts: mask(requests.iter().map(|request| request.kind.is_new)),
             verdicts: Verdicts::default(),
             holders: Holders::new(threshold, notes.len()),
+            custody: CustodyNotes::new(threshold, kept, noted & kept),
             notes: Notes { wanted, notes, sent: 0, changed: 0, due_ms: None },
         }
     }
@@ -105,7 +110,13 @@ impl<A: Copy> RelayedGroup<A> {
             None => subjects.map(|(meter, id)| Forwarded::Question(meter, id)).collect(),
         };
         let (serial, tickets) = ((self.waiting != 0).then_some(serial), cargo.tickets(to, self.relay));
-        Some(ForwardedGroup { serial, members, tickets, notes: self.notes.wanted })
+        Some(ForwardedGroup {
+            serial,
+            members,
+            tickets,
+            notes: self.notes.wanted,
+            custody: self.custody.wanted,
+        })
     }
 
     /// Takes a peer's word that it has received the group.
@@ -125,7 +136,12 @@ impl<A: Copy> RelayedGroup<A> {
 
     /// Whether a member that brought its meter's first report no longer waits.
     pub fn has_answered_a_first(&self) -> bool {
-        self.firsts & (!self.waiting | self.notes.sent) != 0
+        self.firsts & (!self.waiting | self.noted()) != 0
+    }
+
+    /// The members that may still wait for tags, but whose reports are saved.
+    fn noted(&self) -> u32 {
+        self.notes.sent | self.acked(self.committee.threshold().quorum()) & self.custody.without_receipt
     }
 
     /// Has only questions forwarded from now on, or if the group `is_stale`, nothing.
@@ -189,7 +205,16 @@ impl<A: Copy> RelayedGroup<A> {
             }
         }
         self.send_notes(now_ms, responses);
-        self.notes.due_ms.is_some()
+        self.send_custody(now_ms, responses);
+        self.notes.due_ms.or(self.custody.due_ms).is_some()
+    }
+
+    /// Writes the notes of custody that are due. A member that wants no receipt waits on, since it may yet be rejected.
+    pub fn send_custody(&mut self, now_ms: u64, responses: &mut Responses<A>) {
+        for (position, note) in self.custody.take_due(self.waiting, now_ms) {
+            responses.extend(self.questions[position].respond_for_now(&Response::Custody(note)));
+        }
+        self.waiting &= !(self.noted() & self.custody.finished());
     }
 
     /// Tells the meters whose notes are overdue who holds their reports.
@@ -215,8 +240,10 @@ impl<A: Copy> RelayedGroup<A> {
     ) {
         for position in positions(self.waiting & !self.notes.sent) {
             let question = &mut self.questions[position];
-            responses
-                .extend(question.notice_for_now(question.undecided(custodian), follow_up_ms(backlog_ms)));
+            if question.caller.is_owed_response() {
+                responses
+                    .extend(question.notice_for_now(question.undecided(custodian), follow_up_ms(backlog_ms)));
+            }
         }
     }
 
@@ -224,7 +251,7 @@ impl<A: Copy> RelayedGroup<A> {
     /// which have been told to wait.
     pub fn give_up(&mut self, custodian: &impl Custodian, spares_firsts: bool, responses: &mut Responses<A>) {
         let told = mask(self.questions.iter().map(|it| spares_firsts && !it.caller.is_owed_response()));
-        let spared = self.firsts & told & !self.notes.sent;
+        let spared = self.firsts & told & !self.noted();
         responses.extend(self.dismiss(!spared).filter_map(|it| it.give_up(it.undecided(custodian), 0)));
     }
 
@@ -244,9 +271,9 @@ impl<A: Copy> RelayedGroup<A> {
         positions(dismissed).map(|position| &self.questions[position])
     }
 
-    /// The members that wait for a note, and of which so many operators have said `saved`.
+    /// The members that want no receipt, and of which so many operators have said `saved`.
     fn acked(&self, operators: usize) -> u32 {
-        let parts = self.verdicts.parts(self.waiting & self.notes.wanted);
+        let parts = self.verdicts.parts(self.waiting & (self.notes.wanted | self.custody.without_receipt));
         parts.filter(|&part| self.verdicts.acks(part) >= operators).sum()
     }
 

@@ -4,6 +4,7 @@ use crate::reports::{split, write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use gridsum_protocol::answer::Verdict;
+use gridsum_protocol::custody::CustodyTag;
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::note::SavedTag;
 use gridsum_protocol::ticket::ShortTicket;
@@ -11,7 +12,8 @@ use gridsum_protocol::{Hash, Interval, MeterId, ReportId};
 
 /// The most groups in one [`Forward`].
 pub const FORWARD_GROUPS_MAX: usize = 64;
-/// The most signatures in one [`RelayMessage::Verdicts`]. Verifying them takes some milliseconds.
+/// The most signatures in one [`RelayMessage::Verdicts`], and groups in one [`RelayMessage::Custody`]. Verifying so many
+/// signatures takes some milliseconds.
 pub const SIGNATURES_MAX: usize = 256;
 /// The most in one [`RelayMessage::Held`].
 pub const HELD_MAX: usize = FORWARD_GROUPS_MAX * gridsum_protocol::answer::GROUP_REPORTS;
@@ -27,6 +29,21 @@ pub enum RelayMessage {
     Verdicts(Vec<GroupSignature>),
     /// Which reports of one forward the sender holds, of those whose meters want notes.
     Held(Vec<Holding>),
+    /// The sender's custody of members of groups that the relay has forwarded.
+    Custody(Vec<GroupCustody>),
+}
+
+/// The sender's custody of some members of a group.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GroupCustody {
+    /// The relay's number for the group.
+    pub serial: u64,
+    /// The group's root, since a relay that restarts uses its numbers again.
+    pub root: Hash,
+    /// Of which members.
+    pub members: u32,
+    /// The sender's tag for each of them.
+    pub tags: Vec<CustodyTag>,
 }
 
 /// The sender's word that it has one member's report, which came on time.
@@ -62,13 +79,15 @@ pub struct ForwardedGroup {
     pub tickets: Vec<ShortTicket>,
     /// A bit for each member that wants a note.
     pub notes: u32,
+    /// A bit for each member that wants tags of custody.
+    pub custody: u32,
 }
 
 impl ForwardedGroup {
     /// Packs members, each with its ticket.
     pub fn new(serial: Option<u64>, members: impl IntoIterator<Item = (Forwarded, ShortTicket)>) -> Self {
         let (members, tickets): (Vec<_>, _) = members.into_iter().unzip();
-        Self { serial, members: Members::from_iter(members), tickets, notes: 0 }
+        Self { serial, members: Members::from_iter(members), tickets, notes: 0, custody: 0 }
     }
 }
 

@@ -7,16 +7,20 @@
 //! (`gathering`), and sends each `group` to every operator, which signs it as a whole. A *forward* is one [`message`] with
 //! several groups, and a `window` limits the forwards in flight to each peer. [`OpenForwards`] is the side that answers,
 //! and a relay asks its own worker through that too. [`RelayMarks`] bound the work that one meter or one relay can cause.
+//!
+//! In a backlog, `custody_notes` show a meter that it need send no more copies, and `parking` keeps its polls from the peers.
 
 mod answering;
 mod cargo;
 mod custody;
+mod custody_notes;
 mod framer;
 mod gathering;
 mod group;
 mod holders;
 mod marks;
 pub mod message;
+mod parking;
 mod question;
 #[cfg(test)]
 mod tests;
@@ -40,7 +44,8 @@ use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::{ShortTicket, ShortTickets};
 use gridsum_protocol::{Hash, Interval, Operator, Slice, UnixMs};
 use group::RelayedGroup;
-use message::{FORWARD_GROUPS_MAX, Forward, GroupSignature, Holding};
+use message::{FORWARD_GROUPS_MAX, Forward, GroupCustody, GroupSignature, Holding};
+use parking::Parking;
 use question::FIRST_FOLLOW_UP;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -73,6 +78,8 @@ pub trait Host {
     fn custodian(&self, interval: Interval) -> impl Custodian;
     /// About how long that round will take to answer all who wait.
     fn backlog_ms(&self, interval: Interval) -> u64;
+    /// Whether a meter's report waits in that backlog, so that no operator could answer a question about it yet.
+    fn is_in_backlog(&self, interval: Interval, slot: Slot) -> bool;
 }
 
 /// A worker's relay, for all intervals. `A` is a meter's address, and each `now_ms` is of a monotonic clock.
@@ -82,6 +89,7 @@ pub trait Host {
 pub struct Relay<A> {
     link_key: PublicKey,
     slice: Slice,
+    parking: Parking<A>,
     gathering: Gathering<A>,
     /// By serial number, and so in order of age.
     groups: BTreeMap<u64, RelayedGroup<A>>,
@@ -114,6 +122,10 @@ pub struct RelayRequest<A> {
     pub tickets: ShortTickets,
     /// Whether the meter wants a note in place of its receipt.
     pub wants_note: bool,
+    /// Whether it wants notes of custody. Any note that it is sent is then of that kind.
+    pub wants_custody: bool,
+    /// Its meter's slot, if it is a poll that has had its notice, and is to wait while its report is in a backlog.
+    pub parked: Option<Slot>,
     /// The short ticket with which the relay asks its own worker.
     pub own_ticket: ShortTicket,
     /// The report and its meter's slot, if this worker is the first to have it.
@@ -172,6 +184,7 @@ impl<A: Copy> Relay<A> {
         Self {
             link_key,
             slice,
+            parking: Parking::new(),
             gathering: Gathering::new(),
             groups: BTreeMap::new(),
             next_serial: 0,
@@ -189,8 +202,14 @@ impl<A: Copy> Relay<A> {
 
     /// Takes meters' requests.
     pub fn take_requests(&mut self, requests: Vec<RelayRequest<A>>) {
-        self.requests += requests.len();
-        requests.into_iter().for_each(|request| self.gathering.add(request));
+        for request in requests {
+            if request.parked.is_some() {
+                self.parking.add(request);
+            } else {
+                self.requests += 1;
+                self.gathering.add(request);
+            }
+        }
     }
 
     /// Takes a peer's word that it has read the forward with this number.
@@ -223,6 +242,19 @@ impl<A: Copy> Relay<A> {
                 && let Some(operator) = counterpart(&group.committee, self.slice, from)
             {
                 group.holders.add(operator, *holding);
+            }
+        }
+    }
+
+    /// Takes the tags of custody that the worker with this link key has sent, which may be its own.
+    pub fn take_custody(&mut self, from: PublicKey, groups: &[GroupCustody]) {
+        for custody in groups {
+            if let Some(group) = self.groups.get_mut(&custody.serial)
+                && group.signed.root == custody.root
+                && let Some(operator) = counterpart(&group.committee, self.slice, from)
+                && group.custody.add(operator, custody)
+            {
+                self.stirred.insert(custody.serial);
             }
         }
     }
@@ -299,7 +331,7 @@ impl<A: Copy> Relay<A> {
 
     /// Whether it has nothing to do until the next request.
     pub fn is_idle(&self) -> bool {
-        self.requests == 0 && self.windows.is_empty()
+        self.requests == 0 && self.parking.is_empty() && self.windows.is_empty()
     }
 
     /// Makes groups, and queues them for each peer. Returns the forwards that ask this worker about them.
@@ -368,16 +400,20 @@ impl<A: Copy> Relay<A> {
             self.groups.range_mut(self.next_notice..).take_while(|(_, group)| is_due(group))
         {
             let interval = group.signed.interval;
+            group.custody.end_hold();
+            group.send_custody(now_ms, &mut self.responses);
             group.send_notices(&host.custodian(interval), host.backlog_ms(interval), &mut self.responses);
             self.next_notice = serial + 1;
         }
     }
 
-    /// Gives up on old requests, and removes the groups that are finished.
+    /// Lets parked polls go on, gives up on old requests, and removes the groups that are finished.
     ///
     /// It also stops forwarding reports once the cutoff has passed. Peers then fetch all that they lack at full speed,
     /// so they would get each report twice.
     fn sweep(&mut self, host: &impl Host, now_ms: u64, time_of_day: UnixMs) {
+        let ready = self.parking.take_ready(host, now_ms);
+        self.take_requests(ready);
         self.groups.retain(|serial, group| {
             let is_in_the_way = self.requests > REQUESTS_MAX && *serial < self.next_notice;
             let age_ms = now_ms.saturating_sub(group.since_ms);

@@ -5,8 +5,9 @@ use super::*;
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret};
 use gridsum_protocol::answer::{Answer, Group, Verdict};
+use gridsum_protocol::custody::CustodyTag;
 use gridsum_protocol::datagram::{Request, Response, Subject};
-use gridsum_protocol::note::SavedTag;
+use gridsum_protocol::note::{NOTES_MAX, SavedTag};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::ticket::TicketKey;
@@ -18,8 +19,11 @@ struct Town {
     rehearsal: Rehearsal,
     committee: Arc<Committee>,
     meter: Relayed,
+    parcel: gridsum_protocol::parcel::Parcel,
     keys: Vec<TicketKey>,
     now: UnixMs,
+    /// The slots from this one on are in a backlog.
+    verified: Slot,
 }
 
 struct HoldsAll;
@@ -46,6 +50,10 @@ impl Host for Town {
     fn backlog_ms(&self, _: Interval) -> u64 {
         0
     }
+
+    fn is_in_backlog(&self, _: Interval, slot: Slot) -> bool {
+        slot >= self.verified
+    }
 }
 
 impl Town {
@@ -56,8 +64,8 @@ impl Town {
         committee.prepare_keys();
         let dealer = Dealer::alone(7, Class::Household, MeterSecret::random(&mut rng), &committee).unwrap();
         let (parcel, now) = (dealer.parcel(1, 420).unwrap(), committee.schedule().close(1));
-        let meter = Relayed::new(committee.clone(), parcel, dealer.ticket_keys(), *b"abcd", now, now);
-        Self { rehearsal, committee, meter, keys: dealer.ticket_keys().into(), now }
+        let meter = Relayed::new(committee.clone(), parcel.clone(), dealer.ticket_keys(), *b"abcd", now, now);
+        Self { rehearsal, committee, meter, parcel, keys: dealer.ticket_keys().into(), now, verified: 0 }
     }
 
     /// The meter's next relay puts its request first in a full group. After a second, each operator in turn gives a verdict
@@ -87,6 +95,8 @@ impl Town {
             question: Question { from, caller, meter, id, key: Some(TicketKey::new([])), counter: 1 },
             tickets: it.tickets,
             wants_note: false,
+            wants_custody: false,
+            parked: None,
             own_ticket: ShortTicket::default(),
             report: None,
         };
@@ -105,8 +115,7 @@ impl Town {
                 Forwarded::Report(_) => panic!("it was given none"),
             }));
             let groups = [Group::new(interval, &leaves)].into_iter();
-            let (mut open, asked) =
-                (OpenForwards::default(), Asked { serial: 0, notes: 0, tags: Vec::new() });
+            let (mut open, asked) = (OpenForwards::default(), Asked::default());
             let id = open.add(vec![asked], Framer::new(self.committee.fingerprint(), groups, UNIX_EPOCH));
             open.note(id, vec![(0, Answer::Verdict(verdict))]);
             assert!(open.take_due(UNIX_EPOCH).is_empty(), "it waits for the rest of its group");
@@ -165,6 +174,41 @@ impl Town {
         (checks, receipts.inspect(|it| assert_eq!(it.verify(&self.committee), Ok(Verdict::Saved))).count())
     }
 
+    /// The same as [`Self::relay_with_group`], where each member has sent an envelope that asks for custody.
+    fn relay_for_custody(&self, wants_note: bool) -> Relay<u64> {
+        let envelope = Request::envelope_for(wants_note, &self.parcel, &self.keys, Operator(1), 1);
+        let caller = coap::read_request(&coap::observe_custody(1, b"12345678", envelope, [0; 4])).unwrap().0;
+        let request = |meter| {
+            let plain = request(meter, 0);
+            RelayRequest {
+                wants_note,
+                wants_custody: true,
+                question: Question { caller, ..plain.question },
+                ..plain
+            }
+        };
+        let mut relay = Relay::new(self.link_key(1), 0, 0);
+        relay.take_requests((0..16).map(request).collect());
+        relay.forward(self, GATHER_MS);
+        relay
+    }
+
+    /// These operators tag member 1. Returns all that it is then sent, with how many tags each response has.
+    fn tag(&self, relay: &mut Relay<u64>, operators: &[u8], now_ms: u64) -> Vec<usize> {
+        let meters = 0..relay_group_reports(self.committee.threshold()).min(16) as u64;
+        let root = Group::new(1, &Group::leaves(meters.map(|meter| (meter, Default::default())))).root;
+        let tag = |operator: u8| CustodyTag { said: [operator; 2], mac: [operator; 5] };
+        for &it in operators {
+            let custody = GroupCustody { serial: 0, root, members: 0b11, tags: vec![tag(0), tag(it)] };
+            relay.take_custody(self.link_key(it), &[custody]);
+        }
+        let sent = relay.respond(self, now_ms, self.now).into_iter().filter(|(meter, _)| *meter == 1);
+        Vec::from_iter(sent.map(|(_, bytes)| match coap::read_response(&bytes).unwrap().1 {
+            Response::Custody(note) => note.tags().filter(|(by, it)| **it == tag(by.0)).count(),
+            _ => 0,
+        }))
+    }
+
     fn proven(&self) -> Option<Verdict> {
         self.meter.direct().receipt()?.verify(&self.committee).ok()
     }
@@ -175,7 +219,17 @@ fn request(meter: u64, line: u8) -> RelayRequest<u64> {
     let caller = coap::read_request(&coap::observe(0, b"abcd", Request::time(0, true))).unwrap().0;
     let question = Question { from: meter, caller, meter, id: Default::default(), key: None, counter: 1 };
     let ((tickets, own_ticket, wants_note), kind) = (Default::default(), GroupingKey { is_new: true, line });
-    RelayRequest { interval: 1, kind, question, tickets, wants_note, own_ticket, report: None }
+    RelayRequest {
+        interval: 1,
+        kind,
+        question,
+        tickets,
+        wants_note,
+        wants_custody: false,
+        parked: None,
+        own_ticket,
+        report: None,
+    }
 }
 
 #[test]
@@ -285,6 +339,83 @@ fn a_meter_whose_note_is_overdue_is_told_once_who_holds_its_report() {
     }
 }
 
+/// Which of the tags are junk makes no difference to a relay, so every way to spread them over time is played.
+#[test]
+fn however_tags_are_timed_the_last_is_told_within_four_notes_and_the_receipt_still_fits() {
+    for town in [4, 7, 10].map(Town::new) {
+        let (size, quorum) = (town.keys.len() as u8, town.committee.threshold().quorum());
+        for pauses in 0..1u32 << size {
+            let (relay, mut now_ms, mut sent) = (&mut town.relay_for_custody(false), 200, Vec::new());
+            for operator in 1..=size {
+                now_ms += if pauses >> (operator - 1) & 1 == 1 { 1_000 } else { 0 };
+                sent.extend([town.tag(relay, &[], now_ms), town.tag(relay, &[operator; 2], now_ms)].concat());
+                if usize::from(operator) >= quorum && pauses >> operator & 1 == 1 {
+                    sent.extend([900, 1_000].map(|ms| town.tag(relay, &[], now_ms + ms)).concat());
+                    assert_eq!(sent.iter().sum::<usize>(), usize::from(operator), "{pauses:b}");
+                }
+            }
+            sent.extend(town.tag(relay, &[], now_ms + 1_000));
+            assert_eq!(sent.iter().sum::<usize>(), usize::from(size), "{pauses:b}");
+            assert!(sent.iter().filter(|&&tags| tags > 0).count() <= usize::from(NOTES_MAX), "{sent:?}");
+            if size == 7 && !sent.contains(&0) {
+                (1..=5).for_each(|operator| town.ack(relay, operator, operator, 0xffff));
+                assert_eq!(town.turn(relay, now_ms + 1_000).1, 16, "{sent:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_receipt_that_is_ready_in_time_comes_alone_and_three_tags_are_told_whenever_they_come() {
+    let town = Town::new(7);
+    let relay = &mut town.relay_for_custody(false);
+    assert_eq!(town.tag(relay, &[1, 2, 3, 4, 5, 6, 7], 200), [0; 0]);
+    (1..=5).for_each(|operator| town.ack(relay, operator, operator, 0xffff));
+    assert_eq!((town.turn(relay, 400).1, town.tag(relay, &[], 1_000)), (16, vec![]));
+    let relay = &mut town.relay_for_custody(false);
+    let steps = [(&[1, 2][..], 1_000), (&[3], 2_000), (&[], 2_250), (&[4], 3_000), (&[], 4_000)];
+    assert_eq!(steps.map(|(operators, ms)| town.tag(relay, operators, ms)), [&[0][..], &[], &[3], &[], &[]]);
+}
+
+#[test]
+fn a_meter_that_wants_only_custody_has_it_at_once_and_is_sent_no_ack() {
+    let town = Town::new(7);
+    let relay = &mut town.relay_for_custody(true);
+    assert_eq!(town.tag(relay, &[1, 2, 3, 4, 5, 6, 7], 200), [7]);
+    assert!(relay.is_behind(4_000), "custody is no answer");
+    (1..=7).for_each(|operator| town.ack(relay, operator, operator, 0xffff));
+    assert_eq!((town.check(relay), town.tag(relay, &[], 4_000)), (0, vec![]));
+    assert!(!relay.is_behind(4_000));
+}
+
+#[test]
+fn a_tag_leaves_once_with_custody_or_else_with_an_ack() {
+    let mut open = OpenForwards::default();
+    let framer = Framer::new(Hash::default(), [Group::new(1, &[Hash::default(); 4])].into_iter(), UNIX_EPOCH);
+    let asked = Asked { custody: 0b0111, custody_tags: vec![Default::default(); 4], ..Asked::default() };
+    let id = open.add(vec![asked], framer);
+    open.note_custody(id, [0, 3]);
+    let verdicts = [Verdict::Saved, Verdict::Saved, Verdict::Invalid, Verdict::Saved];
+    open.note(id, (0..).zip(verdicts.map(Answer::Verdict)).collect());
+    assert_eq!(Vec::from_iter(open.take_custody().iter().map(|it| it.members)), [0b01, 0b10]);
+}
+
+#[test]
+fn a_parked_poll_is_forwarded_when_its_report_leaves_the_backlog_and_forgotten_after_half_a_minute() {
+    let (mut town, mut asked) = (Town::new(7), Vec::new());
+    let mut relay = Relay::new(town.link_key(1), 0, 0);
+    relay.take_requests(
+        (0..3).map(|it| RelayRequest { parked: Some(it as Slot), ..request(it, 0) }).collect(),
+    );
+    for (now_ms, verified) in [(500, 0), (10_000, 1), (30_000, 2), (30_500, 3)] {
+        town.verified = verified;
+        relay.respond(&town, now_ms, town.now);
+        let own = relay.forward(&town, now_ms).into_iter().filter(|(to, _)| matches!(to, Recipient::Own(_)));
+        asked.push(own.map(|(_, forward)| forward.groups[0].tickets.len()).sum::<usize>());
+    }
+    assert_eq!(asked, [0, 1, 1, 0]);
+}
+
 #[test]
 fn a_relay_is_behind_while_none_of_its_meters_has_an_answer() {
     let town = Town::new(7);
@@ -301,7 +432,7 @@ fn a_relay_is_behind_while_none_of_its_meters_has_an_answer() {
 fn a_member_that_is_never_answered_holds_up_its_group_for_half_a_second_at_most() {
     let (mut open, at) = (OpenForwards::default(), |ms| UNIX_EPOCH + Duration::from_millis(ms));
     let framer = Framer::new(Hash::default(), [Group::new(1, &[Hash::default(); 2])].into_iter(), at(0));
-    let id = open.add(vec![Asked { serial: 0, notes: 0, tags: Vec::new() }], framer);
+    let id = open.add(vec![Asked::default()], framer);
     assert_eq!(open.next_due(), Some(at(60_000)), "nothing polls it");
     open.note(id, vec![(0, Answer::Verdict(Verdict::Saved))]);
     assert_eq!([20_000, 20_499, 20_500].map(|ms| open.take_due(at(ms)).len()), [0, 0, 1]);

@@ -86,7 +86,15 @@ fn packed(slots: std::ops::Range<u32>, lines: usize) -> Vec<Packed> {
     let (mut arrivals, asker) = (Arrivals::default(), Asker::new(RequestId(0), 0));
     for slot in slots {
         let (entry, report) = (entry(slot, 1), Some(vec![slot as u8].into()));
-        let arrival = Arrival { asker, entry, report, on_time: true, waits: true, relaying: None };
+        let arrival = Arrival {
+            asker,
+            entry,
+            report,
+            on_time: true,
+            waits: true,
+            wants_custody: false,
+            relaying: None,
+        };
         arrivals.push(slot as usize % lines, &arrival);
     }
     arrivals.into_parts().0

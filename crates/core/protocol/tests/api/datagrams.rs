@@ -3,6 +3,7 @@
 use crate::vectors::pin;
 use crate::world::{FACTORY, INTERVAL, World, class};
 use gridsum_protocol::answer::{Group, Notice, Verdict};
+use gridsum_protocol::custody::{CustodyNote, CustodyTag, Outlook};
 use gridsum_protocol::datagram::{
     Credential, GroupVerdict, Request, Response, Subject, poll_digest, relay_group_reports,
 };
@@ -256,6 +257,13 @@ fn tickets_and_datagrams_match_their_vectors() {
     for operator in world.threshold().operators().take(5) {
         note.set(operator, world.ticket_key(operator, 1).saved_tag(&parcel.id()));
     }
+    let custody = CustodyNote::new(gridsum_protocol::OperatorSet(0b101_1101), |it| {
+        let (key, (is_announced, is_handed_over)) = (world.ticket_key(it, 1), (it.0 == 3, it.0 == 4));
+        let outlook = Outlook { backlog_s: 9 * it.0, second: 20 + it.0, is_announced, is_handed_over };
+        let tag = CustodyTag::new(&key, &parcel.id(), outlook);
+        assert_eq!([0, 2].map(|at| tag.verify(&key, &parcels[at].id())), [Some(outlook), None]);
+        tag
+    });
     let exchanges = [
         (
             "report",
@@ -294,13 +302,28 @@ fn tickets_and_datagrams_match_their_vectors() {
             Request::envelope_for(true, parcel, dealer.ticket_keys(), relay, 501),
             Response::Note(note),
         ),
+        (
+            "envelope for custody",
+            501,
+            Request::envelope(parcel, dealer.ticket_keys(), relay, 501),
+            Response::Custody(custody),
+        ),
         ("time", 900, Request::time(1, false), Response::Times(vec![time])),
     ];
     let exchanges = exchanges.map(|(kind, counter, payload, response)| {
-        let request = coap::observe(counter, b"abcd", payload);
+        let request = match response {
+            Response::Custody(_) => coap::observe_custody(
+                counter,
+                b"abcd",
+                payload,
+                key.custody_ticket(&parcel.id(), counter.into()),
+            ),
+            _ => coap::observe(counter, b"abcd", payload),
+        };
         let mut caller = coap::read_request(&request).unwrap().0;
-        // These notices say that an answer will follow, so they must not look like the last response.
-        let is_for_now = matches!(response, Response::Notice { .. } | Response::Hint { .. });
+        // These say that an answer will follow, so they must not look like the last response.
+        let is_for_now =
+            matches!(response, Response::Notice { .. } | Response::Hint { .. } | Response::Custody(_));
         let answer = if is_for_now { caller.respond_for_now(&response) } else { caller.respond(&response) };
         let answer = answer.unwrap();
         assert_eq!(coap::read_response(&answer), Some((b"abcd".into(), response)));

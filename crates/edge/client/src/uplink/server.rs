@@ -276,7 +276,9 @@ fn trouble(response: &Response) -> String {
     match response {
         Response::Hint { notice, .. } if !notice.is_transient() => unsigned(notice),
         Response::Notice { notice, .. } | Response::Hint { notice, .. } => notice.to_string(),
-        Response::Note(_) | Response::Holders(_) => "a note came, but no receipt yet".into(),
+        Response::Note(_) | Response::Holders(_) | Response::Custody(_) => {
+            "a note came, but no receipt yet".into()
+        }
         _ => String::new(),
     }
 }

@@ -3,6 +3,7 @@
 use super::SharedLink;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::HOLD_MS;
+use gridsum_protocol::note::NOTES_MAX;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, ReportId, UnixMs};
 
@@ -33,8 +34,6 @@ pub(super) const WAIT_MS_MAX: u64 = 30_000;
 /// How many times a server may ask for the report to be sent again at once. An honest one does so after a loss or a
 /// restart. A liar could do so for ever.
 const HURRIES_MAX: u8 = 2;
-/// How many notes are read after a request. An honest relay sends `f + 1` at most, and a liar could guess at tags with more.
-const NOTES_MAX: u8 = 4;
 /// Each request carries a rising counter, against replays. It is derived from the clock in steps of this length, so
 /// that it goes on rising after a reboot.
 const COUNTER_MS: u64 = 10;

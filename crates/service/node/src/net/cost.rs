@@ -47,6 +47,7 @@ fn relay_cost_us(message: &RelayMessage) -> u64 {
         RelayMessage::Received(_) => 0,
         RelayMessage::Verdicts(signatures) => 40 * signatures.len(),
         RelayMessage::Held(holdings) => holdings.len() / 4,
+        RelayMessage::Custody(groups) => 2 * groups.len(),
     };
     10 + cost as u64
 }

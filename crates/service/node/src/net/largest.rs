@@ -11,7 +11,8 @@ use gridsum_aggregator::message::{
     RUN_BYTES_MAX, Status, WANT_IDS_MAX, run,
 };
 use gridsum_aggregator::relay::message::{
-    FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, GroupSignature, HELD_MAX, SIGNATURES_MAX,
+    FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, GroupCustody, GroupSignature, HELD_MAX,
+    SIGNATURES_MAX,
 };
 use gridsum_crypto::Point;
 use gridsum_protocol::amendment::{AMENDMENT_BYTES_MAX, Change, Place, RosterChange, Warrant};
@@ -71,6 +72,11 @@ fn largest_of_relay(kind: RelayMessage) -> Vec<RelayMessage> {
             RelayMessage::Verdicts(vec![signed; SIGNATURES_MAX])
         }
         RelayMessage::Held(_) => RelayMessage::Held(vec![Default::default(); HELD_MAX]),
+        RelayMessage::Custody(_) => {
+            let custody =
+                GroupCustody { tags: vec![Default::default(); GROUP_REPORTS], ..Default::default() };
+            RelayMessage::Custody(vec![custody; SIGNATURES_MAX])
+        }
         fixed @ RelayMessage::Received(_) => fixed,
     }]
 }

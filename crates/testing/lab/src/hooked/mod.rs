@@ -15,6 +15,7 @@ use gridsum_client::now_ms;
 use gridsum_node::net::{Envelope, Transport};
 use gridsum_node::{Config, FaultHook};
 use gridsum_protocol::answer::Answer;
+use gridsum_protocol::custody::Outlook;
 use gridsum_protocol::keys::{OperatorSecrets, PublicKey};
 use gridsum_protocol::{Interval, Operator};
 use std::path::{Path, PathBuf};
@@ -39,8 +40,9 @@ pub fn serve(config_file: &Path, config: &Config, accomplices: &[PathBuf]) -> Re
         let secrets = read_secrets(key_file)?;
         operators[operator_of(&secrets)?.index()] = secrets.clone();
     }
+    let overload = folder.overload();
     let cues = Cues::follow(folder, &committee, operator_of(&secrets)?, config.worker)?;
-    let actor = Arc::new(Actor { cues, liar: Liar::new(keys.seed) });
+    let actor = Arc::new(Actor { cues, liar: Liar::new(keys.seed), overload });
     let prompted = actor.clone();
     std::thread::Builder::new().name("liar".into()).spawn(move || prompted.prompt(&operators))?;
     gridsum_node::serve(config, actor)
@@ -50,6 +52,7 @@ pub fn serve(config_file: &Path, config: &Config, accomplices: &[PathBuf]) -> Re
 struct Actor {
     cues: Arc<Cues>,
     liar: Liar,
+    overload: PathBuf,
 }
 
 impl Actor {
@@ -89,6 +92,14 @@ impl FaultHook for Actor {
 
     fn inbound(&self, from: &PublicKey, envelope: &Envelope) -> bool {
         self.liar.inbound(from, envelope)
+    }
+
+    fn outlook(&self, truth: Outlook) -> Outlook {
+        self.liar.outlook(truth)
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.overload.exists()
     }
 
     fn arrivals(&self, interval: Interval, arrivals: &[Arrival]) -> Vec<(u16, Answer)> {

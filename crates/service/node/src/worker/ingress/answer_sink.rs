@@ -24,6 +24,13 @@ impl AnswerSink {
         }
     }
 
+    /// Says that the round has custody of the reports at these positions. Only a forward asks for that.
+    pub fn confirm_custody(&self, positions: &[u16]) {
+        if let Self::Forward(answerer, forward) = self {
+            answerer.note_custody(*forward, positions);
+        }
+    }
+
     /// Whether nobody waits any longer.
     pub fn is_closed(&self) -> bool {
         match self {

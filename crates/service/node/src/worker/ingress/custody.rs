@@ -1,8 +1,10 @@
-//! Whose reports this worker may say that it holds.
+//! Whose reports this worker may say that it holds, and what it says beside that.
 
 use super::{AdmissionQueue, Ingress};
 use crate::Runtime;
-use gridsum_aggregator::relay::Custodian;
+use gridsum_aggregator::relay::{Custodian, Host};
+use gridsum_protocol::custody::Outlook;
+use gridsum_protocol::datagram::{Response, Wanted};
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Interval, MeterId, UnixMs};
 use std::sync::Arc;
@@ -20,6 +22,19 @@ impl<E: Runtime> Ingress<E> {
     pub(super) fn custody(&self, interval: Interval) -> Custody {
         let admission = self.rounds.get(interval).map(|round| round.admission.clone());
         Custody { admission, now: self.services.now() }
+    }
+
+    /// What this worker's tags of custody say just now. The news is what it would answer to a meter's routine question.
+    pub(super) fn outlook(&self, interval: Interval) -> Outlook {
+        let committee = self.membership.committee_at(interval);
+        let next = self.membership.piece(Wanted { epoch: committee.terms().epoch + 1, offset: 0, bytes: 0 });
+        let open_ms = self.services.clock.vouched_ms().saturating_sub(committee.schedule().opening(interval));
+        self.services.outbox.hook.outlook(Outlook {
+            backlog_s: (self.backlog_ms(interval) / 1000).try_into().unwrap_or(u8::MAX),
+            second: (open_ms / 1000).try_into().unwrap_or(u8::MAX),
+            is_announced: next == Response::only_announced(),
+            is_handed_over: matches!(next, Response::Piece { total: 1.., .. }),
+        })
     }
 }
 

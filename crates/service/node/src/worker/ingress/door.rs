@@ -158,7 +158,8 @@ impl AdmissionQueue {
         let Checked { entry: entry @ Entry { slot, .. }, report, on_time } = checked;
         let (is_asked, asker) = (asker.is_some(), asker.unwrap_or(Asker::new(UNANSWERED, 0)));
         let report = report.map(|report| report.bytes().clone());
-        let mut it = Arrival { asker, entry, report, on_time, waits: false, relaying: None };
+        let mut it =
+            Arrival { asker, entry, report, on_time, waits: false, wants_custody: false, relaying: None };
         let is_admitted = match source {
             Source::Datagram(novelty) => {
                 it.waits = novelty == Novelty::First;

@@ -78,6 +78,7 @@ impl<E: Runtime> Jobs<E> {
     /// Takes jobs from `next` and starts them, until the limit on running jobs is reached or there are no more.
     pub fn start(&mut self, mut next: impl FnMut() -> Option<Job>) {
         while self.out < self.finish.max_capacity()
+            && !self.services.outbox.hook.is_overloaded()
             && let Some(job) = next()
         {
             self.out += 1;

@@ -32,6 +32,11 @@ impl Requests {
         self.open.remove(&request);
     }
 
+    /// Tells a request of the round's custody of the reports at these positions. Their answers are still to come.
+    pub fn confirm_custody(&self, request: RequestId, positions: &[u16]) {
+        self.open.get(&request).into_iter().for_each(|(sink, _)| sink.confirm_custody(positions));
+    }
+
     /// Sends a request some of its answers, each with the position of its report in that request.
     pub fn answer(&mut self, request: RequestId, answers: Vec<(u16, Answer)>) {
         let Some((sender, remaining)) = self.open.get_mut(&request) else { return };

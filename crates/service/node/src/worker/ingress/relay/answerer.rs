@@ -5,7 +5,7 @@ use super::News;
 use crate::Runtime;
 use crate::net::Envelope;
 use crate::worker::ingress::{AnswerSink, Ingress};
-use gridsum_aggregator::relay::message::{RelayMessage, SIGNATURES_MAX};
+use gridsum_aggregator::relay::message::{GroupCustody, RelayMessage, SIGNATURES_MAX};
 use gridsum_aggregator::relay::{Answers, Asked, DueFrame, ForwardId, Framer, OpenForwards};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::keys::PublicKey;
@@ -38,6 +38,12 @@ impl Answerer {
         is_open
     }
 
+    /// As [`OpenForwards::note_custody`].
+    pub fn note_custody(&self, forward: ForwardId, positions: &[u16]) {
+        self.forwards.lock().note_custody(forward, positions.iter().copied());
+        self.stirred.notify_one();
+    }
+
     pub fn has(&self, forward: ForwardId) -> bool {
         self.forwards.lock().has(forward)
     }
@@ -46,6 +52,10 @@ impl Answerer {
     pub(super) async fn run<E: Runtime>(self: Arc<Self>, ingress: Arc<Ingress<E>>, relay: PublicKey) {
         let context = &ingress.services.context;
         loop {
+            let custody = self.forwards.lock().take_custody();
+            for groups in custody.chunks(SIGNATURES_MAX) {
+                confirm_custody(&ingress, relay, groups.into()).await;
+            }
             let frames = self.forwards.lock().take_due(context.current());
             if !frames.is_empty() {
                 answer(&ingress, relay, frames).await;
@@ -61,6 +71,14 @@ impl Answerer {
                 },
             }
         }
+    }
+}
+
+async fn confirm_custody<E: Runtime>(ingress: &Ingress<E>, relay: PublicKey, groups: Vec<GroupCustody>) {
+    if relay == ingress.membership.link_key() {
+        let _ = ingress.tell_relay(News::Custody(relay, groups)).await;
+    } else {
+        ingress.services.outbox.send([relay], &Envelope::Relay(RelayMessage::Custody(groups)));
     }
 }
 

@@ -13,11 +13,12 @@ pub(crate) use answerer::Answerer;
 use super::Ingress;
 use crate::Runtime;
 use crate::net::{DropReason, Envelope};
-use gridsum_aggregator::relay::message::{GroupSignature, Holding, RelayMessage};
+use gridsum_aggregator::relay::message::{GroupCustody, GroupSignature, Holding, RelayMessage};
 use gridsum_aggregator::relay::{self, Answers, Check, Recipient, RelayMarks, RelayRequest};
 use gridsum_protocol::Interval;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::PublicKey;
+use gridsum_protocol::lane::Slot;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -79,6 +80,7 @@ enum News {
     Received(PublicKey, u64),
     Verdicts(PublicKey, Vec<GroupSignature>),
     Held(PublicKey, Vec<Holding>),
+    Custody(PublicKey, Vec<GroupCustody>),
     OwnAnswers(Answers),
 }
 
@@ -155,6 +157,7 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
             }
             News::Verdicts(peer, signatures) => self.relay.take_verdicts(peer, &signatures),
             News::Held(peer, holdings) => self.relay.take_held(peer, &holdings),
+            News::Custody(worker, groups) => self.relay.take_custody(worker, &groups),
             News::OwnAnswers(answers) => self.relay.take_own_answers(answers),
         }
     }
@@ -227,5 +230,9 @@ impl<E: Runtime> relay::Host for Ingress<E> {
 
     fn backlog_ms(&self, interval: Interval) -> u64 {
         self.rounds.get(interval).map_or(0, |round| round.admission.backlog_ms()).max(self.relay.lag_ms())
+    }
+
+    fn is_in_backlog(&self, interval: Interval, slot: Slot) -> bool {
+        self.rounds.get(interval).is_some_and(|round| round.admission.is_in_backlog(slot))
     }
 }

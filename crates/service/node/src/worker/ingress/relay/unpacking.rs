@@ -4,10 +4,12 @@ use crate::worker::ingress::{Incoming, ShownTicket, TicketedArrival};
 use gridsum_aggregator::relay::Asked;
 use gridsum_aggregator::relay::message::{FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, Holding};
 use gridsum_protocol::answer::{GROUP_REPORTS, Group};
+use gridsum_protocol::custody::{CustodyTag, Outlook};
 use gridsum_protocol::datagram::Subject;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Operator, UnixMs};
+use std::ops::Deref;
 
 /// A forward that is well formed.
 pub(super) struct Unpacked<'a> {
@@ -85,13 +87,25 @@ impl<'a> Unpacked<'a> {
 
     /// For each group that wants verdicts, what goes back with them and what is to be signed. `key_of` gives the key of a
     /// member's ticket, if that is good.
-    pub fn asked(&self, key_of: impl Fn(usize) -> Option<TicketKey>) -> (Vec<Asked>, Vec<Group>) {
+    pub fn asked(
+        &self,
+        key_of: impl Fn(usize) -> Option<TicketKey>,
+        outlook: impl Deref<Target = Outlook>,
+    ) -> (Vec<Asked>, Vec<Group>) {
         let tag = |member| key_of(member).map(|key| key.saved_tag(&self.members[member].0.id));
         let (mut asked, mut sizes, mut first) = (Vec::new(), Vec::new(), 0);
         for group @ &ForwardedGroup { serial, notes, ref tickets, .. } in &self.forward.groups {
             if let Some(serial) = serial {
                 let tags = noted(group).map(|position| tag(first + position).unwrap_or_default()).collect();
-                asked.push(Asked { serial, notes, tags });
+                let mut it = Asked { serial, notes, tags, ..Asked::default() };
+                for position in (0..tickets.len()).filter(|position| group.custody >> position & 1 == 1) {
+                    let Some(key) = key_of(first + position) else { continue };
+                    it.custody |= 1 << position;
+                    it.custody_tags.resize(tickets.len(), CustodyTag::default());
+                    it.custody_tags[position] =
+                        CustodyTag::new(&key, &self.members[first + position].0.id, *outlook);
+                }
+                asked.push(it);
                 sizes.push(tickets.len());
             }
             first += tickets.len();

@@ -38,6 +38,38 @@ impl Rig {
         }
     }
 
+    /// The same as [`Self::relay`] or else a poll, asking for custody with the ticket for this counter.
+    fn for_custody(&self, has_report: bool, counter: u32, ticketed: u32) -> Vec<u8> {
+        let (parcel, keys) = (self.meters[0].parcel(OPEN, 1).unwrap(), self.meters[0].ticket_keys());
+        let payload = match has_report {
+            true => Request::envelope(&parcel, keys, Operator(1), counter),
+            false => Request::relay_poll(
+                (&parcel).into(),
+                keys,
+                Operator(1),
+                counter,
+                self.admission.seat.threshold(),
+            ),
+        };
+        coap::observe_custody(1, b"token", payload, keys[0].custody_ticket(&parcel.id(), ticketed))
+    }
+
+    /// Gives the round a backlog of ten seconds.
+    fn fall_behind(&self) {
+        let progress = Progress {
+            is_restrained: false,
+            phase: Phase::Collecting,
+            waiting_for: Default::default(),
+            may_force: false,
+            is_forced: false,
+            backlog: 1_000_000,
+            unanswered: 1_000_000,
+            lane_entries: Vec::new(),
+            counters: Default::default(),
+        };
+        self.admission.note_progress(&progress, 0, 8);
+    }
+
     /// Takes what has been sent to a peer, and counts the members of its forwards.
     fn forwarded(&self) -> usize {
         let members = |message| match message {
@@ -74,18 +106,7 @@ fn replays_are_not_relayed_and_use_up_nothing_of_their_meters() {
 #[test]
 fn in_a_backlog_a_repeated_request_is_relayed_only_once_its_report_is_certified() {
     play(async |mut rig| {
-        let progress = Progress {
-            is_restrained: false,
-            phase: Phase::Collecting,
-            waiting_for: Default::default(),
-            may_force: false,
-            is_forced: false,
-            backlog: 1_000_000,
-            unanswered: 1_000_000,
-            lane_entries: Vec::new(),
-            counters: Default::default(),
-        };
-        rig.admission.note_progress(&progress, 0, 8);
+        rig.fall_behind();
         rig.send(METER, &rig.relay(OPEN, 1), 1);
         rig.wait(200).await;
         assert_eq!(rig.forwarded(), 1, "a new report is always relayed");
@@ -100,6 +121,64 @@ fn in_a_backlog_a_repeated_request_is_relayed_only_once_its_report_is_certified(
         rig.send(METER, &rig.relay(OPEN, 3), 1);
         rig.wait(200).await;
         assert_eq!(rig.forwarded(), 1);
+    });
+}
+
+#[test]
+fn only_the_meter_itself_can_ask_for_custody() {
+    for ticketed in [1, 2] {
+        play(async |mut rig| {
+            rig.send(METER, &rig.for_custody(true, 1, ticketed), 1);
+            rig.wait(200).await;
+            let [RelayMessage::Forward(forward)] = &rig.relay_messages()[..] else { panic!("one forward") };
+            assert_eq!(forward.groups[0].custody == 1, ticketed == 1);
+        });
+    }
+}
+
+#[test]
+fn a_poll_for_custody_can_be_told_to_send_the_report_and_is_parked_in_a_backlog() {
+    play(async |mut rig| {
+        rig.fall_behind();
+        rig.send(METER, &rig.for_custody(false, 1, 1), 1);
+        assert!(rig.admission.take().0[0].answers.send(vec![(0, Answer::Notice(Notice::Missing))]));
+        rig.wait(300).await;
+        assert!(matches!(rig.responses(METER)[..], [Response::Notice { notice: Notice::Missing, .. }]));
+
+        rig.send(STRANGER, &rig.copy(&rig.report(0, OPEN), 2), 1);
+        rig.send(METER, &rig.for_custody(false, 3, 3), 1);
+        rig.wait(5_000).await;
+        assert_eq!(rig.forwarded(), 0);
+        rig.admission.relayed.note_certified(0);
+        rig.wait(1_900).await;
+        assert_eq!(rig.forwarded(), 1);
+        assert!(matches!(rig.responses(METER)[..], [Response::Notice { notice: Notice::Pending, .. }]));
+    });
+}
+
+#[test]
+fn a_tag_waits_for_the_rounds_word_and_states_the_backlog() {
+    play(async |rig| {
+        let (key, report) = (rig.meters[0].ticket_keys()[0], rig.report(0, OPEN));
+        let members = [Default::default(), key.short_ticket(&report.id())].into_iter().zip([1, 0]);
+        let members =
+            members.map(|(ticket, it)| (Forwarded::Report(rig.report(it, OPEN).bytes().clone()), ticket));
+        let groups = vec![ForwardedGroup { custody: u32::MAX, ..ForwardedGroup::new(Some(9), members) }];
+        let peer = rig.admission.seat.committee.worker(PEER, 0).unwrap().link_key;
+        rig.fall_behind();
+        let forward = RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
+        rig.ingress.receive_relayed(peer, forward).await.unwrap();
+        rig.wait(1_000).await;
+        assert!(matches!(rig.relay_messages()[..], [RelayMessage::Received(_)]));
+
+        let [asked] = &rig.submissions()[..] else { panic!("one submission") };
+        assert!(asked.arrivals.iter().map(|it| (it.asker.position(), it.wants_custody)).eq([(1, true)]));
+        asked.answers.confirm_custody(&[0, 1]);
+        rig.wait(100).await;
+        let [RelayMessage::Custody(groups)] = &rig.relay_messages()[..] else { panic!("one message") };
+        assert_eq!((groups[0].serial, groups[0].members), (9, 0b10));
+        let outlook = groups[0].tags[0].verify(&key, &report.id()).unwrap();
+        assert_eq!((outlook.backlog_s, outlook.is_announced, outlook.is_handed_over), (10, false, false));
     });
 }
 
