@@ -42,9 +42,9 @@ pub enum Event {
     /// The worker's record says this of its past. It is due before the log is replayed and after every tick, and takes
     /// effect with the next event.
     Past(Past),
-    /// The log is lost, and had followed these heads, by the worker's anchor. This is the first event after the replay. The
-    /// round fetches them from peers, its own lane too, and replies [`Action::Recovered`].
-    Recover(Vec<Head>),
+    /// The log is lost, and had followed these heads, by the worker's anchor, which has given back these [`crate::Tails`]. This is
+    /// the first event after the replay. The round fetches the rest from peers, and replies [`Action::Recovered`].
+    Recover(Vec<Head>, Vec<Batch>),
     /// These changes are certified for this interval, are on disk, and would continue the history as all earlier
     /// intervals left it.
     Amendments {

@@ -23,6 +23,8 @@ pub(crate) const SHORT_TICKS_LEAD_MS: u64 = 1_000;
 /// Most intervals are decided by then, without resting on the anchor's word.
 pub(crate) const VOUCHED_RESTRAINT_MS: u64 = 5_000;
 
+/// How long peers have to report another lane's batches, before the anchor is given them. Statuses take a fifth of that.
+pub(crate) const TAIL_WAIT_MS: u64 = 1_000;
 /// How much longer than its patience an operator waits to step in, while its peers have not had its own passes.
 pub(crate) const UNFOLLOWED_WAIT_MS: u64 = 4_000;
 /// How long before the cutoff a relay stops waiting for its peers, and verifies the reports that none has passed.

@@ -1,7 +1,8 @@
 //! What an anchor remembers, and the rules by which that changes.
 
-use crate::message::{About, Answer, Call, Outcome, Request, Write, seal_answer};
+use crate::message::{About, Answer, Call, Outcome, Request, Verb, Write, seal_answer};
 use crate::shelf::{Memory, Reply, Shelf};
+use crate::tail::Tails;
 use crate::{Key, Post, SHELF_MIB};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::keys::PublicKey;
@@ -27,6 +28,8 @@ pub struct Cells {
     pub post: Option<Post>,
     workers: BTreeMap<Owner, Worker>,
     bytes: usize,
+    /// They are not on the disk either.
+    tails: Tails,
     /// Only for [`Self::answer`]. A server has its shelf in a folder.
     shelf: Shelf<Memory>,
 }
@@ -42,7 +45,13 @@ impl Cells {
     /// A blank anchor.
     pub fn new(id: StoreId) -> Self {
         let shelf = Shelf::new(Memory::default(), SHELF_MIB << 20);
-        Self { id, was_damaged: false, post: None, workers: BTreeMap::new(), bytes: 0, shelf }
+        let (workers, tails) = Default::default();
+        Self { id, was_damaged: false, post: None, workers, bytes: 0, tails, shelf }
+    }
+
+    /// For a simulator: forgets what a process that starts from the disk would lack.
+    pub fn restart(&mut self) {
+        self.tails = Tails::default();
     }
 
     /// Answers a request as it came from the network, unless it is not authentic. `up_ms` is the age of the process.
@@ -86,14 +95,27 @@ impl Cells {
     }
 
     /// Carries out a request, and returns the change that it made, if any.
-    pub(crate) fn obey(&mut self, Request { owner, topic, write, .. }: Request) -> (Outcome, Option<Change>) {
-        let Some(write) = write else {
-            let cell = self.cell(&owner, topic).cloned().unwrap_or_default();
-            return (Outcome::Holds { cell, floor: self.floor(&owner) }, None);
+    pub(crate) fn obey(&mut self, Request { owner, topic, verb, .. }: Request) -> (Outcome, Option<Change>) {
+        let mut write = match verb {
+            Verb::Read => {
+                let cell = self.cell(&owner, topic).cloned().unwrap_or_default();
+                return (Outcome::Holds { cell, floor: self.floor(&owner) }, None);
+            }
+            Verb::ReadTail { after } => return (Outcome::Pieces(self.tails.read(owner, topic, after)), None),
+            Verb::EditTail(from, edit) => {
+                if self.cell(&owner, topic).map_or(Stamp::NONE, Cell::stamp) == from {
+                    self.tails.edit(owner, topic, edit);
+                }
+                return (Outcome::Pieces(Vec::new()), None);
+            }
+            Verb::Write(write) => write,
         };
+        let edit = std::mem::take(&mut write.tail);
         match self.judge(owner, topic, write) {
             Ok((outcome, change)) => {
                 change.iter().for_each(|change| self.apply(change.clone()));
+                self.tails.raise_floor(owner, self.floor(&owner));
+                self.tails.edit(owner, topic, edit);
                 (outcome, change)
             }
             Err(refusal) => (Outcome::Refused(refusal), None),
@@ -101,7 +123,7 @@ impl Cells {
     }
 
     fn judge(&self, owner: Owner, topic: Topic, write: Write) -> Result<(Outcome, Option<Change>), Refusal> {
-        let Write { from, content, floor } = write;
+        let Write { from, content, floor, .. } = write;
         if content.len() > CONTENT_BYTES_MAX {
             return Err(Refusal::TooLarge);
         }

@@ -1,9 +1,12 @@
 //! A worker's side of its anchor.
 
-use crate::message::{Answer, Call, Outcome, Request, Write, open_answer};
+use crate::message::{Answer, Call, Outcome, Request, Verb, Write, open_answer};
 use crate::metrics::ClientMetrics;
 use crate::shelf::{Content, Item, Order, PIECE_BYTES, Reply};
-use crate::{About, CONTENT_BYTES_MAX, Cell, Key, Owner, Refusal, Stamp, Topic};
+use crate::{
+    About, CONTENT_BYTES_MAX, Cell, Edit, Key, Owner, Place, Refusal, Stamp, TAIL_PIECE_BYTES_MAX, Topic,
+    tail,
+};
 use borsh::BorshDeserialize;
 use futures::future::BoxFuture;
 use gridsum_protocol::Interval;
@@ -78,7 +81,7 @@ impl Client {
 
     /// Reads a cell.
     pub async fn read(&self, topic: Topic) -> Read {
-        self.ask(topic, None, |Answer { outcome, about }| match outcome {
+        self.ask(topic, Verb::Read, |Answer { outcome, about }| match outcome {
             Outcome::Holds { cell, floor } => Some(Read { cell, floor, about }),
             _ => None,
         })
@@ -96,17 +99,33 @@ impl Client {
         content: Vec<u8>,
         floor: Interval,
     ) -> Result<Written, Refusal> {
+        self.write_with_tail(topic, from, content, floor, Edit::default()).await
+    }
+
+    /// The same, with a change to the cell's tail. The cell changes no sooner than the tail, and neither unless it is as `from` says.
+    pub async fn write_with_tail(
+        &self,
+        topic: Topic,
+        from: Stamp,
+        content: Vec<u8>,
+        floor: Interval,
+        mut tail: Edit,
+    ) -> Result<Written, Refusal> {
         let metrics = &self.0.metrics;
         let cell = Cell { version: from.version.saturating_add(1), content };
         let (stamp, timer) = (cell.stamp(), metrics.seconds.start_timer());
-        let written = if cell.content.len() > CONTENT_BYTES_MAX {
+        let is_tail_long = tail.pieces.iter().any(|(_, piece)| piece.len() > TAIL_PIECE_BYTES_MAX);
+        let written = if cell.content.len() > CONTENT_BYTES_MAX || is_tail_long {
             Err(Refusal::TooLarge)
         } else {
-            let write = Write { from, content: cell.content, floor };
-            self.ask(topic, Some(write), |Answer { outcome, about }| match outcome {
+            while let Some(first) = tail.split_off_excess() {
+                self.ask(topic, Verb::EditTail(from, first), Some).await;
+            }
+            let write = Write { from, content: cell.content, floor, tail };
+            self.ask(topic, Verb::Write(write), |Answer { outcome, about }| match outcome {
                 Outcome::Written { was_behind } => Some(Ok(Written { stamp, was_behind, about })),
                 Outcome::Refused(refusal) => Some(Err(refusal)),
-                Outcome::Holds { .. } => None,
+                Outcome::Holds { .. } | Outcome::Pieces(_) => None,
             })
             .await
         };
@@ -118,6 +137,22 @@ impl Client {
             Err(_) => self.note_ahead(),
         }
         written
+    }
+
+    /// A cell's tail, in order. An anchor that sends more than any can hold is read no further.
+    pub async fn tail(&self, topic: Topic) -> Vec<(Place, Vec<u8>)> {
+        let (mut pieces, mut bytes) = (Vec::<(Place, Vec<u8>)>::new(), 0);
+        while bytes < tail::BYTES_MAX {
+            let verb = Verb::ReadTail { after: pieces.last().map(|(place, _)| *place) };
+            let take = |it: Answer| if let Outcome::Pieces(more) = it.outcome { Some(more) } else { None };
+            let more = self.ask(topic, verb, take).await;
+            if more.is_empty() {
+                break;
+            }
+            bytes += more.iter().map(|(_, piece)| tail::weight(piece)).sum::<usize>();
+            pieces.extend(more);
+        }
+        pieces
     }
 
     /// What the worker has on the shelf.
@@ -196,8 +231,8 @@ impl Client {
         self.0.metrics.registry.gather()
     }
 
-    async fn ask<T>(&self, topic: Topic, write: Option<Write>, take: impl Fn(Answer) -> Option<T>) -> T {
-        self.call(|nonce, owner| Call::Cell(Request { nonce, owner, topic, write }), take).await
+    async fn ask<T>(&self, topic: Topic, verb: Verb, take: impl Fn(Answer) -> Option<T>) -> T {
+        self.call(|nonce, owner| Call::Cell(Request { nonce, owner, topic, verb }), take).await
     }
 
     async fn order(&self, order: Order) -> Reply {

@@ -12,6 +12,7 @@
 //! | `message`, [`Key`] | Requests and answers, and how they are authenticated. |
 //! | [`Client`] | The node's side, over a [`Transport`]: [`Tcp`], or [`InMemory`] in tests. |
 //! | `store` | The cells' file. |
+//! | `tail` | What a node with an empty disk needs to go on from a cell. |
 //! | `shelf` | Copies of totals and lists, each an [`Item`], which a restored node takes back. |
 //! | [`Server`] | The process. |
 //!
@@ -38,6 +39,7 @@ mod post;
 mod server;
 mod shelf;
 mod store;
+mod tail;
 mod tcp;
 
 pub use cells::{CONTENT_BYTES_MAX, Cell, Cells, Owner, Refusal, Stamp, StoreId, Topic};
@@ -48,4 +50,5 @@ pub use message::{About, Start};
 pub use post::Post;
 pub use server::{ADMIN_PORT, PORT, SHELF_MIB, Server};
 pub use shelf::Item;
+pub use tail::{Edit, Place, TAIL_PIECE_BYTES_MAX};
 pub use tcp::Tcp;

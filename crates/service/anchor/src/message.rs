@@ -6,12 +6,13 @@
 
 use crate::key::{Key, MAC_BYTES, Purpose};
 use crate::shelf::{Order, PIECE_BYTES};
-use crate::{Cell, Owner, Post, Refusal, Stamp, StoreId, Topic};
+use crate::tail::EDIT_BYTES_MAX;
+use crate::{Cell, Edit, Owner, Place, Post, Refusal, Stamp, StoreId, Topic};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::{Interval, UnixMs, wire};
 
 /// No request or answer is longer.
-pub(crate) const MESSAGE_BYTES_MAX: usize = PIECE_BYTES + 256;
+pub(crate) const MESSAGE_BYTES_MAX: usize = EDIT_BYTES_MAX + PIECE_BYTES;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Call {
@@ -24,8 +25,18 @@ pub(crate) struct Request {
     pub nonce: u64,
     pub owner: Owner,
     pub topic: Topic,
-    /// Without one, the cell is read.
-    pub write: Option<Write>,
+    pub verb: Verb,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Verb {
+    Read,
+    Write(Write),
+    ReadTail {
+        after: Option<Place>,
+    },
+    /// Changes only the tail, ahead of a write from this stamp whose pieces do not fit one message.
+    EditTail(Stamp, Edit),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -33,6 +44,7 @@ pub(crate) struct Write {
     pub from: Stamp,
     pub content: Vec<u8>,
     pub floor: Interval,
+    pub tail: Edit,
 }
 
 impl Call {
@@ -56,6 +68,7 @@ pub(crate) enum Outcome {
     Holds { cell: Cell, floor: Interval },
     Written { was_behind: bool },
     Refused(Refusal),
+    Pieces(Vec<(Place, Vec<u8>)>),
 }
 
 /// `request` is as it was sent.

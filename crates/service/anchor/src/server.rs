@@ -176,7 +176,7 @@ impl Keeper {
 
 fn label(outcome: &Outcome) -> &'static str {
     match outcome {
-        Outcome::Holds { .. } => "read",
+        Outcome::Holds { .. } | Outcome::Pieces(_) => "read",
         Outcome::Written { was_behind: false } => "written",
         Outcome::Written { was_behind: true } => "filled",
         Outcome::Refused(_) => "refused",

@@ -155,7 +155,7 @@ fn checksum(offset: u64, payload: &[u8]) -> blake3::Hash {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::{Request, Write};
+    use crate::message::{Request, Verb, Write};
     use crate::{Owner, Stamp, Topic};
     use gridsum_protocol::Hash;
     use gridsum_protocol::keys::PublicKey;
@@ -164,9 +164,9 @@ mod tests {
 
     /// Writes an interval's cell, with a floor two intervals back.
     fn write(store: &mut Store, cells: &mut Cells, interval: u64, bytes: usize) {
-        let write = Write { from: Stamp::NONE, content: vec![7; bytes], floor: interval.saturating_sub(2) };
-        let request =
-            Request { nonce: 0, owner: OWNER, topic: Topic::Interval(interval), write: Some(write) };
+        let (content, floor, tail) = (vec![7; bytes], interval.saturating_sub(2), Default::default());
+        let verb = Verb::Write(Write { from: Stamp::NONE, content, floor, tail });
+        let request = Request { nonce: 0, owner: OWNER, topic: Topic::Interval(interval), verb };
         let (_, change) = cells.obey(request);
         store.save(&[change.unwrap()], cells).unwrap();
     }

@@ -17,7 +17,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 /// Its last byte is the version of the messages.
-const GREETING: [u8; 16] = *b"gridsum anchor\n\x03";
+const GREETING: [u8; 16] = *b"gridsum anchor\n\x04";
 const CHALLENGE_BYTES: usize = 16;
 /// How long one try lasts, and how long the anchor waits for a node to show its key.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);

@@ -5,7 +5,8 @@
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use gridsum_anchor::{
-    About, CONTENT_BYTES_MAX, Cells, Client, InMemory, Key, Owner, Refusal, Stamp, Topic, Transport, Written,
+    About, CONTENT_BYTES_MAX, Cells, Client, Edit, InMemory, Key, Owner, Place, Refusal, Stamp,
+    TAIL_PIECE_BYTES_MAX, Topic, Transport, Written,
 };
 use gridsum_protocol::Hash;
 use gridsum_protocol::keys::PublicKey;
@@ -163,4 +164,47 @@ fn a_request_under_another_key_changes_nothing() {
 fn neither_clock_hides_what_the_other_says_of_an_anchors_start() {
     let about = About { up_ms: 100, now_ms: 1000, ..About::default() };
     assert_eq!([400, 1000, 1300].map(|now_ms| about.start(now_ms)), [[300, 900], [900, 900], [1200, 900]]);
+}
+
+fn place(track: u8, number: u64) -> Place {
+    Place { track, number }
+}
+
+fn edit(
+    client: &Client,
+    topic: Topic,
+    from: Stamp,
+    floors: &[Place],
+    pieces: &[(Place, usize)],
+) -> Option<Stamp> {
+    let pieces = Vec::from_iter(pieces.iter().map(|&(place, bytes)| (place, vec![7; bytes])));
+    let (content, edit) = (pieces.len().to_le_bytes().into(), Edit { floors: floors.into(), pieces });
+    Some(client.write_with_tail(topic, from, content, 0, edit).now_or_never().unwrap().ok()?.stamp)
+}
+
+fn tail(client: &Client, topic: Topic) -> Vec<Place> {
+    client.tail(topic).now_or_never().unwrap().into_iter().map(|(place, _)| place).collect()
+}
+
+#[test]
+fn a_tail_changes_only_with_its_cell_and_goes_with_it() {
+    let ((_, client), places) = (start(), [place(0, 1), place(1, 0), place(1, 1), place(2, 0)]);
+    let stamp = edit(&client, CELL, Stamp::NONE, &[], &places.map(|it| (it, 2 << 20))).unwrap();
+    assert_eq!(edit(&client, CELL, Stamp::NONE, &[place(1, 9)], &[(place(3, 0), 1)]), None);
+    assert_eq!((tail(&client, CELL), tail(&client, Topic::Interval(4))), (places.into(), vec![]));
+    edit(&client, CELL, stamp, &[place(1, 1)], &[]).unwrap();
+    assert_eq!(tail(&client, CELL), [places[0], places[2], places[3]]);
+    write(&client, Topic::Interval(6), Stamp::NONE, "a", 6).unwrap();
+    assert_eq!(tail(&client, CELL), []);
+}
+
+#[test]
+fn tails_are_bounded_and_full_ones_keep_out_neither_a_write_nor_the_first_track() {
+    let ((_, client), long) = (start(), TAIL_PIECE_BYTES_MAX);
+    assert_eq!(edit(&client, CELL, Stamp::NONE, &[], &[(place(0, 0), long + 1)]), None);
+    let pieces = Vec::from_iter((0..60).map(|number| (place(1, number), long)).chain([(place(0, 0), long)]));
+    let stamp = edit(&client, CELL, Stamp::NONE, &[], &pieces).unwrap();
+    assert_eq!(tail(&client, CELL).len(), 1 + 55);
+    edit(&client, CELL, stamp, &[place(1, 60)], &[(place(1, 60), long)]).unwrap();
+    assert_eq!(tail(&client, CELL), [place(0, 0), place(1, 60)]);
 }

@@ -3,9 +3,12 @@
 //! Each change to what the disk remembers gets a [`Mark`]. Whatever rests on a change waits until a write that has it has
 //! been answered. One write takes all the changes so far, so a slow anchor makes each cover more.
 
-use gridsum_aggregator::{Anchored, Remembered, Vote};
+use crate::tail::{Parcel, Unsent};
+use gridsum_aggregator::{Anchored, Remembered, Tails, Vote};
+use gridsum_protocol::lane::Head;
+use gridsum_protocol::{Hash, Operator};
 use parking_lot::Mutex;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use tokio::sync::{Notify, watch};
 
@@ -28,6 +31,7 @@ pub(crate) struct Gate {
 
 struct State {
     remembered: Remembered,
+    tail: Unsent,
     /// The last change to the log, and the last vote.
     log: Mark,
     vote: Mark,
@@ -43,8 +47,9 @@ impl State {
 
 /// For the writer and the engine.
 impl Gate {
-    pub fn new(remembered: Remembered) -> Arc<Self> {
-        let state = State { remembered, log: OPENING, vote: OPENING, held: VecDeque::new() };
+    pub fn new(me: Operator, remembered: Remembered) -> Arc<Self> {
+        let state =
+            State { remembered, tail: Unsent::new(me), log: OPENING, vote: OPENING, held: VecDeque::new() };
         Arc::new(Self {
             state: state.into(),
             changed: Notify::new(),
@@ -52,11 +57,15 @@ impl Gate {
         })
     }
 
-    /// Notes entries that have been synced.
-    pub fn note_log(&self, note: impl FnOnce(&mut Remembered)) {
+    /// Notes the digests of entries that have been synced, the heads that they lead to, and the tails that go with those.
+    pub fn note_log(&self, digests: Vec<Hash>, heads: BTreeMap<Operator, Head>, tails: Vec<Tails>) {
         let mut state = self.state.lock();
-        note(&mut state.remembered);
-        state.log = Mark(state.newest().0 + 1);
+        if !digests.is_empty() {
+            state.log = Mark(state.newest().0 + 1);
+        }
+        digests.into_iter().for_each(|digest| state.remembered.note_entry(digest));
+        heads.into_iter().for_each(|(author, head)| state.remembered.note_head(author, head));
+        tails.into_iter().for_each(|tails| state.tail.add_tails(tails));
         self.changed.notify_one();
     }
 
@@ -107,15 +116,21 @@ impl Gate {
 
     /// Waits for a change that the anchor lacks.
     pub async fn changed(&self) {
-        while self.has_passed(self.state.lock().newest()) {
+        let is_level = |state: &State| self.has_passed(state.newest()) && !state.tail.has_batches();
+        while is_level(&self.state.lock()) {
             self.changed.notified().await;
         }
     }
 
-    /// What the cell is to hold, and the last change in that.
-    pub fn cell(&self) -> (Mark, Anchored) {
+    /// What the cell is to hold, the last change in that, and the next pieces for its tail.
+    pub fn cell(&self) -> (Mark, Anchored, Parcel) {
         let state = self.state.lock();
-        (state.newest(), state.remembered.cell())
+        (state.newest(), state.remembered.cell(), state.tail.parcel())
+    }
+
+    /// Notes that the anchor has these pieces, or will never take them.
+    pub fn note_taken(&self, parcel: Parcel) {
+        self.state.lock().tail.note_taken(parcel);
     }
 
     /// Lets through all that waits for this change, or for an earlier one.
@@ -135,14 +150,14 @@ mod tests {
 
     #[test]
     fn a_message_waits_for_the_write_that_has_every_vote_before_it() {
-        let (gate, sent) = (Gate::new(Remembered::default()), Arc::new(Mutex::new(Vec::new())));
+        let (gate, sent) = (Gate::new(Operator(1), Remembered::default()), Arc::new(Mutex::new(Vec::new())));
         let send = |name| {
             let sent = sent.clone();
             gate.after_votes(move || sent.lock().push(name));
         };
         let vote = Vote { view: 1, id: [1; 8] };
         send("certificate");
-        let (opening, _) = gate.cell();
+        let (opening, ..) = gate.cell();
         gate.note_vote(vote);
         send("vote");
         assert!(sent.lock().is_empty());
@@ -150,7 +165,7 @@ mod tests {
         assert_eq!(*sent.lock(), ["certificate"]);
         assert!(gate.passed(gate.last_vote()).now_or_never().is_none());
 
-        let (mark, cell) = gate.cell();
+        let (mark, cell, _) = gate.cell();
         gate.open_to(mark);
         gate.note_vote(vote);
         send("repeat");

@@ -114,7 +114,10 @@ impl Anchor {
     pub fn heal(&mut self, index: usize, fault: AnchorFault, network: &Network) {
         let now_ms = elapsed_ms(&network.context);
         match fault {
-            AnchorFault::Kill => self.server.started = ORIGIN_MS + now_ms,
+            AnchorFault::Kill => {
+                self.server.started = ORIGIN_MS + now_ms;
+                self.server.cells.restart();
+            }
             AnchorFault::Replace { .. } | AnchorFault::Original => {
                 self.server = self.kept.remove(&index).expect("it has struck")
             }

@@ -327,6 +327,13 @@ fn a_node_that_crashes_while_it_recovers_a_lost_log_contradicts_nothing() {
 }
 
 #[test]
+fn a_lost_log_is_recovered_though_no_peer_has_its_last_batches() {
+    let summary = campaign_of(Plan::wiped_before_sending, 0..12, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.counts.get("anchor.recoveries").is_some_and(|count| *count >= 12));
+}
+
+#[test]
 fn an_interval_that_cannot_be_recovered_holds_up_no_later_one() {
     let summary = campaign_of(Plan::stuck_beside_absent, 0..8, 5);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);

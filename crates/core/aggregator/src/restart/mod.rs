@@ -19,16 +19,19 @@
 mod anchored;
 mod restraint;
 mod standing;
+mod tails;
 
 pub use anchored::{Anchored, Remembered, Vote};
 pub(crate) use restraint::Voice;
 pub(crate) use standing::Witnessed;
 pub use standing::{Past, Standing, Unwitnessed};
+pub use tails::Tails;
+pub(crate) use tails::{Owed, TailCursors};
 
 use crate::message::Status;
 use crate::params::VOUCHED_RESTRAINT_MS;
 use crate::{Action, Context, Lanes};
-use gridsum_protocol::lane::Head;
+use gridsum_protocol::lane::{Batch, Head};
 use gridsum_protocol::{Operator, OperatorSet, Threshold};
 use restraint::Restraint;
 
@@ -41,8 +44,8 @@ pub(crate) struct Restart {
     booted: OperatorSet,
     /// The peers that have said that they sit out.
     sitting_out: OperatorSet,
-    /// The heads that a lost log had followed, until this one has too.
-    owed: Option<Vec<Head>>,
+    /// What a lost log had followed, until this one has too.
+    owed: Option<Owed>,
     has_caught_up: bool,
     /// Whether the record has been told that the doubt has ended.
     is_confirmed: bool,
@@ -71,21 +74,19 @@ impl Restart {
     }
 
     /// Notes that the log is lost, and what the anchor says that it had followed.
-    pub fn owe(&mut self, heads: Vec<Head>) {
-        (self.owed, self.has_caught_up) = (Some(heads), false);
+    pub fn owe(&mut self, owed: Owed) {
+        (self.owed, self.has_caught_up) = (Some(owed), false);
     }
 
-    /// The head that a lost log had followed of this lane, while any is owed.
-    pub fn owed_head(&self, author: Operator) -> Option<Head> {
-        self.owed.as_ref()?.get(author.index()).copied()
+    /// See [`Owed::take_next`].
+    pub fn take_owed_batch(&mut self, lanes: &Lanes, cx: &Context) -> Option<(Head, Batch)> {
+        self.owed.as_mut()?.take_next(lanes, cx)
     }
 
     /// Tells the worker once all that is owed has been followed again, or its operator has waived that.
     pub fn review_owed(&mut self, lanes: &Lanes, cx: &mut Context) {
-        let is_paid = |heads: &mut Vec<Head>| {
-            self.past.standing == Standing::Rejoined
-                || cx.threshold.operators().zip(heads).all(|(author, head)| lanes.lane(author).contains(head))
-        };
+        let is_paid =
+            |owed: &mut Owed| self.past.standing == Standing::Rejoined || owed.is_followed(lanes, cx);
         if self.owed.take_if(is_paid).is_some() {
             cx.act(Action::Recovered);
         }

@@ -1,6 +1,6 @@
 //! A worker without sockets, and each reason for which it drops a peer's message.
 
-mod anchor;
+pub(crate) mod anchor;
 mod changes;
 mod disk;
 mod waiting;

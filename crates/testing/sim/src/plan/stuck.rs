@@ -36,6 +36,25 @@ impl Plan {
         draft.plan
     }
 
+    /// One operator loses its disk with batches that no peer has: its own, and perhaps the last of the `f` that then go for
+    /// good. It is told to recover.
+    pub fn wiped_before_sending(seed: u64) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, 1);
+        draft.add_every_meter(0);
+        let (gone, schedule) = (draft.cast_all(Role::Unreliable), draft.plan.schedule);
+        let (gone, victim) = (draft.plan.hosts_of(gone), draft.split_honest(1).0);
+        let others = draft.plan.everyone().without(gone).without(victim);
+        let cut_ms = draft.rng.random_range(schedule.close(0)..schedule.cutoff(0));
+        let gone_ms = one_of(&mut draft.rng, &[0, cut_ms + 500]);
+        let loss_ms = schedule.cutoff(0) + 4_000;
+        draft.partition(victim.with(gone), others, Start::At(cut_ms), Some(loss_ms + 100 - cut_ms));
+        draft.strike(gone, Effect::Kill(Loss::Memory), Start::At(gone_ms), None);
+        draft.strike(victim, Effect::Kill(Loss::Everything), Start::At(loss_ms), Some(200));
+        draft.strike(victim, Effect::Recover, Start::At(loss_ms + 4_000), Some(0));
+        draft.plan
+    }
+
     /// One side of a partition adopts a change in interval 0. One of its voters then forgets that, and joins the other side,
     /// where the liars' twins and `f` honest operators abstain. Its word would let them go on under the old roster.
     pub fn stuck_on_a_hidden_change(seed: u64) -> Self {

@@ -20,12 +20,14 @@ pub(super) use voucher::Voucher;
 use super::{Membership, Services};
 use crate::Runtime;
 use crate::store::StoreError;
+use crate::tail::{Returned, TailKey};
 use gridsum_aggregator::Anchored;
 use gridsum_anchor::{Client, Item, Read, Stamp, Start, Topic};
 use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Interval, UnixMs, wire};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use whole::{READS_MAX, Sighting, Whole};
 
@@ -64,8 +66,16 @@ pub(super) struct Anchoring {
 pub(super) enum Lapse {
     /// It is sat out, for this reason.
     Refused(String),
-    /// Its round follows the heads that the cell had at this stamp, and says nothing until it has.
-    Following(Stamp, Vec<Head>),
+    /// Its round follows what the lost log had, and says nothing until it has.
+    Following(Arc<LostLog>),
+}
+
+/// What the anchor knows of a lost log.
+pub(super) struct LostLog {
+    /// That of the cell which had these heads.
+    pub stamp: Stamp,
+    pub heads: Vec<Head>,
+    pub tail: Returned,
 }
 
 /// Why an interval cannot be rejoined without risk.
@@ -200,8 +210,14 @@ pub(super) async fn follow<E: Runtime>(
     if cell.has_votes() {
         return Err(Unfollowable::Voted(interval));
     }
+    // If the tail has changed since the cell was read, so has the stamp, and the round's first write is refused.
+    let tail = match membership.seat(interval) {
+        Some(seat) => TailKey::new(&seat, interval).open(client.tail(Topic::Interval(interval)).await),
+        None => Returned::default(),
+    };
     services.participation.disown_log(interval).await?;
-    anchor.lapses.lock().insert(interval, Lapse::Following(read.cell.stamp(), cell.heads));
+    let lost = LostLog { stamp: read.cell.stamp(), heads: cell.heads, tail };
+    anchor.lapses.lock().insert(interval, Lapse::Following(Arc::new(lost)));
     tracing::warn!(interval, "fetching from peers what its anchor says that it had followed");
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 use crate::Runtime;
 use crate::gate::Gate;
+use crate::tail::TailKey;
 use crate::worker::Services;
 use gridsum_anchor::{Client, Refusal, Stamp, Start, Topic};
 use gridsum_protocol::{Interval, wire};
@@ -45,6 +46,7 @@ pub(in crate::worker) struct CellWriter<E: Runtime> {
     pub client: Client,
     pub interval: Interval,
     pub gate: Arc<Gate>,
+    pub key: TailKey,
     pub starts: Arc<Starts>,
     /// Whether the worker has written enough before this round that an anchor cannot be blank.
     pub has_history: bool,
@@ -70,9 +72,13 @@ impl<E: Runtime> CellWriter<E> {
                 () = self.gate.changed() => {}
                 () = context.sleep(std::mem::replace(&mut idle, IDLE)) => {}
             }
-            let ((mark, cell), began_ms) = (self.gate.cell(), services.monotonic_ms());
-            let content = wire::encode_versioned(&cell);
-            from = match self.client.write(topic, from, content, services.participation.floor()).await {
+            let ((mark, cell, parcel), began_ms) = (self.gate.cell(), services.monotonic_ms());
+            let (content, floor) = (wire::encode_versioned(&cell), services.participation.floor());
+            from = match self
+                .client
+                .write_with_tail(topic, from, content, floor, self.key.seal(&parcel))
+                .await
+            {
                 Ok(written) => {
                     let took_ms = services.monotonic_ms().saturating_sub(began_ms);
                     services.outbox.disk.note_anchor(took_ms);
@@ -86,6 +92,7 @@ impl<E: Runtime> CellWriter<E> {
                         self.starts.lock().get_or_insert([start; 2])[1] = start;
                     }
                     self.gate.open_to(mark);
+                    self.gate.note_taken(parcel);
                     written.stamp
                 }
                 // That may be the last write of a process that has since died, which this disk accounts for. A clone's
@@ -100,6 +107,7 @@ impl<E: Runtime> CellWriter<E> {
                 // No write can lower a floor, and the interval would otherwise hold up all later ones for good.
                 Err(Refusal::BelowFloor) if has_rejoined => {
                     self.gate.open_to(mark);
+                    self.gate.note_taken(parcel);
                     from
                 }
                 Err(refusal) => return Err(Refused::Write(refusal)),

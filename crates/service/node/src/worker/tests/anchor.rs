@@ -3,10 +3,11 @@
 use super::*;
 use crate::gate::Gate;
 use crate::store::{WalEntry, WriteAheadLog};
+use crate::tail::TailKey;
 use crate::worker::round::cell::{CellWriter, Ground};
 use gridsum_aggregator::{Record, Remembered, Vote};
 use gridsum_anchor::{Cells, Client, InMemory, Key, Owner, Refusal, Stamp, Topic};
-use gridsum_protocol::{Interval, wire};
+use gridsum_protocol::{Interval, Operator, wire};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Notes whether a round has said anything.
@@ -21,7 +22,7 @@ impl Transport for Listener {
     }
 }
 
-pub(super) fn anchored() -> (Arc<Seat>, Arc<InMemory>, Client) {
+pub(crate) fn anchored() -> (Arc<Seat>, Arc<InMemory>, Client) {
     let mut rng = rand::rngs::StdRng::seed_from_u64(1);
     let (roster, threshold) = (Roster::new([] as [(&str, _); 0]).unwrap(), Threshold::new(4).unwrap());
     let mut all = Rehearsal::new(threshold, 1, roster.digest(), |_, _| Default::default(), &mut rng);
@@ -57,13 +58,21 @@ fn an_interval_below_the_anchors_floor_is_sat_out_until_its_operator_accepts_the
 fn one_slow_answer_does_not_make_a_round_take_its_anchor_for_a_resumed_one() {
     Runner::default().start(async |context| {
         let (seat, anchor, client) = anchored();
+        let key = TailKey::new(&seat, 0);
         let parts = parts(seat.into(), Arc::new(Listener::default()));
         let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
-        let (services, gate) = (worker.services.clone(), Gate::new(Default::default()));
+        let (services, gate) = (worker.services.clone(), Gate::new(Operator(1), Default::default()));
         let began = services.now();
-        gate.note_log(|_| ());
-        let cell =
-            CellWriter { services, client, interval: 0, gate, starts: Arc::default(), has_history: false };
+        gate.note_log(vec![Hash::default()], Default::default(), Vec::new());
+        let cell = CellWriter {
+            services,
+            client,
+            interval: 0,
+            gate,
+            key,
+            starts: Arc::default(),
+            has_history: false,
+        };
         let starts = cell.starts.clone();
         anchor.set_paused(true);
         let _writer = commonware_runtime::Spawner::spawn(context.child("cell"), |context| {
@@ -232,13 +241,14 @@ fn a_new_round_says_that_its_anchor_has_lost_data_only_if_it_has() {
             if !is_blank {
                 client.write(Topic::Interval(0), Stamp::NONE, Vec::new(), 0).await.unwrap();
             }
+            let key = TailKey::new(&seat, 2);
             let parts = parts(seat.into(), Arc::new(NoLinks));
             parts.participation.note(0, 9, 0).await.unwrap();
             parts.participation.note(1, 9, 1).await.unwrap();
             let (worker, ..) = Worker::start(context.child("worker"), parts).await.unwrap();
-            let (services, gate) = (worker.services.clone(), Gate::new(Default::default()));
+            let (services, gate) = (worker.services.clone(), Gate::new(Operator(1), Default::default()));
             let (client, alerting, starts) = (client.clone(), client, Arc::default());
-            let cell = CellWriter { services, client, interval: 2, gate, starts, has_history: true };
+            let cell = CellWriter { services, client, interval: 2, gate, key, starts, has_history: true };
             let _writer = commonware_runtime::Spawner::spawn(context.child("cell"), |context| {
                 cell.run(context, Ground::Disk)
             });

@@ -1,0 +1,44 @@
+# Tails: the least that an anchor must give back
+
+**Current.** [The protocol](../docs/protocol.md#restarts) has the rules, and [the anchor's entry](anchor.md) the cell that they extend.
+
+**Problem.** A cell is a summary: heads of lanes, and hashes of votes. It can refuse a node that has forgotten, but gives nothing back. Beside two absent operators, a node with a lost disk could go on only if its peers had every batch that the cell named, and it had not voted.
+So a disk that was lost [between anchoring a batch and sending it](bugs/bug-unsent-passes-block-recovery.md) needed a person, and a test failed 8 times in 108. One that was lost [in the vote on a change](bugs/bug-stuck-vote-on-a-change.md) stopped all totals a notice later.
+
+| option | bytes to the anchor in an interval, at two million meters | why not, or why |
+|---|--:|---|
+| Make the lost batch again. | none | It works for an end, and was built for that. Passes depend on what had arrived. |
+| Send a batch to peers before it is anchored. | none | Two copies of a node could then fork its lane. |
+| The whole write-ahead log, on a quorum of anchors | 280 MB, to each of four | It would replace most rules for restarts, but needs three more machines for each operator. |
+| Every followed batch | 500 MB | Peers have nearly all of them a moment later. |
+| **The batches that three peers lack, and whole votes** | 72 MB | Chosen. Of three peers, one is neither absent nor lying. |
+
+## The design
+
+A write to a cell carries *pieces*, and for each lane the number of batches that three peers report. The anchor keeps the pieces beside the cell, and drops those batches. So no round trip is added, and the cell never names an own batch or a vote before its piece is there.
+
+The cell alone still says what a recovering round must have. A batch is taken only if a chain of digests leads to it from one of the cell's heads. So the cell, its file and every rule for restarts are unchanged.
+
+**Tails are only in the anchor's memory.** Nobody recovers from an anchor that has restarted, since it may have missed a write. That spares a new file format, and 72 MB of syncs.
+
+**Pieces are encrypted,** under a key from the operator's signing key and the round's scope. The first sketch sent them in the clear, since they are about to be public. They are not: a write can be refused or lost, and the node then rightly signs something else. Whoever read the link, which has only a MAC, would hold two votes.
+The mode is AES-GCM-SIV, since clones repeat their nonces. A hacked anchor can thus only withhold pieces. It can still serve an old cell and vouch for it, as it always could.
+
+**Other lanes wait for peers.** An absent operator's last batch may have reached only this node, so their tails are needed too. One of under 1,024 entries goes at once. A longer one waits for a second, or until the node seals, and by then peers have nearly always reported it.
+
+## What the review found
+
+An internal review read the design before it was built, and found no second vote.
+
+| finding | outcome |
+|---|---|
+| A cap on each write, which halved after slow ones, let a cell name an own batch without its piece. That is the bug again, on a slow disk. | The cap is now only on other lanes, whose size liars choose. Own pieces beyond 4 MiB go in messages ahead of the write. So the link to the anchor must carry the lane. |
+| A partition fills 128 MiB in two intervals, and the votes after it would be dropped. | 16 MiB are for votes alone. |
+| The limits on following a lane would refuse its tail. | Pieces pass them by. |
+| An old anchor and a new node refuse each other, so both must restart. | Kept. All seven restart together for the peer protocol anyway. |
+
+## What it still gets wrong
+
+- An anchor that has had a break gives nothing back.
+- Recovery waits for the absent author if a long batch of its lane reached only this node, less than two seconds before the disk was lost and before the seal.
+- A node that is cut off for long enough fills the tails, after three million passes. Its later batches are then unprotected until peers have them.
