@@ -65,7 +65,7 @@ fn plays_each_behaviour(path: &str) {
 #[ignore = "needs samples"]
 fn real_homes_give_exact_totals() {
     let homes = std::env::var("GRIDSUM_SAMPLES").unwrap() + "/households/swiss-15min-2018-w47.csv";
-    let table = fs::read_to_string(homes).unwrap();
+    let table = fs::read_to_string(&homes).unwrap();
     let rows: Vec<Vec<i64>> = table
         .lines()
         .skip(1)
