@@ -1,6 +1,7 @@
 # long-pause-overflows-socket: datagrams that outgrow a paused node's socket are lost
 
-**Open.** If five nodes stand still until the cutoff, or three beside two faulty ones, meters' repeats can fill their sockets, and readings that reached the machines on time are lost. While a node is paused, each of its sockets holds some tens of thousands of datagrams, and the kernel drops the rest. A gateway's connection holds some hundreds of reports, and an upload that is cut short there is late as a whole. A node that is starting keeps 256 MiB more. The lost readings are told `late`. Restart nodes one at a time, and after the totals.
+**Open.** If five nodes stand still until the cutoff, or three beside two faulty ones, their sockets can overflow, and readings that reached the machines on time are lost. Polls and repeats no longer cause that. Forged reports still can, as can the repeats of meters from before the mark below, or more first copies than some 50,000 for every four cores.
+A node that is starting keeps 256 MiB more. The lost readings are told `late`. Restart nodes one at a time, and after the totals.
 
 **How it showed.** All seven nodes were paused for 30 s across a cutoff, with 10,000 meters that sent to each. Their repeats filled the sockets, and 2,421 of 27,630 readings that had reached the machines were left out.
 
@@ -27,3 +28,9 @@ The second holds back an upload's last byte itself, so that it depends on no buf
 **Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix, which has not been tried. `repeats_that_come_during_a_pause_crowd_out_no_first_copy` demands every first copy, and is expected to fail.
 
 That fix, to steer repeats to a socket of their own, cannot go by the counter. The test at first gave first copies the counter 0, which no meter sends, and so would have passed a fix that helped nobody. A counter follows the clock, so one meter's first copy has a higher one than another's repeat, as the test now has it. The kernel can tell a poll from a report, but a repeat only by a new mark in the datagram, or by remembering each meter.
+
+**Repeats are now kept apart.** A meter sends only its first copy to each operator as confirmable CoAP. A node has its sockets in pairs, and a classic BPF program, which needs no privilege, steers by that bit. It knows older meters' polls and probes by their kind and length.
+A reader takes four batches of first copies for each one of the rest, so they keep their room in a flood of repeats too. `repeats_that_come_during_a_pause_crowd_out_no_first_copy` passes, with its repeats marked. As it was, it is now `nor_do_repeats_that_pass_for_first_copies`, and is still expected to fail. `only_the_first_copy_to_each_operator_is_confirmable` holds the meter to that.
+
+Other marks were weighed. A bit of the counter or of the token would send some older or stock clients' first copies to the wrong socket. An option costs three bytes, and lies at no fixed place. One socket for all repeats would let a single sender's flood take every probe's room, where it now takes an eighth.
+The price is a second buffer for each reader, which takes memory only when it fills, and 64 MiB more during a start.

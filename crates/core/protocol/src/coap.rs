@@ -77,6 +77,12 @@ pub fn observe_custody(message_id: u16, token: &[u8], payload: Vec<u8>, ticket: 
     write_request(FETCH, &options, message_id, token, &payload)
 }
 
+/// Marks a request as one that a full server should drop before any first copy of a report. It is answered just the same.
+pub fn non_confirmable(mut request: Vec<u8>) -> Vec<u8> {
+    request.iter_mut().take(1).for_each(|head| *head |= NON_CONFIRMABLE);
+    request
+}
+
 fn write_request(method: u8, options: &[u8], message_id: u16, token: &[u8], payload: &[u8]) -> Vec<u8> {
     let head = [CONFIRMABLE | token.len() as u8, method];
     let marker: &[u8] = if payload.is_empty() { &[] } else { &[PAYLOAD_MARKER] };
@@ -145,7 +151,7 @@ type Unwrapped = (Caller, Option<CustodyTicket>, Vec<u8>);
 
 /// Reads what this module writes, as far as its payload.
 fn read_usual(datagram: &[u8]) -> Option<Unwrapped> {
-    let token = token(datagram).filter(|it| it.len() <= 8 && datagram[0] & 0xf0 == CONFIRMABLE)?;
+    let token = token(datagram).filter(|it| it.len() <= 8 && datagram[0] & 0xe0 == CONFIRMABLE)?;
     let (observes, options) = match datagram[1] {
         POST => (false, POST_OPTIONS),
         FETCH => (true, OBSERVE_OPTIONS),
@@ -158,8 +164,9 @@ fn read_usual(datagram: &[u8]) -> Option<Unwrapped> {
         _ => (&[][..], rest),
     };
     let payload = rest.strip_prefix(&[PAYLOAD_MARKER])?;
-    let caller =
-        Caller { is_fetch: observes, observes, ..Caller::new(datagram, message_id(datagram)?, token) };
+    let (confirmable, caller) =
+        (datagram[0] & 0xf0 == CONFIRMABLE, Caller::new(datagram, message_id(datagram)?, token));
+    let caller = Caller { confirmable, is_fetch: observes, observes, ..caller };
     (!payload.is_empty()).then(|| (caller, custody.first_chunk().copied(), payload.into()))
 }
 

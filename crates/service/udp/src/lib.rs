@@ -9,7 +9,7 @@ mod socket;
 
 pub use receiver::{Batch, Datagram, Receiver};
 pub use sender::Sender;
-pub use socket::{Socket, Waker};
+pub use socket::{Instruction, Socket, Waker};
 
 use std::net::{IpAddr, SocketAddr};
 

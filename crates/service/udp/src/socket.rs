@@ -1,5 +1,6 @@
 //! The socket, its options, and what the kernel knows about it.
 
+use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{
     self, AddressFamily, SockFlag, SockType, SockaddrStorage, getsockopt, setsockopt, sockopt,
@@ -9,11 +10,17 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 /// How often the kernel's table of sockets is read before a socket counts as missing from it.
 const TABLE_READS_MAX: usize = 8;
+
+/// How long a child may take to become its program, on a busy machine.
+const CHILD_START_MAX: Duration = Duration::from_secs(10);
+
+/// One of classic BPF: its code, how many to skip if its test holds and if not, and its constant.
+pub type Instruction = (u32, u8, u8, u32);
 
 /// A bound UDP socket. Clones are the same socket.
 #[derive(Clone, Debug)]
@@ -36,12 +43,31 @@ impl Socket {
     pub fn bind_many(address: SocketAddr, count: usize) -> io::Result<Vec<Self>> {
         // Sockets that share would also share with another process, which would take half of the meters unnoticed.
         // One that does not share finds that out, and is given a port that is really free.
-        let first = Self::bind(address)?;
-        // It is not closed to make way: a child that another thread is starting may hold a copy, and with it the port.
-        setsockopt(&first, sockopt::ReusePort, &true)?;
-        let address = first.address;
-        let others = std::iter::repeat_with(|| Self::open(address, true));
-        std::iter::once(Ok(first)).chain(others).take(count).collect()
+        let address = Self::bind(address)?.address;
+        let deadline = Instant::now() + CHILD_START_MAX;
+        let open = |_| loop {
+            match Self::open(address, true) {
+                // A child that another thread is starting holds a copy of that one, and with it the port.
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                    std::thread::sleep(Duration::from_millis(1))
+                }
+                opened => return opened,
+            }
+        };
+        (0..count).map(open).collect()
+    }
+
+    /// Has the kernel choose among the sockets that share this one's address by a classic BPF program. That is run on each
+    /// datagram's payload, and returns a position in the order of [`Self::bind_many`].
+    pub fn steer(&self, program: &[Instruction]) -> io::Result<()> {
+        let mut filter = Vec::from_iter(program.iter().map(|&(code, jt, jf, k)| libc::sock_filter {
+            code: code as u16,
+            jt,
+            jf,
+            k,
+        }));
+        let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
+        Ok(setsockopt(self, sockopt::AttachReusePortCbpf, &program)?)
     }
 
     fn open(address: SocketAddr, shared: bool) -> io::Result<Self> {
@@ -97,6 +123,11 @@ impl Socket {
     /// Blocks until there is something to read, or for `timeout`. It may return early.
     pub fn wait(&self, timeout: Duration) {
         wait(&mut [PollFd::new(self.as_fd(), PollFlags::POLLIN)], timeout);
+    }
+
+    /// The same for either of two.
+    pub fn wait_with(&self, other: &Self, timeout: Duration) {
+        wait(&mut [self, other].map(|it| PollFd::new(it.as_fd(), PollFlags::POLLIN)), timeout);
     }
 
     /// The same, but another thread can end the wait.

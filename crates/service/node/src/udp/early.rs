@@ -1,6 +1,7 @@
 //! The datagrams that come while a node starts. A socket's own buffer holds only a few seconds of a burst or a flood.
 
-use gridsum_udp::{Datagram, Peer, Receiver, Socket};
+use super::stamps::SteadyReceiver;
+use gridsum_udp::{Datagram, Peer, Socket};
 use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::{self, TryRecvError};
@@ -26,19 +27,18 @@ impl Kept {
 /// A thread that keeps what comes to one socket, until this is finished or dropped.
 pub(super) struct EarlyReader {
     running: mpsc::Sender<()>,
-    thread: JoinHandle<io::Result<VecDeque<Kept>>>,
+    thread: JoinHandle<io::Result<(VecDeque<Kept>, SteadyReceiver)>>,
 }
 
 impl EarlyReader {
     /// Once it holds `bytes_max` it reads no more, which leaves the socket's buffer for the rest.
     pub fn start(socket: Socket, bytes_max: usize) -> io::Result<Self> {
-        let (running, is_running) = mpsc::channel();
+        let ((running, is_running), mut receiver) = (mpsc::channel(), SteadyReceiver::new(&socket));
         let read = move || {
             crate::cores::be_nice(super::READER_NICENESS);
-            let (mut receiver, mut kept, mut held_bytes) = (Receiver::new(&socket), VecDeque::new(), 0);
+            let (mut kept, mut held_bytes) = (VecDeque::new(), 0);
             while held_bytes < bytes_max && is_running.try_recv() == Err(TryRecvError::Empty) {
-                let batch = receiver.read()?;
-                let is_drained = batch.drained();
+                let (is_drained, batch) = receiver.read()?;
                 for Datagram { from, arrived_ms, bytes } in batch {
                     // The queue may have twice the room that it uses.
                     held_bytes += bytes.len() + 2 * size_of::<Kept>();
@@ -48,13 +48,13 @@ impl EarlyReader {
                     std::thread::sleep(REST);
                 }
             }
-            Ok(kept)
+            Ok((kept, receiver))
         };
         Ok(Self { running, thread: std::thread::Builder::new().name("udp".into()).spawn(read)? })
     }
 
-    /// What it has kept, oldest first. All that is still in the socket came later.
-    pub fn finish(self) -> io::Result<VecDeque<Kept>> {
+    /// What it has kept, oldest first, and the reader of what came later.
+    pub fn finish(self) -> io::Result<(VecDeque<Kept>, SteadyReceiver)> {
         drop(self.running);
         self.thread.join().unwrap_or_else(|_| Err(io::Error::other("its first reader has failed")))
     }
@@ -63,6 +63,7 @@ impl EarlyReader {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use gridsum_udp::Receiver;
 
     #[test]
     fn what_does_not_fit_stays_in_the_socket() {
@@ -76,7 +77,7 @@ mod tests {
             std::thread::sleep(REST);
         }
         sender.send_to(b"second", socket.local_addr()).unwrap();
-        assert!(reader.finish().unwrap().iter().map(|kept| &*kept.bytes).eq([b"first"]));
+        assert!(reader.finish().unwrap().0.iter().map(|kept| &*kept.bytes).eq([b"first"]));
         socket.wait(Duration::from_secs(60));
         assert!(Receiver::new(&socket).read().unwrap().map(|it| it.bytes).eq([b"second"]));
     }
