@@ -17,17 +17,21 @@ const RELAY_BURST: u32 = 1;
 const FORWARDED: u32 = 1;
 /// The bit which says that a report of the meter is certified. No committee has an operator with its number.
 const CERTIFIED: u32 = 1 << 15;
+/// The bit which says that the meter has asked this relay for a note.
+const NOTED: u32 = 1 << 14;
 /// Shifted by an operator's number, the bit which says that its relay has shown a wrong short ticket for the meter.
 const GUESSED: u32 = 1 << 16;
 
 /// The threads that read the network share it.
 pub struct RelayMarks {
     /// For each slot, a bit mask. Bit `i` says that operator `i`'s relay has asked about the meter. [`FORWARDED`],
-    /// [`CERTIFIED`] and [`GUESSED`] are the other bits.
+    /// [`NOTED`], [`CERTIFIED`] and [`GUESSED`] are the other bits.
     marks: Vec<AtomicU32>,
     /// For each slot, the state of the meter's rate limit. The low 32 bits are the counter of its last relayed request.
     /// The high 32 bits are a time in seconds, which each relayed request moves on by [`RELAY_SPACING_S`].
     accounts: Vec<AtomicU64>,
+    /// How many marks have [`NOTED`].
+    noted: AtomicU64,
 }
 
 impl RelayMarks {
@@ -36,6 +40,7 @@ impl RelayMarks {
         Self {
             marks: (0..meters).map(|_| AtomicU32::default()).collect(),
             accounts: (0..meters).map(|_| AtomicU64::default()).collect(),
+            noted: AtomicU64::default(),
         }
     }
 
@@ -89,6 +94,17 @@ impl RelayMarks {
     /// Whether that relay's short tickets for the meter are to be ignored.
     pub fn has_guessed(&self, slot: Slot, relay: Operator) -> bool {
         self.marks[slot as usize].load(Relaxed) & GUESSED << relay.0 != 0
+    }
+
+    /// Notes that a meter has asked for a note, and so will come back for its receipt.
+    pub fn note_wants_note(&self, slot: Slot) {
+        let is_new = self.marks[slot as usize].fetch_or(NOTED, Relaxed) & NOTED == 0;
+        self.noted.fetch_add(is_new.into(), Relaxed);
+    }
+
+    /// How many meters have.
+    pub fn noted(&self) -> u64 {
+        self.noted.load(Relaxed)
     }
 
     /// Notes that a report of the meter is certified.

@@ -3,7 +3,7 @@
 //! A round answers meters from memory, many times faster than its list can be read from the disk. After an outage all
 //! meters wait for their receipts, and they are told to come back over half a minute. So the round stays for as long as
 //! many of them still ask. Meters on thin links fetch their receipts over minutes, and without the round each would have to
-//! ask a quorum in place of one relay. So if there are any, it stays for as long as anyone asks.
+//! ask a quorum in place of one relay. So if there are any, it stays while anyone asks, for as long as so many could need.
 
 use super::clock::MonotonicMs;
 
@@ -13,8 +13,10 @@ const STAY_MS_MIN: u64 = 10_000;
 const STAY_AFTER_BURST_MS: u64 = 35_000;
 /// The longest stay, so that hacked meters cannot keep a round in memory, or an old epoch's secrets from being erased.
 const STAY_MS_MAX: u64 = 90_000;
-/// The same if meters have taken notes.
+/// The same if many meters have taken notes.
 const NOTED_STAY_MS_MAX: u64 = 600_000;
+/// What each adds that has asked this relay for one. It stands for seven, whose receipts take this long on 18 kbit/s.
+const STAY_PER_NOTE_MS: u64 = 3_500;
 /// This many more questions after the cutoff count as a burst. The list on disk could answer fewer just as well.
 const BURST_QUESTIONS: u64 = 20_000;
 
@@ -36,10 +38,12 @@ impl RetirementTimer {
         Self { published_ms: now, until_ms: now, questions: 0, noted_lull_ms }
     }
 
-    /// Whether the round has stayed long enough. `questions` is how many it has had since the cutoff.
-    pub fn is_over(&mut self, now: MonotonicMs, questions: u64, has_notes: bool) -> bool {
-        let (burst, lull_ms, least_ms, most_ms) = match has_notes {
-            true => (1, self.noted_lull_ms, self.noted_lull_ms, NOTED_STAY_MS_MAX),
+    /// Whether the round has stayed long enough. `questions` is how many it has had since the cutoff, and `noted` how many
+    /// meters have asked it for notes.
+    pub fn is_over(&mut self, now: MonotonicMs, questions: u64, noted: u64) -> bool {
+        let needed_ms = self.noted_lull_ms.max(STAY_MS_MAX) + noted * STAY_PER_NOTE_MS;
+        let (burst, lull_ms, least_ms, most_ms) = match noted > 0 {
+            true => (1, self.noted_lull_ms, self.noted_lull_ms, needed_ms.min(NOTED_STAY_MS_MAX)),
             false => (BURST_QUESTIONS, STAY_AFTER_BURST_MS, STAY_MS_MIN, STAY_MS_MAX),
         };
         if questions >= self.questions + burst {
@@ -53,11 +57,14 @@ impl RetirementTimer {
 mod tests {
     use super::*;
 
+    /// One relay's share of 2,000 meters.
+    const MESH: u64 = 285;
+
     #[test]
     fn a_round_stays_while_a_crowd_asks_but_not_for_ever() {
         let stays_s = |before: u64, per_s: u64, for_s: u64| {
             let mut retirement = RetirementTimer::new(0, 60_000);
-            (0..).find(|&second| retirement.is_over(second * 1000, before + per_s * for_s.min(second), false))
+            (0..).find(|&second| retirement.is_over(second * 1000, before + per_s * for_s.min(second), 0))
         };
         assert_eq!([stays_s(0, 1_000, 999), stays_s(BURST_QUESTIONS, 0, 0)], [Some(10), Some(35)]);
         assert_eq!([stays_s(0, 50_000, 30), stays_s(0, 50_000, 999)], [Some(65), Some(90)]);
@@ -67,14 +74,14 @@ mod tests {
     fn it_stays_while_meters_on_a_thin_link_leave_the_next_window_to_readings() {
         let mut retirement = RetirementTimer::new(0, 55_000);
         let questions = |second: u64| second.min(105) + second.saturating_sub(175);
-        assert_eq!((0..300).find(|&second| retirement.is_over(second * 1000, questions(second), true)), None);
+        assert_eq!((0..300).find(|&second| retirement.is_over(second * 1000, questions(second), MESH)), None);
     }
 
     #[test]
-    fn it_stays_for_a_few_meters_that_have_taken_notes_but_for_ten_minutes_at_most() {
+    fn it_stays_for_a_few_stragglers_of_a_mesh_but_for_ten_minutes_at_most() {
         let stays_s = |for_s: u64| {
             let mut retirement = RetirementTimer::new(0, 60_000);
-            (0..).find(|&second| retirement.is_over(second * 1000, for_s.min(second) / 20, true))
+            (0..).find(|&second| retirement.is_over(second * 1000, for_s.min(second) / 20, MESH))
         };
         assert_eq!([0, 200, 999].map(stays_s), [155, 355, 600].map(Some));
     }

@@ -43,8 +43,6 @@ pub(crate) struct AdmissionQueue {
     pub relayed: Arc<RelayMarks>,
     /// How many of the files of reports that waited for it the round has been given.
     pub files_given: AtomicU16,
-    /// Whether a meter has asked for a note, and so will come back for its receipt.
-    pub has_notes: AtomicBool,
     /// For each slot: 0 until a report has come, 1 if only late ones have, and 2 once one has come on time.
     reported: Vec<AtomicU8>,
     /// For each slot, the meter's last fresh datagram. The low 32 bits are its counter, and the high 32 bits are the
@@ -105,7 +103,6 @@ impl AdmissionQueue {
             seat,
             relayed: RelayMarks::new(meters).into(),
             files_given: Default::default(),
-            has_notes: false.into(),
             reported: (0..meters).map(|_| AtomicU8::default()).collect(),
             polled: (0..meters).map(|_| AtomicU64::default()).collect(),
             queue: Mutex::default(),

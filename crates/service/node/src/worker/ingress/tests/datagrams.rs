@@ -378,16 +378,21 @@ fn a_damaged_datagram_brings_in_no_other_report_and_draws_no_longer_response() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: note-keeps-round")]
 fn one_meter_that_has_asked_for_a_note_cannot_keep_a_round_for_minutes() {
     play(async |mut rig| {
         let (report, mut timer) =
             (rig.report(0, OPEN), crate::worker::retirement::RetirementTimer::new(0, 20_000));
+        let (parcel, keys) = (rig.meters[0].parcel(OPEN, 1).unwrap(), rig.meters[0].ticket_keys().to_vec());
+        for counter in 1..200 {
+            let envelope =
+                Request::envelope_for(true, &parcel, &keys, gridsum_protocol::Operator(1), counter);
+            rig.send(0, &coap::observe(1, b"token", envelope), 1);
+        }
         let stay_s = (1..1000).step_by(20).find(|&second: &u32| {
             let ms = u64::from(second) * 1000;
             rig.send_at(rig.admission.cutoff + ms, 0, &rig.poll(&report, second), 1);
-            timer.is_over(ms, rig.admission.late_arrivals(), true)
+            timer.is_over(ms, rig.admission.late_arrivals(), rig.admission.relayed.noted())
         });
-        assert!(stay_s.unwrap() < 120, "known issue: note-keeps-round");
+        assert!((90..120).contains(&stay_s.unwrap()), "{stay_s:?}");
     });
 }
