@@ -15,8 +15,9 @@ const STAY_AFTER_BURST_MS: u64 = 35_000;
 const STAY_MS_MAX: u64 = 90_000;
 /// The same if many meters have taken notes.
 const NOTED_STAY_MS_MAX: u64 = 600_000;
-/// What each adds that has asked this relay for one. It stands for seven, whose receipts take this long on 18 kbit/s.
-const STAY_PER_NOTE_MS: u64 = 3_500;
+/// What each adds that has asked this relay for one. A full link needs minutes however few meters share it, and a relay sees
+/// only a seventh of them.
+const STAY_PER_NOTE_MS: u64 = 25_000;
 /// This many more questions after the cutoff count as a burst. The list on disk could answer fewer just as well.
 const BURST_QUESTIONS: u64 = 20_000;
 
@@ -57,8 +58,8 @@ impl RetirementTimer {
 mod tests {
     use super::*;
 
-    /// One relay's share of 2,000 meters.
-    const MESH: u64 = 285;
+    /// One relay's share of 130 meters.
+    const MESH: u64 = 18;
 
     #[test]
     fn a_round_stays_while_a_crowd_asks_but_not_for_ever() {
@@ -84,5 +85,12 @@ mod tests {
             (0..).find(|&second| retirement.is_over(second * 1000, for_s.min(second) / 20, MESH))
         };
         assert_eq!([0, 200, 999].map(stays_s), [155, 355, 600].map(Some));
+    }
+
+    /// A full link needs some 400 s for its receipts.
+    #[test]
+    fn it_stays_as_long_as_the_smallest_mesh_needs() {
+        let mut retirement = RetirementTimer::new(0, 110_000);
+        assert_eq!((0..).find(|&second| retirement.is_over(second * 1000, second, 50 / 7)), Some(430));
     }
 }
