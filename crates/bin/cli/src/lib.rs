@@ -24,7 +24,10 @@ pub const EXIT_CODES: &str = "Exit codes: 0 success; 1 the answer is no (a check
 pub fn printable(error: &anyhow::Error) -> String {
     const LINES_MAX: usize = 24;
     const LINE_CHARS_MAX: usize = 2000;
-    let text = format!("{error:#}");
+    // Some errors quote their cause, so that it is shown where the chain is not.
+    let mut causes = Vec::from_iter(error.chain().map(ToString::to_string));
+    causes.dedup_by(|cause, effect| effect.ends_with(&format!(": {cause}")));
+    let text = causes.join(": ");
     let line = |line: &str| {
         let mut shown: String = line.chars().take(LINE_CHARS_MAX).collect();
         shown += if shown.len() < line.len() { "..." } else { "" };
