@@ -5,16 +5,19 @@ use anyhow::Context;
 use gridsum_protocol::status::Expiry;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use sha2::{Digest, Sha256};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 use tokio_rustls::TlsAcceptor;
 use zeroize::Zeroizing;
+
+type Digests = [Option<[u8; 32]>; 2];
 
 /// The certificate in use, and where its successor will appear.
 pub(crate) struct Identity {
     files: Tls,
-    stamps: [Option<SystemTime>; 2],
+    /// Of the files when they were last read. A renewal may leave their times as they were.
+    digests: Digests,
     acceptor: TlsAcceptor,
     expiry: Expiry,
     /// The last one that was logged. It changes once a day.
@@ -25,8 +28,8 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub fn load(files: Tls) -> anyhow::Result<Self> {
-        let (stamps, (acceptor, expiry)) = (files.stamps(), files.read()?);
-        Ok(Self { files, stamps, acceptor, expiry, warning: None, failure: None })
+        let (digests, (acceptor, expiry)) = (files.digests(), files.read()?);
+        Ok(Self { files, digests, acceptor, expiry, warning: None, failure: None })
     }
 
     pub fn expiry(&self) -> Expiry {
@@ -50,10 +53,10 @@ impl Identity {
         self.warning = warning;
     }
 
-    /// A bad certificate leaves the old one in use, and is tried again: mending a mode or a group changes no stamp.
+    /// A bad certificate leaves the old one in use, and is tried again.
     fn reload(&mut self) {
-        let stamps = self.files.stamps();
-        if std::mem::replace(&mut self.stamps, stamps) == stamps && self.failure.is_none() {
+        let digests = self.files.digests();
+        if std::mem::replace(&mut self.digests, digests) == digests && self.failure.is_none() {
             return;
         }
         match self.files.read() {
@@ -83,8 +86,9 @@ impl Tls {
         Ok(self.read()?.1)
     }
 
-    fn stamps(&self) -> [Option<SystemTime>; 2] {
-        [&self.certificate, &self.key].map(|file| file.metadata().and_then(|about| about.modified()).ok())
+    fn digests(&self) -> Digests {
+        [&self.certificate, &self.key]
+            .map(|file| Some(Sha256::digest(&*Zeroizing::new(std::fs::read(file).ok()?)).into()))
     }
 
     fn read(&self) -> anyhow::Result<(TlsAcceptor, Expiry)> {
@@ -121,6 +125,7 @@ fn expiry(certificate: &CertificateDer<'_>) -> Option<Expiry> {
 mod tests {
     use super::*;
     use std::fs::{self, File};
+    use std::time::SystemTime;
 
     #[test]
     fn a_renewal_that_could_not_be_read_is_tried_again_though_its_time_is_the_same() -> anyhow::Result<()> {
@@ -143,6 +148,10 @@ mod tests {
         put(&new.certificate, &new.key, 2)?;
         identity.refresh();
         assert!(identity.expiry() > first);
+        // Tools that build images give all files one time.
+        put(&old.certificate, &old.key, 2)?;
+        identity.refresh();
+        assert_eq!(identity.expiry(), first);
         Ok(())
     }
 }
