@@ -181,3 +181,35 @@ fn a_write_that_fails_does_not_end_a_live_run() {
     let home = Home::open(&meter.folder.path().join("meter"), meter.rehearsal.sign().unwrap().into(), |_| {});
     assert_eq!(home.unwrap().peek(|it| it.reading(0)), Some(421));
 }
+
+#[test]
+fn the_reason_for_refusing_a_header_is_given_once() {
+    let (succeeded, log) = Meter::new().run("--csv", "time,Import T1 kWh\n");
+    assert_eq!((succeeded, log.matches("`import_wh` is missing").count()), (false, 1), "{log}");
+}
+
+/// The intervals are far shorter than the timeout, so no try is given up.
+#[test]
+fn a_meter_that_gets_no_answers_says_so_though_each_try_is_replaced() {
+    let mut meter = Meter::new();
+    meter.rehearsal.terms.schedule = Schedule::new(meter.start_s * 1000, 2_000, 2_000);
+    std::fs::write(meter.folder.path().join("committee.toml"), meter.rehearsal.sign().unwrap().to_toml())
+        .unwrap();
+    let mut run = meter.command("run --csv --timeout 3600");
+    let mut run = run.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut input, mut log) =
+        (run.stdin.take().unwrap(), BufReader::new(run.stderr.take().unwrap()).lines());
+    writeln!(input, "time,import_wh,export_wh").unwrap();
+    (0..60)
+        .map(|step| now_ms() / 1000 + step)
+        .for_each(|it| writeln!(input, "{it},{},0", it % 100_000).unwrap());
+    let (stop, stopped) = std::sync::mpsc::channel::<()>();
+    let ender = std::thread::spawn(move || {
+        let _ = stopped.recv_timeout(Duration::from_secs(90));
+        run.kill().and_then(|()| run.wait()).unwrap();
+    });
+    let has_said = log.any(|line| line.unwrap().contains("no receipt has come yet"));
+    drop(stop);
+    ender.join().unwrap();
+    assert!(has_said);
+}

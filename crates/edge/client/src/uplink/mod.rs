@@ -140,16 +140,23 @@ impl Uplink {
         select_all(self.servers.iter_mut().map(|server| Box::pin(server.ready()))).await;
     }
 
-    /// Forgets the queries about an interval's report, once the device has finished with it. Returns a line for each
-    /// thing that went wrong, with the names of the servers that it concerns.
+    /// Forgets the queries about an interval's report, once the device has finished with it. Returns its [`Self::troubles`].
     pub fn end_report(&mut self, interval: Interval) -> Vec<String> {
+        let troubles = self.troubles(interval);
+        self.servers.iter_mut().for_each(|server| server.end_report(interval));
+        troubles
+    }
+
+    /// A line for each thing that has gone wrong with an interval's report, with the names of the servers that it concerns.
+    pub fn troubles(&mut self, interval: Interval) -> Vec<String> {
         let mut reasons: Vec<(String, String)> = Vec::new();
         self.servers.sort_by(|one, other| one.name.cmp(&other.name));
-        for server in &mut self.servers {
-            let Some(trouble) = server.end_report(interval) else { continue };
+        for server in &self.servers {
+            let last = server.troubles().filter(|(about, _)| *about == interval).last();
+            let Some((_, trouble)) = last.filter(|(_, trouble)| !trouble.is_empty()) else { continue };
             match reasons.iter_mut().find(|(_, other)| *other == trouble) {
                 Some((names, _)) => *names = format!("{names}, {}", server.name),
-                None => reasons.push((server.name.clone(), trouble)),
+                None => reasons.push((server.name.clone(), trouble.into())),
             }
         }
         reasons.into_iter().map(|(names, trouble)| format!("{names}: {trouble}")).collect()

@@ -159,12 +159,9 @@ impl Server {
         self.queries.iter().filter_map(|query| Some((query.interval()?, query.trouble.as_str())))
     }
 
-    /// Forgets the queries about a report, and returns what last went wrong with them.
-    pub fn end_report(&mut self, interval: Interval) -> Option<String> {
-        let last = self.queries.iter().rfind(|query| query.interval() == Some(interval));
-        let trouble = last.map(|query| query.trouble.clone()).filter(|trouble| !trouble.is_empty());
+    /// Forgets the queries about a report.
+    pub fn end_report(&mut self, interval: Interval) {
         self.queries.retain(|query| query.interval() != Some(interval));
-        trouble
     }
 
     /// Finds the query that an outgoing datagram belongs to, and updates it. A new token begins a new query.
