@@ -23,8 +23,10 @@ const PERIOD: Duration = Duration::from_millis(500);
 /// A file with the parcels that still lack `f + 1` operators' tags. While there are none, there is no file.
 pub struct ParcelFile {
     path: PathBuf,
-    /// If not, the file is only emptied of what an earlier process has left.
-    is_written: bool,
+    /// If not, the file is kept only for what an earlier process has left in it.
+    is_for_mesh: bool,
+    /// Such a gateway's claim, until the last of those is done.
+    borrowed: Mutex<Option<Claim>>,
     /// By their numbers, which rise as they come.
     under_way: Mutex<BTreeMap<u64, (Parcel, UploadTags)>>,
     next: AtomicU64,
@@ -67,7 +69,7 @@ impl ParcelFile {
         let end = Instant::now() + patience;
         loop {
             if let Some(claim) = Claim::take(&path) {
-                return Ok((Self { is_written: true, ..Self::only_left_over(path) }, claim));
+                return Ok((Self { is_for_mesh: true, ..Self::only_left_over(path) }, claim));
             }
             anyhow::ensure!(
                 Instant::now() < end,
@@ -78,24 +80,21 @@ impl ParcelFile {
         }
     }
 
-    /// For a gateway that keeps no parcels on disk. It takes over any that have been left here, and removes their file.
+    /// For a gateway that keeps no parcels on disk. It takes over any that have been left here, and removes their file once
+    /// operators have them.
     pub fn only_left_over(path: PathBuf) -> Self {
-        let (under_way, next, written, is_failing) = Default::default();
-        Self { path, is_written: false, under_way, next, written, is_failing }
+        let (borrowed, under_way, next, written, is_failing) = Default::default();
+        Self { path, is_for_mesh: false, borrowed, under_way, next, written, is_failing }
     }
 
     /// What an earlier process has left.
     pub(crate) fn left_over(&self) -> Vec<Parcel> {
-        if self.is_written {
-            return self.read();
+        if !self.is_for_mesh {
+            let was_used = self.path.exists() || self.path.with_added_extension("lock").exists();
+            let Some(claim) = was_used.then(|| Claim::take(&self.path)).flatten() else { return Vec::new() };
+            *self.borrowed.lock() = Some(claim);
         }
-        let was_used = self.path.exists() || self.path.with_added_extension("lock").exists();
-        let Some(_claim) = was_used.then(|| Claim::take(&self.path)).flatten() else { return Vec::new() };
-        let parcels = self.read();
-        if let Err(error) = Draft::remove_abandoned(&self.path).and_then(|()| self.remove()) {
-            tracing::error!(%error, "cannot remove {}, which has whole reports", self.path.display());
-        }
-        parcels
+        self.read()
     }
 
     /// Unlike writing an empty list, this works on a full disk.
@@ -130,7 +129,7 @@ impl ParcelFile {
 
     /// Saves the parcels with lower numbers than this.
     pub(crate) async fn save(self: &Arc<Self>, before: u64) {
-        if !self.is_written {
+        if !self.is_for_mesh && self.borrowed.lock().is_none() {
             return;
         }
         let file = self.clone();
@@ -158,6 +157,7 @@ impl ParcelFile {
             }
             *written = Some(numbers);
         }
+        self.borrowed.lock().take_if(|_| parcels.is_empty());
         Ok(())
     }
 }

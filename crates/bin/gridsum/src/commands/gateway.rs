@@ -31,9 +31,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE", env = "GRIDSUM_HANDOVERS")]
     handovers: Option<PathBuf>,
     /// Where meters reach the gateway, by CoAP over UDP and by HTTP
-    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "0.0.0.0:7300")]
+    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "[::]:7300")]
     listen: SocketAddr,
-    /// The rate of a thin link that meters share, both ways together. Receipts then wait for room on it. Give each of several links with its meters' network, as in 10.1.0.0/16=150. Parcels that no operator has yet are kept beside --handovers, in FILE.parcels
+    /// The rate of a thin link that meters share, both ways together. Receipts then wait for room on it. Give each of several links with its meters' network, as in 10.1.0.0/16=150. Parcels that no operator has yet are kept beside --handovers, in FILE.parcels, or else in the working folder
     #[arg(long, value_name = "[NETWORK=]KBIT/S", env = "GRIDSUM_LINK_KBIT_S", value_delimiter = ',')]
     link_kbit_s: Vec<Mesh>,
     /// Where /metrics is served, without TLS or tokens [default: 127.0.0.1:7490, or else a free port]
@@ -91,14 +91,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_GATEWAY_")?;
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
-    let (parcel_file, _claim) = match args.handovers.as_ref().map(|it| it.with_added_extension("parcels")) {
-        Some(path) if !limits.meshes.is_empty() => Some(ParcelFile::claim(path, CLAIM_PATIENCE)?).unzip(),
-        path => (path.map(ParcelFile::only_left_over), None),
+    // Its meters know a gateway by its address, so that is what lasts across a restart.
+    let by_address = || format!("gateway-{}-{}", args.listen.ip(), args.listen.port()).into();
+    let parcels = args.handovers.clone().unwrap_or_else(by_address).with_added_extension("parcels");
+    let (parcel_file, _claim) = match limits.meshes.is_empty() {
+        true => (Some(ParcelFile::only_left_over(parcels)), None),
+        false => Some(ParcelFile::claim(parcels, CLAIM_PATIENCE)?).unzip(),
     };
     let listeners = Listeners::bind(args.listen, args.admin_listen, &settings)?;
-    if parcel_file.is_none() && !limits.meshes.is_empty() {
-        tracing::warn!("without --handovers, a restart loses the parcels that no operator has yet");
-    }
     gridsum_gateway::runtime()?.block_on(async {
         let access = to_operators(args.ca.as_deref())?;
         // A pipe can be read only once.

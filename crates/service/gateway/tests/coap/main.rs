@@ -61,6 +61,13 @@ fn the_parcels_of_a_gateway_that_reaches_no_operator_outlive_its_deaths() {
     drop(second);
     assert!(has_all());
 
+    // It is started without a mesh's settings by mistake, and is cut off too.
+    let (old, _held) = (inode(), std::fs::File::open(&path).unwrap());
+    let plain = Site::for_no_mesh([Role::Dead; 7], &path);
+    until(|| inode() != old);
+    drop(plain);
+    assert!(has_all());
+
     let third = Site::for_a_mesh(0, [ACKS; 7], &path);
     until(|| third.events("receipt") == 40 && !path.exists());
 }
