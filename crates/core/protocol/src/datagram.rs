@@ -33,6 +33,8 @@ pub const DEFERRAL_MS_MIN: u16 = 60_000;
 
 /// A handover travels in pieces of this size.
 pub const PIECE_BYTES_MAX: usize = 1024;
+/// Or of this size, on a path that drops those. Its datagram is shorter than any report's.
+pub const SMALL_PIECE_BYTES: usize = 384;
 /// Every meter is built to follow a handover of this length. A ceremony makes no longer one unless each operator says so.
 pub const HANDOVER_BYTES_USUAL: usize = 8192;
 

@@ -2,11 +2,18 @@
 
 use super::{Enquiry, Receipt, Sealed, SealedCall};
 use crate::Hash;
+use crate::datagram::SMALL_PIECE_BYTES;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A calendar is fetched in pieces of this length, and a shorter last one.
 pub const PIECE_BYTES: usize = 1024;
+/// Added to a piece's index, it has the calendar cut into pieces of [`SMALL_PIECE_BYTES`] instead.
+pub const SMALL_PIECES: u8 = 128;
+
+fn piece_bytes(index: u8) -> usize {
+    if index < SMALL_PIECES { PIECE_BYTES } else { SMALL_PIECE_BYTES }
+}
 
 /// From a meter.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,7 +24,7 @@ pub enum Request {
     Piece {
         /// The calendar's digest.
         calendar: Hash,
-        /// Counts from 0.
+        /// Counts from 0, or from [`SMALL_PIECES`].
         index: u8,
     },
     /// Answered by [`Response::Receipt`].
@@ -29,7 +36,7 @@ impl Request {
     pub fn response_bytes_max(&self) -> usize {
         1 + match self {
             Self::Enquiry(_) => SealedCall::BYTES,
-            Self::Piece { .. } => 5 + PIECE_BYTES,
+            Self::Piece { index, .. } => 5 + piece_bytes(*index),
             Self::Statement(_) => size_of::<Receipt>(),
         }
     }
@@ -59,9 +66,9 @@ pub enum Response {
 impl Response {
     /// One piece of a signed calendar, given what [`crate::wire::encode_versioned`] makes of it.
     pub fn piece(encoded: &[u8], index: u8) -> Self {
-        match encoded.chunks(PIECE_BYTES).nth(index.into()) {
+        match encoded.chunks(piece_bytes(index)).nth((index % SMALL_PIECES).into()) {
             Some(bytes) => {
-                Self::Piece { count: encoded.len().div_ceil(PIECE_BYTES) as u8, bytes: bytes.into() }
+                Self::Piece { count: encoded.len().div_ceil(piece_bytes(index)) as u8, bytes: bytes.into() }
             }
             None => Self::Refused(Refusal::UnknownCalendar),
         }

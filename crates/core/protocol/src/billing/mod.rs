@@ -19,7 +19,7 @@ mod statement;
 pub use backing::Backing;
 pub use calendar::{Approval, Bands, Calendar, CalendarError, SignedCalendar, Stay};
 pub use call::{Call, Enquiry, SealedCall, SignedCall};
-pub use message::{PIECE_BYTES, Refusal, Request, Response, batch};
+pub use message::{PIECE_BYTES, Refusal, Request, Response, SMALL_PIECES, batch};
 pub use office::{OfficeKeys, OfficeSecret};
 pub use statement::{Figure, OpenFalls, Receipt, Sealed, SignedStatement, Statement};
 

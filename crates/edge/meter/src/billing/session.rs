@@ -5,13 +5,14 @@ use crate::{Error, Meter, Storage};
 use alloc::vec::Vec;
 use gridsum_crypto::hash_secret;
 use gridsum_protocol::billing::{CALENDAR_BYTES_MAX, Enquiry, PIECE_BYTES, Refusal, Request, Response};
-use gridsum_protocol::billing::{Call, SignedCalendar, SignedCall};
+use gridsum_protocol::billing::{Call, SMALL_PIECES, SignedCalendar, SignedCall};
+use gridsum_protocol::datagram::SMALL_PIECE_BYTES;
 use gridsum_protocol::{Interval, UnixMs, wire};
 
 /// Sends the statements that lack a receipt, asks whether another is due, and if so makes and sends that too.
 ///
 /// Send [`Self::request`] until it is answered, give the answer to [`Self::handle`], and go on until there is no
-/// request left. It may be dropped at any moment. No answer can make it last more than some thirty requests.
+/// request left. It may be dropped at any moment. No answer can make it last more than some forty requests.
 pub struct BillingSession {
     request: Option<Request>,
     /// The question whether a statement is due. It is taken from here when it is sent.
@@ -27,6 +28,8 @@ struct Download {
     enquiry: Enquiry,
     call: SignedCall,
     bytes: Vec<u8>,
+    /// The index of the next piece.
+    index: u8,
     /// Statements that end by this interval may have to make room. They are first sent once more, since the office may
     /// have lost them after its receipt.
     leaving_until: Interval,
@@ -55,6 +58,13 @@ impl BillingSession {
     /// What to send, unless the session is over.
     pub fn request(&self) -> Option<&Request> {
         self.request.as_ref()
+    }
+
+    /// Asks for a calendar in small pieces instead, unless a piece has come. It is for a path that drops long datagrams.
+    pub fn ask_for_less(&mut self) {
+        if let Some(Request::Piece { index: index @ 0, .. }) = &mut self.request {
+            *index = SMALL_PIECES;
+        }
     }
 
     /// The last thing that went wrong. Another way to the office may do better.
@@ -104,17 +114,28 @@ impl BillingSession {
                         let leaving_until = leaving.last().map_or(0, |it| it.until);
                         let is_verified = leaving_until > 0
                             && answered.answers.last().is_some_and(|it| call.verify(&enquiry, &it.office));
-                        self.download =
-                            Some(Download { enquiry, call, bytes: Vec::new(), leaving_until, is_verified });
+                        self.download = Some(Download {
+                            enquiry,
+                            call,
+                            bytes: Vec::new(),
+                            index: 0,
+                            leaving_until,
+                            is_verified,
+                        });
                         self.tried_until = if is_verified { 0 } else { self.tried_until };
                     }
                 }
             }
             (Request::Piece { index, .. }, Response::Piece { count, bytes }) => {
                 let mut download = self.download.take().ok_or(BillingError::Forged)?;
-                let (is_last, bytes_max) = (index + 1 == count, usize::from(count) * PIECE_BYTES);
-                let fits = bytes.len() == PIECE_BYTES || (is_last && bytes.len() < PIECE_BYTES);
-                if !fits || index >= count || bytes_max > CALENDAR_BYTES_MAX {
+                // A long first piece is a late answer to an earlier try.
+                let index = if index == SMALL_PIECES && bytes.len() > SMALL_PIECE_BYTES { 0 } else { index };
+                let size = if index < SMALL_PIECES { PIECE_BYTES } else { SMALL_PIECE_BYTES };
+                let (number, bytes_max) =
+                    (index % SMALL_PIECES, (usize::from(count) * size).min(CALENDAR_BYTES_MAX));
+                let is_last = number + 1 == count;
+                let fits = bytes.len() == size || (is_last && bytes.len() < size);
+                if !fits || number >= count || download.bytes.len() + bytes.len() > bytes_max {
                     return Err(BillingError::Forged);
                 }
                 download
@@ -122,6 +143,7 @@ impl BillingSession {
                     .try_reserve_exact(bytes_max - download.bytes.len())
                     .or(Err(BillingError::Forged))?;
                 download.bytes.extend_from_slice(&bytes);
+                download.index = if is_last { 0 } else { index + 1 };
                 if is_last {
                     let signed = download.finish()?;
                     // The office lacks a period that this meter is past, and of which it holds nothing.
@@ -167,13 +189,10 @@ impl BillingSession {
     fn next_request(&mut self, meter: &mut Meter<impl Storage>) -> Result<Option<Request>, Error> {
         let leaving_until =
             self.download.as_ref().map(|it| if it.is_verified { it.leaving_until } else { 0 });
-        if let Some(Download { call, bytes, .. }) = &self.download
+        if let Some(Download { call, index, .. }) = &self.download
             && leaving_until <= Some(self.tried_until)
         {
-            return Ok(Some(Request::Piece {
-                calendar: call.call.calendar,
-                index: (bytes.len() / PIECE_BYTES) as u8,
-            }));
+            return Ok(Some(Request::Piece { calendar: call.call.calendar, index: *index }));
         }
         let answers = meter.answers()?;
         let mut untried = answers.iter().filter(|it| it.until > self.tried_until);

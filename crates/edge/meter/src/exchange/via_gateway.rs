@@ -29,6 +29,7 @@ const DEFERRED_READING_BYTES: u32 = 512;
 const PROBE_LEFT_MS_MIN: u64 = 4_000;
 /// A deferral without tags is checked after this long at most.
 const CHECK_MS_MAX: u64 = 16_000;
+const SILENT_POLLS_MAX: u8 = 2;
 
 /// One report on its way through a gateway.
 pub struct ViaGateway {
@@ -42,6 +43,8 @@ pub struct ViaGateway {
     is_deferred: bool,
     /// Whether it was one that is still to be checked.
     is_doubted: bool,
+    /// How many polls in a row have had no answer.
+    silent_polls: u8,
     /// What each operator's tag must be.
     tags: Vec<UploadTag>,
     outcome: Option<(Verdict, Receipt)>,
@@ -67,6 +70,7 @@ impl ViaGateway {
             notice: None,
             is_deferred: false,
             is_doubted: false,
+            silent_polls: 0,
             outcome: None,
         }
     }
@@ -91,7 +95,13 @@ impl ViaGateway {
             self.timer.due = self.timer.due.max(now.saturating_add(self.thin_timeout_ms(link, left_ms)));
         }
         let payload = match self.notice {
+            // A poll is longer than the parcel, which draws the receipt too, and some paths drop it for that.
+            Some(Notice::Pending) if !self.is_doubted && self.silent_polls == SILENT_POLLS_MAX => {
+                self.silent_polls = 0;
+                Request::parcel(&self.parcel)
+            }
             Some(Notice::Pending) if !self.is_doubted => {
+                self.silent_polls += 1;
                 Request::parcel_poll(&self.parcel.digest(), self.committee.threshold())
             }
             _ if is_probe => Request::parcel_probe(&self.parcel.digest()),
@@ -148,7 +158,7 @@ impl ViaGateway {
                 if !self.is_deferred {
                     self.timer.ask_again_in_time(now, &self.times);
                 }
-                self.notice = Some(notice);
+                (self.notice, self.silent_polls) = (Some(notice), 0);
                 true
             }
             Some((_, response)) => {

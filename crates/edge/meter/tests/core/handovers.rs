@@ -136,6 +136,33 @@ fn a_meter_on_a_narrow_link_follows_a_rotation_though_only_the_pieces_are_slow()
     }
 }
 
+/// The path drops what is longer than 512 bytes. No response is longer than its request.
+#[test]
+fn a_meter_behind_a_small_modem_follows_a_rotation_and_one_that_it_has_missed() {
+    for (round_trip_ms, gateways) in [50, 1_000, 7_000].into_iter().flat_map(|ms| [(ms, 0), (ms, 1)]) {
+        let (mut link, mut dropped) = (Link::new(gateways, 1), 0);
+        let reply = &mut |_, request: &Request, response| match request {
+            Request::Handover(wanted)
+                if coap::request(0, &[0; 8], Request::handover(*wanted)).len() > 512 =>
+            {
+                dropped += 1;
+                None
+            }
+            _ => Some((round_trip_ms, response)),
+        };
+        link.run(close(2), reply);
+        link.world.hand_over(2);
+        assert!(link.saves(15, 60_000, reply), "{round_trip_ms} ms, {gateways} gateways");
+        link.world.hand_over(20);
+        link.now = close(40);
+        assert!(
+            link.saves(40, 60_000, reply) || round_trip_ms > 1_000,
+            "{round_trip_ms} ms, {gateways} gateways"
+        );
+        assert!(link.saves(41, 60_000, reply) && dropped > 0, "{round_trip_ms} ms, {gateways} gateways");
+    }
+}
+
 /// Only each question's last try is answered, for a day. The meter is then cut off, and misses a rotation.
 #[test]
 fn a_flood_that_takes_the_short_requests_does_not_pass_for_a_slow_link() {

@@ -222,6 +222,17 @@ fn a_parcel_that_the_gateway_lacks_is_sent_again_despite_a_deferral() {
 }
 
 #[test]
+fn a_receipt_that_was_not_ready_is_fetched_over_a_path_that_drops_polls_for_their_length() {
+    let world = World::new(7);
+    let (mut meter, mut gateway, mut dropped) = (world.via_gateway(CLOSE), Servers::new(&world, 3_000), 0);
+    Link::GOOD.run(&mut meter, CLOSE..END, |to, now, it| {
+        dropped += usize::from(it.len() > 512);
+        (it.len() <= 512).then(|| gateway.serve(to, now, it)).flatten()
+    });
+    assert_eq!((verdict(&meter), dropped > 0), (Some(Verdict::Saved), true));
+}
+
+#[test]
 fn even_if_a_forger_answers_every_request_first() {
     let world = World::new(7);
     for forged in [Response::deferral(150), Response::Hint { notice: Notice::Pending, wait_ms: 30_000 }] {

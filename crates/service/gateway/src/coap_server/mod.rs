@@ -20,7 +20,7 @@ use crate::gateway::Gateway;
 use crate::metrics::Event;
 use gridsum_client::{UploadTags, Uploader, now_ms};
 use gridsum_protocol::answer::Notice;
-use gridsum_protocol::datagram::{HOLD_MS, PIECE_BYTES_MAX, Request, Response, Wanted};
+use gridsum_protocol::datagram::{HOLD_MS, PIECE_BYTES_MAX, Request, Response, SMALL_PIECE_BYTES, Wanted};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Hash, billing, coap};
@@ -161,7 +161,9 @@ impl CoapServer {
                 return Some(ReceivedParcel { at, requester, digest: parcel.digest(), parcel });
             }
             Ok((requester, Request::ParcelPoll(digest))) => Deferred::Poll(requester, digest),
-            Ok((requester, Request::Handover(wanted))) if wanted.bytes == PIECE_BYTES_MAX => {
+            Ok((requester, Request::Handover(wanted)))
+                if matches!(wanted.bytes, PIECE_BYTES_MAX | SMALL_PIECE_BYTES) =>
+            {
                 self.send_piece(requester, wanted);
                 return None;
             }

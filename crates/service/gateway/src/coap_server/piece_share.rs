@@ -3,7 +3,7 @@
 //! Each is drawn by lot, so there is no allowance that a stranger could use up, and no turn that it could take. A meter
 //! starts again after three silences, and would hardly ever win for every piece. So whoever wins gets the rest too.
 
-use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Response, Wanted};
+use gridsum_protocol::datagram::{Response, SMALL_PIECE_BYTES, Wanted};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use std::hash::{BuildHasher, RandomState};
@@ -36,17 +36,18 @@ impl PieceShare {
         wanted.bytes == 0 || self.lots.random_ratio(1, ODDS)
     }
 
-    /// Expects the request for the next piece, if this one was whole. So short requests win nothing that is long.
+    /// Expects the request for the next piece, of the same length, if this one was whole. So short requests win nothing that is long.
     pub fn note_sent(&mut self, to: SocketAddr, wanted: Wanted, piece: &Response) {
-        if matches!(piece, Response::Piece { bytes, .. } if bytes.len() == PIECE_BYTES_MAX) {
-            let offset = wanted.offset.saturating_add(PIECE_BYTES_MAX as u32);
+        if matches!(piece, Response::Piece { bytes, .. } if bytes.len() == wanted.bytes.max(SMALL_PIECE_BYTES))
+        {
+            let offset = wanted.offset.saturating_add(wanted.bytes as u32);
             let (place, fingerprint) = self.place(to, Wanted { offset, ..wanted });
             *place = fingerprint;
         }
     }
 
-    fn place(&mut self, address: SocketAddr, Wanted { epoch, offset, .. }: Wanted) -> (&mut u64, u64) {
-        let fingerprint = self.hasher.hash_one((address, epoch, offset));
+    fn place(&mut self, address: SocketAddr, Wanted { epoch, offset, bytes }: Wanted) -> (&mut u64, u64) {
+        let fingerprint = self.hasher.hash_one((address, epoch, offset, bytes));
         (&mut self.expected[fingerprint as usize % PLACES], fingerprint)
     }
 }
@@ -54,6 +55,7 @@ impl PieceShare {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use gridsum_protocol::datagram::PIECE_BYTES_MAX;
 
     /// Asks for a piece of a handover that has eight, and returns whether it came.
     fn ask(share: &mut PieceShare, port: u16, piece: u32) -> bool {
@@ -71,6 +73,18 @@ mod tests {
         let mut share = PieceShare::new([1; 32]);
         let turn = |port: &u16| (0..8).all(|piece| (0..3).any(|_| ask(&mut share, *port, piece)));
         assert!((150..200).contains(&(0..1_000).filter(turn).count()));
+    }
+
+    #[test]
+    fn a_small_piece_wins_the_next_small_one_and_nothing_longer() {
+        let (mut share, from) = (PieceShare::new([1; 32]), SocketAddr::from(([192, 0, 2, 1], 1)));
+        let mut wins = |bytes| {
+            let piece = Response::Piece { total: 8192, bytes: vec![0; SMALL_PIECE_BYTES] };
+            share.note_sent(from, Wanted { epoch: 1, offset: 0, bytes: SMALL_PIECE_BYTES }, &piece);
+            share.allows(from, Wanted { epoch: 1, offset: SMALL_PIECE_BYTES as u32, bytes })
+        };
+        assert!((0..100).all(|_| wins(SMALL_PIECE_BYTES)));
+        assert!((0..100).filter(|_| wins(PIECE_BYTES_MAX)).count() < 20);
     }
 
     #[test]
