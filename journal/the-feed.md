@@ -78,8 +78,8 @@ These details hold for version 0.3. [The manual](../docs/reading.md#feed-scada-o
 
 | metric, by `level`, `name` and `parent` | is there |
 |---|---|
-| `gridsum_load_kilowatts` | if the quality is 1 or 2 |
-| `gridsum_partial_load_kilowatts` | if it is 3 |
+| `gridsum_load_kilowatts` | if the quality is 1 or 2, or the system lacks only districts that no total can cover |
+| `gridsum_partial_load_kilowatts` | otherwise, if it is 3 |
 | `gridsum_load_coverage_ratio` | unless it is 0 |
 | `gridsum_load_quality` | always |
 

@@ -14,7 +14,6 @@ import requests
 import test_feed
 from conftest import GRIDSUM, ROOT, run_past
 from gridsum import Client
-from known_issues import demand, known_issue
 from python.support import Network
 from test_feed import assert_no_gap, until
 
@@ -169,7 +168,6 @@ def test_live_ends_with_the_figures_and_a_feed_without_totals_says_stale(room, t
     soon(lambda: room.lines("status")[-1].startswith("stale"))
 
 
-@known_issue("refused-name-passes-for-live")
 def test_a_name_that_the_broker_refuses_is_not_live(room, past):
     (room.folder / "rights").write_text("topic deny gridsum/district/District 003\ntopic #\n")
     room.broker("allow_anonymous true\nacl_file rights")
@@ -177,7 +175,7 @@ def test_a_name_that_the_broker_refuses_is_not_live(room, past):
     room.feed(past, room.mqtt)
     until(lambda: room.heard("district/District 004") and len(room.heard("status")) > 2)
     assert not room.heard("district/District 003")
-    demand("live" not in room.heard("status"), "the feed is live")
+    assert "live" not in room.heard("status")
 
 
 def test_a_level_that_the_broker_refuses_is_not_live_and_holds_up_no_interval(room, past):
@@ -239,8 +237,12 @@ def test_python_passes_over_no_interval_for_a_fault_of_the_network(past, by_prox
     assert [table.interval[0] for table in tables] == [10, 11, 12]
 
 
-@pytest.mark.parametrize("end", ["terminate", pytest.param("kill", marks=known_issue("killed-feed-leaves-figure"))])
+@pytest.mark.parametrize("end", ["terminate", "kill"])
 def test_a_feed_that_is_stopped_takes_its_figures_back_for_those_who_know_no_expiry(room, past, end):
+    """One that is killed cannot, and its figure says how long it holds.
+
+    Pins a limit: journal/bugs/bug-killed-feed-leaves-figure.md.
+    """
     room.broker()
     room.subscribe()
     feed = room.feed(past, room.mqtt)
@@ -249,7 +251,8 @@ def test_a_feed_that_is_stopped_takes_its_figures_back_for_those_who_know_no_exp
     feed.wait(60)
     until(lambda: room.heard("status")[-1:] == ["offline"])
     hear_the_rest(room)
-    demand(room.heard("district/District 003")[-1]["kw"] is None, "the last that a bridge hears is a good figure")
+    last = room.heard("district/District 003")[-1]
+    assert (last["kw"] is None) == (end == "terminate") and last["valid_until_utc"] > last["end_utc"]
 
 
 def test_a_feed_that_is_stopped_leaves_the_figures_of_another(room, past):

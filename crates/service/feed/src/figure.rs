@@ -2,6 +2,7 @@
 
 use gridsum_areas::{Level, Tree};
 use gridsum_client::reader::Reader;
+use gridsum_protocol::cover::Rule;
 use gridsum_protocol::outage::OVERALL_LOW_PERCENT;
 use gridsum_protocol::row::utc;
 use gridsum_protocol::totals::{Publication, Statement};
@@ -45,6 +46,9 @@ pub(crate) struct Figure {
     pub coverage: f64,
     pub missing_districts: usize,
     pub missing: Vec<String>,
+    /// Whether all that it lacks are districts which no total can cover, however many of their meters report.
+    #[serde(skip)]
+    pub is_as_whole_as_ever: bool,
 }
 
 impl Figure {
@@ -72,7 +76,20 @@ impl Figure {
             coverage: basis_points as f64 / 10_000.0,
             missing_districts: 0,
             missing: Vec::new(),
+            is_as_whole_as_ever: false,
         }
+    }
+
+    fn of_system(total: &Statement, districts: &[Statement], rule: Rule, interval_ms: u64) -> Self {
+        let fates = rule.apply_barring(districts.iter().map(|it| (it.count(), it.is_barred()))).fates;
+        let at_best = rule.apply(districts.iter().map(|it| it.count().at_best())).fates;
+        let left_out = (districts.iter().zip(fates).zip(at_best))
+            .filter(|((it, fate), _)| it.enrolled > 0 && !fate.is_in_system_total());
+        let (names, at_best): (Vec<_>, Vec<_>) =
+            left_out.flat_map(|((it, _), at_best)| Some((it.district.as_deref()?, at_best))).unzip();
+        let is_as_whole_as_ever = at_best.iter().all(|fate| !fate.is_in_system_total());
+        let figure = Self::new(Level::System, SYSTEM, None, Some(total), interval_ms);
+        Self { is_as_whole_as_ever, ..figure.lacking(names.len(), names) }
     }
 
     fn lacking<'a>(self, districts: usize, names: impl IntoIterator<Item = &'a str>) -> Self {
@@ -121,18 +138,12 @@ impl Snapshot {
             Some(name) => {
                 Figure::new(Level::District, name, tree.parent_of(name), Some(total), schedule.interval_ms)
             }
-            None => {
-                let (districts, rule) =
-                    (publication.districts(), reader.committee_at(interval).terms().rule());
-                let fates = rule.apply_barring(districts.iter().map(|it| (it.count(), it.is_barred()))).fates;
-                let left_out = districts
-                    .iter()
-                    .zip(fates)
-                    .filter(|(it, fate)| it.enrolled > 0 && !fate.is_in_system_total());
-                let names = Vec::from_iter(left_out.flat_map(|(it, _)| it.district.as_deref()));
-                Figure::new(Level::System, SYSTEM, None, Some(total), schedule.interval_ms)
-                    .lacking(names.len(), names)
-            }
+            None => Figure::of_system(
+                total,
+                publication.districts(),
+                reader.committee_at(interval).terms().rule(),
+                schedule.interval_ms,
+            ),
         });
         let areas = tree.sums(publication.districts()).into_iter().map(|sum| {
             let (area, total) = (sum.area, sum.partial());
@@ -158,5 +169,28 @@ impl Snapshot {
         let find =
             |name: &str| self.figures.binary_search_by(|it| (it.level, &*it.name).cmp(&(level, name))).ok();
         self.figures.get(find(name).or_else(|| find(&composed(name)))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_protocol::cover::Count;
+    use gridsum_protocol::totals::{Outcome, Refusal};
+
+    #[test]
+    fn the_system_is_as_whole_as_ever_without_a_hamlet_and_not_without_a_dark_town() {
+        let (published, refused) = (
+            Outcome::Published { wh: 1, blinding: [0; 32] },
+            Outcome::Refused { reason: Refusal::LowCoverage },
+        );
+        let total = |outcome, counted, enrolled| {
+            Statement::new(Some("A"), outcome, Count { counted, enrolled }, Vec::new())
+        };
+        for (other, is_as_whole) in [(total(refused, 20, 20), true), (total(refused, 0, 65), false)] {
+            let (city, rule) = (total(published, 65, 65), Rule { meters_min: 50, coverage_min_percent: 0 });
+            let figure = Figure::of_system(&city, &[city.clone(), other], rule, 900_000);
+            assert_eq!((figure.quality, figure.is_as_whole_as_ever), (Quality::Partial, is_as_whole));
+        }
     }
 }

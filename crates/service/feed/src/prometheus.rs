@@ -1,7 +1,8 @@
 //! `/metrics` and `/readyz`.
 //!
 //! A figure that is stale or refused has no series of power, so a graph shows a gap. A partial one has a series of
-//! another name, so no query takes it for the whole area's by mistake. The system's is a signed total, and keeps its series.
+//! another name, so no query takes it for the whole by mistake. The system keeps its series if it lacks only districts that are
+//! always too small, since it would never have one.
 
 use crate::figure::{Figure, Quality};
 use crate::{Feed, Snapshot};
@@ -9,7 +10,6 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
-use gridsum_areas::Level;
 use gridsum_client::now_ms;
 use std::fmt::{self, Write};
 use tokio::sync::watch;
@@ -45,16 +45,11 @@ type Value = fn(&Figure) -> Option<f64>;
 
 /// Each has its name, its help, its value, and that while it is stale.
 const FAMILIES: [(&str, &str, Value, Option<f64>); 4] = [
-    (
-        "load_kilowatts",
-        "Mean net power, negative for export.",
-        |it| it.kw.filter(|_| !is_partial_area(it)),
-        None,
-    ),
+    ("load_kilowatts", "Mean net power, negative for export.", |it| it.kw.filter(|_| !is_partial(it)), None),
     (
         "partial_load_kilowatts",
-        "The same for an area that lacks a district.",
-        |it| it.kw.filter(|_| is_partial_area(it)),
+        "The same for an area or the system, if it lacks a district.",
+        |it| it.kw.filter(|_| is_partial(it)),
         None,
     ),
     (
@@ -71,8 +66,8 @@ const FAMILIES: [(&str, &str, Value, Option<f64>); 4] = [
     ),
 ];
 
-fn is_partial_area(figure: &Figure) -> bool {
-    figure.quality == Quality::Partial && figure.level != Level::System
+fn is_partial(figure: &Figure) -> bool {
+    figure.quality == Quality::Partial && !figure.is_as_whole_as_ever
 }
 
 fn write(

@@ -29,6 +29,8 @@ const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 const STATUS_PAUSE: Duration = Duration::from_secs(3);
 /// A stop takes no longer than this.
 const WITHDRAWAL_MAX: Duration = Duration::from_secs(9);
+/// So many figures of each interval show whether the broker refuses their names. Each costs a round trip.
+const NAMES_CHECKED: usize = 32;
 const PART_FIGURES: usize = 250;
 const PART_BYTES: usize = 40_000;
 /// What a packet takes beside its topic and its figures, at most.
@@ -92,7 +94,7 @@ impl Broker {
                 return Ok(());
             }
             let session = self.open(&new_client_id()).await?;
-            session.publish_figures(&snapshot, u64::MAX).await?;
+            session.publish_figures(&snapshot, u64::MAX, None).await?;
             // Its answer shows that the broker has read them all.
             session.connection.lock().await.ping().await
         };
@@ -150,6 +152,12 @@ impl PartSize {
     }
 }
 
+/// A figure that the broker has not taken.
+struct Refusal {
+    message: Publish,
+    why: Refused,
+}
+
 struct Session<'a> {
     connection: Mutex<Connection>,
     prefix: &'a str,
@@ -176,19 +184,19 @@ impl Session<'_> {
         mut feed: Feed,
         is_up: &watch::Sender<bool>,
     ) -> anyhow::Result<Infallible> {
-        let mut has_complained = false;
+        let mut refusal = None;
         loop {
             let (snapshot, now) = (feed.newest.borrow_and_update().clone(), now_ms());
-            let refusal = match &snapshot {
-                Some(snapshot) => self.publish_figures(snapshot, now).await?,
-                None => None,
-            };
-            if let Some(refusal) = refusal.as_ref().filter(|_| !has_complained) {
+            let last = refusal.take();
+            if let Some(snapshot) = &snapshot {
+                refusal = self.publish_figures(snapshot, now, last.as_ref()).await?;
+            }
+            if let Some(Refusal { message, why }) = refusal.as_ref().filter(|_| last.is_none()) {
+                let topic = String::from_utf8_lossy(&message.topic);
                 tracing::warn!(
-                    "some figures do not go out; check the rights of the broker's user: {refusal:#}"
+                    "some figures do not go out; check the rights of the broker's user: {topic}: {why}"
                 );
             }
-            has_complained = refusal.is_some();
             let live = snapshot.as_deref().filter(|it| it.is_fresh(now) && refusal.is_none());
             let changes = snapshot.as_ref().map_or([u64::MAX; 2], |it| [*it.fresh.start(), *it.fresh.end()]);
             let change = changes.into_iter().find(|&moment| moment >= now).unwrap_or(u64::MAX);
@@ -200,8 +208,15 @@ impl Session<'_> {
                 tokio::select! {
                     changed = feed.newest.changed() => break changed?,
                     () = until(change) => break,
-                    // After a refusal the figures go again, since rights may have been given.
-                    () = sleep(STATUS_PAUSE) => if refusal.is_some() { break },
+                    () = sleep(STATUS_PAUSE) => {}
+                }
+                // Rights may have been given, and then all the figures go again.
+                if let Some(Refusal { message, .. }) = &refusal {
+                    match self.connection.lock().await.deliver(message.clone()).await {
+                        Ok(_) => break,
+                        Err(error) if error.is::<Refused>() => {}
+                        Err(error) => return Err(error),
+                    }
                 }
             }
         }
@@ -213,20 +228,35 @@ impl Session<'_> {
         self.connection.lock().await.deliver(status).await.map(drop)
     }
 
-    /// Each new connection sends them all again. So only the first of each level is acknowledged, which shows whether the
-    /// broker refuses that level. Returns such a refusal.
-    async fn publish_figures(&self, snapshot: &Snapshot, now: u64) -> anyhow::Result<Option<anyhow::Error>> {
-        let (times, is_fresh) = (&snapshot.times, snapshot.is_fresh(now));
-        let (mut connection, mut level, mut refusal) = (self.connection.lock().await, None, None);
-        for figure in &snapshot.figures {
+    /// Each new connection sends them all again. So only some are acknowledged, after the rest have gone: the first of each
+    /// level, a few others in turn, and the one that was refused last. Returns such a refusal.
+    async fn publish_figures(
+        &self,
+        snapshot: &Snapshot,
+        now: u64,
+        last: Option<&Refusal>,
+    ) -> anyhow::Result<Option<Refusal>> {
+        let (times, is_fresh, count) = (&snapshot.times, snapshot.is_fresh(now), snapshot.figures.len());
+        let (mut connection, mut level, mut checked) = (self.connection.lock().await, None, Vec::new());
+        let turn = times.interval as usize % count.max(1) * NAMES_CHECKED;
+        for (at, figure) in snapshot.figures.iter().enumerate() {
             let topic = format!("{}/{}", figure.level, escaped(&figure.name));
             let stale = (!is_fresh).then(|| figure.stale());
             let payload = serde_json::to_vec(&Timed { times, body: stale.as_ref().unwrap_or(figure) })?;
             let message = self.retained(&topic, payload, is_fresh.then_some(snapshot));
-            if level.replace(figure.level) == Some(figure.level) {
+            if level.replace(figure.level) != Some(figure.level)
+                || (at + turn) % count < NAMES_CHECKED
+                || last.is_some_and(|it| it.message.topic == message.topic)
+            {
+                checked.push(message);
+            } else {
                 connection.queue(message).await?;
-            } else if let Err(error) = connection.deliver(message).await {
-                refusal = Some(anyhow::Error::from(error.downcast::<Refused>()?).context(topic));
+            }
+        }
+        let mut refusal = None;
+        for message in checked {
+            if let Err(error) = connection.deliver(message.clone()).await {
+                refusal.get_or_insert(Refusal { message, why: error.downcast()? });
             }
         }
         Ok(refusal)
