@@ -142,7 +142,8 @@ By default a node keeps lists for two days and reports for two hours, then answe
 
 `/v1/totals.xml` is an Atom feed of ESPI resources. Each district is a virtual `UsagePoint`, titled with its name, and
 the system is one titled `System`. Readings are net flow (`flowDirection` 4) in Wh (`uom` 72), negative for export,
-and times are whole seconds in UTC. A refused total has no reading. Every operator gives a resource the same id. Ask
+and times are whole seconds in UTC. A refused total has no reading. One that lacks meters has the
+`ReadingQuality` 14 (raw), or under 90% of them 10 (questionable). Every operator gives a resource the same id. Ask
 for one district, or for `scope=districts`, if your importer adds up usage points.
 
 ### Errors and limits

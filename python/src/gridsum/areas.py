@@ -50,7 +50,8 @@ class Areas:
     def totals(self, districts: pd.DataFrame) -> pd.DataFrame:
         """Each area's row for each interval of a table from `Client.totals`."""
         sums, refused = self._sums(districts)
-        return self._named(sums, refused, "interval")
+        counted = sums.summed.where(sums.partial_wh.notna(), sums.counted_meters)
+        return self._named(sums.assign(counted_meters=counted), refused, "interval")
 
     def energy(self, districts: pd.DataFrame, schedule: Schedule, per: Per, zone: ZoneInfo) -> pd.DataFrame:
         """A whole sum takes only whole intervals, and a partial one every total that there is."""

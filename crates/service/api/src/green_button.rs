@@ -3,6 +3,7 @@
 use crate::espi::{Atom, END, LOCAL_TIME, period};
 use crate::selection::Totals;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::outage::OVERALL_LOW_PERCENT;
 use gridsum_protocol::row::Row;
 use jiff::Timestamp;
 use std::collections::BTreeMap;
@@ -52,7 +53,8 @@ impl Feed<'_> {
             let (Some(wh), period) = (row.net_wh, period(row.start_utc, row.end_utc)) else { continue };
             write!(
                 block,
-                "\n<IntervalReading><timePeriod>{period}</timePeriod><value>{wh}</value></IntervalReading>"
+                "\n<IntervalReading>{}<timePeriod>{period}</timePeriod><value>{wh}</value></IntervalReading>",
+                quality(row)
             )?;
         }
         atom.entry(
@@ -77,6 +79,17 @@ impl Feed<'_> {
             ("uom", 72), // Wh.
         ];
         fields.map(|(name, code)| format!("<{name}>{code}</{name}>")).concat()
+    }
+}
+
+/// Marks a total that lacks meters, by ESPI's codes for "raw" and, if it lacks many, for "questionable".
+fn quality(row: &Row) -> &'static str {
+    match row.counted_meters.saturating_mul(100) / row.enrolled_meters.max(1) {
+        100.. => "",
+        percent if percent < OVERALL_LOW_PERCENT.into() => {
+            "<ReadingQuality><quality>10</quality></ReadingQuality>"
+        }
+        _ => "<ReadingQuality><quality>14</quality></ReadingQuality>",
     }
 }
 

@@ -153,6 +153,14 @@ async fn green_button_has_net_flow_and_no_reading_for_a_refusal() {
 }
 
 #[tokio::test]
+async fn green_button_marks_a_total_that_lacks_meters() {
+    let client = Fixture::new([0]).1;
+    assert_eq!(client.json("/v1/intervals/latest/coverage").await["outage"], true);
+    let feed = client.text("/v1/totals.xml?scope=system").await;
+    assert!(feed.contains("<IntervalReading><ReadingQuality><quality>10</quality>"), "{feed}");
+}
+
+#[tokio::test]
 async fn signed_rows_verify() {
     let (fixture, client) = Fixture::new(0..3);
     for (query, district) in [("", None), ("&district=Empty", Some("Empty"))] {
