@@ -63,6 +63,19 @@ def test_a_name_goes_to_no_namesake_in_another_substation(tmp_path):
     assert replan(tmp_path, ["T1,F1,Mill"] * 70) == {"T1": "Mill: F1"}
 
 
+def test_a_feeder_that_is_switched_whole_keeps_its_name(tmp_path, capfd):
+    others = ["T2,F2,Quay"] * 70 + ["T3,F3,Mill"] * 70
+    plan(tmp_path, ["T1,F1,Quay"] * 70 + others, "--first")
+    assert replan(tmp_path, ["T1,F1,Mill"] * 70 + others) == {"T1": "F1", "T2": "F2", "T3": "F3"}
+    assert "stale" not in capfd.readouterr().err
+
+
+def test_a_factory_among_homes_is_warned_of(tmp_path, capfd):
+    rows = ["T1,F1,Quay,household"] * 70 + ["T2,F1,Quay,household"] * 70 + ["T3,F1,Quay,industrial"] * 70
+    plan(tmp_path, [*rows, "T2,F1,Quay,Industrial"], "--first", more_columns=",class")
+    assert re.search(r'1 district.* industrial meters among homes.*: "T2"\.', capfd.readouterr().err)
+
+
 def test_meters_that_are_gone_by_another_column_fill_no_district(tmp_path):
     rows = ["T1,F1,Quay,active"] * 45 + ["T1,F1,Quay,decommissioned"] * 20
     assert plan(tmp_path, rows, "--first", more_columns=",meter_status") == [[], []]

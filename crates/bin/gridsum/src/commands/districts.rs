@@ -121,12 +121,18 @@ fn warn(report: &Report) {
         Vec::from_iter(names.iter().take(NAMES_MAX).map(|name| format!("{name:?}")).chain(more)).join(", ")
     };
     let (small, inexact) = (some(&report.small_districts), some(&report.inexact_substations));
-    let lost = some(&report.lost_feeders);
+    let (lost, exposed) = (some(&report.lost_feeders), some(&report.exposed_districts));
     let warnings = [
         (
             report.small_districts.len(),
             &*format!(
                 "district(s) are too small for a bad day: {small}. Unless one is its whole substation, --allow-moves merges it"
+            ),
+        ),
+        (
+            report.exposed_districts.len(),
+            &*format!(
+                "district(s) have a few industrial meters among homes, so their totals show those meters' load: {exposed}. Merge them with others, or get the owners' consent"
             ),
         ),
         (

@@ -4,7 +4,7 @@ use super::Plan;
 use crate::tree::{NAME_BYTES_MAX, folded};
 use crate::{Level, Tree};
 use foldhash::{HashMap, HashSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Room for a number that tells two names apart.
 const SUFFIX_BYTES_MAX: usize = 12;
@@ -49,8 +49,9 @@ pub(super) fn paths(plan @ Plan { network, places, .. }: &Plan<'_>) -> Vec<[Stri
     let bearers = census(network.feeders.names.iter().map(String::as_str));
     let (mut paths, mut names) =
         (vec![<[String; 3]>::default(); places.leaders.len()], Names::new(NAME_BYTES_MAX, &[]));
-    let mut kept =
-        BTreeMap::from_iter(last_names(plan).map(|(leader, name)| (leader, names.claim(name, &[]))));
+    let mut kept = BTreeMap::from_iter(
+        last_names(plan, &bearers).map(|(leader, name)| (leader, names.claim(name, &[]))),
+    );
     let former = substations_of_feeders(&plan.last_tree);
     for &transformer in &places.order {
         let (leader, [_, feeder, substation, region]) =
@@ -71,17 +72,26 @@ pub(super) fn paths(plan @ Plan { network, places, .. }: &Plan<'_>) -> Vec<[Stri
 /// Each leader's name in the last tree. One that has taken in another with a name keeps none, since its sum is a new one.
 fn last_names<'a>(
     Plan { network, places, names, last_tree, .. }: &'a Plan<'_>,
-) -> impl Iterator<Item = (usize, &'a str)> {
+    bearers: &HashMap<&str, usize>,
+) -> impl Iterator<Item = (usize, &'a str)> + use<'a> {
     let substations = substations_of_feeders(last_tree);
-    let mut found = BTreeMap::new();
+    let (mut found, mut heirs) = (BTreeMap::new(), BTreeMap::new());
+    for (&at, district) in &places.districts {
+        let only =
+            heirs.entry(last_tree.parent_of(&names[at]).map(String::as_str)).or_insert(Some(district.feeder));
+        *only = only.filter(|it| *it == district.feeder);
+    }
+    // With one substation, nothing shows that a feeder's name means the same in another.
+    let is_wide = network.substations.names.len() > 1 || BTreeSet::from_iter(substations.values()).len() > 1;
     for (&at, district) in &places.districts {
         let Some(name) = last_tree.parent_of(&names[at]).map(String::as_str) else { continue };
         // A district that was switched over brings along a name that is another's.
         let is_own = |&transformer: &usize| {
             let [_, feeder, substation, _] = network.path(transformer);
             let leader = network.feeders.names[district.feeder].as_str();
+            let is_switched_whole = is_wide && heirs[&Some(name)].is_some() && bearers[leader] == 1;
             !places.is_misplaced(at, transformer)
-                && substations.get(name) == Some(&substation)
+                && (substations.get(name) == Some(&substation) || is_switched_whole)
                 && [feeder, leader].iter().any(|it| is_made_from(name, it, substation))
         };
         if district.transformers.keys().any(is_own) {

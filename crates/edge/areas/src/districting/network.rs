@@ -41,6 +41,7 @@ pub(super) struct Meter {
     pub transformer: usize,
     /// Its district on the roster.
     pub enrolled: Option<usize>,
+    pub is_industrial: bool,
 }
 
 /// The parts of one level. A feeder's or a transformer's name need only be unique below its parent.
@@ -62,6 +63,7 @@ impl Network {
             sheet.header(["meter", "transformer", "feeder", "substation"])?;
         let (region, mut carried) = (header.column("region")?, Vec::new());
         let (status, mut substations) = (header.column("status")?, HashSet::default());
+        let class = header.column("class")?;
         for name in CARRIED {
             carried.extend(header.column(name)?.inspect(|_| network.carried_columns.push(name)));
         }
@@ -97,7 +99,12 @@ impl Network {
             if network.positions.insert(id, network.meters.len() as u32).is_some() {
                 bail!(row.error(format!("meter {} is there twice; keep one of its rows", Label(id))));
             }
-            network.meters.push(Meter { id, transformer: parent, enrolled: None });
+            network.meters.push(Meter {
+                id,
+                transformer: parent,
+                enrolled: None,
+                is_industrial: is_industrial(&row, class),
+            });
             ensure!(network.meters.len() <= METERS_MAX, "a roster holds at most {METERS_MAX} meters");
             network.carried.extend(carried.iter().map(|&column| &row.cells[column]));
             progress(network.meters.len());
@@ -115,6 +122,7 @@ impl Network {
     pub fn read_roster(&mut self, csv: impl Read, mut progress: impl FnMut(usize)) -> anyhow::Result<()> {
         let (mut sheet, mut numbers) = (Sheet::new(csv)?, HashMap::<String, usize>::default());
         let (header, [meter, district]) = sheet.header(["meter", "district"])?;
+        let class = header.column("class")?;
         for (count, row) in (1..).zip(sheet) {
             let row = row?.under(&header)?;
             let (id, name) = (meter_in(&row, meter)?, &row.cells[district]);
@@ -128,10 +136,14 @@ impl Network {
                 self.districts.len() - 1
             });
             match self.positions.get(&id) {
-                Some(&at) => ensure!(
-                    self.meters[at as usize].enrolled.replace(number).is_none(),
-                    row.error(format!("meter {} is there twice", Label(id)))
-                ),
+                Some(&at) => {
+                    let meter = &mut self.meters[at as usize];
+                    meter.is_industrial |= is_industrial(&row, class);
+                    ensure!(
+                        meter.enrolled.replace(number).is_none(),
+                        row.error(format!("meter {} is there twice", Label(id)))
+                    );
+                }
                 None => self.absent += 1,
             }
             progress(count);
@@ -162,6 +174,10 @@ impl Layer {
             self.names.len() - 1
         })
     }
+}
+
+fn is_industrial(row: &Row, class: Option<usize>) -> bool {
+    class.is_some_and(|column| row.cells[column].eq_ignore_ascii_case("industrial"))
 }
 
 fn meter_in(row: &Row, column: usize) -> Result<MeterId, SheetError> {

@@ -3,7 +3,7 @@
 use super::{Plan, names};
 use crate::Level;
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The figures of a [`Plan`].
 #[derive(Debug, Default, Serialize)]
@@ -38,6 +38,8 @@ pub struct Report {
     pub inexact_substations: BTreeSet<String>,
     /// Those that a bad day would leave without a total.
     pub small_districts: BTreeSet<String>,
+    /// Those with too few industrial meters to hide each other. Homes do not hide a factory.
+    pub exposed_districts: BTreeSet<String>,
     /// The last tree's names that this one lacks.
     pub lost_feeders: BTreeSet<String>,
 }
@@ -69,6 +71,12 @@ impl Plan<'_> {
             lost_feeders: self.lost_feeders(),
             ..Report::default()
         };
+        let mut factories = BTreeMap::<usize, u32>::new();
+        for (_, &at) in network.meters.iter().zip(&self.district_of).filter(|(it, _)| it.is_industrial) {
+            *factories.entry(at).or_default() += 1;
+        }
+        let exposed = factories.into_iter().filter(|&(_, count)| count < self.sizes.meters_min);
+        report.exposed_districts.extend(exposed.map(|(at, _)| self.names[at].clone()));
         for (&at, district) in &places.districts {
             if district.size() < self.sizes.least() {
                 report.small_districts.insert(self.names[at].clone());

@@ -162,10 +162,11 @@ impl Terms {
     }
 }
 
-/// A district that is too small for a total, and is spelt much like one that is not, is probably a slip.
+/// Warns of districts that are too small for a total. A tiny one that is spelt much like a large one is probably a slip.
 fn warn_of_slips(roster: &Roster) {
     /// So many of the smallest are looked at. Each is compared with every large one, and a slip has few meters.
     const SUSPECTS_MAX: usize = 20;
+    const SLIP_METERS_MAX: usize = 10;
     let (mut small, large): (Vec<_>, Vec<_>) =
         roster.districts().iter().partition(|district| district.meters.len() < METERS_MIN as usize);
     small.sort_by_key(|district| district.meters.len());
@@ -176,9 +177,14 @@ fn warn_of_slips(roster: &Roster) {
         );
     }
     for District { name, meters, .. } in small.into_iter().take(SUSPECTS_MAX) {
-        if let Some(near) = nearest_district(name, large.iter().map(|district| district.name.as_str())) {
-            eprintln!("warning: {name:?} has only {} meter(s); is it {near:?}?", meters.len());
-        }
+        // Names that differ in their numbers are neighbours.
+        let digits = |name: &str| String::from_iter(name.matches(char::is_numeric));
+        let alike =
+            large.iter().map(|district| district.name.as_str()).filter(|it| digits(it) == digits(name));
+        let near = nearest_district(name, alike).filter(|_| meters.len() <= SLIP_METERS_MAX);
+        let remark =
+            near.map_or(", and so gets no total of its own".into(), |near| format!("; is it {near:?}?"));
+        eprintln!("warning: {name:?} has only {} meter(s){remark}", meters.len());
     }
 }
 
