@@ -402,6 +402,42 @@ def test_a_reload_keeps_the_view_of_the_districts(page, past):
     expect(page.get_by_role("button", name="Table")).to_have_attribute("aria-pressed", "true")
 
 
+def test_a_reload_keeps_the_sort_and_back_undoes_a_choice(page, past):
+    page.goto(f"{past.page}/#view=table&district=District+003")
+    page.get_by_role("button", name="Coverage").last.click()
+    expect(page).to_have_url(re.compile("sort="))
+    page.reload()
+    expect(page.locator("th[aria-sort=ascending]")).to_have_text("Coverage")
+    page.locator(".table").get_by_role("button", name="District 004").click()
+    expect(page).to_have_url(re.compile("004"))
+    page.go_back()
+    expect(page.locator("#district-title")).to_contain_text("District 003")
+
+
+def test_a_refused_district_says_that_its_meters_are_the_counted_ones(page, past):
+    page.goto(past.page)
+    expect(page.locator(".refusals li").first).to_contain_text(re.compile(r"\d+ of \d+ counted"))
+
+
+def test_a_first_day_has_no_intervals_from_before_the_start(page, past):
+    page.goto(past.page)
+    assert page.evaluate("""async () => {
+      const { addUp } = await import("./app/data/days.js");
+      const { Timeline } = await import("./app/view/format.js");
+      const timeline = new Timeline({ firstStartMs: Date.UTC(2027, 0, 1, 1), intervalMs: 900_000 });
+      return addUp(timeline, { totals: new Map(), census: () => ({}) }, "2027-01-01", "2027-01-01", 10)[0].due;
+    }""") == 10
+
+
+def test_a_tapped_tile_has_its_tip_on_a_phones_screen(page, town):
+    page.set_viewport_size({"width": 320, "height": 700})
+    page.goto(town[0])
+    for index in range(12):
+        page.locator(".tile").nth(index).hover()
+        box = page.locator(".treemap .tip").bounding_box()
+        assert 0 <= box["x"] <= 320 - box["width"]
+
+
 def test_nodes_that_answer_are_up_even_if_they_are_not_ready(page, past):
     status = {"next": 0, "now_ms": 0, "intervals": [], "peers": [], "trouble": "too few peers"}
     page.route("**/v1/status", lambda route: route.fulfill(json=status, headers=ANY_ORIGIN))

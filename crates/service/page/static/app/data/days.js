@@ -20,7 +20,7 @@ export function midnight(date, days = 0) {
 
 /**
  * Each day from `first` to `last`, both included: its `row`, how many of its intervals are `due` before the interval `next`,
- * their `census`, and the `meters` of those that are signed.
+ * their `census`, and the `meters` of those that are signed. The committee may have begun amid the first.
  */
 export function addUp(timeline, history, first, last, next) {
   const days = [];
@@ -46,7 +46,8 @@ export function addUp(timeline, history, first, last, next) {
     };
     const sum = (field) => known.reduce((all, total) => all + total[field], 0);
     const meters = { counted: sum("counted"), enrolled: sum("enrolled") };
-    days.push({ row, due: until - start, census: history.census(Math.max(0, start), until), meters });
+    const census = history.census(Math.max(0, start), until);
+    days.push({ row, due: until - Math.max(0, start), isOver: until === end, isFirst: start < 0, census, meters });
   }
   return days;
 }

@@ -4,6 +4,8 @@ import { useEffect, useState } from "../../vendor/preact.js";
 
 /** Browsers ignore, or refuse, an address that changes with every step of a slider. */
 const SETTLE_MS = 150;
+/** The browser's Back undoes a change of these. */
+const PLACES = ["district", "area", "within", "level", "view"];
 
 const read = (url) => Object.fromEntries(new URLSearchParams(new URL(url).hash.slice(1)));
 
@@ -17,7 +19,8 @@ export function useAddress() {
   }, []);
   useEffect(() => {
     const url = Object.assign(new URL(location), { hash: new URLSearchParams(choices) });
-    const timer = setTimeout(() => history.replaceState(null, "", url), SETTLE_MS);
+    const isElsewhere = () => PLACES.some((name) => read(location)[name] !== choices[name]);
+    const timer = setTimeout(() => history[isElsewhere() ? "pushState" : "replaceState"](null, "", url), SETTLE_MS);
     return () => clearTimeout(timer);
   }, [choices]);
   const change = (changes) => (old) => {

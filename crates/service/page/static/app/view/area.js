@@ -14,9 +14,11 @@ export function Area({ timeline, stretch, publication, area, changeOf, select })
     const changes = parts.map((total) => [total.district, changeOf(total)]).filter(([, change]) => change);
     return [changeOf(area), changes.sort(([, a], [, b]) => Math.abs(b.share) - Math.abs(a.share)).slice(0, UNUSUAL_MAX)];
   }, [area, changeOf]);
+  // This card goes, and would take the keyboard's place with it.
+  const open = (district) => (select(district), setTimeout(() => document.getElementById("district-title").focus()));
   const row = ([district, change]) => html`
     <li key=${district}>
-      <button class="link" onClick=${() => select(district)}>${district}</button>
+      <button class="link" onClick=${() => open(district)}>${district}</button>
       <span class=${`change ${shadeOf(change)}`}>${changeText(change)}</span>
     </li>
   `;

@@ -29,6 +29,7 @@ export function Days({ feed, timeline, name, choices, choose, visit }) {
   const intervals = () => range(start, end).map((interval) => rowOf(timeline, history, interval));
   // In a file, what is not known would pass for what was not published.
   const maySave = state === "known" && !census.unverifiable;
+  const isMadeUp = timeline.signed !== timeline;
   const largest = Math.max(1, ...days.map(({ row }) => Math.abs(Number(row.partial_wh))));
   const picker = (label, name, value) => html`
     <${DateField} label=${label} value=${value} min=${min} max=${max} onChange=${(date) => choose({ [name]: date })} />
@@ -47,7 +48,7 @@ export function Days({ feed, timeline, name, choices, choose, visit }) {
   return html`
     <section class="card days" aria-labelledby="days-title" aria-busy=${state === "fetching"}>
       <div class="heading">
-        <h2 id="days-title">Energy by day <span>${DATE.resolvedOptions().timeZone}</span></h2>
+        <h2 id="days-title">Energy by day <span>${isMadeUp ? "made-up dates" : DATE.resolvedOptions().timeZone}</span></h2>
         ${picker("First day", "first", first)} ${picker("Last day", "last", last)}
         <${Choice} label="Whose energy" options=${options} value=${whose} onChange=${(energy) => choose({ energy })} />
       </div>
@@ -64,7 +65,7 @@ export function Days({ feed, timeline, name, choices, choose, visit }) {
               ${state !== "fetching" && html`<${Lacks} census=${census} state=${state} retry=${retry} />`}
               ${state !== "fetching" && !maySave && "A file would not be whole, so none is offered."}
             </p>
-            <button disabled=${!maySave} onClick=${() => save("by day", days.map(({ row }) => row))}><${Icon} name="download" />Days as CSV</button>
+            <button disabled=${!maySave} onClick=${() => save(isMadeUp ? "by made-up day" : "by day", days.map(({ row }) => row))}><${Icon} name="download" />Days as CSV</button>
             <button disabled=${!maySave} onClick=${() => save("by interval", intervals())}><${Icon} name="download" />Intervals as CSV</button>
           </div>`}
     </section>
@@ -94,13 +95,13 @@ function rangeOf(timeline, newest, choices) {
   return { first, last, min, max, start, end, notes, trouble };
 }
 
-function Day({ row, due, census, meters, largest, state, onClick }) {
-  const { period, net_wh, partial_wh, intervals, published_intervals: published, refused_intervals: refused } = row;
+function Day({ row, due, isOver, isFirst, census, meters, largest, state, onClick }) {
+  const { period, net_wh, partial_wh, published_intervals: published, refused_intervals: refused } = row;
   const unknown =
     (census.unknown > 0 && (state === "failed" ? "Could not fetch" : "…")) || (census.unverifiable > 0 && "Before the pinned committee");
   const energy = (wh) => html`<data value=${String(wh)} title=${`${count(wh)} Wh`}>${scaled(Number(wh), "Wh").join(" ")}</data>`;
   const remarks = [
-    due < intervals ? `${published} of ${due} intervals so far` : `${published} of ${intervals} intervals`,
+    `${published} of ${due} intervals${isFirst ? " since the start" : isOver ? "" : " so far"}`,
     refused > 0 && `${refused} refused`,
     census.unpublished > 0 && `${census.unpublished} not published`,
   ];

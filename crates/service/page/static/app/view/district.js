@@ -15,7 +15,7 @@ export function District(view) {
   const { timeline, stretch, wanted, name } = view;
   return html`
     <section class="card district" aria-labelledby="district-title">
-      <h2 id="district-title">${wanted} <span>${timeline.label(stretch.interval)}</span></h2>
+      <h2 id="district-title" tabindex="-1">${wanted} <span>${timeline.label(stretch.interval)}</span></h2>
       ${name === null ? html`<p class="empty">No district has this name. Choose one under Districts.</p>` : html`<${Load} ...${view} />`}
     </section>
   `;
@@ -60,7 +60,7 @@ function drawRefusals({ publication, absence, select }) {
     <li key=${total.district}>
       <button class="link" onClick=${() => select(total.district)}>${total.district}</button>
       <span class=${isSilenced(terms, total) ? "bad" : null}>${refusal(total, terms)}</span>
-      <span class="muted">${count(total.counted)} of ${count(total.enrolled)}</span>
+      <span class="muted">${count(total.counted)} of ${count(total.enrolled)} counted</span>
     </li>
   `;
   return html`

@@ -4,7 +4,7 @@ import { html, useEffect, useMemo, useRef, useState } from "../../vendor/preact.
 import { lineage } from "../data/areas.js";
 import { Choice } from "./controls.js";
 import { ABSENCES } from "./fetching.js";
-import { count } from "./format.js";
+import { count, load } from "./format.js";
 import { Icon } from "./icon.js";
 import { Table } from "./table.js";
 import { Treemap } from "./treemap.js";
@@ -21,7 +21,9 @@ const title = (level) => level[0].toUpperCase() + level.slice(1);
 export function Districts({ feed, timeline, stretch, publication, absence, name, select, ...view }) {
   const { areas, area, choices, choose, form, changeOf, note } = view;
   const [query, setQuery] = useState("");
-  const [order, setOrder] = useState({ column: 1, sign: -1 });
+  const [, minus, column] = /^(-?)([0-6])$/.exec(choices.sort) ?? [, "-", 1];
+  const order = { column: Number(column), sign: minus ? -1 : 1 };
+  const setOrder = ({ column, sign }) => choose({ sort: `${sign < 0 ? "-" : ""}${column}` });
   // Without the interval's totals, the latest give the names to search.
   const { districts, committee } = publication ?? feed.latest;
 
@@ -64,7 +66,7 @@ export function Districts({ feed, timeline, stretch, publication, absence, name,
       isTable
         ? html`<${Table} ...${shared} heading=${title(level)} totals=${matches} order=${order} setOrder=${setOrder} />`
         : html`<${Treemap} ...${shared} districts=${tiled} matches=${new Set(matches)} point=${point} measure=${form} />`,
-    [matches, chosen, form, order, changeOf],
+    [matches, chosen, form, choices.sort, changeOf],
   );
   const step = ({ id, district }) => html` › <button class="link" key=${id} onClick=${() => open(id)}>${district}</button>`;
   return html`
@@ -83,6 +85,7 @@ export function Districts({ feed, timeline, stretch, publication, absence, name,
       ${areas.size > 0 &&
       html`<div class="heading">
         <nav aria-label="Areas"><button class="link" onClick=${() => open(null)}>Whole network</button>${lineage(areas, within?.id).map(step)}</nav>
+        ${within && html`<b class="sum">${load(timeline, within, committee.terms)}</b>`}
         <${Choice} label="Level" options=${levels.map((level) => [level, `${title(level)}s`])} value=${level}
           onChange=${(level) => (setQuery(""), choose({ level }))} />
       </div>`}
