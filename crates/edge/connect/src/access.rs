@@ -1,6 +1,7 @@
 //! What it takes to be let in: whom to trust for TLS, and which token to show.
 
 use crate::certificate_clock::CheckedAt;
+use crate::connection::CONNECT_TIMEOUT;
 use gridsum_protocol::committee::authority_hash;
 use gridsum_protocol::{Hash, UnixMs};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
@@ -8,9 +9,6 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use std::error::Error;
 use std::sync::Arc;
-use std::time::Duration;
-
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How to connect to workers. The default trusts the system's certificate authorities and shows no token.
 #[derive(Clone, Default)]
@@ -50,7 +48,7 @@ impl Access {
     fn client_with(&self, tls: rustls::ClientConfig) -> Result<reqwest::ClientBuilder, AccessError> {
         let headers: HeaderMap =
             self.authorization()?.map(|value| (AUTHORIZATION, value)).into_iter().collect();
-        Ok(reqwest::Client::builder()
+        Ok(crate::any_address::install(reqwest::Client::builder())
             .tls_backend_preconfigured(tls)
             .default_headers(headers)
             .redirect(reqwest::redirect::Policy::none())

@@ -23,9 +23,25 @@ pub async fn tcp(authority: &str) -> io::Result<TcpStream> {
 
 /// The same for a thread outside any runtime. The stream blocks.
 pub fn tcp_blocking(authority: &str) -> io::Result<std::net::TcpStream> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let stream = runtime.block_on(tcp(authority))?.into_std()?;
+    let stream = block_on(async { tcp(authority).await?.into_std() })?;
     stream.set_nonblocking(false).map(|()| stream)
+}
+
+/// The address to give a library that takes no stream. Of several, it is the one that has just answered.
+pub async fn winner(authority: &str) -> io::Result<SocketAddr> {
+    match &resolve(authority).await?[..] {
+        [only] => Ok(*only),
+        several => tcp_then(several, |stream| async move { stream.peer_addr() }).await,
+    }
+}
+
+/// The same for a thread outside any runtime.
+pub fn winner_blocking(authority: &str) -> io::Result<SocketAddr> {
+    block_on(winner(authority))
+}
+
+fn block_on<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
 
 /// Connects, and shakes hands by `greet`. So it also passes over an address that takes the call and then says nothing,
@@ -110,7 +126,8 @@ pub async fn resolve(authority: &str) -> io::Result<Vec<SocketAddr>> {
     if found.is_empty() { Err(failure) } else { Ok(in_turn(found)) }
 }
 
-fn in_turn(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
+/// Leaves out repeats, puts the families in turn, and keeps the first few.
+pub fn in_turn(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
     let mut ranked: Vec<(usize, SocketAddr)> = Vec::new();
     for address in addresses {
         if ranked.iter().all(|&(_, known)| known != address) {

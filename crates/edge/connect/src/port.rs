@@ -140,7 +140,8 @@ async fn connect_all(authority: &str) -> io::Result<Vec<UdpSocket>> {
     if sockets.is_empty() { Err(failure) } else { Ok(sockets) }
 }
 
-async fn connect(address: SocketAddr) -> io::Result<UdpSocket> {
+/// It sends nothing, and fails if this machine has no route there.
+pub(crate) async fn connect(address: SocketAddr) -> io::Result<UdpSocket> {
     let any: IpAddr =
         if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((any, 0)).await?;

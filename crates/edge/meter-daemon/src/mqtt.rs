@@ -2,6 +2,7 @@
 
 use crate::lull::UntilLull;
 use crate::p1::Framer;
+use gridsum_client::dial;
 use rumqttc::{Client, Connection, Event, MqttOptions, Packet, QoS, SubscribeReasonCode};
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read};
@@ -32,9 +33,11 @@ pub struct Topic {
 impl Topic {
     /// The session is clean, so the broker keeps nothing for a meter that is away: its age would be unknown.
     pub(crate) fn subscribe(&self) -> io::Result<impl Read + use<>> {
+        // rumqttc takes no stream, so it is given the address that has answered.
+        let address = dial::winner_blocking(&format!("{}:{}", self.host, self.port))?.to_string();
+        let host = address.rsplit_once(':').map_or(&*address, |(host, _port)| host);
         // Two clients of one name would throw each other out.
-        let mut options =
-            MqttOptions::new(format!("gridsum{:016x}", rand::random::<u64>()), &self.host, self.port);
+        let mut options = MqttOptions::new(format!("gridsum{:016x}", rand::random::<u64>()), host, self.port);
         options.set_keep_alive(KEEP_ALIVE).set_max_packet_size(MESSAGE_BYTES_MAX, MESSAGE_BYTES_MAX);
         if let Some((user, file)) = &self.login {
             let password = gridsum_client::read_text(file)

@@ -56,9 +56,7 @@ impl Server {
     ) -> anyhow::Result<Self> {
         let (store, mut cells) = Store::open(data_dir)
             .with_context(|| format!("cannot use the anchor's folder {}", data_dir.display()))?;
-        let listener =
-            std::net::TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
-        listener.set_nonblocking(true)?;
+        let listener = gridsum_http::listen(listen).with_context(|| format!("cannot listen on {listen}"))?;
         let admin = match admin_listen {
             Some(address) => QuotaServer::bind_private(address),
             // Several anchors may share a machine in a trial, and none should fail over a port it never chose.

@@ -15,8 +15,6 @@ use tokio_rustls::TlsAcceptor;
 pub(crate) const MAINTENANCE_PERIOD: Duration = Duration::from_secs(10);
 /// How long requests under way may take to finish when a server is stopped.
 pub(crate) const DRAIN: Duration = Duration::from_secs(3);
-/// All meters call within seconds of each other. The system may cap this further.
-const BACKLOG: i32 = 65_535;
 
 pub(crate) struct Listener {
     pub counts: Arc<Counts>,
@@ -30,12 +28,7 @@ impl Listener {
     pub fn bind(address: SocketAddr, tls: Option<Tls>) -> anyhow::Result<Self> {
         let (identity, counts) = (tls.map(Identity::load).transpose()?, Arc::<Counts>::default());
         *counts.expiry.lock() = identity.as_ref().map(Identity::expiry);
-        let listen = || {
-            let socket = TcpListener::bind(address)?;
-            rustix::net::listen(&socket, BACKLOG)?;
-            socket.set_nonblocking(true).map(|()| socket)
-        };
-        let socket = listen().with_context(|| format!("cannot listen on {address}"))?;
+        let socket = crate::listen(address).with_context(|| format!("cannot listen on {address}"))?;
         counts.drops.watch(Source::listener(&socket)?);
         Ok(Self { counts, address: socket.local_addr()?, socket: Some(socket), identity })
     }

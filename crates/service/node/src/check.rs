@@ -17,9 +17,11 @@ use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, Request, Response};
 use gridsum_protocol::status::Expiry;
 use std::io;
+use std::net::TcpListener;
 use std::num::NonZeroUsize;
+use std::os::fd::AsFd;
 use std::sync::Arc;
-use tokio::net::{TcpListener, UdpSocket};
+use tokio::net::UdpSocket;
 
 /// One thing that was checked.
 #[derive(Debug)]
@@ -111,8 +113,10 @@ async fn stand_in(config: &Config, card: &Card) -> anyhow::Result<Option<TcpList
     if !serve_name(config, card, config.upload_address()).context("cannot serve on `upload_listen`")? {
         return Ok(None);
     }
-    let datagrams = UdpSocket::bind(config.listen).await.context("cannot take UDP on `listen`")?;
-    let peers = TcpListener::bind(config.peer_listen).await.context("cannot listen on `peer_listen`")?;
+    let datagrams = gridsum_udp::Socket::bind(config.listen).and_then(|it| it.as_fd().try_clone_to_owned());
+    let datagrams =
+        datagrams.and_then(|it| UdpSocket::from_std(it.into())).context("cannot take UDP on `listen`")?;
+    let peers = gridsum_udp::listen(config.peer_listen).context("cannot listen on `peer_listen`")?;
     tokio::spawn(answer_probes(datagrams));
     Ok(Some(peers))
 }

@@ -12,11 +12,7 @@ use gridsum_http::Tls;
 use gridsum_protocol::committee::{Committee, Worker, authority_hash};
 use gridsum_protocol::status::{NAME_HEADER, TOKENS_HEADER};
 use gridsum_protocol::{Hash, Operator, Slice};
-use std::time::Duration;
-use tokio::net::TcpStream;
-use tokio::time::timeout;
-
-const TIMEOUT: Duration = Duration::from_secs(5);
+use std::net::Ipv4Addr;
 
 /// What a committee file tells others of one worker.
 pub(crate) struct Card {
@@ -41,8 +37,16 @@ pub(crate) struct Endpoint {
     peer_port: u16,
     tls: Option<Tls>,
     is_forwarded: bool,
+    /// Whether it listens on any IPv4 address, which leaves IPv6 out.
+    lacks_ipv6: bool,
     tokens_tag: Option<String>,
     inherits: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Caller {
+    Reader,
+    Gateway,
 }
 
 /// One way to a worker, and whether it works.
@@ -64,6 +68,9 @@ impl Endpoint {
             peer_port,
             tls: config.tls.clone(),
             is_forwarded: config.forwarded,
+            lacks_ipv6: [config.listen, config.upload_address(), config.peer_listen]
+                .iter()
+                .any(|it| it.ip() == Ipv4Addr::UNSPECIFIED),
             tokens_tag: config.tokens_tag().ok(),
             inherits: config.inherit.is_some(),
         }
@@ -100,13 +107,13 @@ impl Endpoint {
     pub async fn probe(&self, card: &Card) -> Vec<Probe> {
         let Worker { url, upload_url, peer_address, .. } = &card.worker;
         let (tcp, udp, peer, upload, tokens) = tokio::join!(
-            self.call(url, card),
+            self.call(url, card, Caller::Reader),
             probe::by_datagram(url),
-            connect(peer_address),
-            self.call(upload_url, card),
+            probe::at_each_address(peer_address, probe::by_tcp),
+            self.call(upload_url, card, Caller::Gateway),
             self.compare_tokens(card)
         );
-        let ways = [
+        let mut ways = [
             Probe {
                 path: "tcp",
                 description: format!("over TCP at {url}, through its mirror"),
@@ -116,6 +123,11 @@ impl Endpoint {
             Probe { path: "peer", description: format!("by peers at {peer_address}"), outcome: peer },
             Probe { path: "upload", description: format!("by gateways at {upload_url}"), outcome: upload },
         ];
+        for why in ways.iter_mut().filter_map(|way| way.outcome.as_mut().err()) {
+            if self.lacks_ipv6 && why.contains(probe::BY_IPV6) {
+                why.push_str("; to serve IPv6 too, listen on [::] in place of 0.0.0.0");
+            }
+        }
         let description = "with the tokens that gateways show to the first worker".into();
         ways.into_iter().chain(tokens.map(|outcome| Probe { path: "tokens", description, outcome })).collect()
     }
@@ -125,7 +137,11 @@ impl Endpoint {
     async fn compare_tokens(&self, card: &Card) -> Option<Result<(), String>> {
         let (lead, remedy) =
             (card.lead.as_ref()?, "name that worker's settings as `inherit`, or a fresh copy of them");
-        let headers = probe::by_http(&lead.upload_url, &self.access(), card.authority).await.ok();
+        let tls = self.access().operator_tls(card.authority).ok();
+        let headers = match tls {
+            Some(tls) => probe::as_sender(&lead.upload_url, None, &tls).await.ok(),
+            None => None,
+        };
         let headers =
             headers.filter(|headers| headers.get(NAME_HEADER).is_some_and(|name| is_named(name, lead)));
         match headers.as_ref().and_then(|headers| headers.get(TOKENS_HEADER)) {
@@ -144,14 +160,22 @@ impl Endpoint {
         Access { ca_pem: self.tls.as_ref().and_then(|tls| std::fs::read(tls.authority()).ok()), token: None }
     }
 
-    async fn call(&self, url: &str, card: &Card) -> Result<(), String> {
+    async fn call(&self, url: &str, card: &Card, caller: Caller) -> Result<(), String> {
         let access = self.access();
         if url.starts_with("https:") {
             check_authority(card.authority, access.ca_pem.as_deref())?;
         }
-        let headers = probe::by_http(url, &access, card.authority).await?;
-        let is_this_one = headers.get(NAME_HEADER).is_some_and(|name| is_named(name, &card.worker));
-        is_this_one.then_some(()).ok_or_else(|| "another server answers there".into())
+        let (access, tls) =
+            (&access, &access.operator_tls(card.authority).map_err(|error| error.to_string())?);
+        let call = |address| async move {
+            let headers = match caller {
+                Caller::Reader => probe::as_reader(url, address, access, card.authority).await?,
+                Caller::Gateway => probe::as_sender(url, Some(address), tls).await?,
+            };
+            let is_this_one = headers.get(NAME_HEADER).is_some_and(|name| is_named(name, &card.worker));
+            is_this_one.then_some(()).ok_or_else(|| "another server answers there".into())
+        };
+        probe::at_each_address_of(url, call).await
     }
 }
 
@@ -169,10 +193,4 @@ fn check_authority(named: Option<Hash>, ca_pem: Option<&[u8]>) -> Result<(), Str
         )),
         None => Ok(()),
     }
-}
-
-async fn connect(address: &str) -> Result<(), String> {
-    let connection = timeout(TIMEOUT, TcpStream::connect(address)).await;
-    let connection = connection.map_err(|_| format!("no answer within {} s", TIMEOUT.as_secs()))?;
-    connection.map(drop).map_err(|error| error.to_string())
 }

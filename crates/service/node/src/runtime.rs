@@ -16,7 +16,7 @@ use commonware_runtime::{
 use futures::FutureExt;
 use gridsum_protocol::UnixMs;
 use rand_core::{CryptoRng, TryCryptoRng, TryRng};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -122,7 +122,17 @@ impl Network for Context {
     type Listener = Screen;
 
     async fn bind(&self, address: SocketAddr) -> Result<Screen, Error> {
-        Ok(Screen::new(self.inner.bind(address).await?, self.known_addresses()))
+        let mut listeners = vec![self.inner.bind(address).await];
+        // The port is still free for IPv4 if the machine has no IPv6, or keeps the families apart.
+        if address.ip() == Ipv6Addr::UNSPECIFIED && address.port() != 0 {
+            listeners.push(self.inner.bind((Ipv4Addr::UNSPECIFIED, address.port()).into()).await);
+        }
+        let listeners = Vec::from_iter(listeners.into_iter().flatten());
+        if listeners.is_empty() {
+            Err(Error::BindFailed)
+        } else {
+            Ok(Screen::new(listeners, self.known_addresses()))
+        }
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(SinkOf<Inner>, StreamOf<Inner>), Error> {

@@ -3,10 +3,12 @@
 //! A [`Socket`] is a handle that threads share by cloning. Each thread that reads has a [`Receiver`] and each that
 //! writes has a [`Sender`], which move a batch with one system call. Only [`Socket::wait`] ever blocks.
 
+mod listen;
 mod receiver;
 mod sender;
 mod socket;
 
+pub use listen::listen;
 pub use receiver::{Batch, Datagram, Receiver};
 pub use sender::Sender;
 pub use socket::{Instruction, Socket, Waker};

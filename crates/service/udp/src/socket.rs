@@ -1,10 +1,9 @@
 //! The socket, its options, and what the kernel knows about it.
 
+use crate::listen::unbound;
 use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::socket::{
-    self, AddressFamily, SockFlag, SockType, SockaddrStorage, getsockopt, setsockopt, sockopt,
-};
+use nix::sys::socket::{self, SockType, SockaddrStorage, getsockopt, setsockopt, sockopt};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
@@ -71,13 +70,7 @@ impl Socket {
     }
 
     fn open(address: SocketAddr, shared: bool) -> io::Result<Self> {
-        let family = if address.is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 };
-        let fd = socket::socket(
-            family,
-            SockType::Datagram,
-            SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK,
-            None,
-        )?;
+        let (fd, address) = unbound(address, SockType::Datagram)?;
         setsockopt(&fd, sockopt::ReusePort, &shared)?;
         setsockopt(&fd, sockopt::ReceiveTimestamp, &true)?;
         match address {

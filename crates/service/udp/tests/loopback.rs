@@ -129,3 +129,12 @@ fn a_waker_ends_a_wait() {
     waker.wake();
     bind("127.0.0.1:0").wait_or_wake(&waker, Duration::MAX);
 }
+
+#[test]
+fn the_unspecified_ipv6_address_takes_calls_in_each_family_that_the_machine_has() {
+    let listener = gridsum_udp::listen("[::]:0".parse().unwrap()).unwrap();
+    for host in ["127.0.0.1", "::1"].into_iter().filter(|&host| std::net::UdpSocket::bind((host, 0)).is_ok())
+    {
+        std::net::TcpStream::connect((host, listener.local_addr().unwrap().port())).unwrap();
+    }
+}

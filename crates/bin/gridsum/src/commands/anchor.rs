@@ -2,7 +2,7 @@
 
 use gridsum_anchor::{Key, PORT, SHELF_MIB, Server};
 use gridsum_cli::Log;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -16,7 +16,7 @@ pub struct Args {
     data_dir: PathBuf,
     /// Where to listen for your own nodes, over TCP
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ANCHOR_LISTEN")]
-    #[arg(default_value_t = (Ipv4Addr::UNSPECIFIED, PORT).into())]
+    #[arg(default_value_t = (Ipv6Addr::UNSPECIFIED, PORT).into())]
     listen: SocketAddr,
     /// Where to serve /metrics, with no TLS and no token [default: 127.0.0.1:7690]
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ANCHOR_ADMIN_LISTEN")]

@@ -110,7 +110,9 @@ async fn serve(args: Args, reader: Reader, tree: Tree) -> anyhow::Result<()> {
     if let Some((address, path)) = args.modbus.address.zip(args.modbus.points) {
         let points = File::open(&path).context("--write-points makes it").and_then(Points::read);
         let points = points.with_context(|| format!("cannot use {}", path.display()))?;
-        let listener = TcpListener::bind(address).await.context("cannot serve Modbus; check --modbus")?;
+        let listener = gridsum_http::listen(address)
+            .and_then(TcpListener::from_std)
+            .context("cannot serve Modbus; check --modbus")?;
         tracing::info!(address = %listener.local_addr()?, "serving Modbus");
         tasks.spawn(modbus::serve(listener, feed.clone(), points));
     }

@@ -1,6 +1,8 @@
 //! How a request fails.
 
 use crate::access::{AccessError, UNKNOWN_ISSUER, is_unknown_issuer};
+use crate::server_text::detail;
+use gridsum_connect::connection::Broken;
 use gridsum_connect::url::UnusableUrl;
 use http::StatusCode;
 use std::sync::Arc;
@@ -22,7 +24,7 @@ pub enum LinkError {
     UnknownIssuer,
     /// The connection broke, or the server broke the protocol.
     #[error("the request broke off: {0}")]
-    Broken(Arc<h2::Error>),
+    Broken(Arc<dyn std::error::Error + Send + Sync>),
     /// Silence.
     #[error("no answer in time")]
     Timeout,
@@ -38,6 +40,10 @@ pub enum LinkError {
 }
 
 impl LinkError {
+    pub(crate) fn refusal(status: StatusCode, problem: &[u8]) -> Self {
+        Self::Status(status, detail(problem).unwrap_or_else(|| "no reason given".into()))
+    }
+
     /// Whether the server was reached, and TLS then failed, as it does for a certificate that is out of date.
     pub(crate) fn is_of_tls(&self) -> bool {
         match self {
@@ -59,8 +65,8 @@ impl From<std::io::Error> for LinkError {
     }
 }
 
-impl From<h2::Error> for LinkError {
-    fn from(error: h2::Error) -> Self {
+impl From<Broken> for LinkError {
+    fn from(error: Broken) -> Self {
         Self::Broken(error.into())
     }
 }

@@ -1,21 +1,16 @@
-//! A few HTTP/2 connections to one server, opened on first use and opened again when they break.
-//!
-//! This sits on `h2` directly. An upload is already in buffers, which `h2` queues without a copy or a task.
+//! A few connections to one server, opened on first use and opened again when they break.
 
-mod connection;
 mod error;
 mod server_clock;
-mod traffic;
 
 pub use error::LinkError;
-pub(crate) use traffic::ByteCounter;
-pub use traffic::Traffic;
+pub use gridsum_connect::connection::Traffic;
+pub(crate) use gridsum_connect::connection::{ByteCounter, request_cost};
 
 use crate::access::{Access, AccessError};
-use crate::server_text::detail;
 use bytes::Bytes;
-use connection::{Connection, Dialer};
 use futures::future::{BoxFuture, FutureExt, Shared};
+use gridsum_connect::connection::{Body, CONNECT_TIMEOUT, Connection, Dialer};
 use gridsum_protocol::upload::{TAGS_HEADER, TIME_HEADER};
 use http::{HeaderValue, Request, StatusCode, Uri, header};
 use parking_lot::Mutex;
@@ -28,7 +23,6 @@ use tokio::time::{Instant, timeout};
 
 const PROBLEM_BYTES_MAX: usize = 1024;
 const PROBLEM_TIMEOUT: Duration = Duration::from_secs(1);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Requests fail at once for this long after a failed connect, so a dead server costs next to nothing.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 /// The most requests that may be waiting for a server to begin its response. A server would refuse more, so further
@@ -97,7 +91,10 @@ impl Link {
         let _place = self.unanswered.acquire().await;
         let connection = self.dial().await.map_err(|(_, error)| error)?;
         let asked = Instant::now();
-        let mut request = self.request(length(body));
+        let mut request = self.request(http::Method::POST);
+        request
+            .headers_mut()
+            .insert(header::CONTENT_LENGTH, body.iter().map(Bytes::len).sum::<usize>().into());
         if wants_tags {
             request.headers_mut().insert(TAGS_HEADER, 1.into());
         }
@@ -112,8 +109,7 @@ impl Link {
             return Ok((response, tags));
         }
         let problem = Box::pin(timeout(PROBLEM_TIMEOUT, response.whole(PROBLEM_BYTES_MAX))).await;
-        let reason = problem.ok().and_then(|body| detail(&body.ok()?));
-        Err(LinkError::Status(status, reason.unwrap_or_else(|| "no reason given".into())))
+        Err(LinkError::refusal(status, &problem.ok().and_then(Result::ok).unwrap_or_default()))
     }
 
     /// Posts `body`, and reads a response of at most `bytes_max`.
@@ -121,11 +117,17 @@ impl Link {
         self.post(&[body]).await?.whole(bytes_max).await
     }
 
-    fn request(&self, length: usize) -> Request<()> {
+    /// Gets the URL, and reads a response of at most `bytes_max`, whatever its status.
+    pub async fn get(&self, bytes_max: usize) -> Result<(StatusCode, Vec<u8>), LinkError> {
+        let connection = self.dial().await.map_err(|(_, error)| error)?;
+        let response = connection.send(self.request(http::Method::GET), &[]).await?;
+        Ok((response.status(), Response(response.into_body()).whole(bytes_max).await?))
+    }
+
+    fn request(&self, method: http::Method) -> Request<()> {
         let mut request = Request::new(());
-        *request.method_mut() = http::Method::POST;
+        *request.method_mut() = method;
         *request.uri_mut() = self.dialer.uri.clone();
-        request.headers_mut().insert(header::CONTENT_LENGTH, length.into());
         if let Some(token) = &self.token {
             request.headers_mut().insert(header::AUTHORIZATION, token.clone());
         }
@@ -143,7 +145,9 @@ impl Link {
             let dialer = self.dialer.clone();
             let connect = async move {
                 let connected = timeout(CONNECT_TIMEOUT, dialer.connect()).await;
-                connected.unwrap_or(Err(LinkError::Timeout)).map_err(|error| (Instant::now(), error))
+                connected
+                    .map_or(Err(LinkError::Timeout), |it| Ok(it?))
+                    .map_err(|error| (Instant::now(), error))
             };
             let dial = connect.boxed().shared();
             // It must finish even if the request that started it is dropped.
@@ -155,14 +159,12 @@ impl Link {
 }
 
 /// The body of a response.
-pub(crate) struct Response(h2::RecvStream);
+pub(crate) struct Response(Body);
 
 impl Response {
     /// The next bytes, or `None` at the end.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, LinkError> {
-        let Some(chunk) = self.0.data().await.transpose()? else { return Ok(None) };
-        self.0.flow_control().release_capacity(chunk.len())?;
-        Ok(Some(chunk))
+        Ok(self.0.chunk().await?)
     }
 
     /// Reads to the end, which must come within `bytes_max`.
@@ -178,20 +180,12 @@ impl Response {
     }
 }
 
-/// Roughly what a request costs in memory.
-pub(crate) fn request_cost(body: &[Bytes]) -> usize {
-    length(body) + 4096
-}
-
-fn length(body: &[Bytes]) -> usize {
-    body.iter().map(Bytes::len).sum()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use futures::future::join_all;
     use tokio::net::TcpListener;
+    use tokio_util::either::Either;
 
     #[tokio::test]
     async fn requests_beyond_the_limit_wait_here_until_earlier_ones_are_answered() {
@@ -219,6 +213,53 @@ mod tests {
         assert!(server.await.unwrap() <= UNANSWERED_MAX);
     }
 
+    /// Echoes bodies, in HTTP/1.1 alone. Returns its URL, and whom to trust.
+    async fn old_proxy(has_tls: bool, has_alpn: bool) -> (String, Access) {
+        let (listener, made) = (
+            TcpListener::bind("127.0.0.1:0").await.unwrap(),
+            rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap(),
+        );
+        let url = format!("http{}://{}/x", if has_tls { "s" } else { "" }, listener.local_addr().unwrap());
+        let tls =
+            rustls::ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+        let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let mut tls = tls.with_single_cert(vec![made.cert.der().clone()], made.signing_key.into()).unwrap();
+        tls.alpn_protocols.extend(has_alpn.then(|| b"http/1.1".into()));
+        let tls = tokio_rustls::TlsAcceptor::from(Arc::new(tls));
+        let echo = async |request: Request<hyper::body::Incoming>| {
+            assert!(request.uri() == "/x" && request.headers().contains_key(header::HOST));
+            http::Response::builder().body(request.into_body())
+        };
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                let socket = if has_tls {
+                    Either::Left(tls.accept(socket).await.unwrap())
+                } else {
+                    Either::Right(socket)
+                };
+                let socket = hyper_util::rt::TokioIo::new(socket);
+                tokio::spawn(
+                    hyper::server::conn::http1::Builder::new()
+                        .serve_connection(socket, hyper::service::service_fn(echo)),
+                );
+            }
+        });
+        (url, Access { ca_pem: Some(made.cert.pem().into()), token: None })
+    }
+
+    #[tokio::test]
+    async fn requests_get_through_a_proxy_that_speaks_only_http_1() {
+        for (has_tls, has_alpn) in [(false, false), (true, false), (true, true)] {
+            let (url, access) = old_proxy(has_tls, has_alpn).await;
+            let link = Link::new(&url, &access, 1, Arc::default()).unwrap();
+            for count in [1, 20, 1] {
+                let echoes =
+                    join_all((0..count).map(|byte| link.fetch(vec![byte; 5_000].into(), 5_000))).await;
+                (0..count).zip(echoes).for_each(|(byte, echo)| assert_eq!(echo.unwrap(), [byte; 5_000]));
+            }
+        }
+    }
+
     #[tokio::test]
     async fn a_backlog_of_bodies_arrives_a_few_at_a_time() {
         const POSTS: usize = 100;
@@ -232,7 +273,7 @@ mod tests {
                 let count = count.clone();
                 tokio::spawn(async move {
                     count.lock().0 += 1;
-                    Response(request.into_body()).whole(usize::MAX).await.unwrap();
+                    Response(request.into_body().into()).whole(usize::MAX).await.unwrap();
                     let (now, most) = &mut *count.lock();
                     (*now, *most) = (*now - 1, *now.max(most));
                     reply.send_response(http::Response::new(()), true).unwrap();

@@ -1,13 +1,15 @@
 //! Asks gateways how they are. The committee file names none, so the caller does.
 
-use super::{PATIENCE, list, overload};
+use super::{PATIENCE, list, overload, unreached};
 use crate::access::{Access, AccessError};
-use crate::reader::body::Body;
+use crate::link::{Link, LinkError};
+use crate::server_text::printable;
+use gridsum_connect::probe;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::status::GatewayStatus;
+use http::StatusCode;
 use serde::Serialize;
 use std::fmt;
-use std::time::Duration;
 use tokio::time::timeout;
 
 const STATUS_BYTES_MAX: usize = 4096;
@@ -30,20 +32,36 @@ impl GatewayHealth {
         access: &Access,
         schedule: &Schedule,
     ) -> Result<Vec<Self>, AccessError> {
-        let http =
-            access.anonymous().client()?.build().map_err(|error| AccessError::Client(error.to_string()))?;
+        let (access, tls) = (&access.anonymous(), &access.tls()?);
         let ask = async |url: &String| {
-            let request = http.get(format!("{}/v1/status", url.trim_end_matches('/')));
-            // The duration is how long the server may hold the request before it answers. A status needs no such wait.
-            let answer = async { Body::open(request, Duration::ZERO, STATUS_BYTES_MAX).await?.json().await };
-            let (status, faults) = match timeout(PATIENCE, answer).await {
-                Ok(Ok(status)) => (Some(GatewayStatus::clone(&status)), faults(&status, schedule)),
-                Ok(Err(failure)) => (None, vec![failure.to_string()]),
+            let by_http = |address| async move { probe::as_sender(url, Some(address), tls).await.map(drop) };
+            let (answer, tcp, udp) = tokio::join!(
+                timeout(PATIENCE, status(url, access)),
+                probe::at_each_address_of(url, by_http),
+                probe::by_datagram(url)
+            );
+            let (status, faults) = match answer {
+                Ok(Ok(status)) => {
+                    let faults = faults(&status, schedule).into_iter().chain(unreached(tcp, udp)).collect();
+                    (Some(status), faults)
+                }
+                Ok(Err(failure)) => (None, vec![failure]),
                 Err(_) => (None, vec![format!("no answer within {} s", PATIENCE.as_secs())]),
             };
             Self { url: url.clone(), status, faults }
         };
         Ok(futures::future::join_all(urls.iter().map(ask)).await)
+    }
+}
+
+/// It is fetched by a meter's own kind of link.
+async fn status(url: &str, access: &Access) -> Result<GatewayStatus, String> {
+    let link = Link::new(&format!("{}/v1/status", url.trim_end_matches('/')), access, 1, Default::default());
+    match async { link?.get(STATUS_BYTES_MAX).await }.await.map_err(|error| error.to_string())? {
+        (StatusCode::OK, json) => {
+            serde_json::from_slice(&json).map_err(|error| printable(&error.to_string()))
+        }
+        (status, problem) => Err(LinkError::refusal(status, &problem).to_string()),
     }
 }
 

@@ -80,13 +80,16 @@ impl CommitteeHealth {
         let ask = async |(operator, slice)| {
             let source = reader.source(operator, slice);
             let url = committee.worker(operator, slice).map_or("", |card| &card.url);
-            let (answer, datagram) =
-                tokio::join!(tokio::time::timeout(PATIENCE, source.status()), probe::by_datagram(url));
+            let (answer, tcp, udp) = tokio::join!(
+                tokio::time::timeout(PATIENCE, source.status()),
+                probe::at_each_address_of(url, probe::by_tcp),
+                probe::by_datagram(url)
+            );
             let answer = answer.map_err(|_| format!("no answer within {} s", PATIENCE.as_secs()));
             let answer = answer.and_then(|answer| answer.map_err(|error| error.failure.to_string()));
             let mut worker = WorkerHealth::new(committee, operator, slice, answer);
             let is_up = worker.status.is_some();
-            worker.faults.extend(datagram.err().filter(|_| is_up).map(|why| format!("over UDP: {why}")));
+            worker.faults.extend(unreached(tcp, udp).filter(|_| is_up));
             worker
         };
         let slices = |operator| (0..committee.slices()).map(move |slice| (operator, slice));
@@ -185,6 +188,13 @@ impl WorkerHealth {
             self.awaited = true;
         }
     }
+}
+
+/// The ways by which a server that has answered cannot be reached.
+fn unreached(tcp: Result<(), String>, udp: Result<(), String>) -> impl Iterator<Item = String> {
+    [("TCP", tcp), ("UDP", udp)]
+        .into_iter()
+        .filter_map(|(way, it)| Some(format!("over {way}: {}", it.err()?)))
 }
 
 /// Says so if the last burst, or the one before, overflowed a socket.

@@ -1,22 +1,25 @@
 //! Makes a meter's request over HTTP, in place of a datagram. Nothing that comes back has been verified.
 
-use super::{HANDOVER_BYTES_MAX, OfficeLink, RELAY_PATH, Transport};
+use super::{HANDOVER_BYTES_MAX, RELAY_PATH};
 use crate::access::Access;
 use crate::follower::Proof;
 use crate::link::{Link, LinkError};
-use crate::reader::Failure;
-use crate::reader::body::Body;
+use crate::server_text::{denial, printable};
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use gridsum_protocol::billing::{self, batch};
 use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::datagram::{Request, Response, Wanted};
 use gridsum_protocol::{signed_time, wire};
 use http::StatusCode;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::time::timeout;
 
 /// No honest receipt is longer.
 const RESPONSE_BYTES_MAX: usize = 8192;
+/// How long a server may take over a request that it has no reason to hold.
+const PATIENCE: Duration = Duration::from_secs(60);
 
 /// An HTTP request in progress. The error says why it brought no reply.
 pub(super) type HttpCall = BoxFuture<'static, Result<HttpReply, String>>;
@@ -37,15 +40,16 @@ pub(super) fn call(url: &str, request: &Request, access: &Access) -> HttpCall {
     Box::pin(async move {
         match request {
             Request::Parcel(parcel) => relay(&url, &access, parcel.encode().into()).await,
-            Request::Handover(wanted) => handover(&url, &access, wanted).await,
+            Request::Handover(wanted) => promptly(handover(&url, &access, wanted)).await,
             Request::Time { .. } => times(&url, &access).await,
-            Request::Billing(request) => {
-                let response = OfficeLink::new(&url, Transport::Http, &access)?.ask(&request).await?;
-                Ok(HttpReply::Response(Response::Billing(response)))
-            }
+            Request::Billing(request) => promptly(billing(&url, &access, request)).await,
             _ => Err("it does not answer datagrams".into()),
         }
     })
+}
+
+async fn promptly(call: impl Future<Output = Result<HttpReply, String>>) -> Result<HttpReply, String> {
+    timeout(PATIENCE, call).await.map_err(|_| LinkError::Timeout.to_string())?
 }
 
 async fn relay(url: &str, access: &Access, parcel: Bytes) -> Result<HttpReply, String> {
@@ -86,17 +90,21 @@ async fn fetch_proof(
     proof: Proof,
     epoch: u32,
 ) -> Result<Option<Handover>, String> {
-    let client = access.client().map_err(|error| error.to_string())?;
-    let fetch = async {
-        let request = client.build()?.get(proof.url(url, epoch.into()));
-        // The limit is on the binary encoding, and the JSON that HTTP brings is a few times longer.
-        Body::open(request, Duration::ZERO, 4 * HANDOVER_BYTES_MAX).await?.json::<Handover>().await
-    };
-    match fetch.await {
-        Ok(handover) => Ok(Some(handover)),
-        Err(Failure::Absent(_)) => Ok(None),
-        Err(failure) => Err(failure.to_string()),
+    let link = Link::new(&proof.url(url, epoch.into()), access, 1, Arc::default());
+    // The limit is on the binary encoding, and the JSON that HTTP brings is a few times longer.
+    match async { link?.get(4 * HANDOVER_BYTES_MAX).await }.await.map_err(|error| error.to_string())? {
+        (StatusCode::OK, json) => {
+            serde_json::from_slice(&json).map(Some).map_err(|error| printable(&error.to_string()))
+        }
+        (StatusCode::NOT_FOUND, problem) if denial(&problem).is_some() => Ok(None),
+        (status, problem) => Err(LinkError::refusal(status, &problem).to_string()),
     }
+}
+
+async fn billing(url: &str, access: &Access, request: billing::Request) -> Result<HttpReply, String> {
+    let answer = post(&format!("{url}{}", batch::PATH), access, batch::encode(&[request]).into()).await;
+    let responses = batch::decode_responses(&answer.map_err(|error| error.to_string())?, 1);
+    Ok(HttpReply::Response(Response::Billing(responses.map_err(|error| error.to_string())?.remove(0))))
 }
 
 async fn post(url: &str, access: &Access, body: Bytes) -> Result<Vec<u8>, LinkError> {

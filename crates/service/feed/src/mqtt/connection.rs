@@ -6,6 +6,7 @@
 use super::Broker;
 use anyhow::{Context, bail};
 use futures::{SinkExt, StreamExt};
+use gridsum_client::dial;
 use rumqttc::v5::mqttbytes::QoS;
 use rumqttc::v5::mqttbytes::v5::{
     Codec, Connect, ConnectReturnCode, Filter, LastWill, Login, Packet, PingReq, PubAckReason, Publish,
@@ -124,8 +125,7 @@ impl Connection {
 }
 
 async fn reach(broker: &Broker) -> anyhow::Result<Either<TcpStream, TlsStream<TcpStream>>> {
-    let stream = TcpStream::connect((&*broker.host, broker.port)).await?;
-    stream.set_nodelay(true)?;
+    let stream = dial::tcp(&format!("{}:{}", broker.host, broker.port)).await?;
     let Some(mut tls) = broker.tls.clone() else { return Ok(Either::Left(stream)) };
     tls.alpn_protocols.clear();
     let name = broker.host.clone().try_into()?;

@@ -35,7 +35,8 @@ struct KnownPeer {
 
 /// A listener that drops new connections beyond those limits.
 pub(crate) struct Screen {
-    inner: Unscreened,
+    /// One, or one for each family.
+    inner: Vec<Unscreened>,
     known_addresses: KnownAddresses,
     stranger_calls: Bucket,
 }
@@ -57,7 +58,7 @@ impl KnownAddresses {
 }
 
 impl Screen {
-    pub fn new(inner: Unscreened, known_addresses: KnownAddresses) -> Self {
+    pub fn new(inner: Vec<Unscreened>, known_addresses: KnownAddresses) -> Self {
         Self { inner, known_addresses, stranger_calls: Bucket::new(SECOND) }
     }
 }
@@ -68,7 +69,8 @@ impl Listener for Screen {
 
     async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
         loop {
-            let (connection, now) = (self.inner.accept().await?, gridsum_clock::monotonic());
+            let call = futures::future::select_all(self.inner.iter_mut().map(|it| Box::pin(it.accept())));
+            let (connection, now) = (call.await.0?, gridsum_clock::monotonic());
             if self.known_addresses.admit(now, connection.0.ip())
                 || self.stranger_calls.take(now, SECOND / STRANGER_CALLS_PER_S)
             {
@@ -78,7 +80,7 @@ impl Listener for Screen {
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
-        self.inner.local_addr()
+        self.inner[0].local_addr()
     }
 }
 

@@ -122,6 +122,14 @@ impl Connection {
             && !self.get("host").is_some_and(|it| it.starts_with('/'))
     }
 
+    /// Whether its host is a name, and one of that name's addresses could hide another. `localhost` refuses at once.
+    pub async fn has_several_addresses(&self) -> bool {
+        let is_name =
+            |host: &&str| !host.starts_with('/') && *host != "localhost" && self.get("hostaddr").is_none();
+        let Some(host) = self.get("host").filter(is_name) else { return false };
+        gridsum_client::dial::resolve(&format!("{host}:0")).await.is_ok_and(|found| found.len() > 1)
+    }
+
     /// The server, for a tunnel.
     pub fn target(&self) -> anyhow::Result<Target> {
         let own = |name| self.get(name).map(String::from);

@@ -79,10 +79,12 @@ impl Database {
     }
 
     /// Opens the tunnel that it needs, if any. `failure` is that of a try without one.
-    pub fn tunnel(&self, failure: Option<&sqlx::Error>) -> anyhow::Result<Option<Tunnel>> {
+    pub async fn tunnel(&self, failure: Option<&sqlx::Error>) -> anyhow::Result<Option<Tunnel>> {
         match self {
             Self::Postgres(connection)
-                if connection.has_own_authorities() || failure.is_some_and(refuses_startup) =>
+                if connection.has_own_authorities()
+                    || failure.is_some_and(refuses_startup)
+                    || connection.has_several_addresses().await =>
             {
                 Tunnel::open(connection.target()?).map(Some)
             }

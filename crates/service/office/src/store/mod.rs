@@ -136,7 +136,7 @@ impl Store {
     async fn connect(Location { database, journal }: &Location) -> anyhow::Result<Self> {
         sqlx::any::install_default_drivers();
         let unopened = || format!("cannot open the database {}; check --database", database.name());
-        let mut tunnel = database.tunnel(None).with_context(unopened)?;
+        let mut tunnel = database.tunnel(None).await.with_context(unopened)?;
         let (url, folder) = database.url(tunnel.as_ref())?;
         let engine = if matches!(database, Database::Sqlite(_)) { Engine::Sqlite } else { Engine::Postgres };
         let options = AnyPoolOptions::new().max_connections(CONNECTIONS_MAX);
@@ -155,7 +155,7 @@ impl Store {
         });
         let mut pool = options.clone().connect(&url).await;
         if let (Err(error), None) = (&pool, &tunnel) {
-            tunnel = database.tunnel(Some(error)).with_context(unopened)?;
+            tunnel = database.tunnel(Some(error)).await.with_context(unopened)?;
             if tunnel.is_some() {
                 pool = options.connect(&database.url(tunnel.as_ref())?.0).await;
             }

@@ -1,7 +1,7 @@
 //! Connections to PostgreSQL that differ from sqlx's own as libpq's do.
 //!
-//! sqlx would trust the public authorities beside those in `sslrootcert`, and its first message has a setting that
-//! PgBouncer refuses. It takes neither a configuration nor a stream. So it connects in the clear to a socket in a
+//! sqlx would trust the public authorities beside those in `sslrootcert`, its first message has a setting that
+//! PgBouncer refuses, and it waits for ever at a name's silent address. It takes neither a configuration nor a stream. So it connects in the clear to a socket in a
 //! private folder, and this process carries each connection on.
 
 use super::tls::Tls;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tempfile::TempDir;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, sink, split};
-use tokio::net::{TcpStream, UnixListener, UnixStream};
+use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsConnector;
 
@@ -87,9 +87,7 @@ impl Target {
         let mut server: Box<dyn Stream> = match &self.folder {
             Some(folder) => Box::new(UnixStream::connect(self.socket_in(folder)).await?),
             None => {
-                let server = TcpStream::connect(self.address.clone()).await?;
-                server.set_nodelay(true)?;
-                Box::new(server)
+                Box::new(gridsum_client::dial::tcp(&format!("{}:{}", self.address.0, self.address.1)).await?)
             }
         };
         let Some(connector) = connector else { return Ok(server) };

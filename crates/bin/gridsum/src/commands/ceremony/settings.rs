@@ -101,13 +101,12 @@ peer_listen = "{peer_listen}"
     ))
 }
 
-/// Where to listen so as to be reached at a public address: on every interface, unless that is loopback.
+/// Where to listen so as to be reached at a public address: on every interface and in both families, unless that is loopback.
 pub fn local(Address { host, port }: &Address) -> SocketAddr {
     let ip = match host.parse::<IpAddr>() {
         Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
         _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
+        _ => Ipv6Addr::UNSPECIFIED.into(),
     };
     SocketAddr::new(ip, *port)
 }
@@ -120,8 +119,8 @@ mod tests {
     #[test]
     fn a_node_listens_where_its_card_says_that_it_is() {
         for (public, listen) in [
-            ("north.example:7100", "0.0.0.0:7100"),
-            ("192.0.2.1", "0.0.0.0:443"),
+            ("north.example:7100", "[::]:7100"),
+            ("192.0.2.1", "[::]:443"),
             ("[2001:db8::1]:7100", "[::]:7100"),
             ("127.0.0.2:7100", "127.0.0.2:7100"),
             ("localhost", "127.0.0.1:443"),

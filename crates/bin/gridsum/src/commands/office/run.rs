@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME", env = "GRIDSUM_LOST_KEY")]
     lost_key: Vec<Hash>,
     /// Where meters and gateways reach the office, by CoAP over UDP and by HTTP
-    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "0.0.0.0:7400")]
+    #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "[::]:7400")]
     listen: SocketAddr,
     /// Where /metrics and /readyz are served, without TLS or tokens [default: 127.0.0.1:7590, or else a free port]
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_ADMIN_LISTEN")]

@@ -13,7 +13,7 @@ use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use gridsum_aggregator::message::MESSAGE_BYTES_MAX;
 use gridsum_protocol::keys::{PublicKey, SigningKey};
-use rand::seq::IndexedRandom as _;
+use rand::seq::SliceRandom as _;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -73,9 +73,17 @@ impl Connector {
         address: &str,
     ) -> Option<Connection<E>> {
         let dial = async {
-            let (sink, stream) = context.dial(resolve(context, address).await?).await.ok()?;
-            let (context, peer) = (context.child("handshake"), public_key(peer)?);
-            self.0.clone().dial(context, NAMESPACE, RECORD_BYTES_MAX, peer, stream, sink).await.ok()
+            let (addresses, peer) = (resolve(context, address).await?, &public_key(peer)?);
+            let connect = |address| async move { context.dial(address).await.map_err(drop) };
+            let greet = |(sink, stream)| async move {
+                let context = context.child("handshake");
+                self.0
+                    .clone()
+                    .dial(context, NAMESPACE, RECORD_BYTES_MAX, peer.clone(), stream, sink)
+                    .await
+                    .map_err(drop)
+            };
+            gridsum_connect::dial::race(&addresses, |time| context.sleep(time), connect, greet).await.ok()
         };
         let (sender, receiver) = within(context, DIAL_TIMEOUT, dial).await??;
         Some(Connection { writer: Writer(sender), reader: Reader(receiver) })
@@ -141,14 +149,16 @@ fn frame(message: Bytes) -> IoBufs {
     [IoBuf::from((MESSAGE_PREFIX, message.len()).encode()), message.into()].into()
 }
 
-/// One of the addresses of a `host:port`, at random.
-async fn resolve(context: &impl LinkRuntime, address: &str) -> Option<SocketAddr> {
+/// The addresses of a `host:port`.
+async fn resolve(context: &impl LinkRuntime, address: &str) -> Option<Vec<SocketAddr>> {
     if let Ok(socket) = address.parse() {
-        return Some(socket);
+        return Some(vec![socket]);
     }
     let (host, port) = split_address(address)?;
-    let found = context.resolve(host).await.ok()?;
-    Some((*found.choose(&mut context.child("choice"))?, port).into())
+    let mut found = context.resolve(host).await.ok()?;
+    // An address can pass a handshake and then carry nothing long, so the next dial should try another.
+    found.shuffle(&mut context.child("choice"));
+    Some(gridsum_connect::dial::in_turn(found.into_iter().map(|ip| (ip, port).into()).collect()))
 }
 
 pub(super) fn split_address(address: &str) -> Option<(&str, u16)> {

@@ -1,19 +1,16 @@
 //! One HTTP/2 connection, and when to give up on it.
 
-use super::{ByteCounter, LinkError, request_cost};
+use super::{Stream, request_cost};
 use bytes::Bytes;
 use h2::RecvStream;
 use h2::client::SendRequest;
-use http::{Request, Response, Uri};
+use http::{Request, Response};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, SetOnce};
 use tokio::time::sleep;
-use tokio_rustls::TlsConnector;
-use tokio_util::io::{InspectReader, InspectWriter};
+use tokio_util::io::InspectReader;
 
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a server may say nothing at all. Its answer to a ping can take far longer, as that queues behind uploads.
@@ -36,6 +33,13 @@ pub(super) struct Connection {
     sender: SendRequest<Bytes>,
     turns: Arc<Semaphore>,
     health: Arc<Health>,
+}
+
+#[derive(PartialEq)]
+enum FirstWord {
+    Http2,
+    Other,
+    HungUp,
 }
 
 impl Connection {
@@ -61,6 +65,21 @@ impl Connection {
     pub fn is_spent(&self) -> bool {
         self.health.spent.load(Relaxed)
     }
+
+    /// Whether the server is taken to speak HTTP/2.
+    pub fn is_understood(&self) -> bool {
+        self.health.first_word.get() == Some(&FirstWord::Http2)
+    }
+
+    /// Whether it has shown that it does not.
+    pub fn is_declined(&self) -> bool {
+        self.health.first_word.initialized() && !self.is_understood()
+    }
+
+    /// Waits for the server's first word, and returns whether there was one.
+    pub async fn speaks(&self) -> bool {
+        *self.health.first_word.wait().await != FirstWord::HungUp
+    }
 }
 
 /// A piece of a request's body. It holds one of the [`SENDING_MAX`] permits until `h2` has written it to the socket or
@@ -78,16 +97,28 @@ impl AsRef<[u8]> for Unsent {
 
 /// What decides whether a connection is still to be used.
 #[derive(Default)]
-struct Health {
+pub(super) struct Health {
     /// Set once the connection takes no new requests. Those under way may still finish.
     spent: AtomicBool,
     abandoned_bytes: AtomicUsize,
     /// Whether any bytes have come since the last look.
     heard: AtomicBool,
+    first_word: SetOnce<FirstWord>,
     hang_up: Notify,
 }
 
 impl Health {
+    pub fn hear(&self) {
+        self.heard.store(true, Relaxed);
+    }
+
+    fn read(&self, bytes: &[u8]) {
+        // HTTP/2 begins with the length of a short frame, and no text begins with 0.
+        if let Some(&first) = bytes.first().filter(|_| !self.first_word.initialized()) {
+            let _ = self.first_word.set(if first == 0 { FirstWord::Http2 } else { FirstWord::Other });
+        }
+    }
+
     /// Returns once the server has been silent for too long.
     async fn silence(&self) {
         let mut silent = Duration::ZERO;
@@ -116,67 +147,53 @@ impl Drop for Unanswered<'_> {
     }
 }
 
-pub(super) struct Dialer {
-    pub uri: Uri,
-    pub tls: Option<TlsConnector>,
-    pub counter: Arc<ByteCounter>,
-}
-
-impl Dialer {
-    pub async fn connect(&self) -> Result<Connection, LinkError> {
-        let host = self.uri.host().unwrap_or_default().trim_matches(['[', ']']);
-        let port = self.uri.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
-        let socket = TcpStream::connect((host, port)).await?;
-        socket.set_nodelay(true)?;
-        let (reads, writes) = (self.counter.clone(), self.counter.clone());
-        let health = Arc::<Health>::default();
-        let listener = health.clone();
-        let socket = InspectReader::new(socket, move |bytes| {
-            reads.add_received(bytes);
-            listener.heard.store(true, Relaxed);
+impl Connection {
+    /// `is_agreed` says that TLS has settled on HTTP/2.
+    pub async fn open(
+        socket: Box<dyn Stream>,
+        health: Arc<Health>,
+        is_agreed: bool,
+    ) -> Result<Self, h2::Error> {
+        if is_agreed {
+            let _ = health.first_word.set(FirstWord::Http2);
+        }
+        let reader = health.clone();
+        let socket = InspectReader::new(socket, move |bytes| reader.read(bytes));
+        let (sender, mut connection) = h2::client::Builder::new()
+            .enable_push(false)
+            .max_header_list_size(16 << 10)
+            .initial_window_size(STREAM_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            // Until the server names its limit, assume the least that the standard recommends.
+            .initial_max_send_streams(100)
+            .handshake(socket)
+            .await?;
+        let opened = Self { sender, turns: Arc::new(Semaphore::new(SENDING_MAX)), health: health.clone() };
+        let pings = connection.ping_pong();
+        let pinging = async move {
+            let Some(mut pings) = pings else { return std::future::pending().await };
+            while pings.ping(h2::Ping::opaque()).await.is_ok() {
+                sleep(PING_INTERVAL).await;
+            }
+        };
+        tokio::spawn(async move {
+            // A server that is only stuck would be no better in HTTP/1.1.
+            let word = tokio::select! {
+                _ = &mut connection => FirstWord::HungUp,
+                () = pinging => FirstWord::HungUp,
+                () = health.silence() => FirstWord::Http2,
+                () = health.hang_up.notified() => FirstWord::Http2,
+            };
+            let _ = health.first_word.set(word);
+            health.spent.store(true, Relaxed);
         });
-        let socket = InspectWriter::new(socket, move |bytes| writes.add_sent(bytes));
-        let Some(tls) = &self.tls else { return handshake(socket, health).await };
-        let name = host.to_owned().try_into().map_err(|_| LinkError::Url(self.uri.to_string()))?;
-        handshake(tls.connect(name, socket).await?, health).await
+        Ok(opened)
     }
-}
-
-async fn handshake(
-    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    health: Arc<Health>,
-) -> Result<Connection, LinkError> {
-    let (sender, mut connection) = h2::client::Builder::new()
-        .enable_push(false)
-        .max_header_list_size(16 << 10)
-        .initial_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
-        // Until the server names its limit, assume the least that the standard recommends.
-        .initial_max_send_streams(100)
-        .handshake(socket)
-        .await?;
-    let opened = Connection { sender, turns: Arc::new(Semaphore::new(SENDING_MAX)), health: health.clone() };
-    let pings = connection.ping_pong();
-    let pinging = async move {
-        let Some(mut pings) = pings else { return std::future::pending().await };
-        while pings.ping(h2::Ping::opaque()).await.is_ok() {
-            sleep(PING_INTERVAL).await;
-        }
-    };
-    tokio::spawn(async move {
-        tokio::select! {
-            _ = connection => {}
-            () = pinging => {}
-            () = health.silence() => {}
-            () = health.hang_up.notified() => {}
-        }
-        health.spent.store(true, Relaxed);
-    });
-    Ok(opened)
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::{ByteCounter, Dialer};
     use super::*;
     use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
@@ -186,8 +203,8 @@ mod tests {
 
     /// The clock is paused, and jumps whenever nothing is ready to run.
     #[tokio::test(start_paused = true)]
-    async fn any_bytes_keep_a_connection_whose_ping_is_unanswered_and_silence_ends_it()
-    -> Result<(), LinkError> {
+    async fn any_bytes_keep_a_connection_whose_ping_is_unanswered_and_silence_ends_it() -> std::io::Result<()>
+    {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let uri = format!("http://{}", listener.local_addr()?).parse().expect("it is a URL");
         let counter = Arc::<ByteCounter>::default();
