@@ -60,5 +60,8 @@ An address to which the checking machine has no route is left out, or every lapt
 
 384 makes a datagram shorter than any report's. A calendar's small pieces are asked for by the index's top bit, and not by a new kind, since an office refuses a whole batch for one kind that it does not know.
 
+We had not reckoned with the statement itself, whose datagram has 538 bytes. The test of the calendar found it. Its third try is packed into 444, since no figure needs more than five bytes.
+Leaving out the padding would have shown which bands were merged. Packing always would have been less code, and would have stopped bills at every older gateway and office.
+
 An internal review found that small pieces did not fit in what was left of a turn, so its time begins anew with the first of them. It also found the gateway's poll, and that a gateway must serve small pieces ahead of junk.
 It asked that an older office's refusal should count as a silence. That was not built: upgrade the office first.

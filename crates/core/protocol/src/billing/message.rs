@@ -4,7 +4,7 @@ use super::{Enquiry, Receipt, Sealed, SealedCall};
 use crate::Hash;
 use crate::datagram::SMALL_PIECE_BYTES;
 use alloc::vec::Vec;
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 
 /// A calendar is fetched in pieces of this length, and a shorter last one.
 pub const PIECE_BYTES: usize = 1024;
@@ -16,7 +16,7 @@ fn piece_bytes(index: u8) -> usize {
 }
 
 /// From a meter.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Answered by [`Response::Call`], or by [`Response::Wait`] if nothing is due.
     Enquiry(Enquiry),
@@ -29,6 +29,36 @@ pub enum Request {
     },
     /// Answered by [`Response::Receipt`].
     Statement(Sealed),
+}
+
+/// A packed statement has a tag of its own.
+impl BorshSerialize for Request {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Enquiry(enquiry) => (0u8, enquiry).serialize(writer),
+            Self::Piece { calendar, index } => (1u8, calendar, index).serialize(writer),
+            Self::Statement(sealed) => {
+                (2 + u8::from(sealed.0.len() == Sealed::PACKED_BYTES), sealed).serialize(writer)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for Request {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let length = match u8::deserialize_reader(reader)? {
+            0 => return Enquiry::deserialize_reader(reader).map(Self::Enquiry),
+            1 => {
+                return BorshDeserialize::deserialize_reader(reader)
+                    .map(|(calendar, index)| Self::Piece { calendar, index });
+            }
+            2 => Sealed::BYTES,
+            3 => Sealed::PACKED_BYTES,
+            _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "no request is of this kind")),
+        };
+        let mut bytes = alloc::vec![0; length];
+        reader.read_exact(&mut bytes).map(|()| Self::Statement(Sealed(bytes)))
+    }
 }
 
 impl Request {

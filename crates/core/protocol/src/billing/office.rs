@@ -56,8 +56,8 @@ impl OfficeSecret {
 
     /// Opens a statement. Anyone can seal one: its signature and its shape are still to be checked.
     pub fn open(&self, sealed: &Sealed) -> Result<SignedStatement, Refusal> {
-        let message = seal::open(statement::SEAL_TAG, &self.sealing, &self.public.sealing, &*sealed.0);
-        wire::take(&mut &message.ok_or(Refusal::Unreadable)?[..]).or(Err(Refusal::Unreadable))
+        let message = seal::open(statement::SEAL_TAG, &self.sealing, &self.public.sealing, &sealed.0);
+        message.and_then(|it| SignedStatement::read(&it)).ok_or(Refusal::Unreadable)
     }
 
     /// Signs for a statement. The meter then stops sending it, so it must be durably stored first.

@@ -3,7 +3,7 @@
 use super::{BANDS_MAX, Calendar, OfficeKeys, Stay};
 use crate::keys::Signature;
 use crate::{Hash, MeterId, wire};
-use alloc::{boxed::Box, vec::Vec};
+use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use gridsum_crypto::pad::ExchangeSecret;
 use gridsum_crypto::{Point, schnorr, seal};
@@ -13,6 +13,10 @@ const SIGN_TAG: &str = "gridsum/1 meter statement";
 pub(super) const SEAL_TAG: &str = "gridsum/1 sealed statement";
 /// A signed statement in which every band has figures of its own.
 const SIGNED_BYTES: usize = 8 + 32 + 2 + 2 * (4 + BANDS_MAX * 10) + (4 + BANDS_MAX * 2) + 2 + 4 + 64;
+/// A packed figure has its bands, and the five bytes that [`Figure::KWH_MAX`] needs.
+const PACKED_FIGURE_BYTES: usize = 7;
+/// The same statement, packed: without its figures, and then a count and the packed figures of each register.
+const PACKED_BYTES: usize = SIGNED_BYTES + 2 - 2 * BANDS_MAX * (10 - PACKED_FIGURE_BYTES);
 
 /// [`Statement::over_class`] travels in this bit of [`Statement::unmetered`].
 const OVER_CLASS_BIT: u16 = 1 << 15;
@@ -184,19 +188,66 @@ impl SignedStatement {
     ///
     /// Returns `None` if the office's key is unusable, or the statement has too many figures.
     pub fn seal(&self, sender: &ExchangeSecret, office: &OfficeKeys) -> Option<Sealed> {
-        let mut message = wire::encode(self);
-        message.resize(message.len().max(SIGNED_BYTES), 0);
-        seal::seal(SEAL_TAG, sender, &office.sealing, &message)?.try_into().ok().map(Sealed)
+        Sealed::new(wire::encode(self), SIGNED_BYTES, sender, office)
+    }
+
+    /// The same in [`Sealed::PACKED_BYTES`], which fit in a shorter datagram than a report's.
+    pub fn seal_packed(mut self, sender: &ExchangeSecret, office: &OfficeKeys) -> Option<Sealed> {
+        let registers =
+            [core::mem::take(&mut self.statement.import), core::mem::take(&mut self.statement.export)];
+        let mut message = wire::encode(&self);
+        for figures in &registers {
+            message.push(figures.len() as u8);
+            for figure in figures {
+                message.extend_from_slice(&figure.bands.to_le_bytes());
+                message.extend_from_slice(&figure.kwh.to_le_bytes()[..PACKED_FIGURE_BYTES - 2]);
+            }
+        }
+        Sealed::new(message, PACKED_BYTES, sender, office)
+    }
+
+    /// Reads what either has sealed.
+    pub(super) fn read(mut message: &[u8]) -> Option<Self> {
+        let is_packed = message.len() == PACKED_BYTES;
+        let mut signed: Self = wire::take(&mut message).ok()?;
+        for figures in
+            [&mut signed.statement.import, &mut signed.statement.export].into_iter().filter(|_| is_packed)
+        {
+            for _ in 0..wire::take::<u8>(&mut message).ok()? {
+                let (bands, low, high): (u16, u32, u8) = wire::take(&mut message).ok()?;
+                figures.push(Figure { bands, kwh: u64::from(high) << 32 | u64::from(low) });
+            }
+        }
+        Some(signed)
     }
 }
 
-/// A statement that only the office can read. All are equally long, so none shows which bands were merged.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Sealed(pub Box<[u8; Self::BYTES]>);
+/// A statement that only the office can read. All of one form are equally long, so none shows which bands were merged.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sealed(pub Vec<u8>);
+
+/// A request's tag says how long it is.
+impl BorshSerialize for Sealed {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
 
 impl Sealed {
-    /// The length of each.
+    /// The usual length.
     pub const BYTES: usize = SIGNED_BYTES + seal::OVERHEAD_BYTES;
+    /// The length of one that is packed.
+    pub const PACKED_BYTES: usize = PACKED_BYTES + seal::OVERHEAD_BYTES;
+
+    fn new(
+        mut message: Vec<u8>,
+        length: usize,
+        sender: &ExchangeSecret,
+        office: &OfficeKeys,
+    ) -> Option<Self> {
+        (message.len() <= length).then(|| message.resize(length, 0))?;
+        seal::seal(SEAL_TAG, sender, &office.sealing, &message).map(Self)
+    }
 
     /// What a receipt signs. A signature on the figures themselves would let a gateway test guesses at them.
     pub fn digest(&self) -> Hash {

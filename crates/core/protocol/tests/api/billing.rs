@@ -132,6 +132,25 @@ fn only_the_office_opens_a_statement_and_only_its_receipt_holds() {
 }
 
 #[test]
+fn the_longest_statement_can_be_packed_into_less_than_a_report() {
+    let figures =
+        Vec::from_iter((0..16).map(|band| Figure { bands: 1 << band, kwh: Figure::KWH_MAX - band }));
+    let longest = Statement {
+        export: figures.clone(),
+        spread: vec![1; 16],
+        ..statement(&calendar(&World::new(4)), figures)
+    };
+    let signed = longest.sign(&schnorr::SigningKey::from_seed(&SEED));
+    let sealed = signed.clone().seal_packed(&ExchangeSecret::from_seed(&SEED), &office().public()).unwrap();
+    assert_eq!(office().open(&sealed), Ok(signed));
+    let request = Request::Statement(sealed);
+    let bytes = coap::request(1, &[0; 8], datagram::Request::billing(&request));
+    assert!(
+        bytes.len() < 460 && coap::read_request(&bytes).unwrap().1 == datagram::Request::Billing(request)
+    );
+}
+
+#[test]
 fn a_statement_has_each_band_in_one_figure() {
     let calendar = calendar(&World::new(4));
     let fits = |figures: &[(u16, u64)]| {

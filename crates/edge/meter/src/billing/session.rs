@@ -1,6 +1,6 @@
 //! One conversation with the utility's office. It does not depend on how the messages are carried.
 
-use super::{ANSWERS_MAX, Declined, Profile};
+use super::{ANSWERS_MAX, Declined, IssuedStatement, Profile};
 use crate::{Error, Meter, Storage};
 use alloc::vec::Vec;
 use gridsum_crypto::hash_secret;
@@ -60,11 +60,24 @@ impl BillingSession {
         self.request.as_ref()
     }
 
-    /// Asks for a calendar in small pieces instead, unless a piece has come. It is for a path that drops long datagrams.
-    pub fn ask_for_less(&mut self) {
-        if let Some(Request::Piece { index: index @ 0, .. }) = &mut self.request {
-            *index = SMALL_PIECES;
+    /// Makes the request shorter, for a path that drops long datagrams: a calendar's first piece is a small one, and a statement
+    /// is packed. An answer to the longer request is still taken.
+    pub fn ask_for_less(&mut self, meter: &mut Meter<impl Storage>) -> Result<(), Error> {
+        match &mut self.request {
+            Some(Request::Piece { index: index @ 0, .. }) => *index = SMALL_PIECES,
+            Some(Request::Statement(sealed)) => {
+                let answers = meter.answers()?;
+                if let Some(packed) = answers
+                    .iter()
+                    .find(|it| it.until == self.tried_until)
+                    .and_then(|it| meter.seal_as(it, true))
+                {
+                    *sealed = packed;
+                }
+            }
+            _ => {}
         }
+        Ok(())
     }
 
     /// The last thing that went wrong. Another way to the office may do better.
@@ -171,8 +184,11 @@ impl BillingSession {
             (Request::Statement(sealed), Response::Receipt(receipt)) => {
                 let mut answered = meter.answered().map_err(Declined::from)?;
                 let answer = answered.answers.iter_mut().find(|answer| answer.until == self.tried_until);
+                let holds = |it: &IssuedStatement, sealed| receipt.verify(&sealed, &it.office);
                 answer
-                    .filter(|it| receipt.verify(&sealed, &it.office))
+                    .filter(|it| {
+                        holds(it, sealed) || meter.seal(it).is_some_and(|unpacked| holds(it, unpacked))
+                    })
                     .ok_or(BillingError::Forged)?
                     .receipt = Some(receipt);
                 meter.keep(&answered).map_err(Declined::from)?;

@@ -106,7 +106,7 @@ impl BillingClient {
         }
         let Some(open) = self.open.as_mut().filter(|open| open.due <= now) else { return Ok(None) };
         if open.tries == TRIES_MAX / 2 {
-            open.session.ask_for_less();
+            open.session.ask_for_less(meter)?;
         }
         (open.due, open.tries) = (now + (TIMEOUT_MS << open.tries), open.tries + 1);
         let message_id = u32::from_le_bytes(tokens.draw()) as u16;
