@@ -93,7 +93,9 @@ def test_an_area_is_the_sum_of_its_districts_and_is_refused_with_any_of_them(pas
     refused = "--interval", str(dark[dark.net_wh.isna()].interval.iloc[0])
     said = run(past, "--areas", file, *refused).stdout
     assert f"{DARK} is refused, with " in said and WELL not in said
-    areas, districts = (pd.read_csv(io.StringIO(run(past, "--csv", *refused, *it).stdout)) for it in (["--areas", file], []))
+    areas, districts = (
+        pd.read_csv(io.StringIO(run(past, "--csv", *refused, *it).stdout)) for it in (["--areas", file], [])
+    )
     counted = pd.concat([areas, districts]).set_index("district").counted_meters
     assert counted["Other"] == counted["District 004"] and counted[SMALL] > 0
     for row, complaint in [("Distrct 004,North", 'is it "District 004"'), (f"{WELL},South", "line 3")]:

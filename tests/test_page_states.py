@@ -421,12 +421,15 @@ def test_a_refused_district_says_that_its_meters_are_the_counted_ones(page, past
 
 def test_a_first_day_has_no_intervals_from_before_the_start(page, past):
     page.goto(past.page)
-    assert page.evaluate("""async () => {
+    assert (
+        page.evaluate("""async () => {
       const { addUp } = await import("./app/data/days.js");
       const { Timeline } = await import("./app/view/format.js");
       const timeline = new Timeline({ firstStartMs: Date.UTC(2027, 0, 1, 1), intervalMs: 900_000 });
       return addUp(timeline, { totals: new Map(), census: () => ({}) }, "2027-01-01", "2027-01-01", 10)[0].due;
-    }""") == 10
+    }""")
+        == 10
+    )
 
 
 def test_a_tapped_tile_has_its_tip_on_a_phones_screen(page, town):

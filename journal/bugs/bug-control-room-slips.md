@@ -11,5 +11,5 @@
 | On a phone, a tapped area's total lay below the screen. | It stands beside the area's path. | none |
 | An alarm covered the control that had the focus. | Scrolling leaves room for it. | none |
 | Enter on a district in an area's card dropped the focus. | The district's card takes it. | none |
-| Names broke inside words. | A tile that is too narrow for a word of up to ten letters has no name. | none |
+| Names broke inside words. | A tile's name shrinks first. To leave it out failed an older test. | none |
 | The demo's days did not say that their dates are made up. | The card and the file's name do. | none |

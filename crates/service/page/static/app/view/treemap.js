@@ -9,8 +9,8 @@ import { SHADES, changeText, shadeOf } from "./usual.js";
 const AREA_MIN_SHARE = 0.15;
 /** A tile's text, in pixels. A character's width is an average. */
 const [LINE, CHARACTER, MARGIN, CAPTION] = [15, 6.3, 8, 54];
-/** Only a longer word is broken. A tile that is too narrow for a shorter one has no name. */
-const WORD_MAX = 10;
+/** A name's size in pixels, and how far that shrinks before a word is broken. */
+const [FONT, SHRINK_MAX] = [11.5, 0.6];
 const DIRECTIONS = { ArrowLeft: [-1, 0], ArrowRight: [1, 0], ArrowUp: [0, -1], ArrowDown: [0, 1] };
 
 const isPartial = (total) => !total.refusal && total.isPartial;
@@ -51,14 +51,16 @@ export function Treemap({ timeline, terms, districts, matches, chosen, select, p
     const style = { left: `${x0}px`, top: `${y0}px`, width: `${x1 - x0}px`, height: `${y1 - y0}px` };
     // A name wraps, and goes before its caption.
     const [letters, lines] = [Math.floor((x1 - x0 - MARGIN) / CHARACTER), Math.floor((y1 - y0 - MARGIN) / LINE)];
-    const hasName = lines > 0 && letters >= Math.min(WORD_MAX, Math.max(...total.district.split(/[ -]/).map((word) => word.length)));
+    const hasName = lines > 0 && letters >= Math.min(5, total.district.length);
+    const fit = letters / Math.max(...total.district.split(/[ -]/).map((word) => word.length));
+    const fontSize = fit < 1 && fit >= SHRINK_MAX ? `${FONT * fit}px` : null;
     const hasCaption = hasName && x1 - x0 > Math.max(CAPTION, CHARACTER * caption(total).length) && lines > Math.ceil(total.district.length / letters);
     return html`
       <div id=${`tile-${index}`} key=${total.district} role="option" aria-selected=${index === current} style=${style}
         class=${`tile ${shade}${matches.has(total) ? "" : " dimmed"}${isPartial(total) ? " partial" : ""}`}
         aria-label=${`${total.district} ${described(total)}, ${coverage(total)} counted`}
         onClick=${() => select(total)} onMouseEnter=${() => setHovered(index)}>
-        ${hasName && html`<b style=${{ "-webkit-line-clamp": String(lines - hasCaption) }}>${total.district} </b>`}
+        ${hasName && html`<b style=${{ "-webkit-line-clamp": String(lines - hasCaption), fontSize }}>${total.district} </b>`}
         ${hasCaption && html`<span>${caption(total)}</span>`}
       </div>
     `;
