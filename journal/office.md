@@ -244,8 +244,8 @@ It shows what homes owe, so it has its own process and port, and is never on the
 
 | it listens on | with `--config` | who sees bills |
 |---|---|---|
-| loopback | none | Every user of that machine, and whoever has an SSH tunnel to it. It must be opened as `localhost` or by a loopback address, which keeps other web sites out |
-| loopback | tokens | Their holders. Use this on a shared machine, or behind a proxy |
+| loopback | none | Whoever has the link that it prints. Its token is random, and the page moves it from the address to the tab's own storage |
+| loopback | tokens | Their holders. Use this behind a proxy |
 | any other address | tokens and TLS | Their holders. Without both, it refuses to start |
 
 ```sh
@@ -254,16 +254,16 @@ gridsum token alice --out alice.token >> view.toml
 gridsum office view --tariff tariff.toml --listen 0.0.0.0:7410 --config view.toml
 ```
 
-The page asks for the token, and forgets it when it is closed or reloaded. Every token sees every home, and nothing records who looked.
+The page asks for such a token, and forgets it when it is closed or reloaded. Every token sees every home, and nothing records who looked.
 
 Sums and the reconciliation take a pass over all statements: with two million, as long as `reconcile` and `invoices` [together](#size). So they are kept for ten times as long as they took,
-and the page says how old they are. A home's bill always has the newest statement and tariff, and a download is worked out afresh. The browser holds a whole download before
+unless the tariff file or the database changes, and the page says how old they are. Each request connects to the database anew. A home's bill always has the newest statement and tariff, and a download is worked out afresh. The browser holds a whole download before
 it saves it, so use the command for millions of invoices. One tariff file, with its contracts, prices every period that the page shows. A mistake in it is shown with its line, and costs only the invoices.
 
 | the page reads | which is |
 |---|---|
 | `/v1/periods` | what `status --json` prints, as a list |
-| `/v1/periods/DAY` | the balances, the sums of the invoices, and the first 200 of each kind |
+| `/v1/periods/DAY` | the balances, the sums of the invoices, and the first 200 of each kind, or 2,000 of those that displays bear on or that may be too high |
 | `/v1/periods/DAY/invoices?district=NAME` | those sums and lists for one district |
 | `/v1/periods/DAY/meters/ID` | one meter's invoices |
 | `/v1/periods/DAY/files/NAME` | `invoices.csv`, `invoices.jsonl` or `reconciliation.csv` |

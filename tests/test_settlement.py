@@ -13,7 +13,6 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
-from urllib.parse import urljoin
 from zoneinfo import ZoneInfo
 
 import pytest
@@ -68,6 +67,13 @@ def week(tmp_path_factory):
         demo.send_signal(signal.SIGINT)
         demo.wait(timeout=60)
     assert list(folder.iterdir()) == [log]
+
+
+def get(link, path, **headers):
+    """Asks with the token of the link that the view printed, if that has one."""
+    base, _, token = link.partition("#token=")
+    headers |= {"authorization": f"Bearer {token}"} if token else {}
+    return requests.get(base + path, headers=headers, timeout=PATIENCE_S)
 
 
 def find(page, meter):
@@ -242,12 +248,17 @@ def test_a_meter_beyond_its_class_is_named_and_so_is_the_revenue_at_stake(page, 
         expect(page.locator(".bill")).to_contain_text("The tariff has no price for that")
 
 
-def test_without_a_token_no_other_machine_or_site_gets_a_bill(page, week):
+def test_without_the_links_token_no_other_user_machine_or_site_gets_a_bill(page, week):
     refused = week.gridsum("office view --tariff tariff.toml --listen 0.0.0.0:0")
     assert refused.returncode != 0 and "needs a --config with a token" in refused.stderr
+    base = week.url.partition("#")[0]
+    with week.view("--tariff tariff.toml") as (other, _):
+        for link in (base, base + other[other.index("#") :]):
+            for path in ["v1/periods", OVERVIEW, f"{OVERVIEW}/meters/1001", f"{OVERVIEW}/files/invoices.csv"]:
+                assert get(link, path).status_code == 401
     # A name that its owner has pointed at this machine.
-    assert page.goto(week.url.replace("127.0.0.1", LAN_HOST) + OVERVIEW).status == 403
-    answer = requests.get(week.url + OVERVIEW, headers={"origin": "https://elsewhere.test"}, timeout=PATIENCE_S)
+    assert page.goto(base.replace("127.0.0.1", LAN_HOST) + OVERVIEW).status == 401
+    answer = get(week.url, OVERVIEW, origin="https://elsewhere.test")
     assert answer.ok and "access-control-allow-origin" not in answer.headers
 
 
@@ -301,11 +312,87 @@ def alter(page, path, change):
     page.route(f"**/{path}", answer)
 
 
-def test_a_bill_tells_of_a_rejected_display_and_of_energy_from_an_earlier_bill(page, week):
-    alter(page, f"{OVERVIEW}/meters/*", lambda bills: bills[0].update(display="below_statements", carried_intervals=96))
+def test_invoices_that_displays_bear_on_are_found_and_say_why(page, week, tmp_path):
+    with closing(sqlite3.connect(week.folder / "office.sqlite")) as original:
+        original.execute("VACUUM INTO ?", [str(tmp_path / "office.sqlite")])
+    for name in ("office.journal", "tariff.toml"):
+        shutil.copy(week.folder / name, tmp_path)
+    copy, moved, slip = Week("", tmp_path), week.meter("solar"), week.meter("liar")
+    (tmp_path / "moves.csv").write_text(f"meter,day\n{moved},2025-10-26\n")
+    header = "meter,opened,opening_import,opening_export,closed,closing_import,closing_export"
+    rows = f"{moved},2025-10-20,0,0,2025-10-26,1,0\n{slip},2025-10-20,0,0,2025-10-27,9000,0"
+    (tmp_path / "displays.csv").write_text(f"{header}\n{rows}\n")
+    assert [copy.gridsum(f"office {it} {it}.csv").returncode for it in ("moves", "displays")] == [0, 0]
+    with copy.view("--tariff tariff.toml") as (url, _):
+        page.goto(url)
+        for pile, meter, why in [
+            ("Corrected by display · 2", moved, "shared out by what was read from the display"),
+            ("Display refused · 1", slip, "the statements come to less"),
+        ]:
+            page.get_by_role("button", name=pile).click()
+            page.locator(".invoices").get_by_role("button", name=meter).first.click()
+            expect(page.locator(".bill").first).to_contain_text(why)
+            doubts = [doubt for it in copy.invoices(meter) for doubt in it["doubts"]]
+            expect(page.locator(".bill .caution")).to_have_text(doubts)
+        expect(page.locator(".bill")).to_contain_text("tariff.toml")
+
+
+def test_one_slow_answer_does_not_lengthen_the_pause_after_it(page, week):
+    page.clock.install()
+    held = []
+    page.route(f"**/{OVERVIEW}", lambda route: held.append(route))
     page.goto(week.url)
-    said = page.locator(".bill").first.inner_text()
-    assert "the statements come to more" in said and "96 intervals from before these days" in said
+    while not held:
+        page.wait_for_timeout(100)
+    page.clock.pause_at(page.evaluate("Date.now() / 1000 + 12"))
+    held[0].continue_()
+    expect(page.locator(".whole")).to_have_count(2)
+    with page.expect_request(f"**/{OVERVIEW}"):
+        page.clock.run_for(3100)
+
+
+@pytest.mark.parametrize("width", [320, 1440])
+def test_long_names_hide_no_verdict_or_gap(page, week, width):
+    alter(page, OVERVIEW, lambda it: [row.update(district=row["district"] + "_feeder" * 9) for row in it["balances"]])
+    alter(page, f"{OVERVIEW}/meters/*", lambda bills: bills[0].update(meter="E0043007052870318"))
+    page.set_viewport_size({"width": width, "height": 740})
+    page.goto(week.url)
+    expect(page.locator(".bill")).to_be_visible()
+
+    def edge(locator, side):
+        return locator.evaluate(f"it => it.getBoundingClientRect().{side}")
+
+    for row in page.locator("tr.whole").all():
+        assert edge(row.locator("button"), "right") <= edge(row.locator(".tag"), "left")
+        assert edge(row.locator(".gap"), "right") <= edge(page.locator(".reconciliation .scroll"), "right") + 1
+    assert edge(page.locator(".bill .tag"), "right") <= edge(page.locator(".bills"), "right") <= width
+
+
+def test_a_focused_row_lies_below_the_tables_header(page, week):
+    page.goto(week.url)
+    page.get_by_role("button", name="From statements").click()
+    page.locator(".invoices tbody button").nth(30).focus()
+    header = page.locator(".invoices thead th").first
+    for _ in range(20):
+        page.keyboard.press("Shift+Tab")
+        box = header.bounding_box()
+        assert page.locator(":focus").bounding_box()["y"] >= box["y"] + box["height"] - 1
+
+
+def test_a_proxys_error_is_not_blamed_on_the_period(page, week):
+    page.goto(week.url)
+    expect(page.locator(".whole")).to_have_count(2)
+    page.route(f"**/{OVERVIEW}", lambda route: route.fulfill(status=502, body="Bad Gateway"))
+    expect(page.get_by_role("alert")).to_contain_text("may be out of date")
+    expect(page.get_by_role("alert")).to_have_count(1)
+
+
+@pytest.mark.parametrize(("minutes", "warnings"), [(1, 0), (3, 1)])
+def test_an_office_that_has_stopped_is_named(page, week, minutes, warnings):
+    alter(page, OVERVIEW, lambda it: it.update(as_of_ms=it["heartbeat_ms"] + minutes * 60_000))
+    page.goto(week.url)
+    expect(page.locator(".whole")).to_have_count(2)
+    expect(page.get_by_text("has not been seen on this database")).to_have_count(warnings)
 
 
 def test_a_district_that_is_too_small_to_check_is_not_called_explained(page, week):
@@ -327,7 +414,7 @@ def test_a_bill_follows_a_move_and_its_undoing_at_once(week):
     counts = []
     for command in ["moves one-move.csv", "moves one-move.csv --undo"] * 3:
         assert week.gridsum(f"office {command}").returncode == 0
-        counts.append(len(requests.get(urljoin(week.url, f"/{OVERVIEW}/meters/{meter}"), timeout=60).json()))
+        counts.append(len(get(week.url, f"{OVERVIEW}/meters/{meter}").json()))
     assert counts == [2, 1] * 3
 
 
@@ -344,7 +431,7 @@ def test_a_failing_band_and_an_invoice_without_energy_are_not_passed_over(page, 
 
 
 def test_odd_searches_and_filters_are_not_blamed_on_the_office(page, week):
-    page.goto(f"{week.url}#district=Atlantis")
+    page.goto(f"{week.url}&district=Atlantis")
     expect(page.locator(".invoices")).to_contain_text("No invoices: no district had this name")
     find(page, ".")
     expect(page.locator(".bills")).to_contain_text("is not a meter's id")
@@ -389,6 +476,6 @@ def test_a_damaged_total_blocks_no_bill_that_the_command_prints(week):
     with closing(sqlite3.connect(week.folder / "damaged.sqlite")) as copy, copy:
         copy.execute("UPDATE totals SET net_wh = net_wh + 1 WHERE interval_number = 50")
     with week.view("--tariff tariff.toml --database damaged.sqlite") as (url, _):
-        assert requests.get(url + OVERVIEW, timeout=PATIENCE_S).status_code == 500
-        answer = requests.get(f"{url}{OVERVIEW}/meters/{(meter := week.meter('solar'))}", timeout=PATIENCE_S)
+        assert get(url, OVERVIEW).status_code == 500
+        answer = get(url, f"{OVERVIEW}/meters/{(meter := week.meter('solar'))}")
         assert answer.json() == week.invoices(meter)

@@ -1,10 +1,10 @@
 // One meter's invoices: one for each household that lived behind it.
 
-import { count, plural } from "../static/app/view/format.js";
+import { count } from "../static/app/view/format.js";
 import { Icon } from "../static/app/view/icon.js";
 import { html } from "../static/vendor/preact.js";
 import { save, useAnswer } from "./office.js";
-import { DISPLAYS, ESTIMATES, Standing, Tag, clock, days, money } from "./words.js";
+import { Standing, Tag, clock, days, money } from "./words.js";
 
 /** The focus goes with it, which also brings it into sight. */
 export function openBill(choose, meter) {
@@ -27,7 +27,7 @@ export function MeterSearch({ choose }) {
   `;
 }
 
-export function Bills({ day, meter }) {
+export function Bills({ day, meter, tariff }) {
   // A browser takes these for steps in a path, however they are encoded.
   const isStep = [".", ".."].includes(meter);
   const fetched = useAnswer(meter && !isStep ? `/${day}/meters/${encodeURIComponent(meter)}` : null);
@@ -40,7 +40,7 @@ export function Bills({ day, meter }) {
       <h2 id="bills-title">A home's bill</h2>
       ${meter ? standing : html`<p class="empty">Find a meter in the top bar.</p>`}
       ${answer.value && html`<p class="muted note">as of ${clock(answer.cameMs)}</p>`}
-      ${answer.value?.map((bill) => html`<${Bill} bill=${bill} />`)}
+      ${answer.value?.map((bill) => html`<${Bill} bill=${bill} tariff=${bill.tariff ?? tariff} />`)}
     </section>
   `;
 }
@@ -48,25 +48,18 @@ export function Bills({ day, meter }) {
 /** Whether a line's energy is the meter's own figure. */
 const isStated = (bill, line) => ["statement", "merged", "partial"].includes(bill.basis) && line.estimated !== "energy";
 
-function Bill({ bill }) {
+function Bill({ bill, tariff }) {
   const name = `${bill.first_day}-invoice-${bill.meter}.json`;
   return html`
     <article class="bill">
       <div class="heading">
-        <p><b>Meter ${bill.meter}</b><br /><span class="muted">${bill.district} · ${days(bill)}</span></p>
+        <p><b>Meter ${bill.meter}</b><br /><span class="muted">${bill.district} · ${days(bill)}${tariff && ` · ${tariff}`}</span></p>
         ${bill.estimated
           ? html`<${Tag} tone="warn"><${Icon} name="warning" /> Estimate<//>`
           : html`<${Tag} tone="good"><${Icon} name="verified" /> Signed by the meter<//>`}
       </div>
       <p class="figure">${money(bill.total)} <span>${bill.currency}</span></p>
-      ${bill.estimated && html`<p class="caution">${ESTIMATES[bill.basis][1]}</p>`}
-      ${bill.unmetered_intervals > 0 &&
-      html`<p class="caution">The statement does not cover ${plural(bill.unmetered_intervals, "interval")}.</p>`}
-      ${bill.display && html`<p class="caution">${DISPLAYS[bill.display] ?? `The display was not used: ${bill.display.replaceAll("_", " ")}.`}</p>`}
-      ${bill.carried_intervals > 0 &&
-      html`<p class="caution">Its statement also covers ${plural(bill.carried_intervals, "interval")} from before these days, whose invoices have changed.</p>`}
-      ${Number(bill.at_stake) > 0 && html`<p class="caution">${money(bill.at_stake)} ${bill.currency} is at stake.</p>`}
-      ${bill.over_class && html`<p class="caution">This meter exceeds its class. Inspect it, or give it a new key and enrol that as industrial.</p>`}
+      ${bill.doubts?.map((doubt) => html`<p class="caution">${doubt}</p>`)}
       <table>
         <thead><tr><th>Item</th><th>kWh</th><th>Price</th><th>${bill.currency}</th></tr></thead>
         <tbody>

@@ -4,7 +4,7 @@ import { count } from "../static/app/view/format.js";
 import { html, useState } from "../static/vendor/preact.js";
 import { openBill } from "./bills.js";
 import { useAnswer } from "./office.js";
-import { ESTIMATES, Standing, Tag, money } from "./words.js";
+import { BASES, MARKS, Standing, Tag, money } from "./words.js";
 
 const KINDS = { estimated: "Estimated", stated: "From statements" };
 
@@ -13,7 +13,8 @@ export function Invoices({ day, all, districts, district, meter, choose }) {
   const [choice, setKind] = useState(null);
   const answer = useAnswer(district && `/${day}/invoices?${new URLSearchParams({ district })}`);
   const invoices = district ? answer.value : all;
-  const kind = choice ?? (invoices?.estimated.count ? "estimated" : "stated");
+  const marks = Object.entries(MARKS).filter(([it]) => invoices?.[it]).map(([it, [name]]) => [it, name]);
+  const kind = choice && (choice in KINDS || invoices?.[choice]) ? choice : (invoices?.estimated.count ? "estimated" : "stated");
   const pile = invoices?.[kind];
   return html`
     <section class="card invoices">
@@ -24,7 +25,7 @@ export function Invoices({ day, all, districts, district, meter, choose }) {
           ${[...new Set([...districts, district ?? []].flat())].map((name) => html`<option value=${name}>${name}</option>`)}
         </select>
         <div class="choice">
-          ${Object.entries(KINDS).map(([it, name]) => html`
+          ${[...Object.entries(KINDS), ...marks].map(([it, name]) => html`
             <button aria-pressed=${it === kind} onClick=${() => setKind(it)}>${name}${invoices && ` · ${count(invoices[it].count)}`}</button>
           `)}
         </div>
@@ -41,7 +42,10 @@ export function Invoices({ day, all, districts, district, meter, choose }) {
             <tr aria-current=${it.meter === meter}>
               <th scope="row"><button class="link" onClick=${() => openBill(choose, it.meter)}>${it.meter}</button></th>
               <td class="left">${it.district}</td>
-              <td class="left">${it.basis in ESTIMATES ? html`<${Tag} tone="warn">${ESTIMATES[it.basis][0]}<//>` : "Statement"}</td>
+              <td class="left">
+                ${it.basis === "statement" ? BASES.statement : html`<${Tag} tone="warn">${BASES[it.basis]}<//>`}
+                ${it.marks.map((mark) => html` <${Tag} tone=${MARKS[mark][1]}>${MARKS[mark][0]}<//>`)}
+              </td>
               <td>${money(it.total)}</td>
             </tr>
           `)}

@@ -10,10 +10,12 @@ import { Invoices } from "./invoices.js";
 import { hasToken, signIn, useAnswer } from "./office.js";
 import { Progress } from "./progress.js";
 import { Reconciliation } from "./reconciliation.js";
-import { days } from "./words.js";
+import { days, moment } from "./words.js";
 
 /** The alarm names so many meters that exceed their class. */
 const NAMED_MAX = 10;
+/** A running office notes the time every 20 s. */
+const HEARTBEAT_MS_MAX = 120_000;
 
 function App() {
   const [theme, toggleTheme] = useTheme();
@@ -65,6 +67,11 @@ function Period({ period, isMarked, choices, choose }) {
       title=${`Over class: meter ${overClass.slice(0, NAMED_MAX).join(", ")}${unnamed}`}
       reason="Readings beyond a meter's class are in no total. Inspect it, or give it a new key and enrol that as industrial."
     />`}
+    ${overview && overview.as_of_ms - overview.heartbeat_ms > HEARTBEAT_MS_MAX &&
+    html`<p class="caution" role="status">
+      <code>gridsum office run</code> has not been seen on this database${overview.heartbeat_ms && ` since ${moment(overview.heartbeat_ms)}`},
+      so no totals or statements are coming in.
+    </p>`}
     <${Progress} period=${period} overview=${overview} />
     <div class="panels">
       <div class="side">
@@ -74,7 +81,7 @@ function Period({ period, isMarked, choices, choose }) {
           district=${choices.district ?? null} meter=${meter} choose=${choose} />`}
       </div>
       <div class="side">
-        <${Bills} day=${day} meter=${meter} />
+        <${Bills} day=${day} meter=${meter} tariff=${overview?.tariff} />
         ${overview && html`<${Downloads} day=${day} hasInvoices=${Boolean(invoices)} answeredMs=${answer.cameMs} />`}
       </div>
     </div>
@@ -90,7 +97,7 @@ function SignIn({ done }) {
   return html`
     <form class="card sign-in" onSubmit=${submit}>
       <h2>This page shows what homes owe</h2>
-      <p class="muted">Enter the token that whoever runs the office gave you.</p>
+      <p class="muted">Open the link that <code>gridsum office view</code> printed when it started, or enter the token that you were given.</p>
       <input name="token" type="password" aria-label="Token" required autofocus />
       ${hasToken() && html`<p class="bad" role="alert">That token is not known here.</p>`}
       <button>Open</button>

@@ -2,16 +2,27 @@
 
 import { useEffect, useState } from "../static/vendor/preact.js";
 
-/** The pause between questions. It grows with the time that they take, which is seconds for millions of meters. */
+/** The pause between questions. It grows with the time that they all take, which is seconds for millions of meters. */
 const REFRESH_MS = { min: 3000, max: 60_000, factor: 10 };
 
 /** How long an answer is waited for. Settling a period may take minutes, so this grows with the time that the last one took. */
 const PATIENCE_MS = { min: 30_000, max: 30 * 60_000, factor: 3 };
 
+/** The quickest of so many answers sets the pause. One that is slow may only have stalled. */
+const TIMED_ANSWERS = 3;
+
 const scaled = ({ min, max, factor }, tookMs) => Math.min(max, Math.max(min, factor * tookMs));
 
-/** Kept in memory alone, so that it ends with the page. */
-let token = null;
+// The token of the office's link leaves the address, which may be sent to others, and lasts as long as the tab.
+const address = new URLSearchParams(location.hash.slice(1));
+if (address.has("token")) {
+  sessionStorage.setItem("token", address.get("token"));
+  address.delete("token");
+  history.replaceState(null, "", `#${address}`);
+}
+
+/** One that is typed is kept in memory alone, so that it ends with the page. */
+let token = sessionStorage.getItem("token");
 
 export function signIn(text) {
   token = text;
@@ -29,21 +40,23 @@ async function ask(path, body, patienceMs) {
   const response = await fetch(locate(path), { headers, signal }).catch(() => null);
   if (response?.ok) return response[body]().catch(() => Promise.reject(new Error("the office's answer was cut off")));
   const problem = await response?.json().catch(() => null);
-  throw Object.assign(new Error(problem?.detail ?? "the office does not answer"), { status: response?.status });
+  // Any other answer is a proxy's.
+  if (!problem?.detail) throw new Error("the office does not answer");
+  throw Object.assign(new Error(problem.detail), { status: response.status });
 }
 
 /** The answer at a path, kept fresh. If the office then falls silent, the last `value` stays beside the `error`. */
 export function useAnswer(path) {
   const [answer, setAnswer] = useState({});
   useEffect(() => {
-    let [timer, isWanted, tookMs] = [null, true, 0];
+    let [timer, isWanted, tookMs] = [null, true, Array(TIMED_ANSWERS).fill(0)];
     const refresh = async () => {
       const began = performance.now();
-      const news = await ask(path, "json", scaled(PATIENCE_MS, tookMs)).then((value) => ({ value, cameMs: Date.now() }), (error) => ({ error }));
+      const news = await ask(path, "json", scaled(PATIENCE_MS, tookMs.at(-1))).then((value) => ({ value, cameMs: Date.now() }), (error) => ({ error }));
       if (!isWanted) return;
       setAnswer((old) => ({ path, value: old.path === path && !news.error?.status ? old.value : undefined, cameMs: old.cameMs, ...news }));
-      tookMs = performance.now() - began;
-      timer = setTimeout(refresh, news.error && !news.error.status ? REFRESH_MS.min : scaled(REFRESH_MS, tookMs));
+      tookMs = [...tookMs.slice(1), performance.now() - began];
+      timer = setTimeout(refresh, news.error && !news.error.status ? REFRESH_MS.min : scaled(REFRESH_MS, Math.min(...tookMs)));
     };
     if (path !== null) refresh();
     return () => {

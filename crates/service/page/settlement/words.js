@@ -13,28 +13,21 @@ const DAYS = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", 
 
 export const days = ({ first_day, last_day }) => DAYS.formatRange(new Date(first_day), new Date(last_day));
 
+export const moment = (ms) => new Date(ms).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
+
 export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB", { timeStyle: "short" });
 
-/** Why an invoice is an estimate: in a word, and in a sentence. */
-export const ESTIMATES = {
-  merged: ["Merged", "The meter merged bands whose prices differ. The tariff has no price for that, so their mean is used."],
-  spread: ["Gaps", "Some of the energy was spread evenly over gaps between samples, so it may be in the wrong bands."],
-  partial: ["Partial", "The statement leaves out some intervals in which the meter was enrolled. Their energy is estimated."],
-  apportioned: ["Share", "The meter's one statement covers other households or periods too, and is shared out by days."],
-  display: ["Display", "No statement with figures has come. This is what the meter's display moved beyond its statements, as somebody read it."],
-  history: ["Silent", "No statement has come that can be used. This is the meter's last one, scaled by how its peers' use has changed."],
-  peers: ["Silent", "No statement has come that can be used, and there is no earlier one. This is the mean of its class in its district, or of more meters if under 50 have stated there."],
-  unknown: ["Unknown", "No statement has come that can be used, there is no earlier one, and under 50 of its class have stated. No energy is billed, so estimate it by hand."],
+/** Each basis in a word. The office words an invoice's doubts. */
+export const BASES = {
+  statement: "Statement", merged: "Merged", spread: "Gaps or doubts", partial: "Partial", apportioned: "Share",
+  display: "Display", history: "Silent", peers: "Silent", unknown: "Unknown",
 };
 
-/** What has become of the display figures that bear on an invoice. */
-export const DISPLAYS = {
-  settled: "The meter's display has settled this invoice.",
-  days_not_billed: "The display was not used: some of its days are on no bill.",
-  cuts_statement: "The display was not used: it begins or ends among a statement's days.",
-  below_statements: "The display was not used: the statements come to more.",
-  above_statements: "The display was not used: the statements come to less, and leave nothing out.",
-  beyond_class: "The display was not used: it is beyond the meter's class.",
+/** The kinds of invoice that somebody has to look at, each with its tone. */
+export const MARKS = {
+  corrected: ["Corrected by display", "good"],
+  display_refused: ["Display refused", "bad"],
+  may_be_too_high: ["May be too high", "bad"],
 };
 
 /** How an answer from `useAnswer` stands, unless it is fresh. */

@@ -8,6 +8,7 @@ mod apportion;
 mod carried;
 mod contracts;
 mod displayed;
+mod doubts;
 mod estimate;
 mod export;
 mod invoices;
@@ -22,6 +23,7 @@ mod usage;
 
 pub use contracts::Tariffs;
 pub use displayed::Displayed;
+pub use doubts::Mark;
 pub use invoices::{Basis, Bill, CsvRow};
 pub use losses::Loss;
 pub use reconciliation::{ALLOWANCE_DEFAULT, Balance, Verdict};
@@ -90,9 +92,9 @@ impl Settlement {
         })
     }
 
-    /// The same period as the store has it now. It keeps the means for estimates, which take long to work out.
-    pub(crate) async fn with_latest_moves(&self) -> anyhow::Result<Self> {
-        let fresh = Self::open(&self.store, Some(self.period.first_day)).await?;
+    /// The same period as a store has it now. It keeps the means for estimates, which take long to work out.
+    pub(crate) async fn in_store(&self, store: &Store) -> anyhow::Result<Self> {
+        let fresh = Self::open(store, Some(self.period.first_day)).await?;
         let has_same_periods = fresh.periods.len() == self.periods.len();
         Ok(if has_same_periods { Self { estimator: self.estimator.clone(), ..fresh } } else { fresh })
     }

@@ -1,6 +1,6 @@
 //! What a run of invoices comes to, and how much of it is in doubt.
 
-use super::{Basis, Bill, Displayed};
+use super::{Basis, Bill};
 use gridsum_billing::Decimal;
 use gridsum_protocol::label::Label;
 use serde::Serialize;
@@ -26,22 +26,17 @@ pub struct Summary {
     /// How many invoices share their statement with earlier periods.
     #[serde(skip)]
     carrying: u64,
-    /// How many are settled by display figures, and how many have some that could not be used.
+    /// How many have each [`Mark`](super::Mark).
     #[serde(skip)]
-    displayed: [u64; 2],
-    /// How many may hold a register's return from a fall.
-    #[serde(skip)]
-    forgetful: u64,
+    marked: [u64; 3],
     /// The first meters that exceed their class, in order.
     over_class: Vec<Label>,
 }
 
 impl Summary {
     /// Takes the next invoice, in order of meter.
-    pub fn add(
-        &mut self,
-        Bill { invoice, basis, at_stake, over_class, carried_intervals, display, forgotten_fall, .. }: &Bill,
-    ) {
+    pub fn add(&mut self, bill: &Bill) {
+        let Bill { invoice, basis, at_stake, over_class, carried_intervals, .. } = bill;
         self.currency.clone_from(&invoice.currency);
         self.invoices += 1;
         if invoice.estimated {
@@ -49,8 +44,7 @@ impl Summary {
             self.estimated_total = self.estimated_total.saturating_add(invoice.total);
         }
         self.carrying += u64::from(carried_intervals.is_some());
-        display.iter().for_each(|it| self.displayed[usize::from(*it != Displayed::Settled)] += 1);
-        self.forgetful += u64::from(*forgotten_fall);
+        bill.marks().for_each(|mark| self.marked[mark as usize] += 1);
         self.unknown += u64::from(*basis == Basis::Unknown);
         self.unpriced += u64::from(!at_stake.is_zero());
         self.at_stake = self.at_stake.saturating_add(*at_stake);
@@ -77,8 +71,7 @@ impl fmt::Display for Summary {
             unpriced,
             at_stake,
             carrying,
-            forgetful,
-            displayed: [settled, unused],
+            marked: [settled, unused, forgetful],
             over_class,
         } = self;
         write!(f, "{invoices} invoice(s), of which {estimates} estimated.")?;
@@ -115,7 +108,7 @@ impl fmt::Display for Summary {
         if *unused > 0 {
             write!(
                 f,
-                "\n{unused} invoice(s) have display figures that could not be used. With --json, their `display` says why."
+                "\n{unused} invoice(s) have display figures that could not be used. With --json, their `doubts` say why."
             )?;
         }
         if *forgetful > 0 {

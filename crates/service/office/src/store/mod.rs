@@ -8,6 +8,7 @@ mod deployment;
 mod enrolments;
 mod failures;
 mod falls;
+mod heartbeat;
 mod holes;
 mod journal;
 mod keys;
@@ -43,8 +44,8 @@ use gridsum_protocol::{MeterId, wire};
 use location::Database;
 use sqlx::any::AnyPoolOptions;
 use sqlx::{AnyPool, AssertSqlSafe, Connection, Executor};
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +66,8 @@ pub struct Store {
     turn: Arc<tokio::sync::Mutex<()>>,
     /// That of an SQLite file.
     folder: Option<PathBuf>,
+    /// An SQLite file, and which one had that name when it was opened.
+    file: Option<(PathBuf, Option<(u64, u64)>)>,
     /// The journal, if it is not left to the database to name it.
     journal: Option<PathBuf>,
     failures: failures::Failures,
@@ -139,6 +142,10 @@ impl Store {
         let mut tunnel = database.tunnel(None).await.with_context(unopened)?;
         let (url, folder) = database.url(tunnel.as_ref())?;
         let engine = if matches!(database, Database::Sqlite(_)) { Engine::Sqlite } else { Engine::Postgres };
+        let file = match database {
+            Database::Sqlite(path) => Some((path.clone(), identity(path))),
+            Database::Postgres(_) => None,
+        };
         let options = AnyPoolOptions::new().max_connections(CONNECTIONS_MAX);
         let options = options.acquire_timeout(Duration::from_secs(20)).after_connect(move |connection, _| {
             Box::pin(async move { connection.execute(engine.session()).await.map(drop) })
@@ -172,12 +179,32 @@ impl Store {
             pool,
             engine,
             folder,
+            file,
             journal: journal.clone(),
             turn: Arc::default(),
             failures: Default::default(),
             notices: Default::default(),
             _tunnel: tunnel.map(Arc::new),
         })
+    }
+
+    /// It differs after any restore. On PostgreSQL it does after a restart too.
+    pub(crate) async fn identity(&self) -> anyhow::Result<String> {
+        let sql = "SELECT concat_ws(' ', pg_postmaster_start_time(), oid, 'settings'::regclass::oid)
+                   FROM pg_database WHERE datname = current_database()";
+        match &self.file {
+            Some(file) => Ok(format!("{file:?}")),
+            None => Ok(sqlx::query_scalar(sql).fetch_one(&self.pool).await?),
+        }
+    }
+
+    /// Fails if a restore has put another file in the database's place. Its connections may then be to either.
+    pub(crate) fn check_unreplaced(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.file.as_ref().is_none_or(|(path, opened)| identity(path) == *opened),
+            "the database's file was moved or replaced while it was open; start again"
+        );
+        Ok(())
     }
 
     async fn setting(&self, name: &str) -> anyhow::Result<Option<String>> {
@@ -234,6 +261,10 @@ impl Engine {
     fn placeholder(self, number: usize) -> String {
         if self == Self::Sqlite { "?".into() } else { format!("${number}") }
     }
+}
+
+fn identity(path: &Path) -> Option<(u64, u64)> {
+    path.metadata().ok().map(|it| (it.dev(), it.ino()))
 }
 
 /// SQL has no unsigned numbers. A meter's number of 2^63 or more is stored with the same bits, and so is negative.

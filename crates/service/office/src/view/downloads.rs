@@ -1,8 +1,9 @@
 //! A period's files. They are worked out afresh, so they are what the commands would print.
 
-use super::{ViewState, failure};
-use crate::Settlement;
+use super::{ViewState, failure, first_day};
 use crate::settlement::{ALLOWANCE_DEFAULT, Bill};
+use crate::{Settlement, Store};
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
@@ -19,12 +20,13 @@ pub(super) const AT_ONCE: usize = 4;
 
 pub(super) async fn file(
     State(state): State<Arc<ViewState>>,
+    Extension(store): Extension<Store>,
     Path((day, name)): Path<(Date, String)>,
 ) -> Result<impl IntoResponse, Problem> {
     let busy = |_| Problem::new(StatusCode::SERVICE_UNAVAILABLE, "too many downloads; try again shortly");
     let turn = state.downloads.clone().try_acquire_owned().map_err(busy)?;
-    let (day, is_json) = (state.first_day(day).await?, name.ends_with(".jsonl"));
-    let settlement = Settlement::open(&state.store, Some(day)).await.map_err(failure)?;
+    let (day, is_json) = (first_day(&store, day).await?, name.ends_with(".jsonl"));
+    let settlement = Settlement::open(&store, Some(day)).await.map_err(failure)?;
     let body = match name.as_str() {
         "reconciliation.csv" => balances(&settlement).await.map_err(failure)?.into(),
         "invoices.csv" | "invoices.jsonl" => {

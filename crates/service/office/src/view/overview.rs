@@ -1,7 +1,7 @@
 //! A period at a glance. Working it out reads every statement three times, so viewers share one and keep it a while.
 
-use super::{ViewState, failure};
-use crate::settlement::{ALLOWANCE_DEFAULT, Balance, Basis, Bill, Summary, Tariffs};
+use super::{ViewState, failure, first_day};
+use crate::settlement::{ALLOWANCE_DEFAULT, Balance, Basis, Bill, Mark, Summary, Tariffs};
 use crate::{Settlement, Store};
 use futures::TryStreamExt;
 use gridsum_billing::Decimal;
@@ -14,7 +14,7 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use tokio::sync::Mutex;
 
 /// An overview is kept for so many times as long as it took, which bounds the share of the database's time that viewers take.
@@ -22,6 +22,8 @@ const KEEP_FACTOR: u32 = 10;
 const KEEP_MIN: Duration = Duration::from_secs(1);
 /// How many invoices of each kind are listed. The downloads have all.
 const LISTED_MAX: usize = 200;
+/// Those with a [`Mark`] are few, and each has to be looked at, so so many times more are listed.
+const MARKED_FACTOR: usize = 10;
 /// How many of each kind all the districts' own lists share, and the fewest that each may have.
 const LISTED_BY_DISTRICT: (usize, usize) = (200_000, 5);
 
@@ -29,7 +31,11 @@ const LISTED_BY_DISTRICT: (usize, usize) = (200_000, 5);
 pub(super) struct Overview {
     /// When it was begun.
     as_of_ms: UnixMs,
+    /// When `office run` was last seen by then.
+    heartbeat_ms: Option<UnixMs>,
     balances: Vec<Balance>,
+    /// The file for the meters that have no contract.
+    tariff: String,
     /// `None` if the tariff cannot be used.
     invoices: Option<Invoices>,
     tariff_error: Option<String>,
@@ -40,6 +46,9 @@ pub(super) struct Invoices {
     currency: String,
     stated: Pile,
     estimated: Pile,
+    /// Only the marks that some have.
+    #[serde(flatten)]
+    marked: BTreeMap<Mark, Pile>,
     summary: Summary,
 }
 
@@ -56,6 +65,7 @@ struct Listed {
     meter: Label,
     district: String,
     basis: Basis,
+    marks: Vec<Mark>,
     total: Decimal,
 }
 
@@ -65,6 +75,10 @@ pub(super) struct Settled {
     pub overview: Overview,
     pub by_district: BTreeMap<String, Invoices>,
     expires: Instant,
+    /// When its tariff file was last changed.
+    tariff_time: Option<SystemTime>,
+    /// The [identity](Store::identity) of its database.
+    database: String,
 }
 
 /// By the period's first day.
@@ -73,13 +87,15 @@ pub(super) struct Overviews(Arc<Mutex<BTreeMap<Date, Arc<Settled>>>>);
 
 impl ViewState {
     /// That of the period which includes a day. One is worked out at a time, and is finished even if its viewer leaves.
-    pub(super) async fn settled(&self, day: Date) -> Result<Arc<Settled>, Problem> {
-        let (day, mut kept) = (self.first_day(day).await?, self.overviews.0.clone().lock_owned().await);
-        kept.retain(|_, settled| settled.expires > Instant::now());
+    pub(super) async fn settled(&self, store: &Store, day: Date) -> Result<Arc<Settled>, Problem> {
+        let (day, mut kept) = (first_day(store, day).await?, self.overviews.0.clone().lock_owned().await);
+        let database = store.identity().await.map_err(failure)?;
+        let is_current = |it: &Settled| it.database == database && it.tariff_time == changed(&self.tariff);
+        kept.retain(|_, settled| settled.expires > Instant::now() && is_current(settled));
         if let Some(settled) = kept.get(&day) {
             return Ok(settled.clone());
         }
-        let (store, tariff) = (self.store.clone(), self.tariff.clone());
+        let (store, tariff) = (store.clone(), self.tariff.clone());
         let work = async move {
             let settled = Arc::new(Settled::new(&store, day, &tariff).await?);
             kept.insert(day, settled.clone());
@@ -93,9 +109,13 @@ impl Settled {
     /// A mistake in the tariff costs the invoices, and not the reconciliation.
     async fn new(store: &Store, day: Date, tariff: &Path) -> anyhow::Result<Self> {
         let (began, settlement) = (Instant::now(), Settlement::open(store, Some(day)).await?);
+        let (tariff_time, name, database) =
+            (changed(tariff), tariff.display().to_string(), store.identity().await?);
         let tariff = Tariffs::read(tariff, &settlement).await;
         let mut overview = Overview {
             as_of_ms: now_ms(),
+            heartbeat_ms: store.last_heartbeat().await?,
+            tariff: name,
             balances: settlement.reconcile(ALLOWANCE_DEFAULT).await?,
             invoices: None,
             tariff_error: tariff.as_ref().err().map(|error| format!("{error:#}")),
@@ -115,21 +135,34 @@ impl Settled {
             }
             overview.invoices = Some(all);
         }
+        store.check_unreplaced()?;
         let expires = Instant::now() + KEEP_MIN.max(began.elapsed() * KEEP_FACTOR);
-        Ok(Self { settlement, overview, by_district, expires })
+        Ok(Self { settlement, overview, by_district, expires, tariff_time, database })
     }
 }
 
 impl Invoices {
     fn add(&mut self, bill: &Bill, listed_max: usize) {
         self.summary.add(bill);
-        let Bill { invoice, district, basis, .. } = bill;
-        let pile = if invoice.estimated { &mut self.estimated } else { &mut self.stated };
-        (pile.count, pile.total) = (pile.count + 1, pile.total.saturating_add(invoice.total));
-        if pile.first.len() < listed_max {
-            let (meter, district) = (Label(invoice.meter), district.clone());
-            pile.first.push(Listed { meter, district, basis: *basis, total: invoice.total });
-        }
-        self.currency.clone_from(&invoice.currency);
+        let pile = if bill.invoice.estimated { &mut self.estimated } else { &mut self.stated };
+        pile.add(bill, listed_max);
+        bill.marks()
+            .for_each(|mark| self.marked.entry(mark).or_default().add(bill, listed_max * MARKED_FACTOR));
+        self.currency.clone_from(&bill.invoice.currency);
     }
+}
+
+impl Pile {
+    fn add(&mut self, bill: &Bill, listed_max: usize) {
+        let Bill { invoice, district, basis, .. } = bill;
+        (self.count, self.total) = (self.count + 1, self.total.saturating_add(invoice.total));
+        if self.first.len() < listed_max {
+            let (meter, district, marks) = (Label(invoice.meter), district.clone(), bill.marks().collect());
+            self.first.push(Listed { meter, district, basis: *basis, marks, total: invoice.total });
+        }
+    }
+}
+
+fn changed(path: &Path) -> Option<SystemTime> {
+    path.metadata().ok()?.modified().ok()
 }

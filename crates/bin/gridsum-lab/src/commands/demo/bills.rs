@@ -5,7 +5,7 @@ use futures::channel::mpsc;
 use gridsum_lab::demo::on_half_of_the_cores;
 use gridsum_lab::week::{Played, Week};
 use gridsum_office::settlement::{Bill, Tariffs};
-use gridsum_office::{Settlement, Store, View};
+use gridsum_office::{Location, Settlement, View};
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::process::Command;
@@ -29,8 +29,8 @@ pub async fn show(folder: &Path, cue: impl Future<Output = ()>) -> anyhow::Resul
     });
     let (Played { database, tariff, solar_meter }, ()) = tokio::try_join!(play, tell)?;
 
-    let store = Store::open(&database.to_string_lossy()).await?;
-    let settlement = Settlement::open(&store, None).await?;
+    let location = Location::parse(&database.to_string_lossy())?;
+    let settlement = Settlement::open(&location.open().await?, None).await?;
     let prices = Tariffs::read(&tariff, &settlement).await?;
     settlement.invoices_of(solar_meter, &prices).await?.iter().for_each(show_bill);
 
@@ -41,7 +41,7 @@ pub async fn show(folder: &Path, cue: impl Future<Output = ()>) -> anyhow::Resul
     String::from_utf8_lossy(&[table.stdout, table.stderr].concat())
         .lines()
         .for_each(|line| println!("  {line}"));
-    View::bind((Ipv4Addr::LOCALHOST, 0).into(), Default::default(), store, tariff)
+    View::bind((Ipv4Addr::LOCALHOST, 0).into(), Default::default(), location, tariff)
 }
 
 fn show_bill(Bill { invoice, district, .. }: &Bill) {

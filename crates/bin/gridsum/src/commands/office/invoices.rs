@@ -57,6 +57,9 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
             if !args.every_household {
                 keep_one_household(&mut bills, args.period.period.and_then(|date| period.day(date)))?;
             }
+            for Bill { invoice, doubts, .. } in bills.iter().filter(|it| !it.doubts.is_empty()) {
+                eprintln!("The invoice from {}: {}", invoice.first_day, doubts.join(" "));
+            }
             print(bills)?;
         }
         None => settlement.invoices(&tariff).try_for_each(|bills| std::future::ready(print(bills))).await?,

@@ -129,7 +129,7 @@ pub fn run(Args { command, database, journal }: Args) -> anyhow::Result<ExitCode
     tokio::runtime::Runtime::new()?.block_on(async {
         match command {
             Command::Run(args) => run::run(*args, &database).await,
-            Command::View(args) => view::run(args, &database).await,
+            Command::View(args) => view::run(args, database).await,
             Command::Invoices(args) => invoices::run(args, &database).await,
             Command::Silent(args) => silent::run(args, &database).await,
             Command::Series(args) => series::run(args, &database).await,

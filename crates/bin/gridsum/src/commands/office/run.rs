@@ -109,6 +109,7 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     tokio::spawn(intake.clone().keep_keys());
     let serving =
         tokio::spawn(gridsum_office::serve(listener, intake, TimeRelay::start(reader.clone()), stop));
+    tokio::spawn(store.clone().keep_heartbeat());
     tokio::spawn(store.clone().watch_journal());
     tokio::spawn(store.clone().scrub_journal());
     tokio::select! {

@@ -23,13 +23,14 @@ pub struct Args {
     log: Log,
 }
 
-pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
+pub async fn run(args: Args, database: Location) -> anyhow::Result<ExitCode> {
     args.log.start()?;
     ensure!(args.tariff.is_file(), "there is no file {}; check --tariff", args.tariff.display());
     let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_VIEW_HTTP_")?;
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
-    let view = View::bind(args.listen, settings, database.open().await?, args.tariff)?;
+    database.open().await?;
+    let view = View::bind(args.listen, settings, database, args.tariff)?;
     let stop = gridsum_http::stop_signal()?;
     println!("listening on {}", view.url()?);
     view.serve(stop).await?;

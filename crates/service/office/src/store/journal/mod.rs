@@ -243,6 +243,7 @@ impl Store {
     /// A look without the lock. While another process commits, it says no.
     async fn seems_level(&self) -> bool {
         let look = async {
+            self.check_unreplaced()?;
             let mark = Mark::decode(self.setting(MARK).await?)?;
             let Some(path) = self.journal_path(mark.as_ref()) else { return Ok(true) };
             let file = JournalFile(path);
