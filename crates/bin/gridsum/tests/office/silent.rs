@@ -169,3 +169,17 @@ fn what_a_list_costs_the_office() {
     println!("{rows} silent meters listed in {:.2?}", start.elapsed());
     assert!((count / 100..count / 50).contains(&rows));
 }
+
+/// Each interval of a second stands for a quarter hour.
+#[test]
+fn in_a_rehearsal_a_silence_is_measured_in_the_calendars_days() {
+    let meters = Vec::from_iter((0..60).map(|meter| ("Harbour", meter)));
+    let town = Town::with_interval(1000, &std::env::temp_dir(), None, &meters);
+    town.served.write().unwrap().lists = Some(Default::default());
+    town.calendar("2025-10-20", "2025-10-26", "first_interval = 4\nband = [{ name = 'all' }]");
+    let _office = town.open_office();
+    town.publish(250, |meter, at| (meter != 7 || at < 10).then_some(100));
+    await_list(&town, 249);
+    assert_eq!(town.json(0, "silent --for 2d")[0]["silent_seconds"], 240 * 900);
+    assert!(town.json(0, "silent --for 3d").is_empty());
+}

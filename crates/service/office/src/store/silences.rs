@@ -152,7 +152,10 @@ impl Store {
             let query = sqlx::query("UPDATE silences SET fault = $1 WHERE meter = $2");
             query.bind(*fault).bind(signed(*meter)).execute(writer.sql()).await?;
         }
-        let (notice, interval_ms) = (terms.notice_intervals, terms.schedule.interval_ms);
+        // In a rehearsal, a silence is dated by the first calendar, and so is measured by it too.
+        let periods = super::periods::all(writer.sql()).await.unwrap_or_default();
+        let interval_ms = periods.first().map_or(terms.schedule.interval_ms, |it| it.calendar.interval_ms);
+        let notice = terms.notice_intervals;
         writer
             .run(format!(
                 "DELETE FROM newest_list; INSERT INTO newest_list VALUES ({now}, {notice}, {interval_ms})"
