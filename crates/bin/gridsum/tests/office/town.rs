@@ -324,7 +324,7 @@ impl Town {
         let mut command = Command::new(env!("CARGO_BIN_EXE_gridsum"));
         command.arg("office").args(arguments.split_whitespace()).current_dir(self.folder.path());
         command.env("GRIDSUM_COMMITTEE", "committee.toml").env("GRIDSUM_DATABASE", &self.database);
-        command.env("GRIDSUM_ACCEPT_ONE_DISK", "true");
+        command.env("GRIDSUM_ACCEPT_ONE_DISK", "true").env("GRIDSUM_ACCEPT_MEAN_PRICES", "true");
         command
     }
 

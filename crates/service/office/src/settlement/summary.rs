@@ -23,6 +23,9 @@ pub struct Summary {
     unpriced: u64,
     /// The sum of their [`Bill::at_stake`].
     at_stake: Decimal,
+    /// How many have merged bands at the mean of their prices.
+    #[serde(skip)]
+    pub mean_priced: u64,
     /// How many invoices share their statement with earlier periods.
     #[serde(skip)]
     carrying: u64,
@@ -46,6 +49,7 @@ impl Summary {
         self.carrying += u64::from(carried_intervals.is_some());
         bill.marks().for_each(|mark| self.marked[mark as usize] += 1);
         self.unknown += u64::from(*basis == Basis::Unknown);
+        self.mean_priced += u64::from(bill.has_mean_price);
         self.unpriced += u64::from(!at_stake.is_zero());
         self.at_stake = self.at_stake.saturating_add(*at_stake);
         let meter = Label(invoice.meter);
@@ -73,6 +77,7 @@ impl fmt::Display for Summary {
             carrying,
             marked: [settled, unused, forgetful],
             over_class,
+            mean_priced: _,
         } = self;
         write!(f, "{invoices} invoice(s), of which {estimates} estimated.")?;
         if *estimates > 0 {

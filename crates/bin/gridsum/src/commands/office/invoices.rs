@@ -27,6 +27,9 @@ pub struct Args {
     /// Those of every household that had the meter. Give that to none of them
     #[arg(long, requires = "meter")]
     every_household: bool,
+    /// Exit with 0 though merged bands that the tariff has no price for are billed at the mean of their prices
+    #[arg(long, env = "GRIDSUM_ACCEPT_MEAN_PRICES", value_parser = clap::builder::BoolishValueParser::new())]
+    accept_mean_prices: bool,
     /// Print one line of JSON for each invoice, which its home can check
     #[arg(long)]
     json: bool,
@@ -65,6 +68,14 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
         None => settlement.invoices(&tariff).try_for_each(|bills| std::future::ready(print(bills))).await?,
     }
     eprintln!("{} to {}: {summary}", period.first_day, period.last_day);
+    if summary.mean_priced > 0 && !args.accept_mean_prices {
+        eprintln!(
+            "{} invoice(s) bill merged bands at the mean of their prices, which can be far off. Before you send them, \
+             give the tariff a price for \"*+*\", or give --accept-mean-prices.",
+            summary.mean_priced
+        );
+        return Ok(ExitCode::FAILURE);
+    }
     Ok(ExitCode::SUCCESS)
 }
 

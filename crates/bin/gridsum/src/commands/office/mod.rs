@@ -74,7 +74,7 @@ enum Command {
         #[arg(value_parser = day)]
         day: Date,
     },
-    /// Price a period's statements, and estimate the silent meters.
+    /// Price a period's statements, and estimate the silent meters. Exits with 1 if the tariff lacks a price for merged bands that are billed.
     Invoices(invoices::Args),
     /// Print each meter's kWh by band, without prices, as CSV for a billing system.
     Export {
