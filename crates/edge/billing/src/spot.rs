@@ -12,7 +12,7 @@ const PRICE_LASTS_MAX: SignedDuration = SignedDuration::from_hours(1);
 /// Keeps sums of prices far from overflow.
 const PRICE_MAX: i64 = 1_000_000_000;
 
-/// Rows of `start,price` in order of time, after a header. Each price holds until the next row.
+/// Rows of `start,price` in any order, after a header. Each price holds until the next start.
 pub(crate) struct Prices {
     path: PathBuf,
     rows: Vec<Row>,
@@ -45,10 +45,13 @@ impl Prices {
             let price = (price.parse().or_else(|_| Decimal::from_scientific(&price)).ok())
                 .filter(|price| price.abs() <= PRICE_MAX.into())
                 .ok_or_else(|| wrong(format!("{price:?} is not a price, like -12.5")))?;
-            if rows.last().is_some_and(|before| before.start >= start) {
-                return Err(wrong("the row does not start after the one before it".into()));
-            }
             rows.push(Row { line, start, price });
+        }
+        rows.sort_by_key(|row| row.start);
+        rows.dedup_by_key(|row| (row.start, row.price));
+        if let Some([first, second]) = rows.array_windows().find(|[one, next]| one.start == next.start) {
+            let what = format!("line {} gives this start another price", first.line.unwrap_or(1));
+            return Err(FileError::new(path, second.line, what));
         }
         Ok(Self { path: path.into(), rows })
     }

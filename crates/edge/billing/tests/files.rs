@@ -168,11 +168,21 @@ fn each_mistake_in_a_calendar_names_its_line() {
 }
 
 #[test]
+fn prices_may_come_newest_first_and_with_a_row_twice() {
+    let (mut rows, file) = (prices(), format!("{WEEK}{SPOT}"));
+    let usual = compiled(900_000, &file, &rows.join("\n")).unwrap();
+    rows.push(rows[9].clone());
+    rows[1..].reverse();
+    let turned = compiled(900_000, &file, &rows.join("\n")).unwrap();
+    assert_eq!(turned.calendar.bands, usual.calendar.bands);
+}
+
+#[test]
 fn each_mistake_in_the_prices_names_its_line() {
     for (row, expected) in [
         ("2027-03-22T03:00Z,cheap", "line 6: \"cheap\" is not a price"),
         ("2027-03-22T03:00,1", "line 6: \"2027-03-22T03:00\" is not a time with an offset"),
-        ("2027-03-22T02:00Z,1", "line 6: the row does not start after"),
+        ("2027-03-22T02:00Z,1", "line 6: line 5 gives this start another price"),
         ("2027-03-22T03:00Z,1,5", "line 6: "),
         ("2027-03-22T03:30Z,1", "line 5: no price follows for 2027-03-22T04:00+01:00"),
     ] {

@@ -2,23 +2,36 @@
 //!
 //! No message holds a register, so only the difference of two figures is of use, and only that is kept.
 
+use crate::Settlement;
 use crate::days::Days;
+use crate::moves::Moves;
+use crate::rows::Column::{self, Number, Optional, Sparse, Text};
 use crate::rows::{self, BadRow};
-use crate::store::{Entry, Store, Writer, checksum, list, signed};
+use crate::store::{Enrolments, Entry, Period, Store, Writer, checksum, list, signed};
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_protocol::MeterId;
+use gridsum_billing::Decimal;
 use gridsum_protocol::billing::Figure;
 use gridsum_protocol::label::Label;
+use gridsum_protocol::{Interval, MeterId};
 use jiff::civil::Date;
 use sqlx::AssertSqlSafe;
 use std::collections::HashMap;
 use std::path::Path;
 
-/// A meter states no figure for less, so the office keeps none.
+/// A shorter row must be a household's or a device's whole time. Any other is more likely a slip in a date, and the days
+/// that it lacks would be estimated on top of it.
 const DAYS_MIN: i64 = 6;
-const COLUMNS: [&str; 7] =
-    ["meter", "opened", "opening_import", "opening_export", "closed", "closing_import", "closing_export"];
+const COLUMNS: [Column; 8] = [
+    Text("meter"),
+    Text("opened"),
+    Number("opening_import"),
+    Sparse("opening_export"),
+    Text("closed"),
+    Number("closing_import"),
+    Sparse("closing_export"),
+    Optional("ratio"),
+];
 pub(crate) const TABLE: &str = "CREATE TABLE displays
     (meter BIGINT NOT NULL, opened TEXT NOT NULL, closed TEXT NOT NULL, import_kwh BIGINT NOT NULL,
      export_kwh BIGINT NOT NULL, checksum BIGINT NOT NULL, PRIMARY KEY (meter, opened))";
@@ -33,16 +46,28 @@ pub(crate) struct Display {
     pub kwh: [u64; 2],
 }
 
-/// Records the figures in a CSV file, or with `undo` forgets them.
-/// Returns how many rows were good, and the bad ones. A file may be given any number of times.
-pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::Result<(usize, Vec<BadRow>)> {
+/// What has become of a file of figures.
+pub struct Recorded {
+    /// How many rows were good.
+    pub good: usize,
+    /// The others, which were left out.
+    pub bad: Vec<BadRow>,
+    /// The good rows that settle nothing as the statements stand.
+    pub unused: Vec<BadRow>,
+}
+
+/// Records the figures in a CSV file, or with `undo` forgets them. A file may be given any number of times.
+pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::Result<Recorded> {
     let (days, mut given) = (Days::of(store).await?, Vec::new());
     let mut bad = rows::read(path, COLUMNS, |line, cells| {
         given.push((line, Display::parse(cells, &days)?));
         Ok(())
     })?;
     let meters = Vec::from_iter(given.iter().map(|(_, display)| display.meter));
-    let (known, mut writer) = (store.enrolments(&meters).await?, store.level_writer().await?);
+    store.catch_up().await?;
+    let (known, moves, periods) =
+        (store.enrolments(&meters).await?, Moves::of(store, &meters).await?, store.periods().await?);
+    let mut writer = store.level_writer().await?;
     let (mut held, mut good) = (HashMap::<_, Vec<Display>>::new(), Vec::new());
     for display in select(writer.sql(), &format!("meter IN ({})", list(meters))).await? {
         held.entry(display.meter).or_default().push(display);
@@ -55,21 +80,33 @@ pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::
                 "meter {meter} has other figures for {} to {}; --undo forgets those, given their own row",
                 other.opened, other.closed
             ),
+            None if !display.is_long_or_whole(&known[&meter.0], &moves, &periods)? => format!(
+                "the closing figures must be read {DAYS_MIN} days or more after the opening ones, unless a move or a \
+                 change of key is recorded for both days"
+            ),
             _ => {
                 held.push(display.clone());
-                good.push(display);
+                good.push((line, display));
                 continue;
             }
         };
         bad.push(BadRow::new(path, line, why));
     }
     bad.sort_by_key(|row| row.line);
-    let (count, displays) = (good.len(), writer.change_displays(undo, good).await?);
+    let displays = writer.change_displays(undo, good.iter().map(|it| it.1.clone()).collect()).await?;
     if !displays.is_empty() {
         writer.record(Entry::Displays { undo, displays });
     }
     writer.commit().await?;
-    Ok((count, bad))
+    let mut unused = Vec::new();
+    if let Some(period) = periods.last().filter(|_| !undo) {
+        let settlement = Settlement::open(store, Some(period.first_day)).await?;
+        for (line, display) in &good {
+            let why = settlement.judge(display).await?.why_refused();
+            unused.extend(why.map(|why| BadRow::new(path, *line, why.into())));
+        }
+    }
+    Ok(Recorded { good: good.len(), bad, unused })
 }
 
 impl Display {
@@ -83,23 +120,61 @@ impl Display {
         Ok(self.opened.parse()?..self.closed.parse()?)
     }
 
-    fn parse(cells: [&str; 7], days: &Days) -> Result<Self, String> {
-        let [meter, opened, opening_import, opening_export, closed, closing_import, closing_export] = cells;
+    fn is_long_or_whole(&self, rows: &Enrolments, moves: &Moves, periods: &[Period]) -> anyhow::Result<bool> {
+        let days = self.days()?;
+        if days.start.duration_until(days.end).as_hours() >= 24 * DAYS_MIN {
+            return Ok(true);
+        }
+        let mut ends = moves.days(self.meter);
+        for at in
+            rows.keys().into_iter().flat_map(|(_, it)| [it.start, it.end]).filter(|&it| it < Interval::MAX)
+        {
+            if let Some(period) = periods.iter().rfind(|it| it.calendar.first <= at) {
+                // The key may have changed on the evening before.
+                let day = period.start(at).in_tz(&period.calendar.time_zone)?.date();
+                ends.extend([day, day.tomorrow()?]);
+            }
+        }
+        Ok(ends.contains(&days.start) && ends.contains(&days.end))
+    }
+
+    fn parse(cells: [&str; 8], days: &Days) -> Result<Self, String> {
+        let [meter, opened, opening_import, opening_export, closed, closing_import, closing_export, ratio] =
+            cells;
         let (meter, opened, closed) =
             (rows::parse::<Label>(meter, "a meter's id")?.0, days.parse(opened)?, days.parse(closed)?);
-        if opened.duration_until(closed).as_hours() < 24 * DAYS_MIN {
-            return Err(format!(
-                "the closing figures must be read {DAYS_MIN} days or more after the opening ones"
-            ));
+        if closed <= opened {
+            return Err("`closed` must be a later day than `opened`".into());
         }
-        let moved = |opening, closing| {
-            let figure = |text| rows::parse::<u64>(text, "a whole number of kWh");
-            let kwh = figure(closing)?.checked_sub(figure(opening)?).filter(|&kwh| kwh <= Figure::KWH_MAX);
-            kwh.ok_or_else(|| format!("one display cannot go from {opening} to {closing}"))
+        let ratio =
+            if ratio.is_empty() { Decimal::ONE } else { number(ratio, "a ratio of 1 or more, like 40", 1)? };
+        let export = match (opening_export, closing_export) {
+            ("", "") => 0,
+            ("", _) | (_, "") => {
+                return Err("give both figures of export, or neither if the display has none".into());
+            }
+            (opening, closing) => moved(opening, closing, ratio)?,
         };
-        let kwh = [moved(opening_import, closing_import)?, moved(opening_export, closing_export)?];
+        let kwh = [moved(opening_import, closing_import, ratio)?, export];
         Ok(Self { meter, opened: opened.to_string(), closed: closed.to_string(), kwh })
     }
+}
+
+/// Each figure is cut short to whole kWh after the ratio, so that rows which follow each other add up.
+fn moved(opening: &str, closing: &str, ratio: Decimal) -> Result<u64, String> {
+    let [from, to] = [number(opening, "a number of kWh", 0)?, number(closing, "a number of kWh", 0)?];
+    let cannot = format!("one display cannot go from {opening} to {closing}");
+    if to < from {
+        let zeros = "0".repeat(from.trunc().to_string().len());
+        return Err(format!("{cannot}; if it has rolled over, add 1{zeros} to the closing figure"));
+    }
+    let whole = |figure: Decimal| u64::try_from(figure.checked_mul(ratio)?.trunc()).ok();
+    whole(to).zip(whole(from)).map(|(to, from)| to - from).filter(|&kwh| kwh <= Figure::KWH_MAX).ok_or(cannot)
+}
+
+fn number(text: &str, expected: &str, least: u8) -> Result<Decimal, String> {
+    let number = Decimal::from_str_exact(text).ok().filter(|it| *it >= least.into());
+    number.ok_or_else(|| format!("{text:?} is not {expected}"))
 }
 
 impl Writer {

@@ -22,7 +22,7 @@ pub mod store;
 mod view;
 
 pub use days::Days;
-pub use displays::record_displays;
+pub use displays::{Recorded, record_displays};
 pub use follow::follow;
 pub use intake::Intake;
 pub use moves::record_moves;

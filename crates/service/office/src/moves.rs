@@ -20,7 +20,7 @@ const COPIES: &str = "move_copies";
 pub async fn record_moves(store: &Store, path: &Path, undo: bool) -> anyhow::Result<(usize, Vec<BadRow>)> {
     let days = Days::of(store).await?;
     let mut moves: Vec<(u64, MeterId, Date)> = Vec::new();
-    let mut bad = rows::read(path, ["meter", "day"], |line, [meter, day]| {
+    let mut bad = rows::read(path, ["meter", "day"].map(rows::Column::Text), |line, [meter, day]| {
         moves.push((line, rows::parse::<Label>(meter, "a meter's id")?.0, days.parse(day)?));
         Ok(())
     })?;

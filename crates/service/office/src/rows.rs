@@ -31,18 +31,41 @@ impl fmt::Display for BadRow {
     }
 }
 
+/// A column, by its heading. Numbers are given with a decimal point, and a cell that has no value as empty.
+#[derive(Clone, Copy)]
+pub(crate) enum Column {
+    Text(&'static str),
+    Number(&'static str),
+    /// A number that a row may lack.
+    Sparse(&'static str),
+    /// One that the file may lack too.
+    Optional(&'static str),
+}
+
+impl Column {
+    fn name(self) -> &'static str {
+        let (Self::Text(name) | Self::Number(name) | Self::Sparse(name) | Self::Optional(name)) = self;
+        name
+    }
+}
+
 /// Gives `take` each row's line and its values in these columns, and returns the rows that it, or the syntax, refused.
-///
-/// A column whose name ends in `wh` holds numbers, which are given with a decimal point. Each other one needs a value.
 pub(crate) fn read<const N: usize>(
     path: &Path,
-    columns: [&str; N],
+    columns: [Column; N],
     mut take: impl FnMut(u64, [&str; N]) -> Result<(), String>,
 ) -> anyhow::Result<Vec<BadRow>> {
     let unreadable = || format!("cannot read {}", path.display());
     let mut sheet = File::open(path).and_then(Sheet::new).with_context(unreadable)?;
-    let (header, positions) =
-        sheet.header(columns).map_err(|error| anyhow!("{}, {error}", path.display()))?;
+    let unusable = |error| anyhow!("{}, {error}", path.display());
+    let (header, []) = sheet.header([]).map_err(unusable)?;
+    let needed =
+        Vec::from_iter(columns.iter().filter(|it| !matches!(it, Column::Optional(_))).map(|it| it.name()));
+    let find = |column: &Column| match header.column(column.name())? {
+        None if needed.contains(&column.name()) => Err(header.lacks(column.name(), &needed)),
+        at => Ok((*column, at)),
+    };
+    let columns: Vec<_> = columns.iter().map(find).collect::<Result<_, _>>().map_err(unusable)?;
     let mut all = Vec::new();
     for row in sheet {
         match row {
@@ -50,19 +73,23 @@ pub(crate) fn read<const N: usize>(
             row => all.push(row),
         }
     }
-    let columns = || columns.into_iter().zip(positions);
-    let numbers = columns().filter(|(name, _)| name.ends_with("wh"));
-    let cells = |(_, at)| all.iter().flatten().filter_map(move |row| row.cells.get(at));
+    let numbers = columns.iter().filter(|it| !matches!(it.0, Column::Text(_))).filter_map(|it| it.1);
+    let cells = |at| all.iter().flatten().filter_map(move |row| row.cells.get(at));
     let marks = DecimalMarks::from_iter(numbers.flat_map(cells));
     let mut take = |row: Row| {
-        let value = |(name, at): (&str, usize)| match &row.cells[at] {
-            _ if name.ends_with("wh") => row.number_among(at, marks),
-            cell if is_no_value(cell) => {
+        let value = |&(column, at): &(Column, Option<usize>)| match (
+            column,
+            at.filter(|&at| !is_no_value(&row.cells[at])),
+        ) {
+            (Column::Text(_), Some(at)) => Ok(row.cells[at].into()),
+            (_, Some(at)) => row.number_among(at, marks),
+            (Column::Sparse(_) | Column::Optional(_), None) => Ok(String::new()),
+            (Column::Text(name) | Column::Number(name), None) => {
+                let cell = at.map_or("", |at| &row.cells[at]);
                 Err(row.error(format!("column `{name}` needs a value, and has {cell:?}")))
             }
-            cell => Ok(cell.into()),
         };
-        let values: Vec<_> = columns().map(value).collect::<Result<_, _>>()?;
+        let values: Vec<_> = columns.iter().map(value).collect::<Result<_, _>>()?;
         take(row.line, std::array::from_fn(|at| &*values[at])).map_err(|why| row.error(why))
     };
     let mut bad = Vec::new();

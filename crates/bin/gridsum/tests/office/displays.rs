@@ -163,7 +163,9 @@ fn figures_that_cannot_be_right_settle_nothing_and_say_why() {
     town.send(&town.open_office(), (1..7).map(|meter| stated(&a, meter)));
     let rows = "1,2025-10-20,0,0,2025-11-10,2000,0\n2,2025-10-29,0,0,2025-11-10,2000,0\n\
                 3,2025-10-27,0,0,2025-11-10,600,0\n4,2025-10-27,0,0,2025-11-10,30000,0\n5,2025-10-27,0,0,2025-11-10,671,0";
-    record(&town, 0, "", rows);
+    let said = record(&town, 0, "", rows);
+    let warnings = Vec::from_iter(said.lines().filter(|it| it.contains("not used so far")));
+    assert!(warnings.len() == 4 && warnings[3].contains("line 5: it is beyond the meter's class"), "{said}");
     let expected = ["days_not_billed", "cuts_statement", "below_statements", "beyond_class"];
     assert_eq!(
         [1, 2, 3, 4].map(|meter| billed(&town, meter, 1)),
@@ -178,10 +180,16 @@ fn figures_that_cannot_be_right_settle_nothing_and_say_why() {
 
     for (row, why) in [
         ("6,2025-11-03,0,0,2025-11-08,9,0", "6 days or more"),
-        ("6,2025-11-03,0,0,2025-11-09,9.5,0", "a whole number of kWh"),
+        ("6,2025-11-03,0,0,2025-11-03,9,0", "a later day"),
+        ("6,2025-11-03,0,0,2025-11-09,9 kWh,0", "is not a number of kWh"),
+        ("6,2025-11-03,-1,0,2025-11-09,9,0", "is not a number of kWh"),
+        ("6,2025-11-03,0,,2025-11-09,9,4", "both figures of export"),
         ("6,2025-11-03,,0,2025-11-09,9,0", "`opening_import` needs a value"),
         ("NULL,2025-11-03,0,0,2025-11-09,9,0", "`meter` needs a value"),
-        ("6,2025-11-03,99990,0,2025-11-09,9,0", "cannot go from 99990 to 9"),
+        (
+            "6,2025-11-03,99990,0,2025-11-09,9,0",
+            "cannot go from 99990 to 9; if it has rolled over, add 100000 ",
+        ),
         ("5,2025-11-09,0,0,2025-11-17,9,0", "has other figures"),
         ("7,2025-11-03,0,0,2025-11-09,9,0", "never enrolled"),
     ] {
@@ -726,4 +734,35 @@ fn a_row_beside_a_blank_statement_is_believed_as_far_as_the_class_allows_in_thei
         [1, 2].map(|meter| billed(&town, meter, 0)),
         ["spread 3362 0 settled", "spread 216 0 above_statements"]
     );
+}
+
+#[test]
+fn a_display_may_have_decimals_and_no_export() {
+    let town = town(None, &[("Harbour", 1..4)]);
+    weeks(&town);
+    let _office = town.open_office();
+    let rows = "1,2025-10-27,120.0,3.0,2025-11-03,220.0,5.0\n2,2025-10-27,120.9,,2025-11-03,220.4,NULL";
+    record(&town, 0, "", rows);
+    town.write("more.csv", &format!("{}\n3;2025-10-27;120,9;;2025-11-03;220,4;", HEADER.replace(',', ";")));
+    town.run(0, "displays more.csv");
+    assert_eq!(
+        [1, 2, 3].map(|meter| billed(&town, meter, 0)),
+        ["display 100 2 settled", "display 100 0 settled", "display 100 0 settled"]
+    );
+}
+
+/// A household stays from the second Tuesday to the Friday. Meter 2's device is replaced after as short a time.
+#[test]
+fn a_row_of_a_few_days_settles_a_households_or_a_devices_only_stay() {
+    let town = town(None, &[("Harbour", 1..3)]);
+    let [a, b, _] = weeks(&town);
+    town.amend(b.midnight(1) + 40, &[], &[(2, 102)]);
+    town.amend(b.midnight(4) + 40, &[], &[(2, 202)]);
+    town.send(&town.open_office(), [stated(&a, 1), stated(&b, 1), stated(&a, 2)]);
+    town.write("moves.csv", "meter,day\n1,2025-11-04\n1,2025-11-07\n");
+    town.run(0, "moves moves.csv");
+    assert!(record(&town, 1, "", "1,2025-11-04,0,0,2025-11-06,72,0").contains("6 days or more"));
+    record(&town, 0, "", "1,2025-11-04,0,0,2025-11-07,72,0\n2,2025-11-04,0,0,2025-11-07,72,0");
+    assert_eq!(billed(&town, 1, 1), "apportioned 150 0, apportioned 72 0 settled, apportioned 450 0");
+    assert!(billed(&town, 2, 1).contains("display 112 0 settled"), "{}", billed(&town, 2, 1));
 }

@@ -12,7 +12,7 @@ use crate::stray_password::file_name;
 use anstream::println;
 use clap::builder::{PathBufValueParser, TypedValueParser};
 use gridsum_office::settlement::ALLOWANCE_DEFAULT;
-use gridsum_office::{BadRow, Days, Location, Settlement, Store};
+use gridsum_office::{BadRow, Days, Location, Recorded, Settlement, Store};
 use jiff::civil::Date;
 use std::io::{self, BufWriter};
 use std::path::PathBuf;
@@ -55,7 +55,7 @@ enum Command {
     },
     /// Record what displays showed when a household or a device came and went. That settles its estimates.
     Displays {
-        /// CSV with the columns meter, opened, opening_import, opening_export, closed, closing_import and closing_export
+        /// CSV with the columns meter, opened, opening_import, opening_export, closed, closing_import and closing_export, and ratio for a meter that has one
         #[arg(value_parser = PathBufValueParser::new().try_map(file_name))]
         file: PathBuf,
         /// Forget these figures, which were recorded by mistake
@@ -163,9 +163,10 @@ pub fn run(Args { command, database, journal }: Args) -> anyhow::Result<ExitCode
                 Ok(report(&bad))
             }
             Command::Displays { file, undo } => {
-                let (good, bad) =
+                let Recorded { good, bad, unused } =
                     gridsum_office::record_displays(&database.open().await?, &file, undo).await?;
                 println!("{} {good} row(s) of figures.", if undo { "Forgot" } else { "Recorded" });
+                unused.iter().for_each(|row| eprintln!("warning: recorded, but not used so far: {row}"));
                 Ok(report(&bad))
             }
             Command::NewJournal { file } => {

@@ -96,6 +96,20 @@ impl Settlement {
         Ok(settled)
     }
 
+    /// What becomes of a stored row, in whichever period it lies.
+    pub(crate) async fn judge(&self, display: &Display) -> anyhow::Result<Displayed> {
+        let days = display.days()?;
+        for period in self.periods.iter().filter(|it| it.first_day < days.end && days.start <= it.last_day) {
+            let settlement = self.other(period).await?;
+            if let Some(account) = settlement.account(display.meter).await? {
+                let rows = settlement.settle_displays(&account).await?.rows;
+                let own = rows.into_iter().find(|it| Some(it.0) == settlement.clip(&days));
+                return Ok(own.map_or(Displayed::Settled, |it| it.1));
+            }
+        }
+        Ok(Displayed::DaysNotBilled)
+    }
+
     /// Reads the periods that these rows reach, and those with which they share a statement or a gap.
     async fn ledger(&self, account: &Account, rows: &[&Display]) -> anyhow::Result<Ledger> {
         let days: Vec<_> = rows.iter().map(|it| it.days()).collect::<Result<_, _>>()?;
