@@ -30,8 +30,8 @@ say "What the office holds"
 gridsum office status
 
 say "The invoices of the solar home, the home that changed hands, and the dead meter"
-gridsum office invoices --tariff tariff.toml --json >invoices.jsonl
-gridsum office invoices --tariff tariff.toml >invoices.csv 2>/dev/null
+gridsum office invoices --tariff tariff.toml --accept-mean-prices --json >invoices.jsonl
+gridsum office invoices --tariff tariff.toml --accept-mean-prices >invoices.csv 2>/dev/null
 grep -E "^(meter|$(grep -E ',(solar|move|dead),' homes.csv | cut -d, -f1 | paste -sd'|'))," invoices.csv
 
 say "Statements against signed totals. One meter in Hill has stated half of what it reported"

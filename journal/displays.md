@@ -19,7 +19,7 @@ A silent meter's days are simply cut there.
 
 Means, balances and the series make no use of it. A typing slip would otherwise move the neighbours' bills, and a reconciliation is to compare what meters have signed.
 
-A household's only stay of under six days stays a marked estimate: the office keeps no figure that a meter would not state.
+A row of under six days is taken [only between two moves or changes of key](bugs/bug-short-only-stay.md).
 
 ## Rows in intervals
 
@@ -89,4 +89,4 @@ the series, the losses and other homes' estimates make no use of it. In JSON, an
 | `above_statements` | come to more, and the statements leave no interval out. A move counts from midnight, so the hours until the display was read can cause either |
 | `beyond_class` | leave more energy than the meter's class allows |
 
-`shared_by` is `display` or `enrolment` if that has decided the invoice's part of a statement. `gap_kwh` is the import and export that displays have moved into the invoice [across a gap](#gaps), and is negative for what they moved out. `forgotten_fall` is true as above, and the basis is then `spread` at best.
+`shared_by` is `display` or `enrolment` if that has decided the invoice's part of a statement. `gap_kwh` is the import and export that displays have moved into the invoice [across a gap](#gaps), and is negative for what they moved out. `forgotten_fall` is true as above, and the basis is then `spread` at best. `doubts` says all this in sentences.

@@ -317,7 +317,7 @@ def test_invoices_that_displays_bear_on_are_found_and_say_why(page, week, tmp_pa
         original.execute("VACUUM INTO ?", [str(tmp_path / "office.sqlite")])
     for name in ("office.journal", "tariff.toml"):
         shutil.copy(week.folder / name, tmp_path)
-    copy, moved, slip = Week("", tmp_path), week.meter("solar"), week.meter("liar")
+    copy, moved, slip = Week("", tmp_path), week.meter("solar"), week.meter("cheat")
     (tmp_path / "moves.csv").write_text(f"meter,day\n{moved},2025-10-26\n")
     header = "meter,opened,opening_import,opening_export,closed,closing_import,closing_export"
     rows = f"{moved},2025-10-20,0,0,2025-10-26,1,0\n{slip},2025-10-20,0,0,2025-10-27,9000,0"

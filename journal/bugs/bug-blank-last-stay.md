@@ -1,6 +1,6 @@
 # blank-last-stay: a household's last stay was estimated for good if it was blank
 
-**Fixed.** If a meter timed less than six days of a stay, and a move, a swap or days without a calendar followed, its invoice stayed an estimate. Readings of the display now settle it, unless the household's whole stay was under six days.
+**Fixed.** If a meter timed less than six days of a stay, and a move, a swap or days without a calendar followed, its invoice stayed an estimate. Readings of the display now settle it, [however short it is](bug-short-only-stay.md).
 
 **How it showed.** It is what is left of [blank-stay-drops-energy](bug-blank-stay-drops-energy.md). A week of 3,360 kWh with the reader unplugged, and then a move, was stated as nothing.
 
