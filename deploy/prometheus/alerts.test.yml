@@ -441,6 +441,20 @@ tests:
               summary: "More than one reading in a hundred is arriving after the cutoff."
               runbook: A flood
 
+  - name: a growing fleet is reported before its totals are late
+    interval: 1m
+    input_series:
+      - {series: 'gridsum_load_ratio{instance="a"}', values: 0.6 0.69 0.7}
+    alert_rule_test:
+      - {alertname: GridsumNearCapacity, eval_time: 1m}
+      - alertname: GridsumNearCapacity
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "The last intervals needed 70% of the time to the deadline."
+              runbook: Near capacity
+
   - name: one datagram that the kernel drops is reported
     interval: 1m
     input_series:

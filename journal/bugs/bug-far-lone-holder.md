@@ -1,6 +1,6 @@
-# far-lone-holder: hundreds of readings that only a very far operator holds are left out
+# far-lone-holder: hundreds of readings that only a very far operator held were left out
 
-**Open.** If readings reach just one far operator in the last seconds before the cutoff, and their meters send no more, those that its peers cannot fetch in their wait of up to 9 s are left out and told `late`, with no fault. At 1.5 to 2 s away each way that takes over a hundred, or near 2 s a dozen if its clock is slow or it is very busy. From nearer it takes more: some 300 at once at a second. At half a second 370 counted with real processes, and 3,000 in a simulation. Tens of thousands are too many even for a near operator whose disk is slow. None was saved. Keep operators within half a second of each other.
+**Fixed.** A far operator now sends its peers, unasked, up to 8,192 reports that only it may have. Before that: if readings reach just one far operator in the last seconds before the cutoff, and their meters send no more, those that its peers cannot fetch in their wait of up to 9 s are left out and told `late`, with no fault. At 1.5 to 2 s away each way that takes over a hundred, or near 2 s a dozen if its clock is slow or it is very busy. From nearer it takes more: some 300 at once at a second. At half a second 370 counted with real processes, and 3,000 in a simulation. Tens of thousands are too many even for a near operator whose disk is slow. None was saved. Keep operators within half a second of each other.
 
 **How it showed.** It is what [the wait for a lane that is held up](bug-held-up-lane-sealed-out.md) leaves. On the round's test bench, with reports that came at eight times from 20 ms to 3.6 s before the cutoff:
 
@@ -31,10 +31,22 @@ A peer two seconds away can also be silent for a round trip, which is longer tha
 **Tried.** Sending short batches whole, waiting for a lane that is held up, and taking ids that come late were all kept. To send every batch whole would take eight times the bytes just when a burst fills the links.
 A larger first request would let a liar hold up more of the window. Neither was built, and each would only move the limit: [no longer wait fits the deadline](bug-stalled-lone-holder.md), and some number of reports is too many for any wait.
 
-**Test.** `so_do_hundreds_that_reached_an_operator_two_seconds_away` is expected to fail.
+**Judged twice.** It was closed as a limit, and an independent reading [did not uphold that](../limits-judged-again.md#not-upheld), since five crossings are a choice.
 
-**Cost.** None.
+**Fix.** Half a second after it has ended its lane, an operator looks for living peers that have not said that they have that end. Near ones have, so a usual close sends nothing more. To each of the others it *pushes* the reports that it has passed and that have at most two passes. That is one crossing.
+The receiver checks their signatures in that peer's share of its cores, and stores them even if no batch that it follows names them yet, since that batch may be waiting for their ids. A liar gains 8,192 checks a round: it could always have a signed report stored by passing it.
 
-**Closed as a limit.** An unsaved reading is owed a place only if three honest nodes had it by the cutoff, or, with no liar, one faultless node, while at most 0.5% of the meters die mid-send. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `so_do_hundreds_that_reached_an_operator_two_seconds_away` became `of_hundreds_that_reached_only_an_operator_two_seconds_away_all_count`.
+| lone reports, 2 s away each way, on the bench | of 280 | of 3,000 |
+|---|--:|--:|
+| before | 243 to 260 | not run; of 300, at worst none |
+| [every late reply is taken](../scheduling-rounds.md), alone | all | not run |
+| with the push, from 20 ms to 2.2 s before the cutoff | all | all |
 
-**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.
+A larger first request was weighed again. It sends no duplicates, but still takes three crossings, or five for a long batch.
+
+**What is left.** With more than 8,192 such reports, none is pushed, since that is a late burst which peers have too. An operator 2 s away has seen no pass of anything from its last 4 s, so that also happens while over 2,000 ordinary reports a second are still coming at the cutoff. It then fares as before. The bench has no TCP, and the push was not played on real far links.
+
+**Tests.** `of_hundreds_that_reached_only_an_operator_two_seconds_away_all_count` was the expected failure, and now has 3,000 too. `a_peer_may_send_only_so_much_unasked_only_near_the_cutoff_and_from_its_own_share` has the bounds.
+Two tests that withhold a batch's ids now drop pushes too, or their fault would no longer strike. An internal review checked that, and their assertions are unchanged.
+
+**Cost.** Up to 2.8 MB to each far peer, and from it, in an interval.

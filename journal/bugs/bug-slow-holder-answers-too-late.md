@@ -20,7 +20,7 @@ The third spares the holder just one job, and has it serve reports whose signatu
 To excuse such forgeries would take a new message and a new allowance for liars, and would still not help a holder that runs no job.
 
 **Test.** `a_holder_whose_every_job_takes_a_second_hands_over_what_only_it_has` fails if either kept cure is taken out. `each_peer_takes_only_one_job_out_of_turn_from_a_lagging_holder` and
-`only_a_few_lost_requests_are_answered_all_the_same_each_once_and_with_no_more_than_was_asked` have their bounds.
+`the_reply_to_a_lost_request_is_taken_once_from_its_peer_with_no_more_than_was_asked_and_earns_no_room` have their bounds. [Every late reply is now taken](../scheduling-rounds.md), and not only eight.
 
 **Cost.** In an interval, a lagging operator's lane may end up to six jobs later, one for each peer. Each liar can have eight more replies checked, in the share of the jobs that peers have anyway. No wait and no format has changed.
 

@@ -1,5 +1,6 @@
 //! What every part of a round is handed: which operator this is, the time, and the queue of actions.
 
+use crate::params::LAG_MS_MAX;
 use crate::{Action, Clock, Counters, Message, Misbehaviour, Peer, Record, Tuning, Uptime};
 use gridsum_protocol::lane::Scope;
 use gridsum_protocol::{Operator, Threshold};
@@ -28,6 +29,11 @@ impl Context {
 
     pub fn now(&self) -> Uptime {
         self.clock.now()
+    }
+
+    /// Whether the cutoff is so long ago that no seal waits for a slow peer any more.
+    pub fn is_delayed(&self) -> bool {
+        self.clock.since_cutoff_ms() >= LAG_MS_MAX
     }
 
     /// The other operators.

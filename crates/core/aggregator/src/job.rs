@@ -5,7 +5,7 @@ use crate::reports::CHUNK_REPORTS;
 use crate::sync::BatchChecks;
 use crate::totals::{Accumulator, Step, StepOutcome, Sum};
 use crate::verify::checks::{Checks, Finding, Loaded, authenticate, extract_sums};
-use crate::{Chunk, ChunkId, Key, Located, Seat};
+use crate::{Chunk, ChunkId, Claim, Key, Located, Owner, Seat};
 use bytes::Bytes;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::Slot;
@@ -23,6 +23,7 @@ pub struct Job {
     pub(crate) seat: Arc<Seat>,
     pub(crate) interval: Interval,
     pub(crate) task: Task,
+    pub(crate) owner: Owner,
     /// The source of the random coefficients in batch verification, which senders must not be able to predict.
     pub(crate) rng: ChaCha20Rng,
 }
@@ -72,6 +73,20 @@ pub(crate) enum JobOutcome {
 }
 
 impl Job {
+    /// What decides its place in the [`crate::JobQueue`].
+    pub fn claim(&self) -> Claim {
+        let reports = match &self.task {
+            Task::Receive { reports, .. } => reports.len(),
+            task => task.located().len(),
+        };
+        Claim { interval: self.interval, owner: self.owner, reports }
+    }
+
+    /// Whether it verifies reports, so that its time shows how many the machine can carry.
+    pub fn is_verification(&self) -> bool {
+        matches!(self.task, Task::Verify(..))
+    }
+
     /// The chunks to read for [`Self::run`], in order, each with a bit for every report of it that is needed.
     pub fn chunks(&self) -> Vec<(ChunkId, u32)> {
         let mut chunks = BTreeMap::<_, u32>::new();
@@ -84,7 +99,7 @@ impl Job {
 
     /// Does the work. A chunk that could not be read is simply left out: its reports will be fetched again.
     pub fn run(self, chunks: &BTreeMap<ChunkId, Chunk>) -> Done {
-        let Self { seat, interval, task, mut rng } = self;
+        let Self { seat, interval, task, mut rng, .. } = self;
         let (loaded, unreadable) = load(task.located(), chunks);
         let outcome = match task {
             Task::Receive { from, request, reports } => {

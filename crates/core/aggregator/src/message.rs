@@ -27,6 +27,10 @@ pub const WANT_IDS_MAX: usize = 3 * RUN_BYTES_MAX / 2 / size_of::<ReportId>() - 
 pub const FETCH_REPORTS_MAX: usize = 512;
 /// The most such requests that may be open between two workers, each way.
 pub const FETCH_REQUESTS_MAX: usize = 32;
+/// The number of no request. [`Message::Reports`] has it if they were not asked for.
+pub const PUSH: u32 = u32::MAX;
+/// The most such messages from one worker to another in an interval.
+pub const PUSHES_MAX: usize = 16;
 /// The districts in a piece of a tally, and the sets in a piece of the sums. Wrong sums are kept for good as evidence, which
 /// takes 160 bytes for each set of one piece.
 pub const PIECE_DISTRICTS: usize = 1024;
@@ -69,7 +73,7 @@ pub enum Message {
     },
     /// The reply to a [`Message::Fetch`].
     Reports {
-        /// Which request.
+        /// Which request, or [`PUSH`].
         request: u32,
         /// As many of the reports as the sender has.
         reports: Vec<Bytes>,

@@ -6,12 +6,8 @@ pub(crate) const JOB_REPORTS: usize = 512;
 pub(crate) const BACKLOG_JOBS: usize = 16;
 /// But it takes no more reports than this. Each needs some kilobytes while it is checked.
 pub(crate) const JOB_REPORTS_MAX: usize = 2_048;
-/// Jobs that serve peers, or check what they sent, go first once in this many jobs, and otherwise after verification.
-/// Liars can supply such work without end, so it cannot always go first.
-pub(crate) const JOBS_PER_SERVICE: u8 = 5;
-/// So many replies of a peer that is still checking after the cutoff are taken though their requests were given up.
-/// That is one for each retry in the longest wait for such a peer.
-pub(crate) const BELATED_REPLIES_MAX: usize = 8;
+/// Each peer's jobs may go first for one part in this many of the cores' work, and so may the rounds' short jobs.
+pub(crate) const SHARE_PARTS: usize = 10;
 /// In a backlog, peers may take one part in this many longer over their checks before this operator steps in.
 pub(crate) const SLACK_PARTS: u64 = 8;
 /// The most such slack. A long wait says more about a pause or a partition than about anyone's pace.
@@ -212,7 +208,6 @@ const _: () = {
     );
     assert!(DEFAULT.relaxed_tick_ms <= status_ms, "a relaxed round still sends its statuses");
     assert!(2 * tick_ms < grace_ms, "a peer gets to verify its last reports and end its lane");
-    assert!(JOBS_PER_SERVICE > 1, "peers cannot take every job");
 };
 
 #[cfg(test)]

@@ -26,6 +26,9 @@ pub struct Status {
     pub trouble: Option<String>,
     /// What it was too busy to read.
     pub dropped: Dropped,
+    /// How near it is to what its machine can carry, once it has been through an interval.
+    #[serde(default)]
+    pub load: Option<Load>,
     /// When its TLS certificate expires, if it has one.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<u64>))]
     pub certificate_expires_ms: Option<Expiry>,
@@ -40,6 +43,21 @@ pub struct Status {
     pub sitting_out: Vec<Interval>,
     /// The workers that it talks to.
     pub peers: Vec<PeerStatus>,
+}
+
+/// What a worker's last intervals needed. It is the median of up to five.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Load {
+    /// Their share of the time from a close to its deadline, or to the next close if that is sooner. Above 100, totals are late.
+    pub percent: u16,
+    /// How many meters would take all of that time, to two digits. It errs low while the load is light.
+    pub meters_max: u64,
+}
+
+impl Load {
+    /// From here on the operator should add cores or workers.
+    pub const WARNING_PERCENT: u16 = 70;
 }
 
 /// What a gateway says of itself.

@@ -1,10 +1,16 @@
-//! The thread pool that runs rounds' jobs, which is where all cryptography on reports is done.
+//! The threads that run rounds' jobs, which is where all cryptography on reports is done.
 
+use rustix::time::ClockId;
 use std::num::NonZeroUsize;
-use tokio::sync::oneshot;
+use std::time::Duration;
 
 /// Runs heavy work away from the tasks that move messages.
-pub struct Cores(Option<[rayon::ThreadPool; 2]>);
+pub struct Cores {
+    /// One for each [`Priority`]. A simulation has none.
+    pools: Option<[rayon::ThreadPool; 2]>,
+    /// How long a simulated job takes to verify a report.
+    pub(crate) report_time: Duration,
+}
 
 /// Whom a job yields to. A thread cannot take back its niceness without a privilege, so each has its own pool.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,41 +22,44 @@ pub(crate) enum Priority {
     Usual,
 }
 
-impl Priority {
-    /// The sockets have had this long to hand over what came by the cutoff.
-    const OVERDUE_MS: u64 = 2_000;
-
-    /// For the jobs of a round whose cutoff was so long ago.
-    pub fn of(since_cutoff_ms: u64, is_published: bool) -> Self {
-        if since_cutoff_ms >= Self::OVERDUE_MS && !is_published { Self::Usual } else { Self::Low }
-    }
-}
-
 impl Cores {
     /// Starts this many threads for each priority.
     pub fn threads(count: NonZeroUsize) -> Result<Self, rayon::ThreadPoolBuildError> {
-        Ok(Self(Some([pool("verify", count, 10)?, pool("overdue", count, 0)?])))
+        let pools = Some([pool("verify", count, 10)?, pool("overdue", count, 0)?]);
+        Ok(Self { pools, report_time: Duration::ZERO })
     }
 
     /// Runs work on the caller's thread, as a deterministic simulation needs.
     pub fn inline() -> Self {
-        Self(None)
+        Self::simulated(Duration::ZERO)
+    }
+
+    /// The same, as one core that needs so long of the simulation's time to verify a report.
+    pub fn simulated(report_time: Duration) -> Self {
+        Self { pools: None, report_time }
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.0.as_ref().map_or(1, |[pool, _]| pool.current_num_threads())
+        self.pools.as_ref().map_or(1, |[pool, _]| pool.current_num_threads())
     }
 
-    pub(crate) async fn run<T: Send + 'static>(
-        &self,
-        priority: Priority,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let Some(pools) = &self.0 else { return work() };
-        let (sender, receiver) = oneshot::channel();
-        pools[priority as usize].spawn_fifo(move || drop(sender.send(work())));
-        receiver.await.expect("the pool runs all work, and aborts the process if any panics")
+    /// Starts work at once. The worker's scheduler sees to it that a thread is free.
+    pub(crate) fn spawn(&self, priority: Priority, work: impl FnOnce() + Send + 'static) {
+        match &self.pools {
+            Some(pools) => pools[priority as usize].spawn_fifo(work),
+            None => work(),
+        }
     }
+
+    /// The processor time of all of the process's threads so far, for each of its cores. A simulation has none.
+    pub(crate) fn process_time(&self) -> Duration {
+        let cores = std::thread::available_parallelism().map_or(self.count(), NonZeroUsize::get) as u32;
+        self.pools.as_ref().map_or(Duration::ZERO, |_| processor_time(ClockId::ProcessCPUTime) / cores)
+    }
+}
+
+pub(crate) fn processor_time(clock: ClockId) -> Duration {
+    rustix::time::clock_gettime(clock).try_into().unwrap_or_default()
 }
 
 /// A pool whose threads have this niceness.
@@ -69,21 +78,4 @@ pub(crate) fn pool(
 pub(crate) fn be_nice(_niceness: i32) {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(_niceness);
-}
-
-#[cfg(all(test, target_os = "linux"))]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn work_that_overdue_totals_wait_for_yields_to_no_other_program() {
-        let (cores, niceness) =
-            (Cores::threads(NonZeroUsize::MIN).unwrap(), || rustix::process::nice(0).unwrap());
-        let low = (niceness() + 10).min(19);
-        for (since_cutoff_ms, is_published, expected) in
-            [(0, false, low), (2_000, false, niceness()), (2_000, true, low)]
-        {
-            assert_eq!(cores.run(Priority::of(since_cutoff_ms, is_published), niceness).await, expected);
-        }
-    }
 }

@@ -239,6 +239,7 @@ fn status(operator: Operator, next: Interval) -> Status {
         now_ms: now_ms(),
         trouble: None,
         dropped: Default::default(),
+        load: None,
         certificate_expires_ms: None,
         next,
         intervals,

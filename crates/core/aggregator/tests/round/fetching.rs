@@ -1,7 +1,7 @@
 //! When a report that a peer mentions is asked for.
 
 use crate::bench::{ALL, Bench, CUTOFF_MS};
-use gridsum_aggregator::message::{Message, Status};
+use gridsum_aggregator::message::{Message, PUSH, Status};
 use gridsum_aggregator::{Event, Misbehaviour, Peer};
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::lane::{Batch, Body, Entry, Head};
@@ -91,7 +91,12 @@ fn a_peer_whose_replies_are_slow_is_given_as_long_again_before_it_is_asked_for_i
         // Its batches are too long to be announced with their ids.
         let mut bench = Bench::new(&[400]);
         bench.link = |from, to, message| {
-            from <= 2 && to <= 2 && !matches!(message, Message::Pull { .. } | Message::Ids { .. })
+            from <= 2
+                && to <= 2
+                && !matches!(
+                    message,
+                    Message::Pull { .. } | Message::Ids { .. } | Message::Reports { request: PUSH, .. }
+                )
         };
         bench.send(&[bench.report(0, 1)], &[2]);
         let (from, _, reply) = loop {
@@ -235,12 +240,12 @@ fn so_do_those_that_keep_reaching_a_far_operator_whose_clock_is_slow() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: far-lone-holder")]
 fn of_hundreds_that_reached_only_an_operator_two_seconds_away_all_count() {
     assert_eq!(lone_reports_counted(240, 2_000, 20), 240);
-    let counted = lone_reports_counted(280, 2_000, 20);
-    assert!(counted >= 200, "{counted}");
-    assert_eq!(counted, 280, "known issue: far-lone-holder");
+    assert_eq!(lone_reports_counted(280, 2_000, 20), 280);
+    for early_ms in [20, 1_000, 2_200] {
+        assert_eq!(lone_reports_counted(3_000, 2_000, early_ms), 3_000, "{early_ms} ms early");
+    }
 }
 
 /// Operator 7 alone gets 30 reports. Its messages are held back during each of these times, which count from the close,
@@ -286,8 +291,13 @@ fn a_peer_that_falls_silent_for_good_is_waited_for_until_a_fixed_time_after_its_
 #[test]
 fn a_peer_that_keeps_the_ids_of_a_batch_to_itself_is_waited_for_no_longer_than_one_that_is_checking() {
     let mut bench = Bench::new(&[50 + 600]);
-    bench.link =
-        |from, _, message| from != 7 || !matches!(message, Message::Ids { .. } | Message::Run { .. });
+    bench.link = |from, _, message| {
+        from != 7
+            || !matches!(
+                message,
+                Message::Ids { .. } | Message::Run { .. } | Message::Reports { request: PUSH, .. }
+            )
+    };
     bench.send_own_numbers(0..50);
     bench.run_until(CUTOFF_MS - 1_000);
     bench.send(&Vec::from_iter((50..50 + 600).map(|meter| bench.report(meter, 1))), &[7]);

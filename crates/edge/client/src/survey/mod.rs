@@ -15,7 +15,7 @@ use crate::uplink::probe;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::status::{Dropped, OpenInterval, PeerStatus, Phase, Status};
+use gridsum_protocol::status::{Dropped, Load, OpenInterval, PeerStatus, Phase, Status};
 use gridsum_protocol::{Interval, Operator, Slice, UnixMs};
 use serde::Serialize;
 use std::fmt;
@@ -225,7 +225,7 @@ impl fmt::Display for CommitteeHealth {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name_width =
             self.workers.iter().map(|worker| worker.name.chars().count()).max().unwrap_or(0).max(4);
-        writeln!(f, "operator  worker  {:name_width$}  {:10}  saved  trouble", "name", "step")?;
+        writeln!(f, "operator  worker  {:name_width$}  {:10}  saved  load  trouble", "name", "step")?;
         for WorkerHealth { operator, name, worker, status, faults, .. } in &self.workers {
             let round = status.as_ref().and_then(|status| open(status, self.next));
             let (step, saved) = match (status, round) {
@@ -234,8 +234,10 @@ impl fmt::Display for CommitteeHealth {
                 (Some(_), None) => ("idle".into(), "-".into()),
                 (None, None) => ("?".into(), "-".into()),
             };
+            let load =
+                status.as_ref().and_then(|it| it.load).map_or("-".into(), |it| format!("{}%", it.percent));
             let line = format!(
-                "{operator:<8}  {worker:<6}  {name:name_width$}  {step:10}  {saved:>5}  {}",
+                "{operator:<8}  {worker:<6}  {name:name_width$}  {step:10}  {saved:>5}  {load:>4}  {}",
                 faults.join("; ")
             );
             writeln!(f, "{}", line.trim_end())?;
@@ -246,6 +248,19 @@ impl fmt::Display for CommitteeHealth {
         }
         writeln!(f)?;
         self.readings.iter().try_for_each(|readings| write!(f, "{readings}"))?;
+        let loads =
+            self.workers.iter().filter_map(|it| Some((it.status.as_ref()?.load?, it.operator, it.worker)));
+        if let Some((Load { percent, meters_max }, operator, worker)) =
+            loads.max_by_key(|(it, ..)| it.percent)
+        {
+            let advice =
+                if percent >= Load::WARNING_PERCENT { " Give it more cores, or add workers." } else { "" };
+            writeln!(
+                f,
+                "Operator {operator}'s worker {worker} is the busiest: it needs {percent}% of the time to the \
+                 deadline, and could carry about {meters_max} meters.{advice}"
+            )?;
+        }
         let (next, seconds) = (self.next, self.after_cutoff_ms.unsigned_abs() / 1000);
         let Some(LateTotal { waiting_for }) = &self.late else {
             let when = if self.after_cutoff_ms < 0 {
@@ -310,6 +325,7 @@ mod tests {
                 now_ms: 0,
                 trouble: None,
                 dropped: Dropped::default(),
+                load: None,
                 certificate_expires_ms: None,
                 next: if operator.0 <= 2 { 99 } else { 0 },
                 intervals: vec![round],

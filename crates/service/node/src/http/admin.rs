@@ -80,6 +80,11 @@ impl Snapshot {
             committee.schedule().interval_ms as f64 / 1e3,
         );
         self.gauge("backlog_reports", "Reports that have arrived and are not yet judged.", backlog as f64);
+        if let Some(load) = status.load {
+            let help = "The share of the time to the deadline that the last intervals needed.";
+            self.gauge("load_ratio", help, f64::from(load.percent) / 100.0);
+            self.gauge("capacity_meters", "How many meters would need all of it.", load.meters_max as f64);
+        }
         self.gauge("enrolled_meters", "Meters that this worker serves.", meters as f64);
         self.gauge(
             "quorum_operators",

@@ -4,10 +4,11 @@ use super::anchoring::Anchoring;
 use super::clock::{MonotonicMs, WorkerClock};
 use super::ingress::Waiting;
 use super::lives::Clearing;
+use super::scheduler::Scheduler;
 use crate::metrics::Metrics;
 use crate::net::Outbox;
 use crate::store::Archive;
-use crate::{BackgroundPool, Cores, DiskGauge, Participation, Retention, Runtime};
+use crate::{BackgroundPool, DiskGauge, Participation, Retention, Runtime};
 use gridsum_aggregator::Tuning;
 use gridsum_protocol::{Interval, UnixMs};
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ pub(super) struct Services<E: Runtime> {
     pub context: Arc<E>,
     pub clock: WorkerClock<E>,
     pub outbox: Outbox,
-    pub cores: Arc<Cores>,
+    pub scheduler: Arc<Scheduler>,
     pub background: BackgroundPool,
     pub tuning: Tuning,
     pub retention: Retention,

@@ -23,6 +23,7 @@ impl<E: Runtime> Worker<E> {
             now_ms: self.now(),
             trouble: self.readiness().err(),
             dropped: Dropped::default(),
+            load: self.services.scheduler.loads.lock().median(),
             certificate_expires_ms: None,
             next,
             intervals: self

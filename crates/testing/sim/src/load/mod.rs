@@ -4,6 +4,7 @@
 //! narrowest link. Each simulated meter stands for many real ones, so all that grows with the meters takes that
 //! many times longer to cross and to process. The workers and the liars are the real ones.
 
+mod backlog;
 mod city;
 mod cost;
 mod host;
@@ -11,6 +12,7 @@ mod link;
 mod tags;
 mod world;
 
+pub use backlog::{Absence, Backlog};
 pub use city::City;
 pub use gridsum_adversary::Strategy;
 

@@ -62,7 +62,7 @@ struct World<'a> {
 pub(super) async fn play(context: Context, trial: &Trial, city: &Arc<City>) -> Measure {
     let (agenda, mut hosts) = (Agenda::default(), Vec::new());
     for operator in city.committee.threshold().operators() {
-        hosts.push(Host::start(&context, operator, trial, city, &agenda, None).await);
+        hosts.push(Host::start(&context, (operator, Duration::ZERO), trial, city, &agenda, None).await);
     }
     let mut world = World { context, trial, city, agenda, hosts, measure: Measure::default() };
     world.plan_sending();
@@ -110,8 +110,15 @@ impl World<'_> {
             let host = &mut self.hosts[victim.index()];
             host.suffer(accident, (from_ms..from_ms + ACCIDENT_MS).contains(&now_ms));
             if host.needs_restart(now_ms) {
-                *host =
-                    Host::start(&self.context, victim, self.trial, self.city, &self.agenda, Some(host)).await;
+                *host = Host::start(
+                    &self.context,
+                    (victim, Duration::ZERO),
+                    self.trial,
+                    self.city,
+                    &self.agenda,
+                    Some(host),
+                )
+                .await;
                 self.measure.restarts += 1;
             }
         }

@@ -3,11 +3,11 @@
 use super::congestion::CongestionDetector;
 use super::wanted::WantedReports;
 use crate::lanes::KnownBatch;
-use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message};
-use crate::params::{BELATED_REPLIES_MAX, DEBT_SHARE};
+use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, Message, PUSH, PUSHES_MAX};
+use crate::params::{DEBT_SHARE, WHOLE_LEAD_MS};
 use crate::sync::RoundState;
 use crate::sync::scheduler::{Ask, Scheduler};
-use crate::{Context, Key, Misbehaviour, Stage, Table, Task, ensure};
+use crate::{Context, Key, Misbehaviour, Stage, Table, Task, Uptime, ensure};
 use bytes::Bytes;
 use gridsum_protocol::lane::{Entry, Slot};
 use gridsum_protocol::report::{REPORT_BYTES_MAX, Report};
@@ -26,9 +26,24 @@ pub(crate) struct ReportFetcher {
     /// asked for nothing more.
     distrusted: OperatorSet,
     congestion: CongestionDetector,
-    /// By operator, the lost requests whose replies are taken all the same: each one's number, and how many reports it was
-    /// for, until the reply comes. None is ever removed, so a liar gains only a few jobs in all.
-    belated: Vec<Vec<(u32, Option<usize>)>>,
+    /// By operator.
+    yields: Vec<Yield>,
+    /// The replies whose checks are the round's own work, and not yet done: each one's request, and when it came.
+    at_the_cores: Vec<(u32, Uptime)>,
+}
+
+/// What one peer's replies have brought.
+#[derive(Clone, Copy, Default)]
+struct Yield {
+    /// How many of them wait for their jobs.
+    unchecked: usize,
+    /// How many it has sent unasked.
+    pushes: usize,
+    /// The reports in them, and one more for each reply.
+    received: usize,
+    /// Those that were lacking, and when the last of these came.
+    fresh: usize,
+    last_fresh: Option<Uptime>,
 }
 
 /// What a reply has brought.
@@ -45,7 +60,8 @@ impl ReportFetcher {
             wanted: threshold.operators().map(|_| WantedReports::default()).collect(),
             distrusted: OperatorSet::default(),
             congestion: CongestionDetector::default(),
-            belated: vec![Vec::new(); threshold.size()],
+            at_the_cores: Vec::new(),
+            yields: vec![Yield::default(); threshold.size()],
         }
     }
 
@@ -88,8 +104,15 @@ impl ReportFetcher {
             }
         }
         cx.counters.fetched += fresh.len() as u64;
-        self.congestion.note(fresh.len(), 0);
+        self.note_checked(from, fresh.len(), cx);
         Fetched { fresh: fresh.into_iter().collect(), forged }
+    }
+
+    pub(in crate::sync) fn note_checked(&mut self, from: Operator, fresh: usize, cx: &Context) {
+        self.congestion.note(fresh, 0);
+        let it = &mut self.yields[from.index()];
+        (it.unchecked, it.fresh) = (it.unchecked.saturating_sub(1), it.fresh + fresh);
+        it.last_fresh = it.last_fresh.max((fresh > 0).then_some(cx.now()));
     }
 
     /// Notes the reports that meters have just brought.
@@ -122,11 +145,24 @@ impl ReportFetcher {
 
     /// How many peers owe more reports than one request to a new peer would bring.
     pub(in crate::sync) fn peers_owing_much(&self, cx: &Context) -> usize {
-        let few = cx.tuning.window_floor_bytes / REPORT_BYTES_MAX;
-        self.wanted.iter().filter(|wanted| wanted.len() > few).count()
+        self.wanted.iter().filter(|wanted| wanted.len() > few(cx)).count()
     }
 
-    /// Strikes the reports that have come off the debts that stop a lane, which may let it go on.
+    /// The peers that owe many reports which will not come from their meters, and have just sent some. One that has gone
+    /// keeps no other round waiting, and a liar does so only for its own link.
+    pub fn bulk_suppliers(&self, cx: &Context) -> OperatorSet {
+        let is_recent = |at: Uptime| cx.now() < at + 2 * cx.tuning.retry_ms;
+        let owing = cx.others().filter(|peer| self.wanted[peer.index()].overdue() > few(cx));
+        owing.filter(|peer| self.yields[peer.index()].last_fresh.is_some_and(is_recent)).collect()
+    }
+
+    /// Whether some peer is not asked for what it owes, for the sake of another round.
+    pub fn is_held_back(&self, state: RoundState, cx: &Context) -> bool {
+        state.held_back.iter().any(|peer| self.wanted.get(peer.index()).is_some_and(|it| it.len() > few(cx)))
+    }
+
+    /// Strikes the reports that have come off the debts that stop a lane, which may let it go on. So they are off those of
+    /// peers that are held back, which are asked again once they owe little.
     ///
     /// That takes a pass over the whole debt. So one that is many times `debt_max` is left to shrink as it is fetched.
     pub(in crate::sync) fn recount_debts(
@@ -136,8 +172,10 @@ impl ReportFetcher {
         table: &Table,
         cx: &Context,
     ) {
-        let is_near_the_limit = |debt: usize| (1..DEBT_SHARE).contains(&(debt / debt_max));
-        for wanted in self.wanted.iter_mut().filter(|wanted| is_near_the_limit(wanted.len())) {
+        let is_near_the_limit = |(peer, wanted): &(Operator, &mut WantedReports)| {
+            (usize::from(!state.held_back.contains(*peer))..DEBT_SHARE).contains(&(wanted.len() / debt_max))
+        };
+        for (_, wanted) in cx.threshold.operators().zip(&mut self.wanted).filter(is_near_the_limit) {
             wanted.retain(|key| is_needed(key, state, table, cx.me));
         }
     }
@@ -155,6 +193,8 @@ impl ReportFetcher {
         let is_reports = |ask: &Ask| matches!(ask, Ask::Reports(_));
         let delay_ms = if state.is_admitting { tuning.fetch_delay_ms } else { 0 };
         let is_congested = self.is_link_congested(state);
+        // A reply that waits for a core may well have what would be asked for again.
+        let retry_until = self.at_the_cores.first().map_or(now, |&(_, came)| came);
         for peer in scheduler.peers() {
             let wanted = &mut self.wanted[peer.index()];
             wanted.note_overdue(now, delay_ms, |key| is_needed(key, state, table, me));
@@ -163,6 +203,8 @@ impl ReportFetcher {
             let is_probed = scheduler.asked_of(peer).any(Ask::is_probe);
             let requests_max = if is_urgent { FETCH_REQUESTS_MAX } else { 1 + usize::from(is_probed) };
             while !self.distrusted.contains(peer)
+                && (!state.held_back.contains(peer) || wanted.len() <= few(cx))
+                && self.yields[peer.index()].unchecked < FETCH_REQUESTS_MAX
                 && scheduler.asked_of(peer).filter(|ask| is_reports(ask)).count() < requests_max
             {
                 let room = match is_congested {
@@ -171,7 +213,7 @@ impl ReportFetcher {
                 };
                 let count = room.div_ceil(REPORT_BYTES_MAX).min(FETCH_REPORTS_MAX);
                 let is_needed = |key| is_needed(key, state, table, me);
-                let keys = wanted.take(now, scheduler.patience_ms(), count, table, is_needed);
+                let keys = wanted.take([now + scheduler.patience_ms(), retry_until], count, table, is_needed);
                 if keys.is_empty() {
                     break;
                 }
@@ -181,6 +223,11 @@ impl ReportFetcher {
                 scheduler.send(peer, ask, bytes, cx, |request| Message::Fetch { request, entries });
             }
         }
+    }
+
+    /// Notes that the reply to this request has been checked.
+    pub(in crate::sync) fn finish(&mut self, request: u32) {
+        self.at_the_cores.retain(|(number, _)| *number != request);
     }
 
     /// Takes back the reports of a request that is over. The peer is asked again later for those that are still needed.
@@ -197,16 +244,10 @@ impl ReportFetcher {
         self.wanted[peer.index()].retry(cx.now() + cx.tuning.retry_ms, needed);
     }
 
-    /// Has the reply to a lost request taken if it still comes. A peer that lags may need longer for each reply than it is
-    /// given, and would otherwise only ever answer requests that have been given up.
-    pub(in crate::sync) fn expect_belated(&mut self, peer: Operator, request: u32, reports: usize) {
-        let belated = &mut self.belated[peer.index()];
-        if reports > 0 && belated.len() < BELATED_REPLIES_MAX {
-            belated.push((request, Some(reports)));
-        }
-    }
-
-    /// Takes the reply to a [`Message::Fetch`], if one is awaited, and returns the job that checks its signatures.
+    /// Takes the reply to a [`Message::Fetch`], and returns the job that checks its signatures. It may be late: a
+    /// busy peer would otherwise only ever answer requests that have been given up.
+    ///
+    /// That job is the round's own while half of what the peer sends is lacking, but for a full window.
     pub(in crate::sync) fn accept_reply(
         &mut self,
         from: Operator,
@@ -214,18 +255,37 @@ impl ReportFetcher {
         reports: Vec<Bytes>,
         scheduler: &mut Scheduler,
         cx: &Context,
-    ) -> Result<Task, Misbehaviour> {
+    ) -> Result<(crate::Owner, Task), Misbehaviour> {
         // It may have to wait for a core, so it must be no longer than an honest one.
         ensure(reports.iter().all(|report| report.len() <= REPORT_BYTES_MAX), Misbehaviour::ForgedReport)?;
         let fits = |ask: &Ask| matches!(ask, Ask::Reports(keys) if reports.len() <= keys.len());
         let bytes = reports.len() * REPORT_BYTES_MAX;
         let is_awaited = scheduler.answered(cx.now(), from, request, bytes, fits).is_some();
-        let belated = self.belated[from.index()].iter_mut().find(|(number, _)| *number == request);
-        let is_belated =
-            belated.and_then(|(_, asked)| asked.take()).is_some_and(|asked| reports.len() <= asked);
-        ensure(is_awaited || is_belated, Misbehaviour::Unneeded)?;
-        Ok(Task::Receive { from, request, reports })
+        let it = &mut self.yields[from.index()];
+        let is_push = request == PUSH
+            && it.pushes < PUSHES_MAX
+            && reports.len() <= FETCH_REPORTS_MAX
+            && cx.clock.is_near_cutoff(WHOLE_LEAD_MS);
+        ensure(
+            is_awaited || is_push || scheduler.answered_late(from, request, reports.len()),
+            Misbehaviour::Unneeded,
+        )?;
+        it.pushes += usize::from(is_push);
+        (it.unchecked, it.received) = (it.unchecked + 1, it.received + reports.len() + 1);
+        let is_of_use = it.received <= 2 * it.fresh + FETCH_REQUESTS_MAX * FETCH_REPORTS_MAX;
+        let owner = if is_of_use && !is_push && !reports.is_empty() {
+            crate::Owner::Round
+        } else {
+            crate::Owner::Peer(from)
+        };
+        self.at_the_cores.extend((owner == crate::Owner::Round).then_some((request, cx.now())));
+        Ok((owner, Task::Receive { from, request, reports }))
     }
+}
+
+/// How many reports one request to a new peer brings.
+fn few(cx: &Context) -> usize {
+    cx.tuning.window_floor_bytes / REPORT_BYTES_MAX
 }
 
 /// Whether a report is still worth fetching. Once there is a list, only the listed ones are.

@@ -5,8 +5,10 @@
 
 mod congestion;
 mod fetcher;
+mod push;
 mod server;
 mod wanted;
 
 pub(crate) use fetcher::{Owner, ReportFetcher};
+pub(super) use push::Pusher;
 pub(super) use server::ReportServer;

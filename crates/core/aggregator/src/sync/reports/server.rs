@@ -6,7 +6,7 @@
 //! - While this node is busy, a peer must wait after each request in proportion to what that request cost.
 //! - A peer has a *ration* of reads. Beyond it, it waits far longer for each, until the cutoff.
 
-use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX};
+use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, PUSH};
 use crate::params::{
     CHUNKS_PER_READ, METERS_PER_RATIONED_READ, RATIONED_READS_MIN, SERVE_CHUNK_US, SERVE_REPORT_US,
     UNRATIONED_READ_MS,
@@ -53,7 +53,7 @@ impl ReportServer {
     /// Sends the reports that such a job has read.
     pub fn send(&mut self, to: Operator, request: u32, reports: Vec<Bytes>, cx: &mut Context) {
         cx.send(to, Message::Reports { request, reports });
-        self.queues[to.index()].is_serving = false;
+        self.queues[to.index()].is_serving &= request == PUSH;
     }
 }
 
@@ -149,6 +149,7 @@ mod tests {
                 has_backlog: false,
                 is_voting: false,
                 is_decided: false,
+                held_back: Default::default(),
             };
             server.queues[0].is_serving = false;
             server.queue(Operator(1), 0, Vec::new()).unwrap();

@@ -35,6 +35,11 @@ impl WantedReports {
         self.recent.len() + self.overdue.len() + self.retries.len()
     }
 
+    /// How many of those have had time to come from their meters.
+    pub fn overdue(&self) -> usize {
+        self.len() - self.recent.len()
+    }
+
     /// Strikes off the reports that are no longer needed, unless a sample shows none. The ids that a liar has invented stay
     /// for the whole round, and would be gone through at every status.
     pub fn retain(&mut self, is_needed: impl Fn(Key) -> bool) {
@@ -59,12 +64,11 @@ impl WantedReports {
 
     /// Up to `count` reports to ask for now.
     ///
-    /// If another peer has been asked for a report of the same meter, that peer gets `patience_ms` to deliver it. It
-    /// gets only that one chance, since it may be a liar that never will.
+    /// If another peer has been asked for a report of the same meter, that peer has until `patient_until` to deliver it. It
+    /// gets only that one chance, since it may be a liar that never will. Those that are due by `retry_until` are asked for again.
     pub fn take(
         &mut self,
-        now: Uptime,
-        patience_ms: u64,
+        [patient_until, retry_until]: [Uptime; 2],
         count: usize,
         table: &Table,
         is_needed: impl Fn(Key) -> bool,
@@ -77,13 +81,13 @@ impl WantedReports {
                 continue;
             }
             if table.of(table.slot(key)).any(|candidate| candidate.asked) {
-                self.retries.push_back((key, now + patience_ms));
+                self.retries.push_back((key, patient_until));
             } else {
                 keys.push(key);
             }
         }
         while keys.len() < count
-            && let Some((key, _)) = self.retries.pop_front_if(|(_, at)| *at <= now)
+            && let Some((key, _)) = self.retries.pop_front_if(|(_, at)| *at <= retry_until)
         {
             if is_needed(key) {
                 keys.push(key);
@@ -109,7 +113,7 @@ mod tests {
     fn reports_that_have_had_their_time_are_asked_for_newest_first() {
         let (mut wanted, table) = mentioned();
         wanted.note_overdue(Uptime(1_200), 1_000, |_| true);
-        let mut take = || wanted.take(Uptime(1_200), 250, 2, &table, |_| true);
+        let mut take = || wanted.take([1_450, 1_200].map(Uptime), 2, &table, |_| true);
         assert_eq!([take(), take(), take()], [vec![Key(2), Key(1)], vec![Key(0)], vec![]]);
     }
 
@@ -118,7 +122,8 @@ mod tests {
         let (mut wanted, mut table) = mentioned();
         (0..4).for_each(|slot| table[Key(slot)].asked = true);
         wanted.note_overdue(Uptime(1_000), 0, |_| true);
-        let taken = [1_000, 1_249, 1_250].map(|now| wanted.take(Uptime(now), 250, 2, &table, |_| true));
+        let taken =
+            [1_000, 1_249, 1_250].map(|now| wanted.take([now + 250, now].map(Uptime), 2, &table, |_| true));
         assert_eq!(taken, [vec![], vec![], vec![Key(3), Key(2)]]);
     }
 

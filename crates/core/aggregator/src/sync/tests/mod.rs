@@ -32,6 +32,7 @@ struct Rig {
     has_backlog: bool,
     is_voting: bool,
     is_decided: bool,
+    held_back: OperatorSet,
     lanes: Lanes,
     table: Table,
     cx: Context,
@@ -48,6 +49,7 @@ impl Rig {
             has_backlog: false,
             is_voting: false,
             is_decided: false,
+            held_back: OperatorSet::default(),
             lanes: Lanes::new(&cx),
             table: Table::new(METERS),
             cx,
@@ -55,8 +57,12 @@ impl Rig {
     }
 
     fn state(&self) -> RoundState {
-        let Self { stage, is_admitting, has_backlog, is_voting, is_decided, .. } = *self;
-        RoundState { stage, is_admitting, has_backlog, is_voting, is_decided }
+        let Self { stage, is_admitting, has_backlog, is_voting, is_decided, held_back, .. } = *self;
+        RoundState { stage, is_admitting, has_backlog, is_voting, is_decided, held_back }
+    }
+
+    fn next_task(&mut self) -> Option<(Owner, Task)> {
+        self.sync.next_task(false, &self.table, &self.cx)
     }
 
     fn tick(&mut self) {

@@ -1,6 +1,6 @@
 use super::*;
 use crate::Origin;
-use crate::message::FETCH_REQUESTS_MAX;
+use crate::message::{FETCH_REPORTS_MAX, FETCH_REQUESTS_MAX, PUSH, PUSHES_MAX};
 use crate::testing::{operators, store};
 use gridsum_protocol::report::REPORT_BYTES_MAX;
 
@@ -98,9 +98,9 @@ fn a_peer_waits_for_what_it_cost_while_this_operator_votes_or_has_a_backlog() {
         entries.iter().for_each(|entry| _ = store(&mut rig.table, *entry, Origin::Peer));
         (1..=2)
             .for_each(|request| rig.hear(2, Message::Fetch { request, entries: entries.clone() }).unwrap());
-        rig.sync.next_task().unwrap();
+        rig.next_task().unwrap();
         rig.with(|sync, local| sync.send_reports(Operator(2), 1, Vec::new(), local));
-        assert_eq!(rig.sync.next_task().is_none(), is_voting || has_backlog);
+        assert_eq!(rig.next_task().is_none(), is_voting || has_backlog);
     }
 }
 
@@ -113,7 +113,11 @@ fn a_peer_that_sends_many_replies_at_once_keeps_no_other_waiting_for_a_core() {
         rig.hear(7, Message::Reports { request, reports: Vec::new() }).unwrap();
     }
     rig.hear(2, Message::Fetch { request: 1, entries: Vec::new() }).unwrap();
-    let are_served = std::iter::from_fn(|| rig.sync.next_task()).map(|it| matches!(it, Task::Serve { .. }));
+    let mut queue = crate::JobQueue::default();
+    while let Some((owner, task)) = rig.next_task() {
+        queue.push(crate::Claim { interval: 0, owner, reports: 0 }, task);
+    }
+    let are_served = std::iter::from_fn(|| queue.pop(Some)).map(|(_, it)| matches!(it, Task::Serve { .. }));
     assert_eq!(Vec::from_iter(are_served), [false, true, false, false]);
 }
 
@@ -124,25 +128,111 @@ fn a_reply_with_a_padded_report_does_not_wait_for_a_core() {
     rig.run_to(0);
     let waits = [REPORT_BYTES_MAX + 1, REPORT_BYTES_MAX].map(|bytes| {
         let _ = rig.hear(7, Message::Reports { request: 1, reports: vec![vec![0; bytes].into()] });
-        rig.sync.next_task().is_some()
+        rig.next_task().is_some()
     });
     assert_eq!(waits, [false, true]);
 }
 
 #[test]
-fn only_a_few_lost_requests_are_answered_all_the_same_each_once_and_with_no_more_than_was_asked() {
-    let cx = crate::testing::context();
-    let (mut fetcher, mut scheduler) = (ReportFetcher::new(cx.threshold), Scheduler::new(&cx));
-    let mut is_taken = |fetcher: &mut ReportFetcher, from, request, reports| {
-        let reports = vec![bytes::Bytes::new(); reports];
-        fetcher.accept_reply(Operator(from), request, reports, &mut scheduler, &cx).is_ok()
+fn the_reply_to_a_lost_request_is_taken_once_from_its_peer_with_no_more_than_was_asked_and_earns_no_room() {
+    let mut rig = Rig { is_admitting: false, ..Rig::new() };
+    rig.hear_lane(&one_by_one(7, 1, 1));
+    let requests = (0..=64).flat_map(|step| fetches(rig.run_to(step * 500))).count() as u32;
+    let mut is_taken = |from, request, count| {
+        rig.hear(from, Message::Reports { request, reports: vec![Bytes::new(); count] }).is_ok()
     };
-    fetcher.expect_belated(Operator(2), 1, 1);
-    assert!(!is_taken(&mut fetcher, 3, 1, 1) && !is_taken(&mut fetcher, 2, 1, 2));
-    let mut taken = 0;
-    for request in 2..99 {
-        fetcher.expect_belated(Operator(2), request, 1);
-        taken += (0..2).filter(|_| is_taken(&mut fetcher, 2, request, 1)).count();
+    assert!(requests > 10 && !is_taken(7, 1, 1), "the first is too old to be remembered");
+    assert!(!is_taken(6, 2, 1) && !is_taken(7, 2, 2));
+    assert!((3..requests).all(|request| is_taken(7, request, 1) && !is_taken(7, request, 1)));
+    assert!(rig.sync.scheduler.room(Operator(7), &rig.cx) <= rig.cx.tuning.window_floor_bytes);
+}
+
+#[test]
+fn a_peer_that_answers_each_request_late_is_asked_no_more_while_a_full_window_of_replies_waits_for_a_core() {
+    let mut rig = Rig { is_admitting: false, ..Rig::new() };
+    rig.hear_lane(&one_by_one(7, 1, 1));
+    let mut last = 0;
+    for step in 0..2_000 {
+        for (_, sent) in rig.run_to(step * 500) {
+            let Message::Fetch { request, .. } = sent else { continue };
+            let request = std::mem::replace(&mut last, request);
+            let _ = rig.hear(7, Message::Reports { request, reports: vec![Bytes::new()] });
+            // A peer whose replies are of no use has them checked in its own share, so they hold up no retry.
+            rig.sync.fetcher.finish(request);
+        }
     }
-    assert_eq!(taken, crate::params::BELATED_REPLIES_MAX - 1);
+    let waiting = std::iter::from_fn(|| rig.next_task()).count();
+    assert_eq!(waiting, FETCH_REQUESTS_MAX);
+}
+
+#[test]
+fn replies_are_the_rounds_own_work_only_while_half_of_their_reports_are_lacking() {
+    for (fresh, owner) in [(5, Owner::Round), (1, Owner::Peer(Operator(7)))] {
+        let mut rig = Rig { is_admitting: false, ..Rig::new() };
+        rig.cx.tuning.retry_ms = 2;
+        rig.hear_lane(&branch(7, [passes(0..9, 1)]));
+        let reply = |request: u32| {
+            rig.run_to(2 * u64::from(request));
+            rig.hear(7, Message::Reports { request, reports: vec![Bytes::new(); 9] }).unwrap();
+            rig.sync.fetcher.note_checked(Operator(7), fresh, &rig.cx);
+            rig.with(|sync, local| sync.finish_fetch(request, local));
+            rig.next_task().unwrap().0
+        };
+        assert_eq!(Vec::from_iter((1..3_000).map(reply)).pop(), Some(owner));
+    }
+}
+
+#[test]
+fn a_peer_that_is_held_back_is_asked_only_for_what_is_little() {
+    for (held_back, owed, lacked, expected) in
+        [(2..6, 4, 999, [1, 1]), (2..8, 4, 999, [0, 0]), (2..8, 3, 9, [1, 1])]
+    {
+        let mut rig = Rig { is_admitting: false, held_back: held_back.map(Operator).collect(), ..Rig::new() };
+        rig.cx.tuning.window_floor_bytes = 3 * REPORT_BYTES_MAX;
+        rig.hear_lane(&branch(7, [passes(0..owed, 1)]));
+        rig.hear_status(6, 6, head(1, lacked));
+        let sent = rig.run_to(100);
+        let pulls = sent.iter().filter(|(_, it)| matches!(it, Message::Pull { .. })).count();
+        assert_eq!([fetches(sent).len(), pulls], expected);
+    }
+}
+
+#[test]
+fn a_peer_keeps_its_link_from_other_rounds_only_while_it_brings_reports() {
+    let mut rig = Rig { is_admitting: false, held_back: (2..8).map(Operator).collect(), ..Rig::new() };
+    rig.cx.tuning.window_floor_bytes = 3 * REPORT_BYTES_MAX;
+    (5..8).for_each(|peer| rig.hear_lane(&branch(peer, [passes(0..9, 1)])));
+    rig.run_to(0);
+    [(6, 0), (7, 1)]
+        .into_iter()
+        .for_each(|(peer, fresh)| rig.sync.fetcher.note_checked(Operator(peer), fresh, &rig.cx));
+    for (now, expected) in [(999, vec![Operator(7)]), (1_000, vec![])] {
+        rig.run_to(now);
+        assert_eq!(Vec::from_iter(rig.sync.fetcher.bulk_suppliers(&rig.cx).iter()), expected);
+    }
+}
+
+#[test]
+fn a_peer_may_send_only_so_much_unasked_only_near_the_cutoff_and_from_its_own_share() {
+    let mut rig = Rig::new();
+    let push = |rig: &mut Rig, count| {
+        rig.hear(7, Message::Reports { request: PUSH, reports: vec![Bytes::new(); count] }).is_ok()
+    };
+    rig.run_to(0);
+    assert!(!push(&mut rig, 1));
+    rig.run_to(60_000);
+    assert!(!push(&mut rig, FETCH_REPORTS_MAX + 1));
+    assert_eq!((0..99).filter(|_| push(&mut rig, FETCH_REPORTS_MAX)).count(), PUSHES_MAX);
+    assert!(std::iter::from_fn(|| rig.next_task()).all(|(owner, _)| owner == Owner::Peer(Operator(7))));
+}
+
+#[test]
+fn reports_whose_reply_waits_for_a_core_are_not_asked_of_another_peer_meanwhile() {
+    let mut rig = Rig { is_admitting: false, ..Rig::new() };
+    (6..8).for_each(|peer| rig.hear_lane(&one_by_one(peer, 1, 1)));
+    assert_eq!(fetches(rig.run_to(0)), [1]);
+    rig.hear(6, Message::Reports { request: 1, reports: vec![Bytes::new()] }).unwrap();
+    assert!(fetches(rig.run_to(9_000)).is_empty());
+    rig.with(|sync, local| sync.finish_fetch(1, local));
+    assert_eq!(fetches(rig.run_to(9_000)), [1], "it had only junk");
 }

@@ -2,29 +2,43 @@
 
 use super::chunk_cache::ChunkCache;
 use crate::Runtime;
-use crate::cores::Priority;
 use crate::store::{ReportLog, StoreError};
 use crate::worker::Services;
 use futures::FutureExt;
 use gridsum_aggregator::{Chunk, ChunkId, Done, Job};
+use gridsum_protocol::Interval;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 
 /// How long a job waits after the system has refused to read its reports.
 const REREAD: Duration = Duration::from_millis(200);
+
+/// In a simulation, other jobs on reports take one part in this many of the time that verifying them does.
+const SIMULATED_PARTS: u32 = 4;
 
 pub(super) struct Jobs<E: Runtime> {
     context: E,
     services: Arc<Services<E>>,
     report_log: Arc<ReportLog<E>>,
     cache: ChunkCache,
-    /// How many have been started, and not yet taken back.
+    interval: Interval,
+    /// How many from [`Self::start`] have not yet been taken back.
     out: usize,
-    pub priority: Priority,
-    finish: mpsc::Sender<Done>,
-    finished: mpsc::Receiver<Done>,
+    /// The same for the jobs on many reports, of either origin.
+    bulk_out: usize,
+    /// How long the cores have spent on verifying.
+    pub verifying: Duration,
+    finish: mpsc::UnboundedSender<Finished>,
+    finished: mpsc::UnboundedReceiver<Finished>,
+}
+
+struct Finished {
+    done: Done,
+    is_counted: bool,
+    is_bulk: bool,
+    verifying: Duration,
 }
 
 /// A job, with the chunks that were in memory, and what it needs of the others.
@@ -48,17 +62,22 @@ impl<E: Runtime> Work<E> {
 }
 
 impl<E: Runtime> Jobs<E> {
-    pub fn new(context: E, services: Arc<Services<E>>, report_log: Arc<ReportLog<E>>, meters: usize) -> Self {
-        // The channel's capacity is the limit on running jobs. It is a little above the number of cores, so that none
-        // idles while the round picks its next job.
-        let (finish, finished) = mpsc::channel(services.cores.count() * 3 / 2 + 1);
+    pub fn new(
+        context: E,
+        services: Arc<Services<E>>,
+        (interval, report_log): (Interval, Arc<ReportLog<E>>),
+        meters: usize,
+    ) -> Self {
+        let ((finish, finished), cache) = (mpsc::unbounded_channel(), ChunkCache::new(meters));
         Self {
             context,
             services,
             report_log,
-            cache: ChunkCache::new(meters),
+            cache,
+            interval,
             out: 0,
-            priority: Priority::default(),
+            bulk_out: 0,
+            verifying: Duration::ZERO,
             finish,
             finished,
         }
@@ -75,55 +94,95 @@ impl<E: Runtime> Jobs<E> {
         self.cache.note_backlog(reports);
     }
 
-    /// Takes jobs from `next` and starts them, until the limit on running jobs is reached or there are no more.
+    /// Takes the round's own jobs from `next` and queues them. They are a few more than the cores, so that none idles or
+    /// goes to a lesser round while this one picks its next.
     pub fn start(&mut self, mut next: impl FnMut() -> Option<Job>) {
-        while self.out < self.finish.max_capacity()
+        while self.out <= self.services.scheduler.cores.count() * 3 / 2
             && !self.services.outbox.hook.is_overloaded()
             && let Some(job) = next()
         {
             self.out += 1;
-            let (services, report_log, finish) =
-                (self.services.clone(), self.report_log.clone(), self.finish.clone());
-            let (chunks, missing) = self.cache.find(job.chunks());
-            let mut work = Box::new(Work { job, chunks, missing, report_log });
-            let priority = self.priority;
-            self.context.child("job").spawn(async move |context| {
-                // A read that the system refuses is tried again. If the job ran without that chunk, the round would
-                // treat its reports as lost.
-                let mut was_refused = false;
-                let done = loop {
-                    let outcome = match context.root() {
-                        Some(_) => services
-                            .cores
-                            .run(priority, || work.run().now_or_never())
-                            .await
-                            .expect("real reads block"),
-                        None => work.run().await,
-                    };
-                    let error;
-                    (work, error) = match outcome {
-                        Ok(done) => break done,
-                        Err(refused) => refused,
-                    };
-                    was_refused = true;
-                    services.round_alarm.raise(None, &error);
-                    context.sleep(REREAD).await;
-                };
-                if was_refused {
-                    services.round_alarm.clear();
-                }
-                let _ = finish.send(done).await;
-            });
+            self.spawn(job, true);
         }
+    }
+
+    /// Queues a job for a peer, or on what one has sent. The round bounds their number.
+    pub fn start_for_peer(&mut self, job: Job) {
+        self.spawn(job, false);
+    }
+
+    fn spawn(&mut self, job: Job, is_counted: bool) {
+        let (services, report_log, finish) =
+            (self.services.clone(), self.report_log.clone(), self.finish.clone());
+        let ((chunks, missing), claim, is_verification) =
+            (self.cache.find(job.chunks()), job.claim(), job.is_verification());
+        self.bulk_out += usize::from(claim.is_bulk());
+        let mut work = Box::new(Work { job, chunks, missing, report_log });
+        self.context.child("job").spawn(async move |context| {
+            // A read that the system refuses is tried again. If the job ran without that chunk, the round would
+            // treat its reports as lost.
+            let (mut was_refused, scheduler) = (false, &services.scheduler);
+            let (done, took) = loop {
+                let (outcome, took) = if context.root().is_some() {
+                    let run = |_core| {
+                        let began = Instant::now();
+                        (work.run().now_or_never().expect("real reads block"), began.elapsed())
+                    };
+                    scheduler.run(claim, run).await
+                } else {
+                    let _core = scheduler.run(claim, |core| core).await;
+                    let parts = if is_verification { 1 } else { SIMULATED_PARTS };
+                    let took = scheduler.cores.report_time * claim.reports as u32 / parts;
+                    if !took.is_zero() {
+                        context.sleep(took).await;
+                    }
+                    (work.run().await, took)
+                };
+                let error;
+                (work, error) = match outcome {
+                    Ok(done) => break (done, took),
+                    Err(refused) => refused,
+                };
+                was_refused = true;
+                services.round_alarm.raise(None, &error);
+                context.sleep(REREAD).await;
+            };
+            if was_refused {
+                services.round_alarm.clear();
+            }
+            if is_verification && claim.is_bulk() {
+                scheduler.note_checks(claim.reports, took);
+            }
+            let verifying = if is_verification { took } else { Duration::ZERO };
+            let _ = finish.send(Finished { done, is_counted, is_bulk: claim.is_bulk(), verifying });
+        });
+    }
+
+    /// Whether a job on many reports is waiting or running.
+    pub fn has_bulk(&self) -> bool {
+        self.bulk_out > 0
     }
 
     /// Waits for a job to finish, and returns its result.
     pub async fn next(&mut self) -> Option<Done> {
-        self.finished.recv().await.inspect(|_| self.out -= 1)
+        self.finished.recv().await.map(|it| self.take_back(it))
     }
 
     /// The result of a job that has finished, if any has.
     pub fn try_next(&mut self) -> Option<Done> {
-        self.finished.try_recv().ok().inspect(|_| self.out -= 1)
+        self.finished.try_recv().ok().map(|it| self.take_back(it))
+    }
+
+    fn take_back(&mut self, Finished { done, is_counted, is_bulk, verifying }: Finished) -> Done {
+        self.out -= usize::from(is_counted);
+        self.bulk_out -= usize::from(is_bulk);
+        self.verifying += verifying;
+        done
+    }
+}
+
+impl<E: Runtime> Drop for Jobs<E> {
+    fn drop(&mut self) {
+        self.services.scheduler.forget(self.interval);
     }
 }

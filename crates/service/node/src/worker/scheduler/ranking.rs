@@ -1,0 +1,111 @@
+//! Which round goes first: the *live* ones, then the other unpublished ones, then the rest, and of each kind the oldest.
+//!
+//! A round is live until its deadline, or until the next cutoff if that is sooner. So after a stall the present interval
+//! passes the backlog, which then clears one interval at a time.
+//!
+//! In an overload that alone would publish nothing, since each round would be displaced before it was done. So a round stays
+//! live for as long as the live ones have more work than the worker can clear. All is then done oldest first, and operators
+//! work on the same intervals without having to agree on any.
+
+use crate::cores::Priority;
+use gridsum_protocol::committee_chain::PUBLISHING_MS;
+use gridsum_protocol::{Interval, OperatorSet, UnixMs};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The sockets have had this long to hand over what came by the cutoff.
+const OVERDUE_MS: u64 = 2_000;
+/// An overload is over once an interval's work would take at most this part of an interval.
+const FITS: f64 = 0.75;
+
+/// What a round last said of itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub(in crate::worker) struct Demand {
+    pub cutoff: UnixMs,
+    pub interval_ms: u64,
+    /// It was opened after its close, as at a return from an outage.
+    pub is_late: bool,
+    pub is_published: bool,
+    pub meters: u64,
+    /// How many reports meters have brought, and whether any have just come.
+    pub admitted: u64,
+    pub is_receiving: bool,
+    /// Many reports wait to be checked.
+    pub has_bulk: bool,
+    /// The peers from which it is fetching many, and whether an honest one must be among them.
+    pub suppliers: OperatorSet,
+    pub has_honest_supplier: bool,
+    pub fetched_per_s: f64,
+}
+
+/// The lowest goes first.
+pub(super) type Rank = (Class, Interval);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Class {
+    Live,
+    /// It was opened late, and may yet meet its deadline. An interval that the outage has not touched goes before it.
+    Late,
+    Backlog,
+    Published,
+}
+
+#[derive(Default)]
+pub(super) struct Ranking {
+    rounds: BTreeMap<Interval, (Class, Demand)>,
+    now: UnixMs,
+}
+
+impl Ranking {
+    /// Takes a round's word, and ranks all anew. All cores together now need `report_time` to check a report.
+    pub fn note(&mut self, now: UnixMs, interval: Interval, demand: Demand, report_time: Duration) {
+        self.now = now;
+        let is_in_time = |it: &Demand| now < it.cutoff.saturating_add(PUBLISHING_MS.min(it.interval_ms));
+        self.rounds.entry(interval).or_insert((Class::Backlog, demand)).1 = demand;
+        let is_overloaded = self.is_overloaded(report_time);
+        for (class, it) in self.rounds.values_mut() {
+            let may_finish =
+                (it.has_bulk || it.has_honest_supplier) && now < it.cutoff.saturating_add(PUBLISHING_MS);
+            *class = match *class {
+                _ if it.is_published => Class::Published,
+                _ if is_in_time(it) && it.is_late => Class::Late,
+                _ if is_in_time(it) => Class::Live,
+                Class::Live if may_finish || is_overloaded => Class::Live,
+                _ => Class::Backlog,
+            };
+        }
+    }
+
+    pub fn remove(&mut self, interval: Interval) {
+        self.rounds.remove(&interval);
+    }
+
+    /// Whether live rounds wait for cores, or for links, that are too slow for the newest whole interval.
+    fn is_overloaded(&self, report_time: Duration) -> bool {
+        let live = || self.rounds.values().filter(|(class, _)| *class == Class::Live).map(|(_, it)| it);
+        let Some(newest) = live().rfind(|it| it.cutoff <= self.now) else { return false };
+        let (fitting_s, missing) =
+            (FITS * newest.interval_ms as f64 / 1e3, newest.meters.saturating_sub(newest.admitted));
+        live().any(|it| it.has_bulk) && newest.admitted as f64 * report_time.as_secs_f64() > fitting_s
+            || live().any(|it| it.has_honest_supplier)
+                && missing as f64 > fitting_s * live().map(|it| it.fetched_per_s).sum::<f64>()
+    }
+
+    pub fn rank(&self, interval: Interval) -> Rank {
+        (self.rounds.get(&interval).map_or(Class::Published, |(class, _)| *class), interval)
+    }
+
+    /// The rounds that rank before this one.
+    pub fn ahead_of(&self, interval: Interval) -> impl Iterator<Item = &Demand> {
+        let rank = self.rank(interval);
+        self.rounds.iter().filter(move |(it, (class, _))| (*class, **it) < rank).map(|(_, (_, it))| it)
+    }
+
+    /// Jobs yield to no other program once totals are overdue, unless meters are sending for a round that ranks before theirs.
+    pub fn priority(&self, interval: Interval) -> Priority {
+        let is_overdue = |it: &Demand| self.now >= it.cutoff.saturating_add(OVERDUE_MS);
+        let is_awaited = self.rounds.get(&interval).is_some_and(|(_, it)| is_overdue(it) && !it.is_published);
+        let must_yield = || self.ahead_of(interval).any(|it| it.is_receiving && !is_overdue(it));
+        if is_awaited && !must_yield() { Priority::Usual } else { Priority::Low }
+    }
+}

@@ -1,0 +1,103 @@
+use super::*;
+use futures::FutureExt;
+use gridsum_aggregator::Owner;
+use gridsum_protocol::Operator;
+use std::num::NonZeroUsize;
+
+const MINUTE: u64 = 60_000;
+
+/// Intervals last five minutes, and have their cutoffs a minute after their closes.
+fn demand(interval: Interval) -> Demand {
+    Demand {
+        cutoff: (5 * interval + 1) * MINUTE,
+        interval_ms: 5 * MINUTE,
+        meters: 2_000,
+        admitted: 1_000,
+        ..Demand::default()
+    }
+}
+
+fn bulk(interval: Interval) -> Claim {
+    Claim { interval, owner: Owner::Round, reports: 512 }
+}
+
+/// Four intervals pass without totals in one state, and then comes another. Each has the milliseconds for a check. Returns
+/// the order of the rounds after the last cutoff.
+fn order(before: (Demand, u64), after: (Demand, u64)) -> Vec<Interval> {
+    let mut ranking = Ranking::default();
+    for (minute, (state, check_ms)) in (0..=16).map(|it| (it, before)).chain([(16, after)]) {
+        for interval in 0..=minute / 5 {
+            let it = Demand { cutoff: demand(interval).cutoff, ..state };
+            ranking.note(minute * MINUTE, interval, it, Duration::from_millis(check_ms));
+        }
+    }
+    let mut order = Vec::from_iter(0..4);
+    order.sort_by_key(|it| ranking.rank(*it));
+    order
+}
+
+#[test]
+fn the_live_interval_passes_the_backlog_of_a_stall_even_if_the_cores_then_seem_too_slow() {
+    assert_eq!(order((demand(0), 150), (Demand { has_bulk: true, ..demand(0) }, 450)), [3, 0, 1, 2]);
+}
+
+#[test]
+fn in_an_overload_of_the_cores_or_the_links_the_oldest_goes_first_until_that_is_over() {
+    let checks = |check_ms| (Demand { has_bulk: true, ..demand(0) }, check_ms);
+    let fetches = |fetched_per_s| (Demand { has_honest_supplier: true, fetched_per_s, ..demand(0) }, 1);
+    for (slow, quick) in [(checks(450), checks(150)), (fetches(0.5), fetches(5.0))] {
+        assert_eq!([order(slow, slow), order(slow, quick)], [[0, 1, 2, 3], [3, 0, 1, 2]]);
+    }
+}
+
+#[test]
+fn a_round_that_opens_late_goes_before_the_backlog_and_after_one_that_opened_in_time() {
+    let mut ranking = Ranking::default();
+    for (interval, is_late) in [(0, true), (1, true), (2, false)] {
+        ranking.note(demand(1).cutoff, interval, Demand { is_late, ..demand(interval) }, Duration::ZERO);
+    }
+    assert!(ranking.rank(2) < ranking.rank(1) && ranking.rank(1) < ranking.rank(0));
+}
+
+#[test]
+fn a_round_is_held_back_from_a_better_ones_suppliers_and_from_all_while_that_waits_for_cores() {
+    let (scheduler, now) = (Scheduler::new(Cores::inline()), demand(9).cutoff);
+    let [all, suppliers] = [1..8, 6..8].map(|peers| peers.map(Operator).collect());
+    assert!(scheduler.note(now, 9, Demand { suppliers, ..demand(9) }, all).is_empty());
+    assert_eq!(scheduler.note(now, 1, demand(1), all), suppliers);
+    let _core = scheduler.run(bulk(1), |core| core).now_or_never().unwrap();
+    let mut waiting = Box::pin(scheduler.run(bulk(9), drop));
+    assert!((&mut waiting).now_or_never().is_none());
+    assert_eq!(scheduler.note(now, 1, demand(1), all), all);
+    drop(waiting);
+    scheduler.forget(9);
+    assert!(scheduler.note(now, 1, demand(1), all).is_empty());
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn work_that_overdue_totals_wait_for_yields_to_no_other_program() {
+    let scheduler = Scheduler::new(Cores::threads(NonZeroUsize::MIN).unwrap());
+    let niceness = || rustix::process::nice(0).unwrap();
+    let low = (niceness() + 10).min(19);
+    for (since_cutoff_ms, is_published, is_receiving, expected) in [
+        (0, false, false, low),
+        (2_000, false, false, niceness()),
+        (2_000, true, false, low),
+        (4 * MINUTE, false, false, niceness()),
+        (4 * MINUTE, false, true, low),
+    ] {
+        let now = demand(0).cutoff + since_cutoff_ms;
+        scheduler.note(now, 0, Demand { is_published, ..demand(0) }, OperatorSet::default());
+        scheduler.note(now, 1, Demand { is_receiving, ..demand(1) }, OperatorSet::default());
+        assert_eq!(scheduler.run(bulk(0), move |_| niceness()).await, expected);
+    }
+}
+
+#[test]
+fn an_overdue_job_does_not_wait_for_one_that_other_programs_can_starve() {
+    let (scheduler, now) = (Scheduler::new(Cores::inline()), demand(1).cutoff);
+    (0..2).for_each(|it| _ = scheduler.note(now, it, demand(it), OperatorSet::default()));
+    let cores = [1, 1, 0, 0].map(|it| scheduler.run(bulk(it), |core| core).now_or_never());
+    assert_eq!(cores.each_ref().map(Option::is_some), [true, false, true, false]);
+}
