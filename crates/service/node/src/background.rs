@@ -1,5 +1,11 @@
 //! Threads of low priority, for work that no open interval waits for.
+//!
+//! Meters do wait for their receipts, and a low priority yields to every other program too. So their questions have the usual
+//! priority, for a small part of one core. Anyone can ask, and what is beyond that part takes nothing from the rounds.
 
+use crate::bucket::Bucket;
+use crate::cores::processor_time;
+use rustix::time::ClockId;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,11 +23,16 @@ const PLACES: usize = 64;
 /// Work that has not started after this long is given up.
 const TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Each kind of question has the usual priority for one part in this many of a core's time, and so long at once.
+const USUAL_PARTS: u32 = 8;
+const USUAL_BURST: Duration = Duration::from_secs(1);
+
 /// A pool of threads for late meters' questions, peers that catch up, and the utility's amendments.
 pub struct BackgroundPool(Option<Threads>);
 
 struct Threads {
     pool: rayon::ThreadPool,
+    usual_pool: rayon::ThreadPool,
     queues: [Queue; KINDS.get()],
     runtime: Handle,
 }
@@ -30,7 +41,8 @@ struct Threads {
 /// order of arrival. So each caller has only one piece of work in line for the thread, however much it brings.
 struct Queue {
     places: [Arc<Mutex<()>>; PLACES],
-    thread: Arc<Mutex<()>>,
+    /// It holds what is left of the time at the usual priority.
+    thread: Arc<Mutex<Bucket>>,
 }
 
 /// The kind of a piece of work. The number identifies the caller, so that callers can take turns.
@@ -49,9 +61,12 @@ pub(crate) enum BackgroundWork {
 impl BackgroundPool {
     /// Starts the threads, which use the calling runtime for files.
     pub fn threads() -> Result<Self, rayon::ThreadPoolBuildError> {
-        let queue = |_| Queue { places: std::array::from_fn(|_| Arc::default()), thread: Arc::default() };
-        let pool = crate::cores::pool("background", KINDS, NICENESS)?;
-        Ok(Self(Some(Threads { pool, queues: std::array::from_fn(queue), runtime: Handle::current() })))
+        let thread = || Mutex::new(Bucket::new(USUAL_BURST * USUAL_PARTS)).into();
+        let queue = |_| Queue { places: std::array::from_fn(|_| Arc::default()), thread: thread() };
+        let [pool, usual_pool] =
+            [NICENESS, 0].map(|niceness| crate::cores::pool("background", KINDS, niceness));
+        let queues = std::array::from_fn(queue);
+        Ok(Self(Some(Threads { pool: pool?, usual_pool: usual_pool?, queues, runtime: Handle::current() })))
     }
 
     /// Runs work in the caller's task, as a deterministic simulation needs.
@@ -65,7 +80,7 @@ impl BackgroundPool {
         kind: BackgroundWork,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Option<T> {
-        let Some(Threads { pool, queues, runtime }) = &self.0 else { return Some(work.await) };
+        let Some(Threads { pool, usual_pool, queues, runtime }) = &self.0 else { return Some(work.await) };
         let (queue, caller) = match kind {
             BackgroundWork::Upload(caller) => (&queues[0], caller),
             BackgroundWork::Datagrams => (&queues[1], 0),
@@ -74,12 +89,19 @@ impl BackgroundPool {
         };
         let place = queue.places[caller as usize % PLACES].clone();
         let turn = async { (place.lock_owned().await, queue.thread.clone().lock_owned().await) };
-        let turn = tokio::time::timeout(TIMEOUT, turn).await.ok()?;
+        let mut turn = tokio::time::timeout(TIMEOUT, turn).await.ok()?;
+        let is_usual = matches!(kind, BackgroundWork::Upload(_) | BackgroundWork::Datagrams)
+            && turn.1.take(gridsum_clock::monotonic(), Duration::ZERO);
         let ((sender, receiver), runtime) = (oneshot::channel(), runtime.clone());
         // The locks move into the task, so that they are held until the work ends, even if the caller hangs up.
-        pool.spawn(move || {
+        (if is_usual { usual_pool } else { pool }).spawn(move || {
+            let began = processor_time(ClockId::ThreadCPUTime);
             // A panic in the pool would abort the process, and one is to be expected when the runtime shuts down.
             let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| runtime.block_on(work)));
+            if is_usual {
+                let spent = processor_time(ClockId::ThreadCPUTime).saturating_sub(began);
+                turn.1.charge(gridsum_clock::monotonic(), spent * USUAL_PARTS);
+            }
             drop(turn);
             let _ = sender.send(outcome.ok());
         });
@@ -94,12 +116,21 @@ mod tests {
 
     #[cfg(target_os = "linux")]
     #[tokio::test]
-    #[should_panic(expected = "known issue: busy-neighbour-delays-receipts")]
     async fn meters_questions_about_a_list_yield_to_no_other_program() {
         let (pool, niceness) = (BackgroundPool::threads().unwrap(), || rustix::process::nice(0).unwrap());
         let found = pool.run(BackgroundWork::Datagrams, async move { niceness() }).await.unwrap();
-        // No niceness is above 19, so there the two could not differ.
-        assert!(found <= niceness().min(18), "known issue: busy-neighbour-delays-receipts");
+        assert_eq!(found, niceness());
+        assert_eq!(pool.run(BackgroundWork::Upload(1), async move { niceness() }).await, Some(niceness()));
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn questions_without_end_fall_back_to_the_low_priority() {
+        let (pool, niceness) = (BackgroundPool::threads().unwrap(), || rustix::process::nice(0).unwrap());
+        let thread = &pool.0.as_ref().unwrap().queues[1].thread;
+        thread.lock().await.charge(gridsum_clock::monotonic(), Duration::from_secs(3_600));
+        let found = pool.run(BackgroundWork::Datagrams, async move { niceness() }).await;
+        assert_eq!(found, Some((niceness() + NICENESS).min(19)));
     }
 
     #[tokio::test]
