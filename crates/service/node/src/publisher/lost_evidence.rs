@@ -2,6 +2,9 @@
 //!
 //! After a start, and then daily, it goes through each peer's files. A proof is verified as an auditor would, so one peer's
 //! copy is enough. But a liar can make any number against itself, so each peer has a day's allowance.
+//!
+//! Honest peers' files differ, since each keeps its own sample of cheating meters. So the data folder notes which have been gone
+//! through, and each is fetched once. That note is lost or restored together with the evidence.
 
 use super::Shared;
 use crate::net::{FILE_PIECE_BYTES, FilePiece, PublicFile};
@@ -11,14 +14,18 @@ use crate::worker::neighbours;
 use borsh::BorshDeserialize;
 use commonware_runtime::Clock;
 use futures::future::join_all;
+use gridsum_files::Draft;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::{Interval, wire};
 use gridsum_public::{Index, Item, blocks};
-use std::collections::BTreeSet;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+const NOTE_NAME: &str = "evidence-seen";
 const DAY: Duration = Duration::from_secs(24 * 3600);
 /// The wait before each file.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -38,7 +45,9 @@ const PAGE_BYTES: u64 = 4 << 10;
 const REST: u32 = 4;
 
 pub(super) async fn run(context: &Context, shared: &Shared) {
-    let (recall, membership) = (Recall { context, shared, turn: ().into() }, &shared.node.worker.membership);
+    let note = Note::open(shared.node.data_dir.join(NOTE_NAME)).into();
+    let (recall, membership) =
+        (Recall { context, shared, turn: ().into(), note }, &shared.node.worker.membership);
     while !shared.node.has_caught_up.load(Relaxed) {
         context.sleep(PAUSE).await;
     }
@@ -59,20 +68,61 @@ struct Recall<'a> {
     shared: &'a Shared,
     /// Held for a check and its rest.
     turn: tokio::sync::Mutex<()>,
+    note: Mutex<Note>,
+}
+
+/// For each interval, the peers whose files have nothing more to add to the worker's own.
+struct Note {
+    path: PathBuf,
+    seen: BTreeMap<PublicKey, BTreeSet<Interval>>,
+}
+
+impl Note {
+    /// If it is damaged or cannot be written, files are only fetched again.
+    fn open(path: PathBuf) -> Self {
+        let read = || wire::decode_versioned(&blocks::decode(0, &std::fs::read(&path).ok()?).ok()?).ok();
+        Self { seen: read().unwrap_or_default(), path }
+    }
+
+    fn save(&self) {
+        let mut encoder = blocks::Encoder::default();
+        encoder.push(&wire::encode_versioned(&self.seen));
+        let _ = Draft::with(&self.path, 0o600, &encoder.finish()).and_then(Draft::replace);
+    }
+
+    /// Whether a peer's file can be passed over. If the worker's own has gone, none of that interval can.
+    fn spares(&mut self, peer: PublicKey, interval: Interval, has_own: bool) -> bool {
+        if !has_own {
+            self.seen.values_mut().for_each(|seen| _ = seen.remove(&interval));
+        }
+        self.seen.get(&peer).is_some_and(|seen| seen.contains(&interval))
+    }
 }
 
 impl Recall<'_> {
     /// Ends once each of a peer's files has been seen, or its allowance is spent.
     async fn go_through(&self, peer: PublicKey) {
         let (mut seen, mut spent, mut retry) = (BTreeSet::new(), 0, RETRY.0);
+        // A round may add to its evidence for as long as it is open.
+        let membership = &self.shared.node.worker.membership;
+        let settled = membership.configuration().settled;
+        let finished = settled.saturating_sub(membership.committee_at(settled).terms().notice_intervals);
         loop {
             if let Some((index, _)) = self.fetch::<Index>(peer, PublicFile::Index, INDEX_BYTES_MAX).await {
                 let mut is_complete = true;
                 for &interval in index.evidence.range(..self.end()).rev() {
                     if spent >= ALLOWANCE_BYTES {
-                        return;
+                        break;
                     }
-                    if !seen.contains(&interval) {
+                    let has_own = self.shared.folder.path(Item::Evidence(interval)).exists()
+                        && !self
+                            .shared
+                            .node
+                            .worker
+                            .archive()
+                            .intervals_with_evidence(interval..=interval)
+                            .is_empty();
+                    if !seen.contains(&interval) && !self.note.lock().spares(peer, interval, has_own) {
                         self.context.sleep(PAUSE).await;
                         let checked = self.take(peer, interval).await;
                         seen.extend(checked.map(|_| interval));
@@ -80,12 +130,21 @@ impl Recall<'_> {
                         is_complete &= checked.is_some();
                     }
                 }
-                if is_complete {
+                self.note_seen(peer, seen.range(..finished));
+                if is_complete || spent >= ALLOWANCE_BYTES {
                     return;
                 }
             }
             self.context.sleep(retry).await;
             retry = RETRY.1.min(2 * retry);
+        }
+    }
+
+    fn note_seen<'a>(&self, peer: PublicKey, intervals: impl Iterator<Item = &'a Interval>) {
+        let (note, mut intervals) = (&mut *self.note.lock(), intervals.peekable());
+        if intervals.peek().is_some() {
+            note.seen.entry(peer).or_default().extend(intervals);
+            note.save();
         }
     }
 
@@ -101,6 +160,9 @@ impl Recall<'_> {
     /// Keeps what is new and true of a peer's file. Returns what that costs of its allowance, unless it must be tried again.
     async fn take(&self, peer: PublicKey, interval: Interval) -> Option<u64> {
         let (Shared { node, folder, .. }, file) = (self.shared, PublicFile::Evidence(interval));
+        if node.worker.archive().evidence(interval).await.len() >= EVIDENCE_PER_INTERVAL_MAX {
+            return Some(0);
+        }
         if let Ok(own) = folder.path(Item::Evidence(interval)).metadata() {
             let offset = own.len().saturating_sub(PAGE_BYTES);
             if Some(self.piece(peer, file, offset).await?) == node.worker.files.read(file, offset) {
@@ -180,5 +242,19 @@ mod tests {
         assert_eq!(lacking(1, &[], proofs(&[3])), []);
         let nearly_full = proofs(&Vec::from_iter(10..9 + EVIDENCE_PER_INTERVAL_MAX as u8));
         assert_eq!(lacking(0, &nearly_full, proofs(&[3, 4])), proofs(&[3]));
+    }
+
+    #[test]
+    fn a_file_that_was_gone_through_is_passed_over_after_a_start_unless_the_own_copy_or_the_note_is_lost() {
+        let (folder, peers) = (tempfile::tempdir().unwrap(), [1, 2].map(|byte| PublicKey([byte; 32])));
+        let open = || Note::open(folder.path().join(NOTE_NAME));
+        Note { seen: peers.map(|peer| (peer, [3, 5].into())).into(), ..open() }.save();
+        let mut note = open();
+        assert_eq!([3, 4, 5].map(|interval| note.spares(peers[0], interval, true)), [true, false, true]);
+        assert!(!note.spares(peers[0], 3, false) && !note.spares(peers[1], 3, true));
+        let mut bytes = std::fs::read(&note.path).unwrap();
+        bytes[50] ^= 1;
+        std::fs::write(&note.path, bytes).unwrap();
+        assert!(open().seen.is_empty());
     }
 }
