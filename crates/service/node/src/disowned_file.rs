@@ -1,301 +1,367 @@
-//! The meters that were last disowned, so that they give no cover while a restarted worker has yet to read its register.
+//! What a lead worker keeps of its register: the last snapshot, and the disowned meters that it has accepted.
 //!
-//! A mass of them may be a depot or a bad export. Opening their districts could show a home, and refusing them is final. So
-//! a mass waits in a file of its own, and no round opens, until the operator renames that file or mends the register.
+//! A mass of further ones may be a depot or a bad export. Opening their districts could show a home, and refusing them is final.
+//! So a mass waits in a file of its own, and no round opens, until the operator renames that file or mends the register.
 //!
 //! What has been accepted has a copy beside the keys. Without it, all would be a new mass after the loss of the data folder.
 
-use crate::worker::Discounts;
+use crate::worker::{ByTerm, Discounts};
+use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_aggregator::Disowned;
 use gridsum_files::Draft;
 use gridsum_protocol::label::Label;
-use gridsum_protocol::{Hash, Interval, wire};
-use gridsum_register::RosterCheck;
+use gridsum_protocol::{Interval, wire};
+use gridsum_register::{RosterCheck, Snapshot, TermCheck};
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+const SNAPSHOT_NAME: &str = "register-snapshot";
 const NAME: &str = "disowned-meters";
 const COPY_NAME: &str = "disowned-meters.copy";
 const UNCONFIRMED_NAME: &str = "disowned-meters.unconfirmed";
 /// For the operator to read, since the log must not name meters.
 const LIST_NAME: &str = "disowned-meters.txt";
 
-/// What a lead worker's register disowns.
-#[derive(Default)]
+/// The tags of the files' checksums.
+const SNAPSHOT_TAG: &str = "gridsum/1 snapshot of a register";
+const TAG: &str = "gridsum/2 file of disowned meters";
+const EARLIER_TAG: &str = "gridsum/1 file of disowned meters";
+
+/// The disowned meters that a lead worker has accepted, and any mass that it has not.
 pub(crate) struct Disownings {
     data_dir: PathBuf,
     copy: PathBuf,
-    /// What its lanes say.
-    pub accepted: Discounts,
-    /// What the register says, if that is a mass more.
-    pub unconfirmed: Option<Discounts>,
-    /// Whether no check is stored, and none has succeeded yet. No round may open then, since a lane that names no meter
-    /// vouches for all.
-    pub is_unread: bool,
+    accepted: Disowned,
+    /// The check that a program without snapshots has left. Rounds go by it until there is one.
+    pub earlier: Option<Discounts>,
+    /// The file of the mass that waits.
+    waiting: Option<Vec<u8>>,
     is_saved: bool,
 }
 
 impl Disownings {
     pub fn open(data_dir: &Path, key_file: &Path) -> Self {
-        let (own, copy) = (data_dir.join(NAME), key_file.with_file_name(COPY_NAME));
-        let sound = [&own, &copy].map(|path| read(path));
-        let unchecked =
-            || wire::decode_versioned::<Disowned>(&std::fs::read(&own).ok()?).ok().map(Discounts::from);
-        let stored = sound.iter().flatten().next().cloned().or_else(unchecked);
-        let waiting = data_dir.join(UNCONFIRMED_NAME);
-        let unconfirmed = waiting.exists().then(|| read(&waiting).unwrap_or_default());
-        let is_saved = sound[0].is_some() && sound[0] == sound[1];
-        let accepted = stored.unwrap_or_default();
-        // A copy may come from a backup, or have outlasted a mass that waited. So it stands in only for a file that has rotted.
-        let is_checked = sound[0].is_some() || (own.exists() && accepted != Discounts::default());
-        let is_unread = !is_checked && unconfirmed.is_none();
-        let mut it = Self { data_dir: data_dir.into(), copy, accepted, unconfirmed, is_unread, is_saved };
-        it.is_saved = is_saved || !is_unread && it.save();
-        it
-    }
-
-    /// Whether no round may open: a mass is unconfirmed, or only the register can tell the meters of a [`Spared`] district.
-    pub fn must_wait(&self) -> bool {
-        let Discounts { all, later } = &self.accepted;
-        let mut districts = all.values().chain(later.iter().flat_map(|(_, it)| it.values()));
-        self.unconfirmed.is_some() || districts.any(BTreeSet::is_empty)
-    }
-
-    /// Takes what a check has found. `is_mass` weighs that against what has been accepted.
-    pub fn take(&mut self, found: Discounts, is_mass: impl FnOnce(&Disowned) -> bool) {
-        self.is_unread = false;
-        self.look_for_confirmation();
-        if is_mass(&self.accepted.all) {
-            if self.unconfirmed.is_none() {
-                tracing::error!("{UNCONFIRMED}");
+        let (path, copy) = (data_dir.join(NAME), key_file.with_file_name(COPY_NAME));
+        let [own, copied, waiting] =
+            [&path, &copy, &data_dir.join(UNCONFIRMED_NAME)].map(|it| std::fs::read(it).ok());
+        let stored = [&own, &copied].map(|bytes| bytes.as_deref().and_then(decode));
+        let mut accepted = Disowned::new();
+        stored.iter().flatten().for_each(|(meters, _)| unite(&mut accepted, meters));
+        let earlier = match stored {
+            [Some((_, earlier)), _] => earlier,
+            // A copy may come from a backup, or have outlasted a mass that waited. So it stands in only for a file that has rotted.
+            [None, Some((_, earlier))] => earlier.filter(|_| own.is_some() && !accepted.is_empty()),
+            // The first such files had no checksum.
+            [None, None] => {
+                accepted = own.and_then(|bytes| wire::decode_versioned(&bytes).ok()).unwrap_or_default();
+                (!accepted.is_empty()).then(|| accepted.clone().into())
             }
-            self.is_saved &= self.unconfirmed.as_ref() == Some(&found);
-            self.unconfirmed = Some(found);
-        } else {
-            self.is_saved &= self.unconfirmed.is_none() && self.accepted == found;
-            (self.accepted, self.unconfirmed) = (found, None);
+        };
+        Self { data_dir: data_dir.into(), copy, accepted, earlier, waiting, is_saved: false }
+    }
+
+    /// Whether a mass waits.
+    pub fn is_waiting(&self) -> bool {
+        self.waiting.is_some()
+    }
+
+    /// Weighs what these terms disown against what has been accepted. They take its place only if they are the `whole` of what is
+    /// to come: a worker that catches up could otherwise forget a confirmed mass, or accept one piece by piece.
+    pub fn judge(&mut self, terms: &[&TermCheck], is_whole: bool) {
+        let mut found = Disowned::new();
+        terms.iter().for_each(|term| unite(&mut found, &term.disowned));
+        let waiting = terms.iter().any(|term| term.is_mass(&self.accepted)).then(|| seal(TAG, &found));
+        if waiting.is_none() && is_whole && found != self.accepted {
+            (self.accepted, self.is_saved) = (found, false);
         }
-        self.is_saved = self.is_saved || self.save();
+        self.is_saved &= waiting == self.waiting;
+        (self.waiting, self.earlier) = (waiting, None);
+        if !self.is_saved {
+            let (accepted, unconfirmed) = (seal(TAG, &self.accepted), self.data_dir.join(UNCONFIRMED_NAME));
+            let files = [
+                (&unconfirmed, self.waiting.as_ref()),
+                (&self.data_dir.join(NAME), Some(&accepted)),
+                (&self.copy, Some(&accepted)),
+            ];
+            self.is_saved = files.map(|(path, bytes)| write(path, bytes)) == [true; 3];
+        }
     }
 
     /// Returns whether the operator has just confirmed the mass. Removing its file is no answer.
     pub fn look_for_confirmation(&mut self) -> bool {
-        if self.unconfirmed.is_none() || !self.is_saved || self.data_dir.join(UNCONFIRMED_NAME).exists() {
+        if self.waiting.is_none() || self.data_dir.join(UNCONFIRMED_NAME).exists() {
             return false;
         }
-        let renamed = read(&self.data_dir.join(NAME));
-        if let Some(confirmed) = self.unconfirmed.take_if(|it| renamed.as_ref() == Some(it)) {
-            self.accepted = confirmed;
-        }
-        self.is_saved = self.save();
-        self.unconfirmed.is_none()
-    }
-
-    /// Returns whether they are written. If not, the next check tries again.
-    fn save(&self) -> bool {
-        let write = |path: &Path, discounts| Draft::with(path, 0o600, &encode(discounts))?.replace();
-        let waiting = self.data_dir.join(UNCONFIRMED_NAME);
-        let write_accepted = || write(&self.data_dir.join(NAME), &self.accepted);
-        // Without the mass that a first check has found, the accepted meters would pass for a check that found none.
-        let written = match &self.unconfirmed {
-            Some(unconfirmed) => write(&waiting, unconfirmed).and_then(|()| write_accepted()),
-            None => write_accepted().and_then(|()| remove(&waiting)),
+        let renamed =
+            std::fs::read(self.data_dir.join(NAME)).ok().filter(|it| Some(it) == self.waiting.as_ref());
+        let Some((meters, earlier)) = renamed.as_deref().and_then(decode) else {
+            self.is_saved =
+                self.is_saved && write(&self.data_dir.join(UNCONFIRMED_NAME), self.waiting.as_ref());
+            return false;
         };
-        let copied = write(&self.copy, &self.accepted);
-        for (path, outcome) in [(&self.data_dir.join(NAME), &written), (&self.copy, &copied)] {
-            if let Err(error) = outcome {
-                tracing::error!(
-                    "cannot write {}: {error}; a restart may forget which meters are disowned",
-                    path.display()
-                );
-            }
-        }
-        written.is_ok()
+        unite(&mut self.accepted, &meters);
+        (self.earlier, self.waiting, self.is_saved) = (earlier, None, false);
+        true
     }
 }
 
-/// For the log and the status.
-pub(crate) const UNCONFIRMED: &str = "the register newly disowns over 5% of all meters, so no interval is begun; \
-    put the register right, or if it is, rename disowned-meters.unconfirmed in the data folder to disowned-meters";
-
-/// The same.
-pub(crate) const UNREAD: &str = "it begins no interval until it has first read its register; \
-    if that lasts, run `gridsum node --check`";
-
-const CHECKSUM: &str = "gridsum/1 file of disowned meters";
-
-/// Districts whose meters an earlier program left out, as it took them for renamed. Each is read as one with no meters, which
-/// no check gives.
-type Spared = BTreeSet<String>;
-
-/// The meters, and then whatever else there is to say. A checksum ends it.
-fn encode(Discounts { all, later }: &Discounts) -> Vec<u8> {
-    fn checked(contents: impl borsh::BorshSerialize) -> Vec<u8> {
-        wire::encode_versioned(&(&contents, wire::digest(CHECKSUM, &contents)))
-    }
-    match later {
-        None => checked(&**all),
-        Some((from, later)) => checked((&**all, Spared::new(), Some((from, &**later, Spared::new())))),
-    }
+fn unite(all: &mut Disowned, more: &Disowned) {
+    more.iter().for_each(|(name, meters)| all.entry(name.clone()).or_default().extend(meters));
 }
 
-/// None unless the file is there, and has the right checksum.
-fn read(path: &Path) -> Option<Discounts> {
-    fn checked<T: borsh::BorshSerialize + borsh::BorshDeserialize>(bytes: &[u8]) -> Option<T> {
-        let (contents, sum): (T, Hash) = wire::decode_versioned(bytes).ok()?;
-        (wire::digest(CHECKSUM, &contents) == sum).then_some(contents)
+/// A sound file's meters, and the check that it is if an earlier program wrote it.
+fn decode(bytes: &[u8]) -> Option<(Disowned, Option<Discounts>)> {
+    /// Districts whose meters were left out, as they were taken for renamed. A file that has any is no check.
+    type Spared = BTreeSet<String>;
+    if let Some(meters) = unseal(TAG, bytes) {
+        return Some((meters, None));
     }
-    let bytes = std::fs::read(path).ok()?;
-    checked::<Disowned>(&bytes).map(Discounts::from).or_else(|| {
-        let (all, spared, later): (_, _, Option<(Interval, _, _)>) = checked(&bytes)?;
-        let both = |disowned: Disowned, spared: Spared| {
-            Disowned::from_iter(
-                disowned.into_iter().chain(spared.into_iter().map(|it| (it, BTreeSet::new()))),
-            )
-        };
-        let later = later.map(|(from, disowned, spared)| (from, both(disowned, spared).into()));
-        Some(Discounts { all: both(all, spared).into(), later })
-    })
+    let plain = unseal(EARLIER_TAG, bytes).map(|all| (all, Spared::new(), None));
+    let (all, spared, later): (Disowned, _, Option<(Interval, Disowned, Spared)>) =
+        plain.or_else(|| unseal(EARLIER_TAG, bytes))?;
+    let is_check = spared.is_empty() && later.as_ref().is_none_or(|(.., spared)| spared.is_empty());
+    let starts =
+        [(0, all.clone().into())].into_iter().chain(later.map(|(from, later, _)| (from, later.into())));
+    Some((all, is_check.then(|| Discounts::Since(starts.collect()))))
 }
 
-fn remove(path: &Path) -> std::io::Result<()> {
-    match std::fs::remove_file(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed,
+/// The version, the contents and their checksum.
+fn seal(tag: &str, contents: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = wire::encode_versioned(contents);
+    bytes.extend(gridsum_crypto::hash(tag, &[&bytes[1..]]).0);
+    bytes
+}
+
+fn unseal<T: BorshDeserialize>(tag: &str, bytes: &[u8]) -> Option<T> {
+    let (contents, sum) = bytes.split_last_chunk()?;
+    (gridsum_crypto::hash(tag, &[contents.get(1..)?]).0 == *sum)
+        .then(|| wire::decode_versioned(contents).ok())?
+}
+
+/// The snapshot, and what rounds had been given before it. None unless the file is there, and sound.
+pub(crate) fn read_snapshot(data_dir: &Path) -> Option<(Snapshot, ByTerm)> {
+    unseal(SNAPSHOT_TAG, &std::fs::read(data_dir.join(SNAPSHOT_NAME)).ok()?)
+}
+
+/// If it cannot be written, the last one goes. A restart would otherwise take that for the newest, and forget a mass.
+pub(crate) fn write_snapshot(data_dir: &Path, snapshot: &Snapshot, given: &ByTerm) {
+    let path = data_dir.join(SNAPSHOT_NAME);
+    if !write(&path, Some(&seal(SNAPSHOT_TAG, &(snapshot, given)))) {
+        write(&path, None);
     }
 }
 
 /// Lists the meters that a check has found, one on each line. There is no list if it has found none.
 pub(crate) fn write_list(data_dir: &Path, check: &RosterCheck) {
-    let path = data_dir.join(LIST_NAME);
-    let lines = String::from_iter(check.meters().map(|meter| format!("{}\n", Label(meter))));
-    let written = match lines.is_empty() {
-        true => remove(&path),
-        false => Draft::with(&path, 0o600, lines.as_bytes()).and_then(Draft::replace),
+    let lines = String::from_iter(check.meters().map(|meter| format!("{}\n", Label(meter)))).into_bytes();
+    write(&data_dir.join(LIST_NAME), Some(&lines).filter(|lines| !lines.is_empty()));
+}
+
+/// Replaces or removes a file, and returns whether it has.
+fn write(path: &Path, bytes: Option<&Vec<u8>>) -> bool {
+    let written = match bytes {
+        Some(bytes) => Draft::with(path, 0o600, bytes).and_then(Draft::replace),
+        None => std::fs::remove_file(path)
+            .or_else(|it| (it.kind() == ErrorKind::NotFound).then_some(()).ok_or(it)),
     };
-    if let Err(error) = written {
-        tracing::error!("cannot write {}: {error}; the next check tries again", path.display());
-    }
+    let complain =
+        |error: &_| tracing::error!("cannot write {}: {error}; the next check tries again", path.display());
+    written.inspect_err(complain).is_ok()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use gridsum_protocol::history::History;
+    use gridsum_protocol::rehearsal::Rehearsal;
+    use gridsum_protocol::roster::{Class, Enrolment, Roster};
+    use gridsum_protocol::{Hash, Threshold};
+    use gridsum_register::Register;
+    use std::fs;
+    use std::sync::Arc;
 
-    fn mass() -> Disowned {
-        [("Harbour".into(), (0..2000).collect())].into()
+    /// A town of 3,000, whose register says that so many are removed.
+    fn snapshot(removed: u64) -> Snapshot {
+        let (key, class) = (gridsum_crypto::Point([1; 32]), Class::Household);
+        let row = |meter| ("Harbour", Enrolment { meter, class, signing_key: key, exchange_key: key });
+        let all = Rehearsal::new(
+            Threshold::new(4).unwrap(),
+            1,
+            Hash::default(),
+            |_, _| Default::default(),
+            &mut rand::rng(),
+        );
+        let csv = String::from_iter((0..removed).chain([9999]).map(|meter| format!("{meter},,,,,removed\n")));
+        let mut it = Snapshot::new(Arc::new(Register::parse(csv.as_bytes()).unwrap()), None);
+        it.check(
+            &History::new(Arc::new(all.sign().unwrap())),
+            &Roster::new((0..3000).map(row)).unwrap(),
+            &[0].into(),
+        );
+        it
     }
 
-    fn start(folder: &Path) -> Disownings {
-        std::fs::create_dir_all(folder.join("data")).unwrap();
-        let mut it = Disownings::open(&folder.join("data"), &folder.join("operator.key"));
-        it.take(mass().into(), |accepted| gridsum_register::is_mass_disowning(accepted, &mass(), 3000));
-        it
+    fn disowned(meters: u64) -> Disowned {
+        [("Harbour".into(), (0..meters).collect())].into()
+    }
+
+    /// A data folder, inside the key folder.
+    struct Machine(tempfile::TempDir);
+
+    impl Machine {
+        fn new() -> Self {
+            Self(tempfile::tempdir().unwrap())
+        }
+
+        fn path(&self, name: &str) -> PathBuf {
+            let data = self.0.path().join("data");
+            fs::create_dir_all(&data).unwrap();
+            if name == COPY_NAME { self.0.path() } else { &data }.join(name)
+        }
+
+        fn open(&self) -> Disownings {
+            Disownings::open(&self.path(""), &self.0.path().join("operator.key"))
+        }
+
+        fn judge(&self, removed: u64, is_whole: bool) -> Disownings {
+            let mut it = self.open();
+            it.judge(&[&snapshot(removed).terms[&0]], is_whole);
+            it
+        }
+
+        fn confirm(&self, it: &mut Disownings) {
+            assert!(it.is_waiting());
+            fs::rename(self.path(UNCONFIRMED_NAME), self.path(NAME)).unwrap();
+            assert!(it.look_for_confirmation());
+        }
+
+        fn lose_data(&self) {
+            fs::remove_dir_all(self.path("")).unwrap();
+        }
+
+        fn rot(&self, name: &str, at: usize) {
+            let mut bytes = fs::read(self.path(name)).unwrap();
+            bytes[at] ^= 16;
+            fs::write(self.path(name), bytes).unwrap();
+        }
+
+        /// Writes a file as the programs without snapshots did.
+        fn write_earlier(&self, name: &str, contents: impl BorshSerialize) {
+            let sum = wire::digest("gridsum/1 file of disowned meters", &contents);
+            fs::write(self.path(name), wire::encode_versioned(&(contents, sum))).unwrap();
+        }
     }
 
     #[test]
     fn a_confirmation_outlasts_the_loss_or_the_rot_of_either_file() {
-        let folder = tempfile::tempdir().unwrap();
-        let (folder, data) = (folder.path(), folder.path().join("data"));
-        let mut it = start(folder);
-        assert!(it.unconfirmed.is_some());
-        std::fs::rename(data.join(UNCONFIRMED_NAME), data.join(NAME)).unwrap();
-        assert!(it.look_for_confirmation());
-        std::fs::remove_dir_all(&data).unwrap();
-        assert!(start(folder).unconfirmed.is_none());
-        for (file, at) in [(data.join(NAME), 0), (folder.join(COPY_NAME), 0), (data.join(NAME), 16_012)] {
-            let mut bytes = std::fs::read(&file).unwrap();
-            bytes[at] ^= 16;
-            std::fs::write(file, bytes).unwrap();
-            assert_eq!(Disownings::open(&data, &folder.join("operator.key")).accepted, mass().into());
+        let it = Machine::new();
+        it.confirm(&mut it.judge(2000, true));
+        assert!(!it.judge(2000, true).is_waiting());
+        it.lose_data();
+        assert!(!it.judge(2000, true).is_waiting());
+        for (name, at) in [(NAME, 0), (COPY_NAME, 0), (NAME, 16_012)] {
+            it.rot(name, at);
+            assert_eq!(it.judge(2000, false).accepted, disowned(2000));
         }
     }
 
     #[test]
+    fn a_worker_that_catches_up_neither_forgets_a_confirmed_mass_nor_accepts_one_by_pieces() {
+        let it = Machine::new();
+        assert_eq!([900, 1800].map(|removed| it.judge(removed, false).is_waiting()), [false, true]);
+        assert_eq!([900, 1800].map(|removed| it.judge(removed, true).is_waiting()), [false, false]);
+        it.lose_data();
+        assert_eq!([0, 1800].map(|removed| it.judge(removed, false).is_waiting()), [false, false]);
+        assert_eq!([0, 1800].map(|removed| it.judge(removed, true).is_waiting()), [false, true]);
+    }
+
+    #[test]
+    fn to_remove_the_file_of_a_mass_is_no_answer() {
+        let it = Machine::new();
+        let mut running = it.judge(2000, true);
+        fs::remove_file(it.path(UNCONFIRMED_NAME)).unwrap();
+        assert!(it.judge(2000, true).is_waiting());
+        fs::remove_file(it.path(UNCONFIRMED_NAME)).unwrap();
+        assert!(!running.look_for_confirmation() && it.path(UNCONFIRMED_NAME).exists());
+    }
+
+    /// Rounds go only by a snapshot, or by an earlier program's check.
+    #[test]
     fn with_no_stored_check_no_round_opens_until_one_succeeds() {
-        let folder = tempfile::tempdir().unwrap();
-        let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
-        for _restart in 0..2 {
-            assert!(open().is_unread);
-        }
-        let mut it = open();
-        it.take(Discounts::default(), |_| false);
-        assert!(!it.is_unread && !open().is_unread);
+        let it = Machine::new();
+        assert!(it.open().earlier.is_none() && read_snapshot(&it.path("")).is_none());
+        write_snapshot(&it.path(""), &snapshot(5), &ByTerm::new());
+        it.judge(5, true);
+        assert_eq!(*read_snapshot(&it.path("")).unwrap().0.terms[&0].disowned, disowned(5));
+        it.rot(SNAPSHOT_NAME, 30);
+        assert!(it.open().earlier.is_none() && read_snapshot(&it.path("")).is_none());
     }
 
     #[test]
     fn nor_does_one_after_a_first_mass_that_could_not_be_written() {
-        let folder = tempfile::tempdir().unwrap();
-        let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
-        let (mut it, in_the_way) = (open(), folder.path().join(UNCONFIRMED_NAME));
-        std::fs::create_dir(&in_the_way).unwrap();
-        it.take(mass().into(), |_| true);
-        std::fs::remove_dir(in_the_way).unwrap();
-        assert!(it.must_wait() && open().is_unread);
+        let it = Machine::new();
+        fs::create_dir(it.path(UNCONFIRMED_NAME)).unwrap();
+        let running = it.judge(2000, true);
+        fs::remove_dir(it.path(UNCONFIRMED_NAME)).unwrap();
+        assert!(running.is_waiting() && it.open().earlier.is_none());
     }
 
     #[test]
     fn nor_does_one_if_the_data_folder_is_lost_while_a_mass_waits() {
-        let folder = tempfile::tempdir().unwrap();
-        let data = folder.path().join("data");
-        assert!(start(folder.path()).must_wait());
-        std::fs::remove_dir_all(&data).unwrap();
-        assert!(Disownings::open(&data, &folder.path().join("operator.key")).is_unread);
+        let it = Machine::new();
+        assert!(it.judge(2000, true).is_waiting());
+        it.lose_data();
+        assert!(it.open().earlier.is_none());
     }
 
     #[test]
     fn nor_if_the_copy_has_meters_that_were_disowned_before_that_mass() {
-        let folder = tempfile::tempdir().unwrap();
-        let data = folder.path().join("data");
-        let open = || Disownings::open(&data, &folder.path().join("operator.key"));
-        let earlier = Discounts::from(Disowned::from([("Hill".into(), [5000].into())]));
-        std::fs::create_dir(&data).unwrap();
-        open().take(earlier.clone(), |_| false);
-        assert!(start(folder.path()).must_wait());
-        std::fs::remove_dir_all(&data).unwrap();
-        std::fs::create_dir(&data).unwrap();
-        for _restart in 0..2 {
-            let it = open();
-            assert!(it.is_unread && it.accepted == earlier);
-        }
+        let it = Machine::new();
+        it.write_earlier(COPY_NAME, disowned(1));
+        assert_eq!((it.open().earlier, it.open().accepted), (None, disowned(1)));
+        assert!(it.judge(2000, true).is_waiting());
+        it.lose_data();
+        assert_eq!((it.open().earlier, it.open().accepted), (None, disowned(1)));
     }
 
     #[test]
-    fn the_meters_beyond_a_stuck_interval_outlast_a_restart() {
-        let folder = tempfile::tempdir().unwrap();
-        let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
-        for later in [None, Some((7, Default::default()))] {
-            let found = Discounts { all: mass().into(), later };
-            open().take(found.clone(), |_| false);
-            assert_eq!((open().accepted, open().must_wait()), (found, false));
-        }
+    fn a_check_from_before_there_were_snapshots_holds_until_the_first_and_keeps_its_confirmation() {
+        let (it, none) = (Machine::new(), BTreeSet::<String>::new());
+        it.write_earlier(NAME, disowned(1));
+        it.write_earlier(UNCONFIRMED_NAME, disowned(2000));
+        let mut running = it.open();
+        assert_eq!(running.earlier, Some(disowned(1).into()));
+        it.confirm(&mut running);
+        assert_eq!([running.earlier, it.open().earlier], [(); 2].map(|()| Some(disowned(2000).into())));
+
+        it.write_earlier(NAME, (disowned(2000), &none, Some((7 as Interval, disowned(3), &none))));
+        let beyond_a_stuck_interval = [(0, disowned(2000).into()), (7, disowned(3).into())];
+        assert_eq!(it.open().earlier, Some(Discounts::Since(beyond_a_stuck_interval.into())));
+
+        it.write_earlier(COPY_NAME, disowned(2000));
+        it.rot(NAME, 30);
+        assert_eq!(it.open().earlier, Some(disowned(2000).into()));
+        assert!(!it.judge(2000, true).is_waiting() && it.open().earlier.is_none());
     }
 
     #[test]
     fn a_file_that_spares_a_district_opens_and_no_round_does_until_the_register_is_read() {
-        let (hill, none) = (Spared::from(["Hill".into()]), Spared::new());
-        let later = Some((7 as Interval, mass(), &hill));
-        for contents in [(mass(), &hill, None), (mass(), &none, later)] {
-            let folder = tempfile::tempdir().unwrap();
-            let open = || Disownings::open(folder.path(), &folder.path().join("operator.key"));
-            let bytes = wire::encode_versioned(&(&contents, wire::digest(CHECKSUM, &contents)));
-            std::fs::write(folder.path().join(NAME), bytes).unwrap();
-            for _restart in 0..2 {
-                let it = open();
-                assert!(it.must_wait() && it.accepted.all["Harbour"] == mass()["Harbour"]);
-            }
-            open().take(mass().into(), |_| false);
-            assert!(!open().must_wait());
+        let (hill, none) = (BTreeSet::from(["Hill"]), BTreeSet::new());
+        let later = Some((7 as Interval, disowned(2000), &hill));
+        for contents in [(disowned(2000), &hill, None), (disowned(2000), &none, later)] {
+            let it = Machine::new();
+            it.write_earlier(NAME, contents);
+            assert!(it.open().earlier.is_none() && !it.judge(2000, true).is_waiting());
         }
     }
 
     #[test]
     fn a_file_from_before_there_were_checksums_is_taken_over() {
-        let folder = tempfile::tempdir().unwrap();
-        std::fs::create_dir(folder.path().join("data")).unwrap();
-        std::fs::write(folder.path().join("data").join(NAME), wire::encode_versioned(&mass())).unwrap();
-        assert!(start(folder.path()).unconfirmed.is_none());
-        assert_eq!(read(&folder.path().join(COPY_NAME)), Some(mass().into()));
+        let it = Machine::new();
+        fs::write(it.path(NAME), wire::encode_versioned(&disowned(2000))).unwrap();
+        assert_eq!(it.open().earlier, Some(disowned(2000).into()));
+        assert!(!it.judge(2000, true).is_waiting());
+        assert_eq!(unseal(TAG, &fs::read(it.path(COPY_NAME)).unwrap()), Some(disowned(2000)));
     }
 }

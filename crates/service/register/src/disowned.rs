@@ -17,7 +17,7 @@ const NAMED_MAX: usize = 10;
 const MASS_PERCENT: u64 = 5;
 const MASS_METERS: u64 = 1_000;
 
-type ByDistrict = BTreeMap<String, BTreeSet<MeterId>>;
+pub(crate) type ByDistrict = BTreeMap<String, BTreeSet<MeterId>>;
 
 /// How the whole roster stands against a register.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,20 +51,6 @@ impl RosterCheck {
         Self { by_district, planned, exposed, unregistered }
     }
 
-    /// Adds each meter to the district that `later` gives it, if it has other keys there than in the roster that was
-    /// `checked`. In an overlap the former keys count in that district.
-    pub fn follow_moves(mut self, checked: &Registry, later: &Registry) -> Self {
-        let key = |registry: &Registry, meter| Some(registry.find(meter)?.row?.signing_key);
-        for meter in Vec::from_iter(self.by_district.values().flatten().copied()) {
-            if let Some(record) = later.find(meter).filter(|it| it.row.is_some())
-                && key(checked, meter) != key(later, meter)
-            {
-                self.by_district.entry(record.district.to_owned()).or_default().insert(meter);
-            }
-        }
-        self
-    }
-
     /// How many enrolled meters the register disowns, and does not plan.
     pub fn disowned(&self) -> u64 {
         self.meters().count() as u64
@@ -75,15 +61,11 @@ impl RosterCheck {
         self.by_district.values().flatten().copied().filter(|meter| !self.planned.contains(meter))
     }
 
-    /// The meters that are to give no cover in each district: all that this check or the `others` have found.
+    /// The meters that are to give no cover in each district.
     ///
     /// Districts that are not exposed count too, since a few meters in each of many can fill the pool.
-    pub fn discounts<'a>(&self, others: impl IntoIterator<Item = &'a Self>) -> ByDistrict {
-        let mut discounts = self.by_district.clone();
-        for (name, other) in others.into_iter().flat_map(|check| &check.by_district) {
-            discounts.entry(name.clone()).or_default().extend(other);
-        }
-        discounts
+    pub fn discounts(&self) -> &ByDistrict {
+        &self.by_district
     }
 
     /// What the operator should be told. It goes to the log, and so names no meter.

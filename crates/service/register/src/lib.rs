@@ -4,7 +4,8 @@
 //! confirms, within limits that hold whatever a register says. All else waits in a [`Review`] until a person gives
 //! an [`Approval`].
 //!
-//! The roster itself is held against the register too, in a [`RosterCheck`].
+//! The roster itself is held against the register too, in a [`RosterCheck`]. A [`Snapshot`] of the register tells which
+//! meters give no cover under each roster.
 //!
 //! The utility works out its rows from the roster that it wants, in a [`Plan`].
 //!
@@ -19,6 +20,7 @@ mod register;
 mod review;
 pub mod roster_csv;
 mod row;
+mod snapshot;
 mod turns;
 mod wanted;
 
@@ -30,4 +32,5 @@ pub use disowned::{RosterCheck, is_mass_disowning};
 pub use register::Register;
 pub use review::{Review, WaitingRow};
 pub use row::RowChange;
+pub use snapshot::{Snapshot, TermCheck};
 pub use wanted::{Miss, Plan, Situation, is_swap};

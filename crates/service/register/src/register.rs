@@ -3,22 +3,29 @@
 use crate::RowChange;
 use crate::roster_csv::{self, Row, Status};
 use anyhow::{Context, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::application::Objection;
 use gridsum_protocol::label::Label;
-use gridsum_protocol::roster::{DISTRICTS_MAX, Enrolment};
+use gridsum_protocol::roster::{Class, DISTRICTS_MAX, Enrolment};
 use gridsum_sheet::composed;
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
+use std::sync::LazyLock;
 
 /// A line without keys can be two bytes long, and takes as much memory as any other. So only this many are taken.
 const KEYLESS_LINES_MAX: usize = 4_000_000;
 
-/// What a register says of each meter that it names. It takes some 90 bytes a meter.
-#[derive(Debug)]
+/// It is the same throughout a run, so that a register which has not changed is equal to the last.
+static SALT: LazyLock<[u8; 16]> = LazyLock::new(rand::random);
+
+/// What a register says of each meter that it names. It takes 24 bytes a meter.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Register {
+    /// Whoever knew it could search for two devices with the same [`Keys`].
+    salt: [u8; 16],
     /// In rising order of meter.
     entries: Vec<(MeterId, Entry)>,
     /// The devices that are to replace installed ones, in the same order.
@@ -27,9 +34,12 @@ pub struct Register {
     districts: BTreeMap<String, u32>,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+/// A digest of a device's two keys.
+type Keys = [u8; 11];
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum Entry {
-    Installed(u32, Enrolment),
+    Installed(u32, Class, Keys),
     /// The district, the class or a key is missing, so the utility could supply its own.
     Incomplete,
     Removed,
@@ -63,7 +73,7 @@ impl Register {
                         let number = *districts.entry(composed(district).into_owned()).or_insert(next);
                         *districts.entry(district.to_owned()).or_insert(number)
                     });
-                    Entry::Installed(number, enrolment)
+                    Entry::Installed(number, enrolment.class, keys(&SALT, &enrolment))
                 }
                 Err(_) => Entry::Incomplete,
             };
@@ -77,21 +87,26 @@ impl Register {
         })?;
         ensure!(!entries.is_empty(), "it names no meter");
         for entries in [&mut entries, &mut planned] {
+            entries.shrink_to_fit();
             entries.sort_unstable_by_key(|(meter, _)| *meter);
             if let Some(pair) = entries.windows(2).find(|pair| pair[0].0 == pair[1].0) {
                 bail!("it names meter {} twice", Label(pair[0].0));
             }
         }
-        Ok(Self { entries, planned, districts })
+        Ok(Self { salt: *SALT, entries, planned, districts })
     }
 
     /// Whether this is the device that is to replace a meter which is installed in the same district. It is still in
     /// somebody's van, so it is disowned until the register says that it is installed.
     pub(crate) fn plans(&self, district: &str, row: &Enrolment) -> bool {
-        let Some(Entry::Installed(number, planned)) = find(&self.planned, row.meter) else { return false };
-        planned == row
-            && self.districts.get(district) == Some(number)
-            && matches!(self.entry(row.meter), Some(Entry::Installed(home, _)) if home == number)
+        find(&self.planned, row.meter).is_some_and(|planned| self.gives(planned, district, row))
+            && matches!(self.entry(row.meter), Some(Entry::Installed(home, ..)) if self.districts.get(district) == Some(home))
+    }
+
+    /// Whether an entry has just this district, class and pair of keys.
+    fn gives(&self, entry: &Entry, district: &str, row: &Enrolment) -> bool {
+        let number = self.districts.get(district);
+        number.is_some_and(|number| *entry == Entry::Installed(*number, row.class, keys(&self.salt, row)))
     }
 
     /// Whether it says that a meter is removed, has other keys, or is not in `district` if one is given. Whoever has
@@ -99,8 +114,8 @@ impl Register {
     pub(crate) fn disowns(&self, district: Option<&str>, row: &Enrolment) -> bool {
         match self.entry(row.meter) {
             Some(Entry::Removed) => true,
-            Some(Entry::Installed(number, known)) => {
-                (known.signing_key, known.exchange_key) != (row.signing_key, row.exchange_key)
+            Some(Entry::Installed(number, _, known)) => {
+                *known != keys(&self.salt, row)
                     || district.is_some_and(|name| self.districts.get(name) != Some(number))
             }
             Some(Entry::Incomplete) | None => false,
@@ -121,15 +136,17 @@ impl Register {
         match (row, self.entry(row.meter()).ok_or(Objection::Unregistered)?) {
             (RowChange::Remove(_), Entry::Removed) => Ok(()),
             (RowChange::Remove(_), _) => Err(Objection::StillRegistered),
-            (RowChange::Enrol(district, row), Entry::Installed(number, registered))
-                if self.districts.get(district) == Some(number) && row == registered =>
-            {
-                Ok(())
-            }
+            (RowChange::Enrol(district, row), entry) if self.gives(entry, district, row) => Ok(()),
             (RowChange::Enrol(district, row), _) if self.plans(district, row) => Ok(()),
             (RowChange::Enrol(..), _) => Err(Objection::NotAsRegistered),
         }
     }
+}
+
+fn keys(salt: &[u8; 16], row: &Enrolment) -> Keys {
+    let digest =
+        gridsum_crypto::hash("gridsum/1 registered keys", &[salt, &row.signing_key.0, &row.exchange_key.0]);
+    std::array::from_fn(|at| digest.0[at])
 }
 
 fn find(entries: &[(MeterId, Entry)], meter: MeterId) -> Option<&Entry> {

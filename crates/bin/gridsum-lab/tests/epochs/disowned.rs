@@ -3,7 +3,10 @@
 use crate::deployment::{Deployment, eventually, own_keys, reports, row};
 use crate::stalls::metric;
 use gridsum_client::now_ms;
+use gridsum_node::worker::ByTerm;
 use gridsum_protocol::totals::Statement;
+use gridsum_protocol::{Hash, wire};
+use gridsum_register::Snapshot;
 use rustix::process::Signal;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -68,10 +71,9 @@ fn a_node_that_was_down_while_a_removal_took_effect_keeps_its_counts_for_the_int
     it.write("register.csv", gone + &rows(6..150));
     FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
     start(&mut it);
-    let (log, counts) = (it.path("logs/1"), it.path("op1/data/disowned-meters"));
+    let (log, counts) = (it.path("logs/1"), it.path("op1/data/register-snapshot"));
     let warnings = || std::fs::read_to_string(&log).unwrap().matches("the register lacks").count();
     eventually("the first check", || warnings() > 0);
-    let before = std::fs::read(&counts).unwrap();
     let said = std::fs::read_to_string(&log).unwrap();
     assert!(said.contains("5 enrolled meter(s) are removed") && !said.contains("1, 2, 3, 4, 5"), "{said}");
     let named = std::fs::read_to_string(it.path("op1/data/disowned-meters.txt")).unwrap();
@@ -81,11 +83,15 @@ fn a_node_that_was_down_while_a_removal_took_effect_keeps_its_counts_for_the_int
     let holds_from = it.amend("roster change --remove gone.csv");
     FOUR.iter().for_each(|&operator| it.kill_node((operator, 0)));
     // On a machine that is too slow for this, no interval from before the removal is left open.
-    let (is_in_time, warned) = (it.next_interval() < holds_from, warnings());
+    let is_in_time = it.next_interval() < holds_from;
     eventually("the removal to hold", || !is_in_time || it.next_interval() > holds_from + 1);
+    let before = std::fs::read(&counts).unwrap();
     it.start_node((1, 0));
-    eventually("the check after the restart", || warnings() > warned);
-    assert!(!is_in_time || std::fs::read(&counts).unwrap() == before, "the removed meters are cover again");
+    eventually("the check after the restart", || std::fs::read(&counts).unwrap() != before);
+    let (snapshot, ..): (Snapshot, ByTerm, Hash) =
+        wire::decode_versioned(&std::fs::read(&counts).unwrap()).unwrap();
+    let is_kept = || snapshot.terms[&0].disowned["Harbour"] == (1..=5).collect();
+    assert!(!is_in_time || is_kept(), "the removed meters are cover again");
 }
 
 #[test]
@@ -269,9 +275,26 @@ fn nor_a_new_home_that_is_approved_while_they_cannot_be_read() {
     assert!(one_home.is_barred(), "{one_home:?}");
 }
 
-/// Its register goes after the first check, which keeps the node as it would otherwise be only until the next interval.
+/// These nodes lose their data folders, and read this register once, before they hear of any change.
+fn wipe(it: &mut Deployment, wiped: &[usize], register: String) {
+    let others =
+        Vec::from_iter(FOUR.into_iter().filter(|it| !wiped.contains(it)).map(|operator| (operator, 0)));
+    it.write("register.csv", register);
+    for &operator in wiped {
+        it.kill_node((operator, 0));
+        std::fs::remove_dir_all(it.path(&format!("op{operator}/data"))).unwrap();
+        it.set(operator, "register = '../register.csv'");
+    }
+    others.iter().for_each(|&place| it.signal(place, Signal::STOP));
+    others.iter().for_each(|&place| it.await_stop(place));
+    wiped.iter().for_each(|&operator| it.start_node((operator, 0)));
+    let has_checked = |operator| it.path(&format!("op{operator}/data/disowned-meters")).exists();
+    eventually("the first checks", || wiped.iter().all(has_checked));
+    std::fs::remove_file(it.path("register.csv")).unwrap();
+    others.iter().for_each(|&place| it.signal(place, Signal::CONT));
+}
+
 #[test]
-#[should_panic(expected = "known issue: blank-node-checks-old-roster")]
 fn a_wiped_node_is_not_ready_before_it_has_checked_the_meters_that_were_enrolled_later() {
     let rows = String::from_iter((1..=60).map(|it| row(it, "Harbour", it)));
     let mut it = Deployment::found(&FOUR, rows.clone(), "--interval 2s --cutoff 2s --notice 3");
@@ -280,17 +303,24 @@ fn a_wiped_node_is_not_ready_before_it_has_checked_the_meters_that_were_enrolled
     let holds_from = it.amend("roster change --enrol later.csv");
     it.publication(holds_from);
 
-    it.kill_node((1, 0));
-    std::fs::remove_dir_all(it.path("op1/data")).unwrap();
-    it.write("register.csv", rows + "61,,,,,removed\n");
-    it.set(1, "register = '../register.csv'");
-    (2..=4).for_each(|operator| it.signal((operator, 0), Signal::STOP));
-    (2..=4).for_each(|operator| it.await_stop((operator, 0)));
-    it.start_node((1, 0));
-    eventually("the first check", || it.path("op1/data/disowned-meters").exists());
-    std::fs::remove_file(it.path("register.csv")).unwrap();
-    (2..=4).for_each(|operator| it.signal((operator, 0), Signal::CONT));
-
+    wipe(&mut it, &[1], rows + "61,,,,,removed\n");
     eventually("the node", || it.is_ready((1, 0)));
-    assert_eq!(metric(&it, 1, "gridsum_meters_disowned"), 1, "known issue: blank-node-checks-old-roster");
+    assert_eq!(metric(&it, 1, "gridsum_meters_disowned"), 1);
+}
+
+/// Twelve homes have new devices, so the register disowns them under the first roster.
+#[test]
+fn wiped_nodes_disown_no_meter_for_a_row_that_has_since_been_changed() {
+    let rows = |meters: RangeInclusive<u64>, name| String::from_iter(meters.map(|it| row(it, name, it)));
+    let swapped = String::from_iter((1..=12).map(|it| row(it, "Harbour", it + 100)));
+    let mut it =
+        Deployment::found(&FOUR, swapped + &rows(13..=60, "Harbour"), "--interval 2s --cutoff 2s --notice 3");
+    start(&mut it);
+    it.write("swaps.csv", rows(1..=12, "Harbour"));
+    let holds_from = it.amend("roster change --enrol swaps.csv --at-once");
+    it.publication(holds_from);
+
+    wipe(&mut it, &[1, 2, 3], rows(1..=60, "Harbour"));
+    eventually("the nodes", || FOUR.iter().all(|&operator| it.is_ready((operator, 0))));
+    assert_eq!(statement_of(&it, 1..=60).wh(), Some((1..=60).sum()));
 }

@@ -2,25 +2,40 @@
 
 use gridsum_aggregator::Disowned;
 use gridsum_protocol::Interval;
+use gridsum_protocol::history::History;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// The meters that give no cover, in every interval whose lane has yet to begin.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Discounts {
-    /// Under all their rosters.
-    pub all: Arc<Disowned>,
-    /// An interval from which on there are fewer, and those. The rest count only under a stuck interval's roster.
-    pub later: Option<(Interval, Arc<Disowned>)>,
+/// Some meters for each term, by its first interval.
+pub type ByTerm = BTreeMap<Interval, Arc<Disowned>>;
+
+/// The meters that give no cover.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Discounts {
+    /// In each term whose roster has been checked. No round opens in any other.
+    ByTerm(ByTerm),
+    /// From each of these intervals on, whatever the roster.
+    Since(BTreeMap<Interval, Arc<Disowned>>),
 }
 
 impl Discounts {
-    pub(crate) fn of(&self, interval: Interval) -> &Arc<Disowned> {
-        self.later.as_ref().filter(|(from, _)| interval >= *from).map_or(&self.all, |(_, later)| later)
+    pub(crate) fn of(&self, history: &History, interval: Interval) -> Option<&Arc<Disowned>> {
+        match self {
+            Self::ByTerm(terms) => terms.get(&history.term_of(interval)),
+            Self::Since(starts) => starts.range(..=interval).next_back().map(|(_, disowned)| disowned),
+        }
     }
 }
 
 impl From<Disowned> for Discounts {
     fn from(disowned: Disowned) -> Self {
-        Self { all: disowned.into(), later: None }
+        Self::Since([(0, disowned.into())].into())
+    }
+}
+
+/// That of a worker without a register.
+impl Default for Discounts {
+    fn default() -> Self {
+        Disowned::new().into()
     }
 }

@@ -110,6 +110,8 @@ pub(super) struct Grounds {
     pub confirmation: Option<Confirmation>,
     /// What its operator's register disowns, by district.
     pub discounts: Discounts,
+    /// Whether it newly disowns a mass of meters.
+    pub is_mass: bool,
     pub awaits_confirmation: bool,
     pub awaits_register: bool,
 }
@@ -203,20 +205,23 @@ impl Membership {
         self.grounds.borrow().awaits_confirmation
     }
 
-    /// Whether the operator has a register, and this worker has no check of it.
+    /// Whether the operator has a register, and this worker has no snapshot of it.
     pub(crate) fn awaits_register(&self) -> bool {
         self.grounds.borrow().awaits_register
     }
 
-    /// Whether new rounds wait for either of those.
-    pub(crate) fn holds_rounds_back(&self) -> bool {
-        let grounds = self.grounds.borrow();
-        grounds.awaits_confirmation || grounds.awaits_register
+    /// Whether the register lets an unpublished interval have a round. A lane that names no meter vouches for all.
+    /// A mass holds back only rounds that are new.
+    pub(crate) fn may_open(&self, interval: Interval, is_new: bool) -> bool {
+        let is_held = |grounds: &Grounds| (grounds.is_mass && is_new) || grounds.awaits_register;
+        let is_held = is_held(&self.grounds.borrow());
+        !is_held && self.disowned(interval).is_some()
     }
 
-    /// Which meters the operator's register disowns in an interval.
-    pub(crate) fn disowned(&self, interval: Interval) -> Arc<Disowned> {
-        self.grounds.borrow().discounts.of(interval).clone()
+    /// Which meters the operator's register disowns in an interval, if its roster has been checked.
+    pub(crate) fn disowned(&self, interval: Interval) -> Option<Arc<Disowned>> {
+        let history = self.configuration.borrow().history.clone();
+        self.grounds.borrow().discounts.of(&history, interval).cloned()
     }
 
     /// The committee in charge of an interval, as far as this worker knows.

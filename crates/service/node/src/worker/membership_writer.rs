@@ -51,17 +51,18 @@ impl MembershipWriter {
         self.grounds.send_modify(|grounds| grounds.coming_seats = seats);
     }
 
-    /// Says how many meters are to give no cover, in the intervals whose lanes have yet to begin.
+    /// Says which meters are to give no cover, in the intervals whose lanes have yet to begin.
     pub fn disown(&self, discounts: Discounts) {
         self.grounds.send_modify(|grounds| grounds.discounts = discounts);
     }
 
-    /// Says whether a mass disowning waits for the operator. Meanwhile no round opens, and reports wait on disk.
-    pub fn await_confirmation(&self, is_awaited: bool) {
-        self.grounds.send_modify(|grounds| grounds.awaits_confirmation = is_awaited);
+    /// Says whether the register disowns a mass of meters, and whether the operator is asked about that. Meanwhile no round
+    /// opens, and reports wait on disk.
+    pub(crate) fn note_mass(&self, is_mass: bool, is_asked: bool) {
+        self.grounds.send_modify(|it| (it.is_mass, it.awaits_confirmation) = (is_mass, is_asked));
     }
 
-    /// The same for the first check of the register.
+    /// Says whether rounds wait for a first snapshot of the register.
     pub fn await_register(&self, is_awaited: bool) {
         self.grounds.send_modify(|grounds| grounds.awaits_register = is_awaited);
     }

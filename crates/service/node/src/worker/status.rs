@@ -113,10 +113,10 @@ impl<E: Runtime> Worker<E> {
     /// on this worker.
     pub(super) fn has_its_rounds(&self) -> Result<(), String> {
         if self.membership.awaits_confirmation() {
-            return Err(crate::disowned_file::UNCONFIRMED.into());
+            return Err(crate::disowner::UNCONFIRMED.into());
         }
         if self.membership.awaits_register() {
-            return Err(crate::disowned_file::UNREAD.into());
+            return Err(crate::disowner::UNREAD.into());
         }
         let (configuration, withheld) = (self.membership.configuration(), self.withheld.borrow());
         if withheld.settled + 1 < configuration.settled {
@@ -132,6 +132,9 @@ impl<E: Runtime> Worker<E> {
                 "it can open no more intervals until interval {} is published; run `gridsum status`",
                 configuration.settled
             ));
+        }
+        if !self.membership.may_open(configuration.foreseen, true) {
+            return Err(crate::disowner::UNCHECKED.into());
         }
         if let Some(interval) = withheld.crowded_out.last() {
             return Err(format!(

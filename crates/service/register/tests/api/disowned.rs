@@ -1,16 +1,10 @@
 //! Meters that are still enrolled, though the register says that they are gone or have other keys.
 
-use crate::operator::{OWN_KEYS, Operator, RULE, Row, pieces, register, removals, signed_for};
-use gridsum_protocol::amendment::Change;
+use crate::operator::{OWN_KEYS, Operator, RULE, register, removals, rows, signed_for};
 use gridsum_protocol::application::Objection::*;
 use gridsum_protocol::cover::Count;
 use gridsum_protocol::registry::Registry;
 use gridsum_register::{Basis, Register, RosterCheck};
-use std::ops::Range;
-
-fn rows(meters: Range<u64>, district: &'static str, keys: u8) -> Vec<Row> {
-    meters.map(|meter| (meter, Some((district, keys)))).collect()
-}
 
 fn check(operator: &Operator, register: &Register) -> RosterCheck {
     RosterCheck::of(&Registry::new(&operator.roster()), register, operator.rule)
@@ -149,7 +143,7 @@ fn a_few_disowned_meters_in_each_of_many_districts_give_the_pool_no_cover() {
     operator.rule.coverage_min_percent = 4;
     let found = check(&operator, &register(&removals((0..17).chain(1000..1016).chain(2000..2016))));
     assert_eq!((found.disowned(), found.exposed.len()), (49, 0));
-    let discounts = found.discounts(None);
+    let discounts = found.discounts();
     let with_one_home = [("Harbour", 18), ("Hill", 16), ("Valley", 16)].map(|(name, counted)| {
         (Count { counted, enrolled: 400 }, discounts.get(name).map_or(0, |it| it.len() as u64))
     });
@@ -160,22 +154,9 @@ fn a_few_disowned_meters_in_each_of_many_districts_give_the_pool_no_cover() {
 #[test]
 fn meters_give_no_cover_if_the_utility_has_taken_away_nine_tenths_of_a_district() {
     let register = register(&[removals(0..49), rows(49..55, "Harbour", OWN_KEYS)].concat());
-    let discount =
-        check(&Operator::new(&[("Harbour", 55)]), &register).discounts(None)["Harbour"].len() as u64;
+    let discount = check(&Operator::new(&[("Harbour", 55)]), &register).discounts()["Harbour"].len() as u64;
     let fates = RULE.apply_discounting([(Count { counted: 50, enrolled: 55 }, discount)]).fates;
     assert!(!fates[0].is_in_system_total(), "one home and 49 in a depot get a total");
-}
-
-#[test]
-fn former_keys_give_no_cover_in_the_district_that_their_meters_have_moved_to() {
-    let mut operator = Operator::new(&[("Harbour", 100), ("Hill", 100)]);
-    let moves = [rows(1000..1049, "Harbour", 2), rows(1049..1060, "Harbour", OWN_KEYS)].concat();
-    let (register, before) = (register(&moves), operator.roster());
-    operator.adopted.extend(pieces(&moves).into_iter().map(Change::Roster));
-    let (after, former) = (operator.roster(), Registry::new(&before));
-    let present = RosterCheck::of(&former, &register, RULE).follow_moves(&former, &Registry::new(&after));
-    let discounts = check(&operator, &register).discounts(Some(&present));
-    assert_eq!(discounts.get("Harbour"), Some(&(1000..1049).collect()));
 }
 
 #[test]
@@ -207,25 +188,10 @@ fn a_whole_town_is_a_mass_however_small() {
     assert!(waits);
 }
 
-#[test]
-fn meters_whose_removal_is_not_yet_in_force_still_give_no_cover() {
-    let (mut operator, old) = (Operator::new(&[("Harbour", 150), ("Hill", 100)]), removals(0..49));
-    let register = register(&[&old[..], &removals([1000])].concat());
-    let present = check(&operator, &register);
-    operator.approve_by(Basis::Register(&register), &old);
-    operator.offer(Basis::Register(&register), &old);
-    let newest = check(&operator, &register);
-    let hill = ("Hill".to_owned(), [1000].into());
-    // Two of the removals need a second approval.
-    let left = Vec::from_iter(newest.discounts(None).into_iter().map(|(name, meters)| (name, meters.len())));
-    assert_eq!(left, [("Harbour".to_owned(), 2), ("Hill".to_owned(), 1)]);
-    assert_eq!(newest.discounts(Some(&present)), [("Harbour".to_owned(), (0..49).collect()), hill].into());
-}
-
 fn demand_no_cover(mut operator: Operator, register: &Register) {
     operator.offer(Basis::Register(register), &[]);
     let (found, roster) = (check(&operator, register), operator.roster());
-    let (held, discount) = (found.disowned(), found.discounts(None)["Harbour"].len() as u64);
+    let (held, discount) = (found.disowned(), found.discounts()["Harbour"].len() as u64);
     let with_one_home = Count { counted: held + 1, ..roster.districts()[0].count() };
     assert!(
         !RULE.apply_discounting([(with_one_home, discount)]).fates[0].is_in_system_total(),
@@ -237,14 +203,14 @@ fn demand_no_cover(mut operator: Operator, register: &Register) {
 #[should_panic(expected = "known issue: renaming-refuses-totals")]
 fn a_district_that_the_register_has_only_renamed_keeps_its_cover() {
     let found = check(&Operator::new(&[("Harbour", 100)]), &register(&rows(0..100, "Port", OWN_KEYS)));
-    assert!(found.discounts(None).is_empty(), "known issue: renaming-refuses-totals");
+    assert!(found.discounts().is_empty(), "known issue: renaming-refuses-totals");
 }
 
 /// A home may join them before the register can be read again.
 #[test]
 fn a_district_that_has_gone_whole_to_a_depot_is_no_cover_for_a_new_home() {
     let found = check(&Operator::new(&[("Harbour", 50)]), &register(&rows(0..50, "Depot", OWN_KEYS)));
-    let discount = found.discounts(None).get("Harbour").map_or(0, |it| it.len() as u64);
+    let discount = found.discounts().get("Harbour").map_or(0, |it| it.len() as u64);
     assert!(
         !RULE.apply_discounting([(Count { counted: 51, enrolled: 51 }, discount)]).fates[0]
             .is_in_system_total()
@@ -265,7 +231,7 @@ fn meters_in_a_depot_give_no_cover_whatever_the_register_says_of_the_last_home()
         rows(99..100, "Depot", 2),
     ] {
         let found = check(&operator, &register(&[&rows(0..99, "Depot", OWN_KEYS)[..], &rest].concat()));
-        assert!(found.discounts(None)["Harbour"].is_superset(&(0..99).collect()), "{rest:?}");
+        assert!(found.discounts()["Harbour"].is_superset(&(0..99).collect()), "{rest:?}");
     }
 }
 
@@ -273,6 +239,6 @@ fn meters_in_a_depot_give_no_cover_whatever_the_register_says_of_the_last_home()
 fn an_export_that_respells_every_district_is_a_mass() {
     let operator = Operator::new(&[("Harbour", 20), ("Hill", 20)]);
     let respelt = register(&[rows(0..20, "HARBOUR", OWN_KEYS), rows(1000..1020, "HILL", OWN_KEYS)].concat());
-    let found = check(&operator, &respelt).discounts(None);
+    let found = check(&operator, &respelt).discounts().clone();
     assert!(gridsum_register::is_mass_disowning(&Default::default(), &found, 40));
 }

@@ -7,5 +7,6 @@ mod disowned;
 mod limits;
 mod operator;
 mod registers;
+mod snapshots;
 mod utility_alone;
 mod wanted;

@@ -121,6 +121,10 @@ pub fn enrolment(meter: MeterId, keys: u8) -> Enrolment {
     }
 }
 
+pub fn rows(meters: std::ops::Range<u64>, district: &'static str, keys: u8) -> Vec<Row> {
+    meters.map(|meter| (meter, Some((district, keys)))).collect()
+}
+
 pub fn removals(meters: impl IntoIterator<Item = MeterId>) -> Vec<Row> {
     meters.into_iter().map(|meter| (meter, None)).collect()
 }

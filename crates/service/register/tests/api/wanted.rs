@@ -412,7 +412,7 @@ fn a_planned_device_is_enrolled_unattended_but_gives_no_cover_until_the_register
     );
     assert_eq!(operator.offer(Basis::Register(&register), &[(7, Some(("Harbour", 2)))]), [None]);
     let in_the_van = check(&operator, &register);
-    assert_eq!(in_the_van.discounts(None), [("Harbour".into(), [7].into())].into());
+    assert_eq!(*in_the_van.discounts(), [("Harbour".into(), [7].into())].into());
     assert_eq!(in_the_van.disowned(), 0, "nobody is paged for it");
 
     let fitted = installed((0..200).filter(|meter| *meter != 7)) + &line(7, 2, "installed", None);

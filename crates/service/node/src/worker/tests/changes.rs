@@ -10,7 +10,7 @@ use super::{parts, unsigned_totals};
 use crate::Participation;
 use crate::net::{AmendmentMessage, ArchiveMessage, Envelope, Inbox, Transport, Waiting};
 use crate::store::AmendmentStore;
-use crate::worker::{Confirmation, MembershipWriter, Parts, Preparation, Worker};
+use crate::worker::{Confirmation, Discounts, MembershipWriter, Parts, Preparation, Worker};
 use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, FaultConfig, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Supervisor};
@@ -139,15 +139,25 @@ fn a_worker_that_catches_up_needs_no_seat_for_each_change_that_it_missed() {
     });
 }
 
-/// The test with real nodes shows this only on a machine that kills them within the notice.
 #[test]
-fn disowned_meters_are_counted_under_the_roster_of_the_first_interval_that_is_not_settled() {
+fn no_round_opens_under_a_roster_that_has_not_been_held_against_the_register() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
-        it.hand_over(&it.successor().sign().unwrap()).await;
+        let checked =
+            |terms: &[Interval]| Discounts::ByTerm(terms.iter().map(|it| (*it, Arc::default())).collect());
+        it.grounds.disown(checked(&[0]));
+        let motion = it.apply(0, 1).await;
+        it.certify(motion).await;
+        it.publish(0, Some(motion.last)).await;
         let from = it.committee.terms().notice_intervals;
-        let in_force = |settled| crate::registrar::in_force(&it.history(), settled, Some(from + 100));
-        assert_eq!([from - 1, from].map(in_force), [0, 1]);
+        it.grounds.take_seat(from, it.worker.membership.seat(0).unwrap());
+        it.wait(it.committee.schedule().cutoff(from) - it.worker.now()).await;
+        futures::future::join_all((1..from - 1).map(|interval| it.publish(interval, None))).await;
+        let has_round = |interval| it.worker.progress().contains_key(&interval);
+        assert_eq!([from - 1, from].map(has_round), [true, false]);
+        it.grounds.disown(checked(&[0, from]));
+        it.wait(500).await;
+        assert!(has_round(from));
     });
 }
 

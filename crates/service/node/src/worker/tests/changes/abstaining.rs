@@ -2,9 +2,7 @@
 
 use super::*;
 use crate::net::Abstentions;
-use crate::registrar::{Found, InForce, check_rosters};
 use gridsum_anchor::Client;
-use gridsum_protocol::roster::{Class, Enrolment, Roster};
 
 #[test]
 fn one_undecided_interval_does_not_hold_up_those_beyond_the_notice() {
@@ -150,65 +148,6 @@ fn no_abstention_rests_on_an_operators_word() {
         it.worker.participation().waive(&[], &[0], 0..0).await.unwrap();
         it.overtake().await;
         assert!(!it.has_abstained());
-    });
-}
-
-#[test]
-fn disowned_meters_are_counted_under_a_stuck_intervals_roster_only_until_its_lane_has_ended() {
-    Runner::default().start(async |context| {
-        let mut it = Scene::new(context).await;
-        let undeclared = |it: &Scene| it.worker.first_undeclared(&it.worker.membership.configuration());
-        it.hear_abstentions(0, &[2, 3, 4]).await;
-        assert_eq!(undeclared(&it), 0);
-        let beyond = it.overtake().await;
-        assert_eq!(undeclared(&it), beyond);
-    });
-}
-
-/// The check of a roster of meters 1 to `enrolled`, against a register in which those of `removed` are.
-fn check(history: &History, enrolled: u64, removed: &[u64], counts: InForce) -> Found {
-    let (key, class) = (gridsum_crypto::Point([1; 32]), Class::Household);
-    let row = |meter| ("Harbour", Enrolment { meter, class, signing_key: key, exchange_key: key });
-    let lines = String::from_iter(removed.iter().map(|meter| format!("{meter},,,,,removed\n")));
-    let csv = format!("meter,district,class,signing_key,exchange_key,status\n{lines}");
-    let register = gridsum_register::Register::parse(csv.as_bytes()).unwrap();
-    check_rosters(history, &Roster::new((1..=enrolled).map(row)).unwrap(), &register, counts)
-}
-
-/// Meter 1's row has ended since. It gives no cover in the stuck interval, in which this worker may yet begin its lane.
-#[test]
-fn the_rows_of_a_stuck_interval_that_is_sat_out_are_disowned_in_no_interval_beyond_it() {
-    Runner::default().start(async |context| {
-        let mut it = Scene::new(context).await;
-        let motion = it.apply(0, 1).await;
-        it.certify(motion).await;
-        it.publish(0, Some(motion.last)).await;
-
-        let (history, stuck, beyond) = (it.history(), 1, 100);
-        it.grounds
-            .disown(check(&history, 1, &[1], InForce::new(&history, stuck, beyond, Some(beyond))).discounts);
-        let disowned = |interval| it.worker.membership.disowned(interval).len();
-        assert_eq!([stuck, beyond, beyond + 1].map(disowned), [1, 0, 0]);
-    });
-}
-
-/// The removal of meter 1 is adopted, and the register hears of it during the notice.
-#[test]
-fn a_removal_is_a_mass_only_if_it_takes_most_of_the_roster_that_it_leaves() {
-    Runner::default().start(async |context| {
-        let mut it = Scene::new(context).await;
-        let motion = it.apply(0, 1).await;
-        it.certify(motion).await;
-        it.publish(0, Some(motion.last)).await;
-
-        let history = it.history();
-        let is_mass = |enrolled, removed| {
-            check(&history, enrolled, removed, InForce::new(&history, 1, 1, Some(1)))
-                .is_mass(&Default::default())
-        };
-        assert!(!is_mass(2, &[1]), "half of the town");
-        assert!(is_mass(3, &[1, 2]), "most of the roster in force");
-        assert!(is_mass(4, &[2, 3]), "most of the roster to come");
     });
 }
 
