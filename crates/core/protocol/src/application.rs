@@ -130,11 +130,13 @@ pub enum Objection {
     OverCeiling,
     /// The row adds to a district or moves a meter out of it, and the register disowns too many of those left there.
     Disowned,
+    /// The row renames a district in part, or to a name that the register does not give it.
+    Renaming,
 }
 
 impl Objection {
     /// Whether the row is put before the operator. Approving it overrules any such objection but [`Self::Disowned`],
-    /// which goes once the removals beside it are approved.
+    /// which goes once the removals beside it are approved, and [`Self::Renaming`].
     pub fn yields_to_approval(self) -> bool {
         !matches!(self, Self::NoChange | Self::Repeated | Self::RosterFull | Self::OverCeiling)
     }
@@ -159,6 +161,7 @@ impl std::fmt::Display for Objection {
             Self::Disowned => {
                 "THE DISTRICT KEEPS TOO MANY METERS THAT THE REGISTER SAYS ARE GONE OR HAVE OTHER KEYS"
             }
+            Self::Renaming => "A DISTRICT IS RENAMED ONLY WHOLE, ONCE THE REGISTER GIVES BOTH NAMES",
         })
     }
 }

@@ -40,7 +40,7 @@ impl RosterCheck {
         for record in register.known_meters().filter_map(|meter| registry.find(meter)) {
             let Some(row) = record.row else { continue };
             unregistered = unregistered.saturating_sub(1);
-            if register.disowns(Some(record.district), row) {
+            if register.disowns_among(registry.sizes(), record.district, row) {
                 found.entry(record.district).or_default().insert(row.meter);
                 planned.extend(register.plans(record.district, row).then_some(row.meter));
             }
@@ -108,8 +108,9 @@ impl RosterCheck {
         let mut counts = Sizes::from_iter(sizes.keys().map(before));
         for row in rows {
             let old = registry.find(row.meter()).and_then(|record| Some((record.district, record.row?)));
-            let ended =
-                old.filter(|(name, row)| register.disowns(Some(name), row)).map(|(name, _)| (name, -1));
+            let ended = old
+                .filter(|(name, row)| register.disowns_among(registry.sizes(), name, row))
+                .map(|(name, _)| (name, -1));
             let begun = match row {
                 // Only a person lets a meter into another district than the register's, and was told of that.
                 RowChange::Enrol(name, row) => {

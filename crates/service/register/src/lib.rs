@@ -17,6 +17,7 @@ mod assessment;
 mod ceiling;
 mod disowned;
 mod register;
+mod renaming;
 mod review;
 pub mod roster_csv;
 mod row;

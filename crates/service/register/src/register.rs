@@ -1,14 +1,16 @@
 //! A register of meters from a source other than the utility, such as a metering authority.
 
 use crate::RowChange;
+use crate::allowance::Sizes;
 use crate::roster_csv::{self, Row, Status};
 use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::application::Objection;
 use gridsum_protocol::label::Label;
-use gridsum_protocol::roster::{Class, DISTRICTS_MAX, Enrolment};
-use gridsum_sheet::composed;
+use gridsum_protocol::quoted::Quoted;
+use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, DISTRICTS_MAX, Enrolment};
+use gridsum_sheet::{composed, is_no_value};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
@@ -32,6 +34,8 @@ pub struct Register {
     planned: Vec<(MeterId, Entry)>,
     /// The number by which entries name each district.
     districts: BTreeMap<String, u32>,
+    /// Each spelling of a district's second name, with those of its first.
+    second_names: BTreeMap<String, [String; 2]>,
 }
 
 /// A digest of a device's two keys.
@@ -53,13 +57,14 @@ impl Register {
     }
 
     /// Reads CSV with the roster's columns, and a column `status` that says `removed` of a meter that is gone. A
-    /// meter's second line says `planned`, and gives the device that is to replace it.
+    /// meter's second line says `planned`, and gives the device that is to replace it. A column `also` gives a whole
+    /// district a second name, for a renaming.
     ///
     /// One bad line spoils it all, since the lines after a fault cannot be trusted to mean what they say.
     pub fn parse(csv: impl Read) -> anyhow::Result<Self> {
         let (mut entries, mut districts, mut keyless) = (Vec::new(), BTreeMap::new(), 0);
-        let mut planned = Vec::new();
-        roster_csv::read_register(csv, |row: Row, status| {
+        let (mut planned, mut seconds) = (Vec::new(), BTreeMap::new());
+        roster_csv::read_register(csv, |row: Row, status, also| {
             let entry = match row.resolve(None) {
                 _ if status == Status::Removed => Entry::Removed,
                 Ok((district, enrolment)) => {
@@ -73,6 +78,10 @@ impl Register {
                         let number = *districts.entry(composed(district).into_owned()).or_insert(next);
                         *districts.entry(district.to_owned()).or_insert(number)
                     });
+                    let (_, second) =
+                        seconds.entry(number).or_insert_with(|| (district.to_owned(), also.to_owned()));
+                    ensure!(second == also, "the lines of {} differ in the column `also`", Quoted(district));
+                    ensure!(also.len() <= DISTRICT_NAME_MAX, "a name has at most {DISTRICT_NAME_MAX} bytes");
                     Entry::Installed(number, enrolment.class, keys(&SALT, &enrolment))
                 }
                 Err(_) => Entry::Incomplete,
@@ -93,7 +102,21 @@ impl Register {
                 bail!("it names meter {} twice", Label(pair[0].0));
             }
         }
-        Ok(Self { salt: *SALT, entries, planned, districts })
+        let (spellings, mut second_names) =
+            (|name: &str| [composed(name).into_owned(), name.to_owned()], BTreeMap::new());
+        for (number, (first, second)) in
+            seconds.iter().filter(|(_, (_, it))| !it.is_empty() && !is_no_value(it))
+        {
+            for name in spellings(second).into_iter().filter(|_| composed(first) != composed(second)) {
+                ensure!(
+                    *districts.entry(name.clone()).or_insert(*number) == *number,
+                    "{} is the name of two districts; to swap names, go by way of a third",
+                    Quoted(&name)
+                );
+                second_names.insert(name, spellings(first));
+            }
+        }
+        Ok(Self { salt: *SALT, entries, planned, districts, second_names })
     }
 
     /// Whether this is the device that is to replace a meter which is installed in the same district. It is still in
@@ -120,6 +143,22 @@ impl Register {
             }
             Some(Entry::Incomplete) | None => false,
         }
+    }
+
+    /// The same, in a roster whose districts have these `sizes`. A second name counts for nothing beside the first, since the
+    /// utility could otherwise choose which meters go by which.
+    pub(crate) fn disowns_among(&self, sizes: &Sizes, district: &str, row: &Enrolment) -> bool {
+        let mut first = self.second_names.get(district).into_iter().flatten();
+        self.disowns(Some(district), row)
+            || (first.any(|name| sizes.contains_key(&**name))
+                && matches!(self.entry(row.meter), Some(Entry::Installed(..))))
+    }
+
+    /// The two names of each district that has them.
+    pub(crate) fn pairs(&self) -> impl Iterator<Item = [&str; 2]> {
+        self.second_names
+            .iter()
+            .flat_map(|(second, first)| first.iter().map(move |first| [first.as_str(), second]))
     }
 
     /// The meters that it gives in full, or says are removed.

@@ -66,7 +66,7 @@ impl Snapshot {
     ) -> TermCheck {
         let (count, oldest) = (in_force(history, term), history.former_term(term).unwrap_or(term));
         let registry = history.registry(first, count);
-        // Every other meter has just the row that the newest roster gives it.
+        // Every other meter stands as it does in the newest roster, unless a second name counts only there.
         let changed =
             BTreeSet::from_iter(rows_since(history, in_force(history, oldest)).map(RowChange::meter));
         let former = (oldest != term).then(|| {
@@ -75,11 +75,15 @@ impl Snapshot {
         });
         let later = self.seen.filter(|seen| *seen < count).map(|seen| LaterRows::new(history, first, seen));
         let disowns = |district, row: &Enrolment| {
-            self.register.disowns(Some(district), row)
+            self.register.disowns_among(registry.sizes(), district, row)
                 && !later.as_ref().is_some_and(|later| later.spares(district, row, &self.register))
         };
         let mut disowned = BTreeMap::<_, BTreeSet<_>>::new();
-        for meter in newest.discounts().values().flatten().chain(&changed) {
+        let has_both = |pair: [&str; 2]| pair.iter().all(|name| registry.sizes().contains_key(name));
+        let rule = history.committee_chain().newest().terms().rule();
+        let whole =
+            self.register.pairs().any(has_both).then(|| RosterCheck::of(&registry, &self.register, rule));
+        for meter in whole.as_ref().unwrap_or(newest).discounts().values().flatten().chain(&changed) {
             let Some((district, row)) = registry.find(*meter).and_then(|it| Some((it.district, it.row?)))
             else {
                 continue;
@@ -120,7 +124,7 @@ impl<'a> LaterRows<'a> {
     fn spares(&self, district: &str, row: &Enrolment, register: &Register) -> bool {
         let then = self.then.find(row.meter).and_then(|it| Some((it.district, it.row?)));
         (self.keys.contains(&(row.meter, row.signing_key.0)) || then.is_some_and(|(_, then)| then == row))
-            && !then.is_some_and(|(district, row)| register.disowns(Some(district), row))
+            && !then.is_some_and(|(district, row)| register.disowns_among(self.then.sizes(), district, row))
             && !register.plans(district, row)
     }
 }

@@ -324,3 +324,18 @@ fn wiped_nodes_disown_no_meter_for_a_row_that_has_since_been_changed() {
     eventually("the nodes", || FOUR.iter().all(|&operator| it.is_ready((operator, 0))));
     assert_eq!(statement_of(&it, 1..=60).wh(), Some((1..=60).sum()));
 }
+
+#[test]
+fn a_district_that_is_renamed_has_its_total_before_and_after() {
+    let rows = |name| String::from_iter((1..=60).map(|it| row(it, name, it)));
+    let mut it = Deployment::found(&FOUR, rows("Harbour"), "--interval 2s --cutoff 2s --notice 3");
+    let header = "meter,district,class,signing_key,exchange_key,status,also\n".to_owned();
+    it.write("register.csv", header + &rows("Port").replace('\n', ",,Harbour\n"));
+    FOUR.iter().for_each(|&operator| it.set(operator, "register = '../register.csv'"));
+    start(&mut it);
+    let total = |it: &Deployment| Some(statement_of(it, 1..=60)).map(|it| (it.wh(), it.district.unwrap()));
+    assert_eq!(total(&it), Some((Some(1830), "Harbour".into())));
+    it.write("renaming.csv", rows("Port"));
+    it.publication(it.amend("roster change --enrol renaming.csv"));
+    assert_eq!(total(&it), Some((Some(1830), "Port".into())));
+}

@@ -223,18 +223,21 @@ impl MeterList {
     }
 }
 
-/// Gives each line of a register, and its status.
+/// Gives each line of a register, its status, and its cell in the column `also`.
 ///
 /// A register's keys are only ever compared with keys that have been checked, so a node spends no time on them.
 pub(crate) fn read_register(
     csv: impl Read,
-    mut take: impl FnMut(Row, Status) -> anyhow::Result<()>,
+    mut take: impl FnMut(Row, Status, &str) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let (header, records) = open(csv)?;
     let layout = Layout::new(header.as_ref())?;
+    // It is none of the layout's columns, or a heading such as `DSO` would be taken for a slip.
+    let also = header.as_ref().map_or(Ok(None), |header| header.column("also"))?;
     for record in records {
         let line = Line { record: &record?, layout: &layout };
-        take(Row::parse(&line, false)?, line.status()?)?;
+        let also = also.and_then(|at| line.record.cells.get(at)).unwrap_or_default();
+        take(Row::parse(&line, false)?, line.status()?, also)?;
     }
     if !layout.has("status") {
         Status::may_be_absent(layout.unread_headings.iter().map(|it| &**it)).map_err(anyhow::Error::msg)?;

@@ -199,13 +199,6 @@ fn demand_no_cover(mut operator: Operator, register: &Register) {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: renaming-refuses-totals")]
-fn a_district_that_the_register_has_only_renamed_keeps_its_cover() {
-    let found = check(&Operator::new(&[("Harbour", 100)]), &register(&rows(0..100, "Port", OWN_KEYS)));
-    assert!(found.discounts().is_empty(), "known issue: renaming-refuses-totals");
-}
-
 /// A home may join them before the register can be read again.
 #[test]
 fn a_district_that_has_gone_whole_to_a_depot_is_no_cover_for_a_new_home() {

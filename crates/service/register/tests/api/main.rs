@@ -7,6 +7,7 @@ mod disowned;
 mod limits;
 mod operator;
 mod registers;
+mod renaming;
 mod snapshots;
 mod utility_alone;
 mod wanted;

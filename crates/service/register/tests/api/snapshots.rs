@@ -12,21 +12,21 @@ use gridsum_protocol::{Hash, Interval, Threshold};
 use gridsum_register::{Register, RowChange, Snapshot, TermCheck};
 use std::sync::Arc;
 
-struct Town {
+pub struct Town {
     all: Rehearsal,
     first: Roster,
     history: History,
 }
 
 impl Town {
-    fn new(districts: &[(&'static str, u64)]) -> Self {
+    pub fn new(districts: &[(&'static str, u64)]) -> Self {
         let (first, threshold) = (Operator::new(districts).first, Threshold::new(4).unwrap());
         let all = Rehearsal::new(threshold, 1, first.digest(), |_, _| Default::default(), &mut rand::rng());
         Self { history: History::new(Arc::new(all.sign().unwrap())), all, first }
     }
 
     /// Returns the term that they begin.
-    fn adopt(&mut self, interval: Interval, rows: &[Row], overlap: Overlap) -> Interval {
+    pub fn adopt(&mut self, interval: Interval, rows: &[Row], overlap: Overlap) -> Interval {
         let (committee, head) = (self.history.committee_chain().newest().clone(), self.history.next_place());
         let piece = RowChange::pack(pieces(rows).iter().flat_map(RowChange::all_of)).remove(0);
         let rows = Amendment::sign_rows(head, piece, overlap, &self.all.utility);
@@ -58,7 +58,7 @@ impl Town {
     }
 
     /// Each district's disowned meters, as its name, their first and their last. None between those is left out.
-    fn disowned(&self, register: &Register, seen: Option<u64>, term: Interval) -> String {
+    pub fn disowned(&self, register: &Register, seen: Option<u64>, term: Interval) -> String {
         let found = self.check(register, seen, term).disowned;
         let district = |(name, meters): (_, &std::collections::BTreeSet<u64>)| {
             let (first, last) = (meters.first().unwrap(), meters.last().unwrap());

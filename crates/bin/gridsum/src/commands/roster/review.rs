@@ -249,6 +249,12 @@ impl<'a> Effects<'a> {
                  moves them, or enrols their new keys. Approving these rows alone lets none of them through."
             )
         });
+        let renaming = count(&|row| row.objection == Objection::Renaming).map(|count| {
+            format!(
+                "{count} row(s) rename a district, whose totals would be refused. Even if you approve them, they wait until \
+                 all its meters move at once, and your register gives its other name in the column `also`."
+            )
+        });
         let on_word = |(name, it): (&&str, &Effect)| {
             Some((*self.review.unconfirmed.get(*name)?, it.attacker_needs[1], Quoted(name).to_string()))
         };
@@ -290,6 +296,7 @@ impl<'a> Effects<'a> {
             .chain(invented)
             .chain(removed)
             .chain(disowned)
+            .chain(renaming)
             .chain(on_word)
             .chain(halved)
             .chain(exposed)
