@@ -38,6 +38,8 @@ pub(crate) struct Registrar {
     takes_utilitys_word: bool,
     rows_max: Option<u64>,
     approvals: ApprovalFolder,
+    /// Whether this run has looked for approvals that a restore has set aside.
+    has_taken_over: bool,
     first_roster: FirstRoster,
     data_dir: PathBuf,
     /// The interval in which the register was last read. The outer `None` means that it has never been read, and the
@@ -101,6 +103,7 @@ impl Registrar {
             takes_utilitys_word: config.take_utilitys_word,
             rows_max: config.roster_rows_max,
             approvals: ApprovalFolder::beside(&config.key_file),
+            has_taken_over: false,
             first_roster: FirstRoster::new(config, first),
             data_dir: config.data_dir.clone(),
             read_in: None,
@@ -140,6 +143,9 @@ impl Registrar {
                     let is_needed =
                         applied.is_some() || membership.awaits_confirmation() || self.is_read_due(&history);
                     self.read_register((&history, is_caught_up), interval, is_needed);
+                    if is_caught_up && !std::mem::replace(&mut self.has_taken_over, true) {
+                        self.take_over_approvals(&history);
+                    }
                     self.step(applied.as_deref(), &history, interval, &membership_writer);
                     self.count_rows(&history);
                 }
@@ -184,6 +190,13 @@ impl Registrar {
             }
             self.findings.send_modify(|findings| findings.register_error = error);
             (self.read_in, self.register) = (Some(interval), read.ok());
+        }
+    }
+
+    fn take_over_approvals(&self, history: &History) {
+        let adopted = Vec::from_iter(history.amendments().map(|amendment| amendment.change()));
+        if let Err(error) = self.approvals.take_over_restored(&adopted) {
+            tracing::warn!("{error:#}; its rows count against their districts' allowances");
         }
     }
 

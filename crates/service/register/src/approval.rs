@@ -1,10 +1,12 @@
 //! The rows that a person has approved, which are the operator's own addition to its register.
 
+use crate::RowChange;
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_files::{Draft, create_folder, folder_of};
-use gridsum_protocol::amendment::RosterChange;
+use gridsum_protocol::amendment::{Change, RosterChange};
 use gridsum_protocol::{MeterId, wire};
+use std::collections::HashMap;
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
@@ -24,6 +26,18 @@ pub struct Approval {
     /// The meters, in order, whose devices the register only planned. Their rows hold only while it confirms them.
     #[borsh(deserialize_with = "read_if_any")]
     pub planned: Vec<MeterId>,
+}
+
+impl Approval {
+    /// Keeps only the rows that have been adopted, each as its meter's next. It then lets no row through.
+    fn of_adopted(self, adopted: &[&Change]) -> Self {
+        let rows = self.rows.iter().flat_map(RowChange::all_of);
+        let mut open = HashMap::<_, _>::from_iter(rows.map(|row| (row.meter(), row)));
+        let since = adopted.iter().skip(self.seen as usize);
+        let pieces = since.filter_map(|it| if let Change::Roster(rows) = it { Some(rows) } else { None });
+        let kept = pieces.flat_map(RowChange::all_of).filter(|row| open.remove(&row.meter()) == Some(*row));
+        Self { rows: RowChange::pack(kept), ..self }
+    }
 }
 
 /// An approval from before registers had plans ends without this list.
@@ -66,10 +80,29 @@ impl ApprovalFolder {
 
     /// Reads every approval.
     pub fn read(&self) -> anyhow::Result<Vec<Approval>> {
-        let read = |path: PathBuf| {
-            let approval = || anyhow::Ok(wire::decode_versioned(&std::fs::read(&path)?)?);
-            approval().with_context(|| format!("cannot use {}; restore it, or remove it", path.display()))
-        };
-        self.list()?.into_iter().map(read).collect()
+        self.list()?.iter().map(|path| read(path)).collect()
     }
+
+    /// Takes over the rows of a restored backup's approvals that have been `adopted`, so that those use up no allowance. The others
+    /// may have been taken back, and stay aside.
+    ///
+    /// Each file is looked at only once. Rows that were taken back could otherwise pass unattended, and each make room for the next.
+    pub fn take_over_restored(&self, adopted: &[&Change]) -> anyhow::Result<()> {
+        let take_over = |path: PathBuf| {
+            let mark = path.with_extension("counted");
+            if !mark.exists() {
+                let approval = read(&path)?.of_adopted(adopted);
+                (!approval.rows.is_empty()).then(|| self.add(&approval)).transpose()?;
+                let marked = Draft::with(&mark, 0o600, &[]).and_then(Draft::replace);
+                marked.with_context(|| format!("cannot write {}", mark.display()))?;
+            }
+            Ok(())
+        };
+        Self(self.0.with_extension("old")).list()?.into_iter().map(take_over).fold(Ok(()), Result::and)
+    }
+}
+
+fn read(path: &Path) -> anyhow::Result<Approval> {
+    let approval = || anyhow::Ok(wire::decode_versioned(&std::fs::read(path)?)?);
+    approval().with_context(|| format!("cannot use {}; restore it, or remove it", path.display()))
 }

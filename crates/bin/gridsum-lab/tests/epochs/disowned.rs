@@ -6,7 +6,7 @@ use gridsum_client::now_ms;
 use gridsum_node::worker::ByTerm;
 use gridsum_protocol::totals::Statement;
 use gridsum_protocol::{Hash, wire};
-use gridsum_register::Snapshot;
+use gridsum_register::{ApprovalFolder, Snapshot};
 use rustix::process::Signal;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -320,7 +320,20 @@ fn wiped_nodes_disown_no_meter_for_a_row_that_has_since_been_changed() {
     let holds_from = it.amend("roster change --enrol swaps.csv --at-once");
     it.publication(holds_from);
 
+    // A restore sets approvals aside. Three of the four have approved the swaps.
+    let approvals = |it: &Deployment| {
+        [1, 2, 3]
+            .map(|op| ApprovalFolder::beside(&it.path(&format!("op{op}/keys/operator.key"))).read().unwrap())
+    };
+    let approved = approvals(&it);
+    assert!(approved.iter().any(|it| !it.is_empty()));
+    for folder in
+        [1, 2, 3].map(|op| it.path(&format!("op{op}/keys/approved-rows"))).iter().filter(|it| it.exists())
+    {
+        std::fs::rename(folder, folder.with_extension("old")).unwrap();
+    }
     wipe(&mut it, &[1, 2, 3], rows(1..=60, "Harbour"));
+    eventually("the approvals of adopted rows", || approvals(&it) == approved);
     eventually("the nodes", || FOUR.iter().all(|&operator| it.is_ready((operator, 0))));
     assert_eq!(statement_of(&it, 1..=60).wh(), Some((1..=60).sum()));
 }

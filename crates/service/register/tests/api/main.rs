@@ -8,6 +8,7 @@ mod limits;
 mod operator;
 mod registers;
 mod renaming;
+mod restores;
 mod snapshots;
 mod utility_alone;
 mod wanted;

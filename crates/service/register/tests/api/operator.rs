@@ -19,7 +19,7 @@ pub const OWN_KEYS: u8 = 1;
 pub struct Operator {
     pub first: Roster,
     pub adopted: Vec<Change>,
-    approvals: Vec<Approval>,
+    pub approvals: Vec<Approval>,
     pub rows_max: Option<u64>,
     pub rule: Rule,
     pub ending_overlaps: std::collections::HashSet<MeterId>,
