@@ -337,16 +337,18 @@ fn a_reading_that_another_process_has_signed_keeps_its_class() {
     assert_eq!(classes, [Class::Household, Class::Industrial]);
 }
 
+/// Pins a limit: journal/bugs/bug-lower-class-silences-meter.md
 #[test]
-#[should_panic(expected = "known issue: lower-class-silences-meter")]
-fn an_industrial_meter_follows_a_roster_that_makes_it_a_households() {
+fn an_industrial_meter_is_refused_under_a_households_row_and_says_so_until_the_row_is_mended() {
     let site = Site::new(World::with_interval(2000));
     fs::remove_dir_all(site.path("meter")).unwrap();
     site.run(0, "init --meter 7 --district North --class industrial");
-    let (home, last) = (site.home(), site.last_closed());
-    home.follow_class(last, true).unwrap();
-    let class = home.peek(|meter| meter.class_at(last + 1));
-    assert_eq!(class, Class::Household, "known issue: lower-class-silences-meter");
+    let last = site.last_closed();
+    let said = site.submit(Answers::Hint(Notice::WrongClass), 3, &format!("--wh 7 --interval {}", last - 1));
+    assert!(said.contains("class"), "{said}");
+    site.home().follow_class(last, true).unwrap();
+    assert_eq!(site.home().peek(|meter| meter.class_at(last + 1)), Class::Industrial);
+    site.submit(Answers::Receipts, 0, &format!("--wh 40000 --interval {last}"));
 }
 
 #[test]

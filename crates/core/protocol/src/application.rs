@@ -132,6 +132,8 @@ pub enum Objection {
     Disowned,
     /// The row renames a district in part, or to a name that the register does not give it.
     Renaming,
+    /// The row makes an industrial meter a household's, under the same key.
+    LowerClass,
 }
 
 impl Objection {
@@ -160,6 +162,9 @@ impl std::fmt::Display for Objection {
             Self::OverCeiling => "the operator must first raise `roster_rows_max` in its node's settings",
             Self::Disowned => {
                 "THE DISTRICT KEEPS TOO MANY METERS THAT THE REGISTER SAYS ARE GONE OR HAVE OTHER KEYS"
+            }
+            Self::LowerClass => {
+                "a lower class under the same key needs approval, as it may silence the meter"
             }
             Self::Renaming => "A DISTRICT IS RENAMED ONLY WHOLE, ONCE THE REGISTER GIVES BOTH NAMES",
         })

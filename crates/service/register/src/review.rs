@@ -49,6 +49,8 @@ pub struct WaitingRow {
     pub objection: Objection,
     /// Whether the register only plans this device, which therefore measures no home yet.
     pub is_planned: bool,
+    /// Whether an industrial meter is to be a household's, under the same key.
+    pub lowers_class: bool,
 }
 
 impl Review {
@@ -141,7 +143,8 @@ impl WaitingRow {
             RowChange::Remove(_) => None,
             RowChange::Enrol(district, enrolment) => Some((district.to_owned(), *enrolment)),
         };
-        Self { meter: row.meter(), from, to, objection, is_planned }
+        let lowers_class = row.lowers_class(record.and_then(|record| record.row));
+        Self { meter: row.meter(), from, to, objection, is_planned, lowers_class }
     }
 
     fn change(&self) -> RowChange<'_> {

@@ -3,7 +3,7 @@
 use gridsum_protocol::MeterId;
 use gridsum_protocol::amendment::RosterChange;
 use gridsum_protocol::registry::Registry;
-use gridsum_protocol::roster::Enrolment;
+use gridsum_protocol::roster::{Class, Enrolment};
 
 /// What is to become of one meter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +39,13 @@ impl<'a> RowChange<'a> {
         let enrolled =
             registry.find(self.meter()).and_then(|it| Some(RowChange::Enrol(it.district, it.row?)));
         self == enrolled.unwrap_or(RowChange::Remove(self.meter()))
+    }
+
+    /// Whether it makes an industrial meter a household's and keeps its key. A key that was made industrial never follows, as
+    /// whether it then reported would show its load.
+    pub(crate) fn lowers_class(self, old: Option<&Enrolment>) -> bool {
+        matches!((self, old), (Self::Enrol(_, new), Some(old))
+            if (old.class, new.class) == (Class::Industrial, Class::Household) && old.signing_key == new.signing_key)
     }
 
     /// Whose row it is.

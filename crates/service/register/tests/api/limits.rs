@@ -126,3 +126,22 @@ fn no_more_rows_are_heard_or_put_before_a_person_than_could_ever_pass() {
     let review = operator.assess(Basis::Nothing, &added).review;
     assert_eq!((review.rows.len(), review.rows_waiting()), (110, 1000));
 }
+
+#[test]
+fn a_row_that_lowers_a_class_under_the_same_key_waits_for_a_person() {
+    use gridsum_protocol::roster::{Class, Enrolment};
+    let mut operator = Operator::new(&[("Harbour", 400)]);
+    let works =
+        |meter| ("Harbour", Enrolment { class: Class::Industrial, ..crate::operator::enrolment(meter, 1) });
+    let raising = RosterChange::split(&[], [0, 1].map(works));
+    assert_eq!(operator.assess_pieces(Basis::UtilitysWord, &raising).objections, [None; 2]);
+    operator.adopted.extend(raising.into_iter().map(Change::Roster));
+
+    let lowering = [(0, Some(("Harbour", 1))), (1, Some(("Harbour", 2)))];
+    let register = register(&lowering);
+    assert_eq!(operator.assess(Basis::Register(&register), &lowering).objections, [Some(LowerClass), None]);
+    let shown = operator.assess(Basis::Nothing, &lowering).review.rows;
+    assert_eq!(Vec::from_iter(shown.iter().map(|row| row.lowers_class)), [true, false]);
+    operator.approve(&lowering);
+    assert_eq!(operator.offer(Basis::Register(&register), &lowering), [None; 2]);
+}

@@ -111,7 +111,7 @@ fn ask(effects: &Effects) -> anyhow::Result<bool> {
 /// A register's objection comes before any of these, so it has none.
 fn is_confirmed(row: &WaitingRow) -> bool {
     use Objection::*;
-    matches!(row.objection, Move | SmallDistrict | OverLimit | PartOfApproval | Disowned)
+    matches!(row.objection, Move | SmallDistrict | OverLimit | PartOfApproval | Disowned | LowerClass)
 }
 
 impl Args {
@@ -255,6 +255,12 @@ impl<'a> Effects<'a> {
                  all its meters move at once, and your register gives its other name in the column `also`."
             )
         });
+        let lowered = count(&|row| row.lowers_class).map(|count| {
+            format!(
+                "{count} industrial meter(s) would be households under the same key. One that was set up as industrial then \
+                 has every reading refused, and needs a new key instead."
+            )
+        });
         let on_word = |(name, it): (&&str, &Effect)| {
             Some((*self.review.unconfirmed.get(*name)?, it.attacker_needs[1], Quoted(name).to_string()))
         };
@@ -297,6 +303,7 @@ impl<'a> Effects<'a> {
             .chain(removed)
             .chain(disowned)
             .chain(renaming)
+            .chain(lowered)
             .chain(on_word)
             .chain(halved)
             .chain(exposed)
@@ -304,7 +311,7 @@ impl<'a> Effects<'a> {
     }
 }
 
-fn describe(WaitingRow { meter, from, to, objection, is_planned }: &WaitingRow) -> String {
+fn describe(WaitingRow { meter, from, to, objection, is_planned, .. }: &WaitingRow) -> String {
     let what = match (from, to) {
         (Some((from, _)), Some((to, _))) if from != to => {
             format!("moved from {} to {}", Quoted(from), Quoted(to))
