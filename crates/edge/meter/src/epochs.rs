@@ -19,8 +19,12 @@ pub(crate) struct Epochs {
     pub newest: Shared<Committee>,
     /// The committee that is to follow the newest, and the earliest that its first interval can be.
     pub announced: Option<(Interval, Shared<Committee>)>,
-    /// Whether the trusted committee has given a receipt, and so has taken over. The record then holds just its fingerprint.
+    /// Whether the trusted committee has given a receipt, and no earlier reading waits. The record then holds just its
+    /// fingerprint.
     has_answered: bool,
+    /// Its earliest receipt's interval, while an earlier reading waits. The record then holds that too.
+    #[cfg(feature = "early-committee")]
+    first_answered: Interval,
     /// Whether the previous committee comes before the trusted one.
     is_predecessor: bool,
 }
@@ -46,11 +50,27 @@ impl Epochs {
             });
         }
         let has_answered = LOOKS_BACK && store.read(Record::Epochs)? == Found::Intact(root);
+        #[cfg(feature = "early-committee")]
+        if let Found::Intact((began, first_answered)) = store.read::<(Hash, Interval)>(Record::Epochs)?
+            && began == root
+        {
+            return Ok(Self { first_answered, ..Self::new(root, 0, trusted.clone(), trusted) });
+        }
         Ok(Self { has_answered, ..Self::new(root, 0, trusted.clone(), trusted) })
     }
 
     fn new(root: Hash, from: Interval, previous: Shared<Committee>, newest: Shared<Committee>) -> Self {
-        Self { root, from, previous, newest, announced: None, has_answered: false, is_predecessor: false }
+        Self {
+            root,
+            from,
+            previous,
+            newest,
+            announced: None,
+            has_answered: false,
+            #[cfg(feature = "early-committee")]
+            first_answered: Interval::MAX,
+            is_predecessor: false,
+        }
     }
 
     pub fn verifies(&self, handover: &Handover) -> bool {
@@ -95,10 +115,32 @@ impl Epochs {
             && self.announced.is_none()
     }
 
-    pub fn note_receipt(&mut self, store: &mut RecordStore<impl Storage>) -> Result<(), Error> {
-        if self.may_be_early() {
+    /// Whether the trusted committee's first receipt has left an earlier reading waiting.
+    pub fn has_passed_over(&self) -> bool {
+        #[cfg(feature = "early-committee")]
+        if self.first_answered != Interval::MAX {
+            return true;
+        }
+        false
+    }
+
+    /// Notes that the trusted committee had taken over by this interval. `oldest` is the earliest whose reading waits.
+    #[cfg(feature = "early-committee")]
+    pub fn note_receipt(
+        &mut self,
+        store: &mut RecordStore<impl Storage>,
+        interval: Interval,
+        oldest: Option<Interval>,
+    ) -> Result<(), Error> {
+        if !self.may_be_early() {
+            return Ok(());
+        }
+        if oldest.is_none_or(|oldest| oldest >= interval.min(self.first_answered)) {
             store.write(Record::Epochs, &self.root)?;
             self.has_answered = true;
+        } else if interval < self.first_answered {
+            store.write(Record::Epochs, &(self.root, interval))?;
+            self.first_answered = interval;
         }
         Ok(())
     }
@@ -108,7 +150,13 @@ impl Epochs {
         let previous =
             Committee::new(core::mem::replace(&mut proof.committee, self.newest.file().clone())).ok()?;
         let is_past = self.newest.schedule().opening(proof.adoption.summary.interval) <= now;
-        Some((proof.verify(&previous, 0).ok()?, previous)).filter(|_| is_past && self.may_be_early())
+        let from = proof.verify(&previous, 0).ok()?;
+        // Retired keys must get no interval from that of a receipt on.
+        #[cfg(feature = "early-committee")]
+        if from > self.first_answered {
+            return None;
+        }
+        Some((from, previous)).filter(|_| is_past && self.may_be_early())
     }
 
     pub fn adopt_predecessor(
