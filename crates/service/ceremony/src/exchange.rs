@@ -109,7 +109,16 @@ impl Exchange {
 
     /// Adds the committee file.
     pub fn put_committee(&self, committee: &Committee) -> anyhow::Result<PathBuf> {
-        let path = self.0.join("committee.toml");
+        self.put_committee_as("committee.toml", committee)
+    }
+
+    /// Adds the file for meters that are set up before the handover, which is that of the committee in charge.
+    pub fn put_for_meters(&self, plan: &Plan) -> anyhow::Result<Option<PathBuf>> {
+        self.earlier(plan)?.last().map(|it| self.put_committee_as("for-meters.toml", it)).transpose()
+    }
+
+    fn put_committee_as(&self, name: &str, committee: &Committee) -> anyhow::Result<PathBuf> {
+        let path = self.0.join(name);
         files::write_public(&path, committee.to_toml().as_bytes()).map(|()| path)
     }
 

@@ -48,6 +48,12 @@ pub fn conclude(exchange: &Exchange, folder: Option<&Folder>, output: &Output) -
     if configs.is_empty() && plan.epoch == 0 {
         text += "\nMeters need that file. Readers and gateways also need the ca.pem of each operator that is its own authority.";
     }
+    if let Some(file) = exchange.put_for_meters(&plan)? {
+        text += &format!(
+            "\nUntil the handover, give new meters {}. With the other they would lose readings.",
+            file.display()
+        );
+    }
     if let Some(step) = folder.filter(|_| !configs.is_empty()).and_then(anchor::next_step) {
         text += &format!("\n{step}");
     }
