@@ -62,9 +62,9 @@ Each leak had a patch of a few lines, and the first got one. Nothing showed that
 |---|---|
 | Patch the second leak too. | A district in a depot and a renamed one still give the same register. Safety would rest on a list of all the ways that a home can be among its meters. |
 | Have every renaming wait as a mass disowning. | The roster's change needs a round, and no round opens meanwhile. The one answer that lets rounds go on refuses the totals. A large renaming waits in any case. |
-| **Disown them again.** | Chosen. [The old bug](bugs/bug-renaming-refuses-totals.md) is open again, and the design is `experiments/spared-renamings.patch`. |
+| **Disown them again.** | Chosen. The design is `experiments/spared-renamings.patch`. Later [registers came to give both names](renaming-a-district.md). |
 
 Two things that such a node stored still open:
 
 - **A lane that marks a district.** Nodes still heed the mark, which only ever takes cover from the pool. Otherwise a round that was decided before an upgrade could open other sets after it, and the two could be subtracted.
-- **A file of disowned meters that spares a district.** It lacks that district's meters. So the node opens no new round until it has read its register, which it tries at its start and in each interval. A round that was already open, with its lane not begun, goes by the file, as in a mass disowning.
+- **A file of disowned meters that spares a district.** It lacks that district's meters. So the node opens no round until it has read its register.

@@ -19,7 +19,7 @@ A committee file has no first interval. A meter that was set up with one during 
 
 Servers answer for the epoch `e + 2^30` with the handover to `e`, holding the file of `e - 1`. A meter asks for it after a refusal, and needs the same witnesses as for a handover.
 
-The predecessor's keys may have leaked since, and could sign a handover at a later time. A recent file used to rule that out. So the meter asks only until its first receipt, takes no adoption that lies in the future, looks back once, and deals only the intervals of one notice to the predecessor. Whoever has five of those keys, and is all that a new meter hears, can thus open that many of its readings.
+The predecessor's keys may have leaked since, and could sign a handover at a later time. A recent file used to rule that out. So the meter asks only until it has a receipt and [no earlier reading waits](bugs/bug-late-first-reading-never-answered.md), takes no adoption that lies in the future, looks back once, and deals only the intervals of one notice to the predecessor. Whoever has five of those keys, and is all that a new meter hears, can thus open that many of its readings.
 
 The search takes 2.1 KB of flash, so the Cortex-M0's image with billing leaves out the feature `early-committee`.
 

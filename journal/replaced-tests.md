@@ -834,3 +834,15 @@ A reader who wrote none of them compared the tests and the promises.
 | The promise that a wrong clock removes no reading, and the threat model's word on a gateway's parcels | As strict or stricter. |
 | The argument that [slow sensors](bugs/bug-slow-sensors-lose-minutes.md) have no fix | **Half right.** The bound holds: with whole updates, no more than ten readings come in a row. It is also right that waiting only moves the loss. But it does not show that the loss must be 3 in 11. If the run after a lost reading began one update earlier, about 1 in 7 would be lost. So no fix removes the loss, and one could halve it. The bug stays open. |
 | A wait in `beside_an_absent_operator_a_wiped_node_that_has_not_voted_rejoins_without_risk`, by a second reader | **Weaker, and undone.** The test was not wrong. The wait avoided [a real bug](bugs/bug-unsent-passes-block-recovery.md), and late reports could have failed it. |
+
+## With snapshots of the register
+
+| test | what became of it |
+|---|---|
+| `a_node_that_was_down_while_a_removal_took_effect_keeps_its_counts_for_the_intervals_before` | It compared the bytes of `disowned-meters`, which lanes no longer go by. It reads the old term's meters from the new snapshot. |
+| three tests of which roster the one set of disowned meters was counted under, and one of a second set in its file | That code is gone. `no_round_opens_under_a_roster_that_has_not_been_held_against_the_register` and `meters_whose_removal_is_not_yet_in_force_still_give_no_cover` demand each term's own set. |
+| the tests of moved former keys, of removals in their notice, and of a removal as a mass | They keep their names and demands, and go through a signed history in place of a helper. |
+| the tests of the file of disowned meters | They keep their names. "No round opens" is now that there is neither a snapshot nor an earlier program's check. |
+| `a_district_that_the_register_has_only_renamed_keeps_its_cover` | Its register has both names. With one, it demands the refusal. |
+| `rows_that_were_approved_and_adopted_take_nothing_of_the_allowance_after_a_restore` | It takes the step that a node takes once it has caught up. |
+| the expected failure of [lower-class-silences-meter](bugs/bug-lower-class-silences-meter.md) | A test of the limit replaces it. |

@@ -20,10 +20,6 @@ The wrong guess was that a register which fails is different from one that hangs
 
 ## What counts as read
 
-A check in the data folder does, however old. So a node that has read its register once carries on through any later failure or restart. The copy beside the keys does not count once the data folder is lost, since [it knows nothing of a mass that waited](bugs/bug-stale-copy-passes-for-check.md).
+[A snapshot](register-snapshots.md) in the data folder does, however old. So a node that has read its register once carries on through any later failure or restart. The copy beside the keys does not count, since [it knows nothing of a mass that waited](bugs/bug-stale-copy-passes-for-check.md).
 
 Further workers do not wait. One that hears nothing from its lead vouches for no meter, and the leads' counts bound the discount, as when a lead is down.
-
-## What is left
-
-A blank node makes its first check with the history that it has at that moment, so [it can miss rows that were enrolled later](bugs/bug-blank-node-checks-old-roster.md).

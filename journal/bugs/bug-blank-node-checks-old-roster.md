@@ -1,15 +1,13 @@
-# A node that is catching up can vouch for meters that it has not checked
+# A node that was catching up could vouch for meters that it had not checked
 
-**Open.** A new or wiped node that is catching up takes part before it has held later rows against its register. Until the next interval, or while its register then fails, disowned meters among those rows give cover if two others lie.
+**Fixed.** A new or wiped node took part before it had held later rows against its register. Until the next interval, or while its register then failed, disowned meters among those rows gave cover if two others lied.
 
 **Found by** a reading of the fix of [unread-register-gives-cover](bug-unread-register-gives-cover.md). A real node with an empty data folder then became ready without disowning a meter that had been enrolled later, and that its register had as removed. No home was read in that run, which had no liars.
 
-**Cause.** A node makes its first check at once, with the history that it has, which on a blank disk is the first roster alone. That ends its wait, and replaces what its copy beside the keys says. It checks at most once an interval, and rounds do not wait for later checks.
+**Cause.** A node made its first check with the history that it had, which on a blank disk is the first roster alone. That ended its wait, and replaced what its copy beside the keys said.
 
-**Not tried.** Two rules were only weighed. If the first check waited until the history is current, a committee that is stalled or starts late would wait for ever. If each round waited for a check of its own rows, any node whose register fails would stop a notice after the next change, and the runbook says that totals go on.
+**Fix.** It [keeps the register](../register-snapshots.md), and opens a round only once that round's roster has been held against it. The copy changes only once it has caught up.
 
-**A fix to try.** Check again at once when rows are learnt that hold already, which shortens the gap to one check. To close it, store with a check how many amendments it saw, and whether the node had caught up. Until it has, have each round wait for a check of its rows.
+**Test.** `a_wiped_node_is_not_ready_before_it_has_checked_the_meters_that_were_enrolled_later` was the expected failure. `no_round_opens_under_a_roster_that_has_not_been_held_against_the_register` has the wait, and `a_worker_that_catches_up_neither_forgets_a_confirmed_mass_nor_accepts_one_by_pieces` the copy.
 
-**Meanwhile.** Count such a node among the two faults until it has been ready for an interval, with `gridsum_register_failing` at 0.
-
-**Test.** `a_wiped_node_is_not_ready_before_it_has_checked_the_meters_that_were_enrolled_later` is expected to fail.
+**Cost.** 24 bytes of a lead worker's memory for each meter, and 22 of its disk.

@@ -6,8 +6,8 @@
 
 **Cause.** Former keys were discounted in the district that the former roster gave them. Their reports count in the present one.
 
-**Fix.** They are discounted in both.
+**Fix.** They are [checked in the present one](../register-snapshots.md).
 
-**Test.** `former_keys_give_no_cover_in_the_district_that_their_meters_have_moved_to` checks the discounts, and fails with that step switched off. The attack was not played on nodes.
+**Test.** `former_keys_give_no_cover_in_the_district_that_their_meters_have_moved_to` checks the discounts. The attack was not played on nodes.
 
 **Cost.** Such meters give no cover in their new district until the overlap has ended.

@@ -6,8 +6,8 @@
 
 **Cause.** A worker had one set of disowned meters for all intervals whose lanes had yet to begin. It may still begin its lane in one that it sits out, so the set had to cover that roster.
 
-**Fix.** It keeps a second set for the intervals beyond the stuck ones, and checks the register again when either roster changes. Both sets outlast a restart.
+**Fix.** At first it kept a second set for the intervals beyond the stuck ones. Now [each term has its own](../register-snapshots.md).
 
-**Test.** `the_rows_of_a_stuck_interval_that_is_sat_out_are_disowned_in_no_interval_beyond_it`, and `the_meters_beyond_a_stuck_interval_outlast_a_restart`. It was not played on real processes.
+**Test.** `meters_whose_removal_is_not_yet_in_force_still_give_no_cover` has an old term beside a new one. It was not played on real processes.
 
-**Cost.** In such a stall a check of the register takes up to twice as long.
+**Cost.** In such a stall a check of the register has one more term.

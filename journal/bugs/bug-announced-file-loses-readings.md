@@ -1,0 +1,14 @@
+# A meter that is given a ceremony's new committee file too soon loses its readings
+
+**Open.** A new meter with a later ceremony's own `committee.toml` loses every reading until the handover is adopted, which is a notice after its announcement or more. Give it that ceremony's `for-meters.toml`, or any earlier committee file.
+
+**Found by** an independent test of the clients, on real processes.
+
+**Cause.** A meter [finds its committee's predecessor](../early-committee-file.md) by the proof of the handover, and there is none yet.
+
+**Done.** A ceremony writes the committee in charge as `for-meters.toml`, and says so. A refused meter on Linux names that file.
+
+**Tried on paper.** Servers could give the announcement in the handover's place. But an announcement does not say when the old committee ends, so the meter would deal to it for two notices more. Whoever has five retired keys, and is all that a new meter hears, could then open three notices of its readings, where it is now one.
+An independent review judged the loss the lesser harm. Before the announcement, nothing can prove which committee is in charge.
+
+**Test.** `a_meter_whose_committee_is_only_announced_loses_no_reading` is expected to fail.
