@@ -46,6 +46,6 @@ A new cell speaks only for intervals that open after it was begun. An earlier pr
 
 ## What it leaves
 
-- [An interval that is stuck in the vote on a change](bugs/bug-stuck-vote-on-a-change.md).
+- [An interval that is stuck in the vote on a change](bugs/bug-stuck-vote-on-a-change.md) must be finished, which takes [an anchor that vouches](anchor-tails.md).
 - A machine that has booted with no anchor to vouch for it cannot abstain in the intervals that were open. Beside two absent operators it is not yet the fifth well one.
 - The participation record and the anchor keep a line for each later interval until the stuck one ends.

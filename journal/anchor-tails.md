@@ -26,6 +26,14 @@ The mode is AES-GCM-SIV, since clones repeat their nonces. A hacked anchor can t
 
 **Other lanes wait for peers.** An absent operator's last batch may have reached only this node, so their tails are needed too. One of under 1,024 entries goes at once. A longer one waits for a second, or until the node seals, and by then peers have nearly always reported it.
 
+**Votes go back into Simplex's journal.** It is made anew from exactly the votes that the cell names. If one is missing, or the cell is at its limit of 256, the recovery is refused as before. Three things differ from the first plan, which was votes, proposals and the decision:
+
+- *Certificates are needed.* A node that alone had a view's notarization, and has voted to finalize it, can never give the view up. Without the notarization, four votes to do so would stall for ever.
+- *Proposals are not.* Five voters recorded any that is notarized, so two live, honest peers can supply it. Nor is a decision from a peer, since a node with all its votes can only reach the same one.
+- *Simplex panicked* at the first journals that we made, in 3 seeds of 8: "current round must always have a timeout". It expects its own entry for a certified block before each vote to finalize, so that is now written too.
+
+A vote shows that the lane has ended, so a node whose record misses such a log recovers it unasked, within 10 s. Otherwise it waits as before, since its lane would end without the reports that it had not passed.
+
 ## What the review found
 
 An internal review read the design before it was built, and found no second vote.
@@ -35,10 +43,13 @@ An internal review read the design before it was built, and found no second vote
 | A cap on each write, which halved after slow ones, let a cell name an own batch without its piece. That is the bug again, on a slow disk. | The cap is now only on other lanes, whose size liars choose. Own pieces beyond 4 MiB go in messages ahead of the write. So the link to the anchor must carry the lane. |
 | A partition fills 128 MiB in two intervals, and the votes after it would be dropped. | 16 MiB are for votes alone. |
 | The limits on following a lane would refuse its tail. | Pieces pass them by. |
+| Two live clones would take a voted interval from each other every 10 s. | Only a node whose own record misses the log recovers at once, and only once. A refused clone waits for a notice. |
+| A lead worker's note of the totals that it signed is lost with its log. | It was before. The totals are a function of the decisions, so it can only sign the same. |
 | An old anchor and a new node refuse each other, so both must restart. | Kept. All seven restart together for the peer protocol anyway. |
 
 ## What it still gets wrong
 
-- An anchor that has had a break gives nothing back.
+- [An anchor that has had a break](bugs/bug-forgetful-anchor-waits.md) gives nothing back.
+- After `rejoin --accept-risk` a node can vote before its lane ends, and its cell forgets earlier votes. A later recovery is then no safer than that command.
 - Recovery waits for the absent author if a long batch of its lane reached only this node, less than two seconds before the disk was lost and before the seal.
 - A node that is cut off for long enough fills the tails, after three million passes. Its later batches are then unprotected until peers have them.

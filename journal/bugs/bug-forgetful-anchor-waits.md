@@ -13,6 +13,8 @@ Of 1,530 new seeds of the simulator one failed, and was this bug: 8091800036.
 **Beside liars too.** The simulator's seed 8079000086 showed it with nobody absent. A node sealed, and was down for 9 s after its anchor had lost its disk. All peers then confirmed its disk, but [none witnesses votes](bug-unwitnessed-words.md), so it cast none.
 A liar kept the others from a quorum, and that interval had no totals. Later ones had. `so_does_one_beside_operators_that_answer_it_and_keep_their_votes_back` is expected to fail, and has its totals if the anchor stays up or the node is back in 4 s.
 
+**With a lost disk.** Such an anchor cannot [give a log back](../anchor-tails.md) either. If the node had voted for a change it cannot abstain, so all totals wait from a notice on. `nor_does_it_hold_up_later_ones_if_the_anchor_loses_its_disk_too` is expected to fail.
+
 **Why no rule ends it.** Let 2 and 3 be away, and let operator 1 serve an interval with 4, 5, 6 and 7. Let its node and its anchor then be restored to before that, and let it hear only 2, 3, 6 and 7, of whom 6 and 7 lie.
 All that it can read or hear is the same as if both machines had merely rebooted, with 4 and 5 dead. So a rule that serves after the reboots gives a second total after the restores. For a process that was only down, [the spare's proof](bug-move-waits.md) does the same.
 

@@ -1,6 +1,6 @@
 # stuck-interval-delays-totals: one undecided interval later held up all totals
 
-**Fixed.** Five operators that have voted for no change in a stuck interval sign that, and later intervals go on without it. [One that is stuck in the vote on a change](bug-stuck-vote-on-a-change.md) still holds them up.
+**Fixed.** Five operators that have voted for no change in a stuck interval sign that, and later intervals go on without it. [One that is stuck in the vote on a change](bug-stuck-vote-on-a-change.md) must be finished instead.
 
 **Found by** the check of the promises.
 

@@ -3,8 +3,9 @@
 //! Each change to what the disk remembers gets a [`Mark`]. Whatever rests on a change waits until a write that has it has
 //! been answered. One write takes all the changes so far, so a slow anchor makes each cover more.
 
+use crate::store::votes::Artifact;
 use crate::tail::{Parcel, Unsent};
-use gridsum_aggregator::{Anchored, Remembered, Tails, Vote};
+use gridsum_aggregator::{Anchored, Remembered, Tails};
 use gridsum_protocol::lane::Head;
 use gridsum_protocol::{Hash, Operator};
 use parking_lot::Mutex;
@@ -69,13 +70,14 @@ impl Gate {
         self.changed.notify_one();
     }
 
-    /// Notes a vote that is on the engine's journal.
-    pub fn note_vote(&self, vote: Vote) {
+    /// Notes a vote or a certificate that is on the engine's journal.
+    pub fn note_artifact(&self, artifact: Artifact) {
         let mut state = self.state.lock();
-        if state.remembered.note_vote(vote) {
+        if artifact.vote().is_some_and(|vote| state.remembered.note_vote(vote)) {
             state.vote = Mark(state.newest().0 + 1);
             self.changed.notify_one();
         }
+        state.tail.add_artifact(artifact);
     }
 
     pub fn last_entry(&self) -> Mark {
@@ -155,10 +157,10 @@ mod tests {
             let sent = sent.clone();
             gate.after_votes(move || sent.lock().push(name));
         };
-        let vote = Vote { view: 1, id: [1; 8] };
+        let vote = Artifact { view: 1, bytes: vec![0, 1].into() };
         send("certificate");
         let (opening, ..) = gate.cell();
-        gate.note_vote(vote);
+        gate.note_artifact(vote.clone());
         send("vote");
         assert!(sent.lock().is_empty());
         gate.open_to(opening);
@@ -167,9 +169,12 @@ mod tests {
 
         let (mark, cell, _) = gate.cell();
         gate.open_to(mark);
-        gate.note_vote(vote);
+        gate.note_artifact(vote.clone());
         send("repeat");
-        assert_eq!((cell.votes, sent.lock().clone()), (vec![vote], vec!["certificate", "vote", "repeat"]));
+        assert_eq!(
+            (cell.votes, sent.lock().clone()),
+            (vec![vote.vote().unwrap()], vec!["certificate", "vote", "repeat"])
+        );
         assert!(gate.changed().now_or_never().is_none());
     }
 }

@@ -3,6 +3,7 @@
 //! A piece travels in the very write that first names it in the cell. That write may be refused, or never arrive, and the
 //! worker may then rightly sign something else. So pieces are encrypted, under a key that the anchor does not have.
 
+use crate::store::votes::{self, Artifact};
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_aggregator::message::MESSAGE_BYTES_MAX;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use zeroize::Zeroizing;
 
+const VOTES_TRACK: u8 = 0;
 /// The track of this operator's lane, which the other lanes' follow.
 const OWN_TRACK: u8 = 1;
 /// A write takes further batches of other lanes until it has so many bytes of them, and leaves the rest to later ones. Liars
@@ -26,6 +28,7 @@ const _: () =
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Piece {
     Batch(Batch),
+    Artifact(Artifact),
 }
 
 /// The pieces that the anchor lacks.
@@ -58,14 +61,19 @@ impl Unsent {
         }
     }
 
+    pub fn add_artifact(&mut self, artifact: Artifact) {
+        let place = Place { track: VOTES_TRACK, number: u64::from_le_bytes(votes::id(&artifact.bytes)) };
+        self.pieces.insert(place, Arc::new(Piece::Artifact(artifact)));
+    }
+
     fn place(&self, lane: usize, batches_before: u32) -> Place {
         let track = if lane == self.me.index() { OWN_TRACK } else { OWN_TRACK + 1 + lane as u8 };
         Place { track, number: batches_before.into() }
     }
 
-    /// Whether a write is due for these alone.
+    /// Whether a write is due for these alone. A certificate goes with the vote that it leads to, and must not hold that up.
     pub fn has_batches(&self) -> bool {
-        !self.pieces.is_empty()
+        self.pieces.last_key_value().is_some_and(|(place, _)| place.track != VOTES_TRACK)
     }
 
     /// The next pieces. They stay here until the anchor has taken them.
@@ -91,6 +99,7 @@ impl Unsent {
 #[derive(Default)]
 pub(crate) struct Returned {
     pub batches: Vec<Batch>,
+    pub artifacts: Vec<Artifact>,
 }
 
 /// One round's key. Copies of a worker draw the same random numbers, so the mode is one in which a nonce may repeat.
@@ -119,6 +128,7 @@ impl TailKey {
             let opened = self.0.open_in_place(nonce(place), Aad::empty(), &mut bytes).ok();
             match opened.and_then(|bytes| wire::decode(bytes).ok()) {
                 Some(Piece::Batch(batch)) => returned.batches.push(batch),
+                Some(Piece::Artifact(artifact)) => returned.artifacts.push(artifact),
                 None => {}
             }
         }

@@ -27,6 +27,7 @@ const MARKS: &[(&str, &str)] = &[
     ("stopped by the anchor", "round.refused_by_the_anchor"),
     ("the anchor has lost what this node wrote", "anchor.fills"),
     ("fetching from peers what its anchor says", "anchor.recoveries"),
+    ("taking back its votes", "anchor.recoveries_of_votes"),
     ("the engine stopped", "engine.failures"),
 ];
 

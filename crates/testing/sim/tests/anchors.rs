@@ -320,8 +320,9 @@ fn a_lost_log_that_holds_up_later_intervals_is_recovered_if_the_anchor_has_staye
 #[test]
 fn a_node_that_crashes_while_it_recovers_a_lost_log_contradicts_nothing() {
     let summary = campaign_of(Plan::told_to_recover, 0..24, 5);
-    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    for path in ["anchor.recoveries", "anchor.recoveries_refused"] {
+    let refused = campaign_of(|seed| Plan::told_to_recover(seed).with_anchors(Anchors::Forgetful), 0..6, 5);
+    for (summary, path) in [(summary, "anchor.recoveries_of_votes"), (refused, "anchor.recoveries_refused")] {
+        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
         assert!(summary.counts.get(path).is_some_and(|count| *count > 0), "no seed reached {path}");
     }
 }
@@ -331,6 +332,22 @@ fn a_lost_log_is_recovered_though_no_peer_has_its_last_batches() {
     let summary = campaign_of(Plan::wiped_before_sending, 0..12, 5);
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     assert!(summary.counts.get("anchor.recoveries").is_some_and(|count| *count >= 12));
+}
+
+#[test]
+fn an_interval_whose_voter_loses_its_disk_in_the_vote_on_a_change_is_finished_and_holds_up_no_later_one() {
+    let summary = campaign_of(Plan::wiped_in_the_vote_on_a_change, 0..8, 5);
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+    assert!(summary.counts.get("anchor.recoveries_of_votes").is_some_and(|count| *count >= 6));
+}
+
+/// Nobody can abstain, so this also shows that the vote of those plans is on a change.
+#[test]
+#[should_panic(expected = "known issue: forgetful-anchor-waits")]
+fn nor_does_it_hold_up_later_ones_if_the_anchor_loses_its_disk_too() {
+    let violation = run(&Plan::wiped_in_the_vote_on_a_change(0).with_anchors_lost_too(), false).violation;
+    assert!(violation.as_ref().is_none_or(|it| it.rule == Rule::Liveness), "{violation:?}");
+    assert_eq!(violation, None, "known issue: forgetful-anchor-waits");
 }
 
 #[test]

@@ -19,7 +19,7 @@ rejoin only if those intervals cannot be published without this node, and every 
 that it has no total for any of them. If any of them is away and can come back, wait for it.";
 
 const RECOVERED: &str = "\
-The node has fetched from its peers all that its anchor says it had followed, and takes part again. It cannot contradict
+The node has recovered from its anchor and its peers all that it had said, and takes part again. It cannot contradict
 itself. A reading that it had not yet passed, and that few others hold, may be left out.
 If `gridsum status` still shows an interval that it sits out, run this again for that one.";
 

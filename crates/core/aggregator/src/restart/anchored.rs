@@ -66,6 +66,11 @@ impl Anchored {
         self.cast().next().is_some()
     }
 
+    /// Every vote that has left the worker, unless there were more than a cell names.
+    pub fn all_votes(&self) -> Option<BTreeSet<Vote>> {
+        Some(BTreeSet::from_iter(self.cast().copied())).filter(|votes| votes.len() < VOTES_MAX)
+    }
+
     fn cast(&self) -> impl Iterator<Item = &Vote> {
         self.votes.iter().filter(|vote| vote.as_demand().is_none() && vote.view != ANY_VIEW)
     }
@@ -194,5 +199,6 @@ mod tests {
         let votes: Vec<_> = (0..10_000).map(|view| (view, 0)).collect();
         let cell = disk(&[], &votes).cell();
         assert_eq!((cell.votes.len(), cell.votes[VOTES_MAX - 1].view), (VOTES_MAX, 9_999));
+        assert_eq!(cell.all_votes(), None);
     }
 }

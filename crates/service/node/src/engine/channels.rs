@@ -4,10 +4,10 @@ use crate::Participation;
 use crate::gate::Gate;
 use crate::net::links::link_key;
 use crate::net::{EngineChannel, Envelope, Outbox};
-use crate::store::votes;
+use crate::store::votes::{self, Artifact};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
-use commonware_codec::DecodeExt;
+use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types;
@@ -18,7 +18,6 @@ use commonware_runtime::IoBufs;
 use commonware_utils::NZUsize;
 use commonware_utils::channel::ring;
 use commonware_utils::ordered::Set;
-use gridsum_aggregator::Vote;
 use gridsum_protocol::{Interval, keys};
 use parking_lot::Mutex;
 use std::num::NonZeroUsize;
@@ -55,6 +54,26 @@ pub(super) struct ChannelSender {
     pub seconding: watch::Receiver<Option<keys::PublicKey>>,
     pub channel: EngineChannel,
     pub recipients: Vec<PublicKey>,
+    /// The size of the committee.
+    pub members: usize,
+}
+
+impl ChannelSender {
+    /// What the journal has of a message, if anything.
+    ///
+    /// A certificate is needed as well as the votes. A worker that has voted to finalize a view can never give it up, so
+    /// if it alone had the notarization and lost it, the view could not end.
+    fn artifact(&self, bytes: Bytes) -> Option<Artifact> {
+        let decoded: Result<types::Artifact<Scheme, Digest>, _> = match self.channel {
+            EngineChannel::Votes => types::Vote::decode(bytes).map(Into::into),
+            EngineChannel::Certificates => {
+                types::Certificate::decode_cfg(bytes, &self.members).map(Into::into)
+            }
+            _ => return None,
+        };
+        let artifact = decoded.expect("Simplex has just encoded it");
+        Some(Artifact { view: artifact.view().get(), bytes: artifact.encode() })
+    }
 }
 
 impl LimitedSender for ChannelSender {
@@ -81,15 +100,14 @@ impl CheckedSender for ChannelSender {
 
     fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
         let bytes: Bytes = message.into().coalesce().into();
+        // Simplex has counted a vote already, so it is anchored even if it is not sent.
+        if let Some(gate) = &self.outlet.gate
+            && let Some(artifact) = self.artifact(bytes.clone())
+        {
+            gate.note_artifact(artifact);
+        }
         if self.channel == EngineChannel::Votes {
-            let id = votes::id(&bytes);
-            // Simplex has counted it already, so it is anchored even if it is not sent.
-            if let Some(gate) = &self.outlet.gate {
-                let vote = types::Vote::<Scheme, Digest>::decode(bytes.clone())
-                    .expect("Simplex has just encoded it");
-                gate.note_vote(Vote { view: vote.view().get(), id });
-            }
-            let is_seconding = self.seconding.borrow().is_some();
+            let (id, is_seconding) = (votes::id(&bytes), self.seconding.borrow().is_some());
             if is_seconding || self.participation.note_vote(self.outlet.interval, id).is_err() {
                 return Unreliable::Outcome(Feedback::Ok);
             }

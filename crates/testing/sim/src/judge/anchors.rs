@@ -6,7 +6,7 @@
 use super::wire::own_batches;
 use super::{Judge, Rule};
 use crate::log;
-use crate::plan::Anchors;
+use crate::plan::{Anchors, Effect, Role};
 use bytes::Bytes;
 use gridsum_aggregator::Anchored;
 use gridsum_aggregator::message::Message;
@@ -17,6 +17,8 @@ use std::collections::BTreeMap;
 
 /// A vote ends with its signature, which a certificate repeats.
 const SIGNATURE_BYTES: usize = 64;
+/// The first byte of a vote for a proposal.
+const NOTARIZE: u8 = 0;
 
 /// By host and interval.
 pub(super) type Notes = BTreeMap<(usize, Interval), Noted>;
@@ -26,8 +28,10 @@ pub(super) type Notes = BTreeMap<(usize, Interval), Noted>;
 pub(super) struct Noted {
     /// By lane, the most batches.
     batches: BTreeMap<usize, u32>,
-    /// Each vote, with how many certificates the host had sent before it was anchored.
-    votes: BTreeMap<[u8; 8], usize>,
+    /// Each vote, with its view, and how many certificates the host had sent before it was anchored.
+    votes: BTreeMap<[u8; 8], (u64, usize)>,
+    /// What it has sent in each view: a vote for a proposal, and apart from that one to give the view up or to finalize it.
+    sent: BTreeMap<(u64, bool), Bytes>,
     certificates: Vec<Bytes>,
 }
 
@@ -44,8 +48,18 @@ impl Judge {
                 let batches = noted.batches.entry(lane).or_default();
                 *batches = head.batches.max(*batches);
             }
-            votes.iter().for_each(|vote| _ = noted.votes.entry(vote.id).or_insert(noted.certificates.len()));
+            votes.iter().for_each(|vote| {
+                _ = noted.votes.entry(vote.id).or_insert((vote.view, noted.certificates.len()))
+            });
         }
+    }
+
+    /// Whether a host's anchor is sound throughout, and nobody tells it to go on regardless.
+    fn remembers_votes(&self, host: usize) -> bool {
+        let mut faults = self.plan.faults.iter().filter(|fault| fault.hosts.contains(host));
+        self.plan.anchors == Anchors::Kept
+            && self.plan.role(self.plan.hosts[host].operator) == Role::Honest
+            && !faults.any(|fault| matches!(fault.effect, Effect::Anchor(_) | Effect::Rejoin(_)))
     }
 
     pub(super) fn require_anchored(&self, host: usize, envelope: &Envelope) {
@@ -72,10 +86,18 @@ impl Judge {
                 let signature = &vote[vote.len() - SIGNATURE_BYTES..];
                 let lacks_it =
                     |certificate: &Bytes| certificate.windows(SIGNATURE_BYTES).all(|it| it != signature);
-                let earlier = noted.votes.get(&gridsum_node::store::vote_id(vote));
+                let earlier = noted.votes.get(&gridsum_node::store::vote_id(vote)).copied();
+                if let Some((view, _)) = earlier.filter(|_| self.remembers_votes(host))
+                    && noted.sent.entry((view, vote[0] == NOTARIZE)).or_insert_with(|| vote.clone()) != vote
+                {
+                    self.fail(
+                        Rule::Anchor,
+                        format!("host {host} voted twice in view {view} of interval {interval}"),
+                    );
+                }
                 (
                     "a vote, or a certificate with it,",
-                    earlier.is_some_and(|&count| noted.certificates[..count].iter().all(lacks_it)),
+                    earlier.is_some_and(|(_, count)| noted.certificates[..count].iter().all(lacks_it)),
                 )
             }
             _ => return,

@@ -64,7 +64,7 @@ pub enum Rule {
     Lane,
     /// A restarted node neither writes to its lane nor votes until it has caught up with `2f` peers.
     Restart,
-    /// No status, batch or vote leaves a node before its anchor has it.
+    /// No status, batch or vote leaves a node before its anchor has it, and no honest one with a sound anchor votes twice.
     Anchor,
     /// Once faults are within bounds, every node serves all totals and lists, and every meter has its answer.
     Liveness,

@@ -1,7 +1,7 @@
 //! Plans in which the first interval is stuck for longer than the notice.
 
 use super::restores::PUBLISHED_MS;
-use super::{AnchorFault, Anchors, Cue, Effect, Hosts, Loss, Plan, Role, Start, one_of};
+use super::{AnchorFault, Anchors, Cue, Effect, Fault, Hosts, Loss, Plan, Role, Start, one_of};
 use crate::stock::NOTICE_INTERVALS;
 use rand::RngExt;
 
@@ -53,6 +53,45 @@ impl Plan {
         draft.strike(victim, Effect::Kill(Loss::Everything), Start::At(loss_ms), Some(200));
         draft.strike(victim, Effect::Recover, Start::At(loss_ms + 4_000), Some(0));
         draft.plan
+    }
+
+    /// `f` operators are gone for good, and one more loses its data or its machine at some step of the vote on a change. Its last
+    /// votes and certificates may have reached nobody. Nobody helps, and every total is owed until well beyond the notice.
+    pub fn wiped_in_the_vote_on_a_change(seed: u64) -> Self {
+        let mut draft = Self::draft(seed);
+        (draft.plan.anchors, draft.plan.intervals) = (Anchors::Kept, NOTICE_INTERVALS + 2);
+        [0, NOTICE_INTERVALS + 1].into_iter().for_each(|interval| draft.add_every_meter(interval));
+        let gone = draft.cast_all(Role::Unreliable);
+        draft.strike(draft.plan.hosts_of(gone), Effect::Kill(Loss::Memory), Start::At(0), None);
+        let (victim, everyone) = (draft.split_honest(1).0, draft.plan.everyone());
+        draft.plan.amendment_to = victim.iter().next();
+
+        let (since_ms, loss_ms) =
+            (draft.rng.random_range(2_000..6_000), draft.plan.schedule.cutoff(0) + 4_000);
+        // Its engine runs on with what it hears, and so gets ahead of its peers.
+        let cue = one_of(&mut draft.rng, &[Cue::Seal, Cue::Seal, Cue::Certificate]);
+        let unheard = Start::On { cue, interval: 0, by: victim, after_ms: 0 };
+        for kind in [Cue::Vote, Cue::Certificate, Cue::Endorsement] {
+            let start = if kind == Cue::Vote && cue == Cue::Certificate { unheard } else { Start::At(0) };
+            draft.strike(victim, Effect::Withhold { to: everyone, kind }, start, Some(loss_ms));
+        }
+        let losses =
+            [Loss::Everything, Loss::Since(since_ms), Loss::Machine { since_ms, with_memory: false }];
+        let loss = one_of(&mut draft.rng, &losses);
+        draft.strike(victim, Effect::Kill(loss), Start::At(loss_ms), Some(200));
+        draft.plan
+    }
+
+    /// The same plan, but each node that loses anything loses its whole disk and its anchor's. The first intervals are not owed.
+    pub fn with_anchors_lost_too(mut self) -> Self {
+        let loses = |fault: &&mut Fault| matches!(fault.effect, Effect::Kill(loss) if loss != Loss::Memory);
+        let wipe = |fault: &mut Fault| {
+            fault.effect = Effect::Kill(Loss::Everything);
+            Fault { effect: Effect::Anchor(AnchorFault::Wipe), ..*fault }
+        };
+        let wipes = Vec::from_iter(self.faults.iter_mut().filter(loses).map(wipe));
+        self.faults.extend(wipes);
+        Self { first_owed: 2, ..self }
     }
 
     /// One side of a partition adopts a change in interval 0. One of its voters then forgets that, and joins the other side,

@@ -20,10 +20,11 @@ pub(super) use voucher::Voucher;
 use super::{Membership, Services};
 use crate::Runtime;
 use crate::store::StoreError;
+use crate::store::votes::Journalled;
 use crate::tail::{Returned, TailKey};
 use gridsum_aggregator::Anchored;
 use gridsum_anchor::{Client, Item, Read, Stamp, Start, Topic};
-use gridsum_protocol::lane::Head;
+use gridsum_protocol::lane::{Batch, Head};
 use gridsum_protocol::{Interval, UnixMs, wire};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,7 +76,8 @@ pub(super) struct LostLog {
     /// That of the cell which had these heads.
     pub stamp: Stamp,
     pub heads: Vec<Head>,
-    pub tail: Returned,
+    pub batches: Vec<Batch>,
+    pub journal: Journalled,
 }
 
 /// Why an interval cannot be rejoined without risk.
@@ -89,8 +91,8 @@ pub enum Unfollowable {
         "its anchor cannot vouch for interval {0}: it is new to this machine, or has not been up since that opened"
     )]
     Unvouched(Interval),
-    /// Heads do not tell how it voted.
-    #[error("it has voted in interval {0}, and peers cannot tell it how")]
+    /// The cell's tail lacks a vote.
+    #[error("it has voted in interval {0}, and its anchor no longer knows how")]
     Voted(Interval),
     /// Its disk is not known to lack anything.
     #[error("in interval {0} it waits for peers, and has no lost log to recover")]
@@ -191,12 +193,14 @@ async fn read_vouched<E: Runtime>(
 
 /// Has a round opened for an interval that is sat out, to fetch from peers all that the cell says was followed.
 ///
-/// Every ack rested on those batches, and the own lane is among them. So the round cannot contradict itself, unless it has
-/// voted. But it has lost any reports that it had not yet passed, and its lane will end without them.
+/// Every ack rested on those batches, and the own lane is among them. With its votes too, the round cannot contradict itself.
+/// But it has lost any reports that it had not yet passed, and its lane will end without them. So unless the recovery
+/// `is_needed`, it begins only if a vote shows that the lane has ended.
 pub(super) async fn follow<E: Runtime>(
     services: &Services<E>,
     membership: &Membership,
     interval: Interval,
+    is_needed: bool,
 ) -> Result<(), Unfollowable> {
     let (anchor, opening) = (&services.anchor, membership.opening(interval));
     let client = anchor.client.as_ref().ok_or(Unfollowable::NoAnchor)?;
@@ -207,16 +211,20 @@ pub(super) async fn follow<E: Runtime>(
         read_vouched(services, client, interval, opening).await.ok_or(Unfollowable::Unvouched(interval))?;
     let cell = wire::decode_versioned::<Anchored>(&read.cell.content).ok();
     let cell = cell.ok_or(Unfollowable::Unvouched(interval))?;
-    if cell.has_votes() {
-        return Err(Unfollowable::Voted(interval));
+    if !is_needed && !cell.has_votes() {
+        return Ok(());
     }
     // If the tail has changed since the cell was read, so has the stamp, and the round's first write is refused.
-    let tail = match membership.seat(interval) {
+    let Returned { batches, artifacts } = match membership.seat(interval) {
         Some(seat) => TailKey::new(&seat, interval).open(client.tail(Topic::Interval(interval)).await),
         None => Returned::default(),
     };
+    let journal = Journalled::of_cell(&cell, artifacts).ok_or(Unfollowable::Voted(interval))?;
     services.participation.disown_log(interval).await?;
-    let lost = LostLog { stamp: read.cell.stamp(), heads: cell.heads, tail };
+    if cell.has_votes() {
+        tracing::warn!(interval, "taking back its votes from its anchor");
+    }
+    let lost = LostLog { stamp: read.cell.stamp(), heads: cell.heads, batches, journal };
     anchor.lapses.lock().insert(interval, Lapse::Following(Arc::new(lost)));
     tracing::warn!(interval, "fetching from peers what its anchor says that it had followed");
     Ok(())

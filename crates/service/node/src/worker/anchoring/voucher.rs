@@ -117,14 +117,24 @@ impl<E: Runtime> Voucher<E> {
         }
     }
 
-    /// Starts to recover an interval that holds up later ones. A recovery that has been refused begins again, since a write
-    /// of the process that lost the log may have landed meanwhile.
+    /// Starts to recover an interval that holds up later ones, and any whose log was lost in the vote. A recovery that has been
+    /// refused begins again, since a write of the process that lost the log may have landed meanwhile.
     ///
-    /// It waits so long because its lane will end without the reports that it has lost, and liars could use that lane to
-    /// leave out a reading that two slow honest peers hold.
+    /// Without a vote it waits so long because its lane will end without the reports that it has lost, and liars could use that
+    /// lane to leave out a reading that two slow honest peers hold.
     async fn recover(&self) {
-        let Some(interval) = self.withheld.borrow().holding_up else { return };
-        if let Err(why) = follow(&self.services, &self.membership, interval).await {
+        let (holding_up, lost) = {
+            let withheld = self.withheld.borrow();
+            (
+                withheld.holding_up,
+                Vec::from_iter(withheld.sitting_out.iter().copied().filter(|it| withheld.lost.contains(it))),
+            )
+        };
+        for interval in lost {
+            let _ = follow(&self.services, &self.membership, interval, false).await;
+        }
+        let Some(interval) = holding_up else { return };
+        if let Err(why) = follow(&self.services, &self.membership, interval, true).await {
             tracing::warn!(
                 interval,
                 "it holds up later intervals, and only `gridsum rejoin --accept-risk` can end that: {why}"

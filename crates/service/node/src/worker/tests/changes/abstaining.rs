@@ -163,17 +163,16 @@ fn terms_that_have_passed_beyond_a_stuck_interval_leave_their_seats_to_later_one
     });
 }
 
-/// Two of the three that are there may have helped the fourth to decide on the change.
+/// Two of the three that are there may have helped the fourth to decide on the change. So the interval must be finished.
 #[test]
-#[should_panic(expected = "known issue: stuck-vote-on-a-change")]
-fn an_interval_that_is_stuck_in_the_vote_on_a_change_does_not_hold_up_those_beyond_the_notice() {
+fn an_interval_that_is_stuck_in_the_vote_on_a_change_opens_none_beyond_the_notice() {
     Runner::default().start(async |context| {
         let mut it = Scene::new(context).await;
         it.ready_a_change().await;
         it.lead(0).await;
         let beyond = it.overtake().await;
         it.hear_abstentions(0, &[2, 3]).await;
-        assert!(it.worker.progress().contains_key(&beyond), "known issue: stuck-vote-on-a-change");
+        assert!(!it.worker.progress().contains_key(&beyond));
     });
 }
 
