@@ -6,7 +6,7 @@
 
 **Cause.** With an empty disk a node believes a clock that was never set, so any time before the first interval gave way at once, even one that all peers had borne out. The time that it left was not kept.
 
-**Fix.** A time that is borne out gives way only if it is over 12 hours before the first interval. The node then keeps it, and returns to it as soon as the clock does. [A longer jump](bug-day-long-jump-before-first-interval.md) is still followed while it lasts.
+**Fix.** A time that is borne out gives way only if it is over 12 hours before the first interval. The node then keeps it, and returns to it as soon as the clock does. [A longer jump](bug-day-long-jump-before-first-interval.md) is followed on probation.
 
 **Test.** `a_jump_shortly_before_the_first_interval_is_ignored_like_any_other` and `a_jump_that_passed_for_a_correction_ends_as_soon_as_the_clocks_are_mended` fail without the fix. In the first case every interval is now signed at its cutoff, with all 70 meters.
 

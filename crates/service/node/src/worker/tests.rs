@@ -1,7 +1,7 @@
 //! A worker without sockets, and each reason for which it drops a peer's message.
 
 pub(crate) mod anchor;
-mod changes;
+pub(super) mod changes;
 mod disk;
 mod waiting;
 

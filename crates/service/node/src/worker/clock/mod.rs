@@ -24,7 +24,7 @@ pub(super) type MonotonicMs = u64;
 pub(super) struct WorkerClock<E> {
     context: E,
     hook: Arc<dyn FaultHook>,
-    /// Only the [`Timekeeper`] writes this.
+    /// Only the [`Timekeeper`] writes this, but for the end of a probation.
     trust: RwLock<Trust>,
 }
 
@@ -39,10 +39,12 @@ impl<E: Runtime> WorkerClock<E> {
         Self { trust: Trust::inheriting(inherited).into(), ..clock }
     }
 
-    /// Leaves the offered time to the next process.
+    /// Leaves the offered time to the next process. On probation that inherits the former time, and so the probation.
     fn bequeath(&self, record: &Participation) {
         let (monotonic_ms, uptime_ms) = self.with_uptime(record);
-        let offered = self.trust.read().offered_ms(monotonic_ms);
+        let offered = Some(self.trust.read())
+            .filter(|it| !it.is_on_probation())
+            .and_then(|it| it.offered_ms(monotonic_ms));
         if let Some(time) = offered {
             record.keep_time(KeptTime { time, uptime_ms });
         }
@@ -86,6 +88,14 @@ impl<E: Runtime> WorkerClock<E> {
         self.trust.read().offered_ms(self.monotonic_ms())
     }
 
+    /// Whether a cutoff that the time of day shows may end admission. See [`Trust::is_on_probation`].
+    pub fn may_end_admission(&self, has_first_interval_come: impl FnOnce() -> bool) -> bool {
+        if !self.trust.read().is_on_probation() {
+            return true;
+        }
+        has_first_interval_come().then(|| self.trust.write().end_probation()).is_some()
+    }
+
     /// See [`Trust::may_be_unset`].
     pub fn may_be_unset(&self, first_opening_ms: UnixMs) -> bool {
         self.trust.read().may_be_unset(self.monotonic_ms(), first_opening_ms)
@@ -115,5 +125,48 @@ impl<E: Runtime> WorkerClock<E> {
                 return (monotonic_ms, other_ms);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::trust::ClockEvidence;
+    use super::*;
+    use crate::worker::tests::changes::wrong_clocks::Offset;
+    use commonware_runtime::deterministic::Runner;
+    use commonware_runtime::{Runner as _, Supervisor};
+
+    const DAY_MS: u64 = 86_400_000;
+
+    /// Each process finds the clock a day ahead of the time that the first left, and in the first interval.
+    #[test]
+    fn a_probation_outlasts_restarts_until_the_first_interval_is_known_to_have_come() {
+        let folder = tempfile::tempdir().unwrap();
+        let record =
+            Participation::open(folder.path().join("record"), Some(&folder.path().join("run")), None)
+                .unwrap();
+        record.keep_time(KeptTime { time: 0, uptime_ms: record.uptime_ms(0) });
+        Runner::default().start(async |context| {
+            let run = |has_come: bool| {
+                let hook = Arc::new(Offset(DAY_MS.cast_signed().into()));
+                let clock = WorkerClock::new(context.child("clock"), hook, &record);
+                let now = clock.read();
+                let peers = vec![(PeerClock { wall_ms: now.wall_ms, trusted_ms: None }, now.monotonic_ms); 6];
+                let (meters_agree, outage_ms, first_opening_ms) = (false, 0, DAY_MS);
+                let evidence = ClockEvidence {
+                    peers,
+                    witnesses: 3,
+                    quorum: 5,
+                    meters_agree,
+                    outage_ms,
+                    first_opening_ms,
+                };
+                clock.trust.write().review(now, &evidence);
+                let may_end = clock.may_end_admission(|| has_come);
+                clock.bequeath(&record);
+                may_end
+            };
+            assert_eq!([false, false, true, false].map(run), [false, false, true, true]);
+        });
     }
 }

@@ -16,6 +16,9 @@
 //! `2f` peers that agree and offer no other, or as a jump would be. The next process **inherits** the offered time. If its
 //! wall clock has left that, it has jumped, and rounds open by the inherited time once `f + 1` peers offer the same.
 //!
+//! A jump from before the first interval may be the correction of clocks that were never set, and must then be followed at once.
+//! So it is followed **on probation**: until meters or totals bear it out, or for [`HOLD_MS`], it ends no admission.
+//!
 //! Peers only ever confirm the worker's own clocks. No number of them can set its time.
 
 use super::MonotonicMs;
@@ -88,6 +91,8 @@ pub(super) struct Trust {
     witnessed: Option<ClockReading>,
     /// The time that was offered when the first of the recent jumps was believed.
     former: Option<ClockReading>,
+    /// Whether that is from before the first interval, which nothing but clocks has since shown to have come.
+    is_former_early: bool,
 }
 
 impl Trust {
@@ -120,6 +125,16 @@ impl Trust {
     pub fn may_be_unset(&self, now: MonotonicMs, first_opening_ms: UnixMs) -> bool {
         !self.is_witnessed()
             && self.trusted_ms(now).is_none_or(|ms| ms.saturating_add(SET_LEAD_MS) < first_opening_ms)
+    }
+
+    /// Whether the trusted time rests only on a recent jump from before the first interval.
+    pub fn is_on_probation(&self) -> bool {
+        self.former.is_some() && self.is_former_early
+    }
+
+    /// Notes that the first interval has come, by more than clocks.
+    pub fn end_probation(&mut self) {
+        self.is_former_early = false;
     }
 
     /// The time from which a jump is measured.
@@ -180,6 +195,7 @@ impl Trust {
             // A time that nothing has borne out may be the mistake of a boot, and is not one to return to.
             self.bear_out(evidence);
             self.former = self.offered_ms(now.monotonic_ms).map(|wall_ms| ClockReading { wall_ms, ..now });
+            self.is_former_early = self.former.is_some_and(|it| it.wall_ms < evidence.first_opening_ms);
         }
         if is_confirmed || has_returned || is_witnessed || has_held || is_corrected {
             let offered = self.offered_ms(now.monotonic_ms).map(|wall_ms| ClockReading { wall_ms, ..now });

@@ -4,7 +4,7 @@ mod abstaining;
 mod skipping;
 mod sole_anchor;
 mod spares;
-mod wrong_clocks;
+pub(in crate::worker) mod wrong_clocks;
 
 use super::{parts, unsigned_totals};
 use crate::Participation;

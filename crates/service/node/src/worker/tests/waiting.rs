@@ -1,5 +1,6 @@
 //! Reports that come on time, while a worker has no round for them.
 
+use super::changes::wrong_clocks::Offset;
 use super::{NoLinks, start_on, unsigned_totals};
 use crate::net::{ArchiveMessage, Envelope, Inbox};
 use crate::worker::{DatagramIntake, MembershipWriter, Parts, Relay, Worker, WorkerIdentity};
@@ -747,6 +748,34 @@ fn no_round_opens_a_notice_past_an_undecided_interval_in_which_no_peer_has_absta
         assert!(site.worker.progress().contains_key(&BEYOND));
         assert!(!had_opened);
     });
+}
+
+/// All clocks jump from a day before the first interval to its close, and are mended five minutes later.
+#[test]
+fn a_jump_into_the_first_interval_ends_no_admission_unless_a_quarter_of_the_meters_report() {
+    const DAY_MS: u64 = 86_400_000;
+    for reporting in [METERS / 4 - 1, METERS / 4] {
+        Runner::default().start(async |context| {
+            let (mut parts, clock) = (rehearsal(), Arc::new(Offset(0.into())));
+            parts.0.terms.schedule = Schedule::new(DAY_MS, 900_000, 60_000);
+            let mut site = Site::of(context, parts, Arc::new(Unmeasured), clock.clone()).await.with_pads();
+            let mut inbox = Inbox::new(site.context.child("inbox"), site.worker.router.clone());
+            site.hear_peers(&mut inbox);
+            site.wait(30_000).await;
+            clock.0.store((DAY_MS - site.worker.now()).cast_signed(), Relaxed);
+            site.wait(1_000).await;
+            (0..reporting).for_each(|meter| site.send(&site.ticketed(meter, 0, 1)));
+            site.wait(300_000).await;
+            let is_admitting = |site: &Site| site.worker.progress()[&0].phase == Phase::Collecting;
+            assert!(site.worker.now() > site.schedule().cutoff(0));
+            assert_eq!(is_admitting(&site), reporting < METERS / 4);
+
+            clock.0.store(0, Relaxed);
+            site.wait(1_000).await;
+            assert!(site.worker.now() < DAY_MS);
+            assert_eq!(is_admitting(&site), reporting < METERS / 4);
+        });
+    }
 }
 
 /// A signed time never expires. So three operators that each once started with a wrong clock would be believed together.

@@ -258,10 +258,10 @@ fn a_restart_before_the_first_interval_takes_on_a_corrected_clock_at_once() {
 
 /// It looks like the correction of clocks that were all a day behind.
 #[test]
-#[should_panic(expected = "known issue: day-long-jump-before-first-interval")]
-fn so_is_one_from_a_day_before_it() {
+fn one_from_a_day_before_it_is_followed_on_probation_until_it_has_held() {
     let mut worker = Worker { peers: vec![(DAY, Some(0)); 6], ..before_the_first_interval(DAY as u64) };
-    assert_eq!(worker.run(DAY, 3), Some(0), "known issue: day-long-jump-before-first-interval");
+    assert_eq!((worker.run(DAY, HOLD_S), worker.trust.is_on_probation()), (Some(DAY), true));
+    assert_eq!((worker.run(DAY, 2), worker.trust.is_on_probation()), (Some(DAY), false));
 }
 
 #[test]

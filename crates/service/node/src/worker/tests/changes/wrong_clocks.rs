@@ -82,7 +82,7 @@ async fn blank_machine(context: Context, time: UnixMs) -> (Scene, Participation,
     (Scene::start_with(context, all, |parts| Parts { participation, hook, ..parts }).await, record, clock)
 }
 
-struct Offset(AtomicI64);
+pub(in crate::worker) struct Offset(pub AtomicI64);
 
 impl FaultHook for Offset {
     fn clock_offset_ms(&self) -> i64 {
