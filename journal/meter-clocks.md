@@ -52,6 +52,7 @@ checks each one's length by its *uptime*, a counter that nobody can set. On Linu
 |---|---|--:|
 | sets the clock | The uptime between a reading's two samples must be the interval, less twice the tolerance, and never under three quarters of it. | 60 s |
 | sets the clock ahead, and keeps the report until its time | Three operators' word must show that the interval had about closed at the reading's last sample. | nothing, though it can shift it by 90 s |
+| holds the clock back | The cutoff, or under a long one [fresh times](fresh-times.md). | nothing, though it can shift it by 120 s |
 | slows the clock | That uptime must be no more than the interval, twice the tolerance, and a 32nd of the interval. | nothing, though it can add 88 s |
 | restarts the process | The first sample's uptime is stored, with the boot's id. | nothing |
 | cuts the power | Uptimes of two boots cannot be compared, so that interval has no reading. | |

@@ -7,9 +7,10 @@
 | what is left | bound |
 |---|---|
 | a clock that is ahead | a tenth of an interval, and 10 s at least. A sample that is dated ahead of its host adds up to the tolerance. |
+| a clock that is behind | the cutoff, or under [a long one](../fresh-times.md) the tolerance and that tenth |
 | `submit --interval` and `request` | none: the caller says which interval the energy is of |
 | `submit` and `gridsum_post` | as for a clock, but from the call. The meter cannot know when the energy was measured. |
-| the uptime stands still between a reading and the first word on the time, as in a virtual machine that is frozen | that long. It takes control of the machine. [A suspend is counted](bug-suspend-dates-reading.md). |
+| the uptime stands still between a reading and the word on the time that dates it, as in a virtual machine that is frozen | that long. It takes control of the machine. [A suspend is counted](bug-suspend-dates-reading.md). |
 | `run --file` | none: a recording's own times stand for the uptime |
 | three operators' clocks are ahead, or their keys are stolen while the meter still takes them to be in charge | none. That is a third fault. |
 

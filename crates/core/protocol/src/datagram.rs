@@ -14,7 +14,7 @@ use crate::receipt::{Placement, Receipt, ShortReceipt, SignedVerdict};
 use crate::report::Report;
 use crate::roster::Class;
 use crate::shared::{Bytes, part_of};
-use crate::signed_time::SignedTime;
+use crate::signed_time::{Challenge, FreshTimes, SignedTime};
 use crate::ticket::{ShortTickets, Ticket, TicketKey};
 use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, Operator, ReportId, Threshold, billing};
@@ -47,6 +47,7 @@ const PENDING_BYTES_MAX: usize = 26;
 const ENVELOPE: u8 = 11;
 const ENVELOPE_FOR_NOTE: u8 = 12;
 const SHORT_PROBE: u8 = 13;
+const FRESH_TIME: u8 = 14;
 
 pub(crate) fn envelope_kind(wants_note: bool) -> u8 {
     if wants_note { ENVELOPE_FOR_NOTE } else { ENVELOPE }
@@ -74,6 +75,13 @@ pub enum Request {
     /// To either: `padding`. It asks which time has come.
     Time {
         /// Whether it is as long as a request for a whole piece of a handover, which a flooded server prefers.
+        is_whole: bool,
+    },
+    /// To either: `epoch || nonce || padding`. It asks what the time is now.
+    FreshTime {
+        /// What the answer is to be signed with.
+        challenge: Challenge,
+        /// As for [`Self::Time`].
         is_whole: bool,
     },
 }
@@ -182,6 +190,12 @@ impl Request {
         padded(wire::encode_datagram(&8u8), length)
     }
 
+    /// Writes a [`Self::FreshTime`], padded to the size of an answer whose times so many `nonces` share, or else in full.
+    pub fn fresh_time(challenge: Challenge, count: usize, nonces: usize, is_whole: bool) -> Vec<u8> {
+        let length = 2 + if is_whole { PIECE_BYTES_MAX } else { FreshTimes::bytes_max(nonces, count) };
+        padded(wire::encode_datagram(&(FRESH_TIME, challenge)), length)
+    }
+
     /// Reads any of them.
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
         let rest = &mut wire::after_datagram_version(bytes)?;
@@ -207,6 +221,9 @@ impl Request {
                 }))
             }
             8 => Ok(Self::Time { is_whole: rest.len() >= PIECE_BYTES_MAX }),
+            FRESH_TIME => {
+                Ok(Self::FreshTime { is_whole: rest.len() >= PIECE_BYTES_MAX, challenge: wire::take(rest)? })
+            }
             kind @ (ENVELOPE | ENVELOPE_FOR_NOTE) => {
                 Relay::open(bytes, kind == ENVELOPE_FOR_NOTE, wire::take(rest)?, rest).map(Self::Relay)
             }
@@ -384,6 +401,8 @@ pub enum Response {
     Holders(Note),
     /// From a relay that was asked for it: these operators have custody of the report, if their tags are right.
     Custody(CustodyNote),
+    /// From either, for a [`Request::FreshTime`].
+    FreshTimes(FreshTimes),
 }
 
 impl From<Receipt> for Response {

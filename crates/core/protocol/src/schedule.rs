@@ -90,6 +90,23 @@ impl Schedule {
         self.close(interval).saturating_add(self.cutoff_ms)
     }
 
+    /// How long before its close a reading may have been taken. That is enough for the last interval's receipt to date it,
+    /// so a meter that gets its receipts in time need not ask for the time.
+    #[cfg_attr(target_os = "none", inline(never))]
+    pub fn slack_ms(&self) -> u64 {
+        (2 * Self::EARLY_MS).max(self.interval_ms / 10)
+    }
+
+    /// Whether a reading that was taken much too late could still be on time, so that meters need
+    /// [fresh times](crate::signed_time::FreshTimes).
+    ///
+    /// Two minutes are not long, if that is half an interval at most. Nor is what fresh times would allow in any case: the
+    /// slack, and a sample's usual tolerance.
+    #[cfg_attr(target_os = "none", inline(never))]
+    pub fn has_long_cutoff(&self) -> bool {
+        self.cutoff_ms > (self.interval_ms / 2).min(120_000).max(self.slack_ms() + 30_000)
+    }
+
     /// The newest interval that has closed by `now`, if any has.
     #[cfg_attr(target_os = "none", inline(never))]
     pub fn last_closed(&self, now: UnixMs) -> Option<Interval> {

@@ -296,7 +296,8 @@ GridsumStatus gridsum_format(const struct GridsumConfig *config,
 
 // Verifies the committee file and reads the storage. Only one meter may be open on it.
 //
-// `entropy` is drawn anew at each boot. It keeps strangers from answering; no key or nonce rests on it.
+// `entropy` is drawn anew at each boot. It keeps strangers from answering, and old times from passing for fresh ones.
+// No key or signature rests on it.
 GridsumStatus gridsum_open(const struct GridsumConfig *config,
                            const uint8_t (*entropy)[32],
                            struct GridsumMeter **meter);

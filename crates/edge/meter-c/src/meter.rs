@@ -71,7 +71,8 @@ pub unsafe extern "C" fn gridsum_format(config: Option<&GridsumConfig>, now_ms: 
 
 /// Verifies the committee file and reads the storage. Only one meter may be open on it.
 ///
-/// `entropy` is drawn anew at each boot. It keeps strangers from answering; no key or nonce rests on it.
+/// `entropy` is drawn anew at each boot. It keeps strangers from answering, and old times from passing for fresh ones.
+/// No key or signature rests on it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn gridsum_open(
     config: Option<&GridsumConfig>,

@@ -14,7 +14,7 @@ use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::signed_time::SignedTime;
+use gridsum_protocol::signed_time::{Nonces, SignedTime};
 use gridsum_protocol::{Interval, ReportId, Threshold, coap};
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,11 +65,15 @@ impl Site {
                 let (length, from) = socket.recv_from(&mut buffer).await.unwrap();
                 match coap::read_request(&buffer[..length]).unwrap() {
                     (_, Request::Parcel(parcel)) => return parcel.id(),
-                    (caller, Request::Time { .. }) if is_told_the_time => {
-                        let signers = self.rehearsal.operators[..3].iter();
-                        let times =
-                            signers.map(|it| SignedTime::sign(&self.committee, &it.signing, now_ms()));
-                        let answer = caller.respond(&Response::Times(times.collect())).unwrap();
+                    (caller, Request::FreshTime { challenge, .. }) if is_told_the_time => {
+                        let (signers, nonces) =
+                            (self.rehearsal.operators[..3].iter(), Nonces::new([&challenge.nonce]));
+                        let sign =
+                            |key| SignedTime::sign_with(&self.committee, key, now_ms(), Some(&nonces.root()));
+                        let times = signers.map(|it| sign(&it.signing)).collect();
+                        let answer = caller
+                            .respond(&Response::FreshTimes(nonces.answers(times).next().unwrap()))
+                            .unwrap();
                         socket.send_to(&answer, from).await.unwrap();
                     }
                     _ => {}

@@ -1,18 +1,23 @@
-//! When a meter may sign a reading, by what the operators have said of the time. See [`TimeFloor`].
+//! When a meter may sign a reading, by what the operators have said of the time. See [`TimeFloor`] and [`TimeCeiling`].
 
 use crate::clock_history::Word;
 use crate::outbox::{Moment, OutboxEntry, ReadingState};
 use crate::recorder::IntervalRecorder;
+use crate::time_ceiling::TimeCeiling;
 use crate::time_floor::TimeFloor;
 use crate::{Meter, Sample, Storage};
 use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{Interval, Shared, UnixMs};
 
-/// What a meter knows of the time. Only the floor outlasts the process, and only in a folder.
+/// What a meter knows of the time. Only the floor and the ceiling outlast the process, and only in a folder.
 #[derive(Default)]
 pub(crate) struct Dating {
     pub floor: Option<TimeFloor>,
+    pub ceiling: Option<TimeCeiling>,
+    /// The latest uptime that the meter has been told, and the clock then. One that was reckoned from the clock could be made
+    /// to lie ahead.
+    pub told: Option<(u64, UnixMs)>,
     /// Whether signed times have raised it since the last boundary. Those that a gateway has kept through an outage do not.
     pub is_fresh: bool,
     /// Whether the last boundary was misdated. The time is then asked for again, since the floor sinks with age.
@@ -38,6 +43,41 @@ impl<S: Storage> Meter<S> {
         let known_ms = self.dating.floor.map(|known| known.at(floor.uptime_ms));
         self.dating.floor = Some(TimeFloor { time_ms: floor.time_ms.max(known_ms.unwrap_or(0)), ..floor });
         known_ms.is_some_and(|known_ms| floor.time_ms > known_ms)
+    }
+
+    /// Notes the clock and the uptime of a sample, or of a reading that is posted.
+    pub(crate) fn note_clock(&mut self, clock_ms: UnixMs, uptime_ms: u64) {
+        (self.dating.offset_ms, self.dating.told) =
+            (Some(clock_ms.wrapping_sub(uptime_ms)), Some((uptime_ms, clock_ms)));
+    }
+
+    /// Whether a floor may not be enough, so that the time is asked for with a nonce.
+    pub(crate) fn needs_fresh_times(&self, now: UnixMs) -> bool {
+        let previous = self.previous().schedule();
+        self.needs_ceiling(self.newest())
+            || (self.needs_ceiling(self.previous()) && now < previous.cutoff(self.epochs.from))
+            || self.doubts_format(now)
+    }
+
+    /// How long after its close a reading may be complete, where that takes a ceiling to show.
+    pub(crate) fn lateness_ms_max(&self) -> u64 {
+        self.recorder.tolerance_ms() + self.schedule().slack_ms()
+    }
+
+    pub(crate) fn needs_ceiling(&self, committee: &Committee) -> bool {
+        committee.schedule().has_long_cutoff() && !self.config.vouches_for_clock
+    }
+
+    /// Whether formatting has given up the next interval, and no tight ceiling has shown yet whether that was right.
+    fn doubts_format(&self, now: UnixMs) -> bool {
+        let (schedule, Dating { floor, ceiling, .. }) = (self.schedule(), &self.dating);
+        let is_tight = |it: &TimeCeiling| {
+            floor
+                .is_some_and(|floor| it.time_ms.saturating_sub(floor.at(it.uptime_ms)) <= schedule.slack_ms())
+        };
+        self.outbox.is_spent_by_clock
+            && self.outbox.spent.contains(schedule.last_opened(now).map_or(0, |it| it.saturating_add(1)))
+            && !ceiling.as_ref().is_some_and(is_tight)
     }
 
     /// Notes that a sample has passed a boundary, and tells the recorder what the operators say of the clock that dated it.
@@ -68,7 +108,12 @@ impl<S: Storage> Meter<S> {
     /// Whether a reading has yet to be dated by a word that holds for the committee in charge of its interval.
     pub(crate) fn needs_dating(&self, reading: &OutboxEntry) -> bool {
         match reading.state {
-            ReadingState::Dated(_, epoch) => epoch < self.committee_at(reading.interval).terms().epoch,
+            ReadingState::Dated(_, epoch) => {
+                // A predecessor that comes to light may have a long cutoff, where the trusted committee has none.
+                let committee = self.committee_at(reading.interval);
+                let own = committee.terms().epoch;
+                epoch < own || (epoch > own && self.needs_ceiling(committee))
+            }
             _ => reading.is_undated(),
         }
     }
@@ -84,7 +129,7 @@ impl<S: Storage> Meter<S> {
             ReadingState::Undated(Moment { uptime_ms, boot })
             | ReadingState::Dated(Moment { uptime_ms, boot }, _) => {
                 let is_same_boot = boot == self.config.boot && !self.dating.inherited.contains(&interval);
-                is_past || (is_same_boot && self.is_dated(interval, uptime_ms))
+                is_past || (is_same_boot && self.is_dated(interval, uptime_ms, false))
             }
         }
     }
@@ -92,8 +137,8 @@ impl<S: Storage> Meter<S> {
     /// The state of a new reading that was complete at this uptime.
     pub(crate) fn state_at(&self, interval: Interval, uptime_ms: u64) -> ReadingState {
         let moment = Moment { uptime_ms, boot: self.config.boot };
-        match self.is_dated(interval, uptime_ms) {
-            true => ReadingState::Dated(moment, self.epoch()),
+        match self.is_dated(interval, uptime_ms, false) {
+            true => ReadingState::Dated(moment, self.committee_at(interval).terms().epoch),
             false => ReadingState::Undated(moment),
         }
     }
@@ -106,9 +151,9 @@ impl<S: Storage> Meter<S> {
     /// When to begin to ask for the time, if the next reading would otherwise have to wait for it.
     pub(crate) fn time_wanted_from(&self, now: UnixMs) -> Option<UnixMs> {
         let (next, asking_ms) = self.time_to_ask(now);
-        let is_dated = self.is_dated(next, self.uptime_at_close(next)?);
+        let is_dated = self.is_dated(next, self.uptime_at_close(next)?, true);
         let is_in_doubt = self.dating.was_misdated && !self.dating.is_fresh;
-        (!is_dated || is_in_doubt).then_some(asking_ms)
+        (!is_dated || is_in_doubt || self.doubts_format(now)).then_some(asking_ms)
     }
 
     /// The next interval to close, and when to ask for the time if its reading needs that.
@@ -125,7 +170,24 @@ impl<S: Storage> Meter<S> {
         (next, close.saturating_sub(interval_ms / 2 - spread_ms))
     }
 
-    fn is_dated(&self, interval: Interval, uptime_ms: u64) -> bool {
-        self.dating.floor.is_some_and(|floor| floor.dates(self.schedule(), interval, uptime_ms))
+    fn is_dated(&self, interval: Interval, uptime_ms: u64, is_expected: bool) -> bool {
+        let Dating { floor, ceiling, .. } = &self.dating;
+        self.is_dated_by((floor, ceiling), self.committee_at(interval), interval, uptime_ms, is_expected)
+    }
+
+    /// Whether these bounds date a reading for this committee. One that only `is_expected` at this uptime may end later.
+    pub(crate) fn is_dated_by(
+        &self,
+        (floor, ceiling): (&Option<TimeFloor>, &Option<TimeCeiling>),
+        committee: &Committee,
+        interval: Interval,
+        uptime_ms: u64,
+        is_expected: bool,
+    ) -> bool {
+        let margin_ms = if is_expected { self.recorder.tolerance_ms() / 2 } else { 0 };
+        let (schedule, lateness_ms) = (committee.schedule(), self.lateness_ms_max() - margin_ms);
+        floor.is_some_and(|it| it.dates(schedule, interval, uptime_ms))
+            && (!self.needs_ceiling(committee)
+                || ceiling.as_ref().is_some_and(|it| it.dates(schedule, interval, uptime_ms, lateness_ms)))
     }
 }

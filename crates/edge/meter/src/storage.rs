@@ -11,7 +11,7 @@ use gridsum_protocol::wire::{self, VERSION};
 use gridsum_protocol::{Hash, Interval};
 use zeroize::Zeroizing;
 
-const CHECKSUM_BYTES: usize = 16;
+pub(crate) const CHECKSUM_BYTES: usize = 16;
 
 /// Where a meter keeps what must outlast a power cut.
 ///

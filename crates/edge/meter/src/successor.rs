@@ -4,6 +4,7 @@
 //! committee in charge counts one.
 
 use crate::outbox::Moment;
+use crate::time_ceiling::TimeCeiling;
 use crate::time_floor::TimeFloor;
 use crate::{Dealer, Error, Meter, Posted, Storage};
 use gridsum_protocol::committee::Committee;
@@ -16,6 +17,7 @@ pub(crate) struct Successor {
     /// What that committee's own members have said of the time. The newest committee's keys may be retired by now, and
     /// must not date a report that can count.
     pub floor: Option<TimeFloor>,
+    pub ceiling: Option<TimeCeiling>,
     dealer: Option<Dealer>,
 }
 
@@ -44,7 +46,7 @@ impl<S: Storage> Meter<S> {
                 !reading.is_undated()
                     && boot == self.config.boot
                     && !self.dating.inherited.contains(&interval)
-                    && self.successor_dates(interval, uptime_ms)
+                    && self.successor_dates(interval, uptime_ms, false)
             })
         })
     }
@@ -52,7 +54,8 @@ impl<S: Storage> Meter<S> {
     /// When to ask the announced committee for the time, if the next reading may need its word and would lack it.
     pub(crate) fn successors_time_wanted_from(&self, now: UnixMs) -> Option<UnixMs> {
         let ((earliest, _), (next, asking_ms)) = (self.epochs.announced.as_ref()?, self.time_to_ask(now));
-        (next >= *earliest && !self.successor_dates(next, self.uptime_at_close(next)?)).then_some(asking_ms)
+        (next >= *earliest && !self.successor_dates(next, self.uptime_at_close(next)?, true))
+            .then_some(asking_ms)
     }
 
     /// Signs a reading for the announced committee.
@@ -70,7 +73,9 @@ impl<S: Storage> Meter<S> {
             .map(|it| (committee, it))
     }
 
-    fn successor_dates(&self, interval: Interval, uptime_ms: u64) -> bool {
-        self.successor.floor.is_some_and(|floor| floor.dates(self.schedule(), interval, uptime_ms))
+    fn successor_dates(&self, interval: Interval, uptime_ms: u64, is_expected: bool) -> bool {
+        let Successor { floor, ceiling, .. } = &self.successor;
+        self.announced()
+            .is_some_and(|it| self.is_dated_by((floor, ceiling), it, interval, uptime_ms, is_expected))
     }
 }

@@ -8,11 +8,6 @@ use crate::last_reading::DRIFT_PARTS;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 
-/// A reading may have been taken this share of an interval too soon. That is enough for the last interval's receipt to
-/// date it, so a meter that gets its receipts in time need not ask.
-const SLACK_PARTS: u64 = 10;
-const SLACK_MS_MIN: u64 = 2 * Schedule::EARLY_MS;
-
 /// A time that had come by an uptime.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct TimeFloor {
@@ -34,7 +29,7 @@ impl TimeFloor {
 
     /// Whether an interval had about closed by this uptime.
     pub fn dates(self, schedule: &Schedule, interval: Interval, uptime_ms: u64) -> bool {
-        self.at(uptime_ms).saturating_add(slack_ms(schedule)) >= schedule.close(interval)
+        self.at(uptime_ms).saturating_add(schedule.slack_ms()) >= schedule.close(interval)
     }
 
     /// Whether a clock that shows this time at this uptime is too far from it to say in which interval energy flowed.
@@ -45,23 +40,18 @@ impl TimeFloor {
         floor_ms.saturating_sub(clock_ms) > off_ms || (is_fresh && clock_ms.saturating_sub(floor_ms) > off_ms)
     }
 
-    /// Whether a report for this interval can no longer count, so that it does no harm whatever it holds.
+    /// Whether a report for this interval can no longer be on time.
     pub fn is_past(self, schedule: &Schedule, interval: Interval) -> bool {
-        self.time_ms > schedule.cutoff(interval).saturating_add(slack_ms(schedule))
+        self.time_ms > schedule.cutoff(interval).saturating_add(schedule.slack_ms())
     }
 }
 
 /// For how long the operators' signed times date a meter's readings, if no receipt tells it more.
 pub fn signed_time_lasts_ms(schedule: &Schedule) -> u64 {
-    slack_ms(schedule).saturating_mul(DRIFT_PARTS)
+    schedule.slack_ms().saturating_mul(DRIFT_PARTS)
 }
 
 /// How far off a clock may be, and still say in which interval energy flowed.
 pub(crate) fn clock_off_ms_max(schedule: &Schedule) -> u64 {
-    2 * slack_ms(schedule)
-}
-
-#[inline(never)]
-fn slack_ms(schedule: &Schedule) -> u64 {
-    SLACK_MS_MIN.max(schedule.interval_ms / SLACK_PARTS)
+    2 * schedule.slack_ms()
 }

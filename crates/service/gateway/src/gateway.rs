@@ -11,6 +11,7 @@ use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::schedule::Schedule;
+use gridsum_protocol::signed_time::{Challenge, FreshTimes};
 use gridsum_protocol::status::GatewayStatus;
 use gridsum_protocol::{Interval, MeterId, ReportId};
 use parking_lot::Mutex;
@@ -126,6 +127,23 @@ impl Gateway {
     pub fn successors_times(&self) -> Option<SignedTimes> {
         let chain = self.uploaders.follower.committee_chain();
         Some(self.uploaders.to(chain.announced()?.1).ok()?.signed_times())
+    }
+
+    /// Has a meter's nonce signed with the time. `reply` is dropped if there is no room for it.
+    pub fn fresh_times(
+        &self,
+        Challenge { epoch, nonce }: Challenge,
+        reply: impl FnOnce(FreshTimes) + Send + 'static,
+    ) {
+        let chain = self.uploaders.follower.committee_chain();
+        let named = [chain.newest()]
+            .into_iter()
+            .chain(chain.announced().map(|it| it.1))
+            .find(|it| it.terms().epoch == epoch);
+        let committee = named.cloned().unwrap_or_else(|| self.uploaders.committee_in_charge());
+        if let Ok(uploader) = self.uploaders.to(&committee) {
+            uploader.fresh_times(nonce, reply);
+        }
     }
 
     pub fn status(&self) -> GatewayStatus {

@@ -79,8 +79,17 @@ async fn billing(
     Ok(batch::encode(&responses))
 }
 
-/// The operators' signed times. It waits for fresh ones as long as a datagram would.
-async fn time(State(gateway): State<Arc<Gateway>>) -> Result<Vec<u8>, Problem> {
+/// The operators' signed times: with the body's nonce if it has one. For plain ones it waits as long as a datagram would.
+async fn time(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(caller): Extension<Caller>,
+    body: Body,
+) -> Result<Vec<u8>, Problem> {
+    if let Ok(challenge) = wire::decode_versioned(&caller.receive(body, DATAGRAM_BYTES_MAX).await?.bytes) {
+        let (reply, answer) = oneshot::channel();
+        gateway.fresh_times(challenge, move |times| drop(reply.send(times)));
+        return Ok(wire::encode_versioned(&answer.await.map_err(|_| problem(Notice::Busy))?));
+    }
     let end = Instant::now() + Duration::from_millis(HOLD_MS);
     loop {
         let times = gateway.signed_times().ok_or_else(|| problem(Notice::Busy))?;

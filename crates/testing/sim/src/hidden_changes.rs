@@ -445,7 +445,7 @@ impl Run {
                 Response::Piece { total: 0, bytes: Vec::new() }
             }
             Public::Piece(it) => server.membership.configuration().history.committee_chain().piece(it),
-            Public::Time { is_whole } => Response::Times(server.signed_times(is_whole)),
+            time => server.answer_public(&[time]).remove(0),
         };
         let (relay, send_public, send_receipts) =
             (Relay::new(worker.ingress.clone()), send.clone(), send.clone());

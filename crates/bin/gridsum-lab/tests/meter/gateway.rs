@@ -94,3 +94,23 @@ fn meters_get_receipts_through_gateways_and_round_the_bad_ones() {
     expect(0, std::process::Command::new("sh").args(["-c", &format!("kill {}", gateway.child.id())]));
     assert!(gateway.child.wait().unwrap().success());
 }
+
+#[test]
+fn under_a_long_cutoff_a_meter_gets_fresh_times_by_every_route() {
+    let mut scenario = crate::scenario();
+    scenario.script = gridsum_lab::scenario::Script::new(1800.0, 900.0, 1, Vec::new()).unwrap();
+    let running = Running::start(&scenario);
+    let (_gateway, url) = start(&running, "");
+    let schedule = *running.testbed.committee().schedule();
+    assert!(schedule.has_long_cutoff());
+    std::thread::sleep(std::time::Duration::from_millis(
+        schedule.close(0).saturating_sub(gridsum_client::now_ms()),
+    ));
+    let through = |transport| format!("--gateway {url} --no-direct --transport {transport}");
+    std::thread::scope(|scope| {
+        for (meter, route) in (51..).zip([String::new(), through("udp"), through("http")]) {
+            let mut submit = Home::new(&running, meter).meter(&format!("submit --wh 1000 {route}"));
+            scope.spawn(move || expect(0, &mut submit));
+        }
+    });
+}

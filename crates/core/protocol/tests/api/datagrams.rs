@@ -10,7 +10,7 @@ use gridsum_protocol::datagram::{
 use gridsum_protocol::note::Note;
 use gridsum_protocol::parcel::{PARCEL_BYTES_MAX, Parcel};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::signed_time::SignedTime;
+use gridsum_protocol::signed_time::{Challenge, Nonces, SignedTime};
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, MeterId, Operator, coap, wire};
 use hex::encode as hex;
@@ -264,6 +264,12 @@ fn tickets_and_datagrams_match_their_vectors() {
         assert_eq!([0, 2].map(|at| tag.verify(&key, &parcels[at].id())), [Some(outlook), None]);
         tag
     });
+    let challenge = Challenge { epoch: 0, nonce: Hash([7; 32]) };
+    let nonces = Nonces::new([&challenge.nonce, &Hash([8; 32])]);
+    let signed =
+        SignedTime::sign_with(&world.committee, world.key(Operator(1)), time.time_ms, Some(&nonces.root()));
+    assert_eq!(signed.verify(&world.committee), None);
+    let fresh = nonces.answers(vec![signed]).next().unwrap();
     let exchanges = [
         (
             "report",
@@ -309,6 +315,7 @@ fn tickets_and_datagrams_match_their_vectors() {
             Response::Custody(custody),
         ),
         ("time", 900, Request::time(1, false), Response::Times(vec![time])),
+        ("fresh time", 900, Request::fresh_time(challenge, 1, 2, false), Response::FreshTimes(fresh)),
     ];
     let exchanges = exchanges.map(|(kind, counter, payload, response)| {
         let request = match response {

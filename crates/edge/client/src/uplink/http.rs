@@ -41,7 +41,10 @@ pub(super) fn call(url: &str, request: &Request, access: &Access) -> HttpCall {
         match request {
             Request::Parcel(parcel) => relay(&url, &access, parcel.encode().into()).await,
             Request::Handover(wanted) => promptly(handover(&url, &access, wanted)).await,
-            Request::Time { .. } => times(&url, &access).await,
+            Request::Time { .. } => times(&url, &access, vec![wire::VERSION], Response::Times).await,
+            Request::FreshTime { challenge, .. } => {
+                times(&url, &access, wire::encode_versioned(&challenge), Response::FreshTimes).await
+            }
             Request::Billing(request) => promptly(billing(&url, &access, request)).await,
             _ => Err("it does not answer datagrams".into()),
         }
@@ -62,10 +65,15 @@ async fn relay(url: &str, access: &Access, parcel: Bytes) -> Result<HttpReply, S
     }
 }
 
-async fn times(url: &str, access: &Access) -> Result<HttpReply, String> {
-    let answer = post(&format!("{url}{}", signed_time::PATH), access, vec![wire::VERSION].into()).await;
+async fn times<T: borsh::BorshDeserialize>(
+    url: &str,
+    access: &Access,
+    body: Vec<u8>,
+    wrap: fn(T) -> Response,
+) -> Result<HttpReply, String> {
+    let answer = post(&format!("{url}{}", signed_time::PATH), access, body.into()).await;
     let times = wire::decode_versioned(&answer.map_err(|error| error.to_string())?);
-    Ok(HttpReply::Response(Response::Times(times.map_err(|error| error.to_string())?)))
+    Ok(HttpReply::Response(wrap(times.map_err(|error| error.to_string())?)))
 }
 
 async fn handover(url: &str, access: &Access, wanted: Wanted) -> Result<HttpReply, String> {

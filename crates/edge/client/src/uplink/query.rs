@@ -64,7 +64,8 @@ impl Query {
             | Request::ParcelPoll(_)
             | Request::Handover(_)
             | Request::Billing(_)
-            | Request::Time { .. } => None,
+            | Request::Time { .. }
+            | Request::FreshTime { .. } => None,
         }
     }
 

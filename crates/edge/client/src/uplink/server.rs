@@ -87,7 +87,9 @@ impl Server {
             let cutoff = |interval| meter.committee_at(interval).schedule().cutoff(interval);
             let cutoff = match query.request {
                 // In the burst it is as slow to be answered as a report, and no better a reason for HTTP.
-                Request::Time { .. } => meter.schedule().last_closed(now).map(cutoff).filter(|&it| now < it),
+                Request::Time { .. } | Request::FreshTime { .. } => {
+                    meter.schedule().last_closed(now).map(cutoff).filter(|&it| now < it)
+                }
                 _ => query.interval().map(cutoff),
             };
             query.note_sent(now, cutoff, device.is_sending(), patience_ms);

@@ -136,6 +136,15 @@ impl TokenGenerator {
         Self { entropy, drawn: 0 }
     }
 
+    /// A nonce for the time. The secret keeps it unpredictable if the entropy is poor, and the meter's state from repeating.
+    pub fn nonce(&self, secret: &crate::MeterSecret, state: [u64; 2]) -> gridsum_protocol::Hash {
+        let counts = [self.drawn, state[0], state[1]].map(u64::to_le_bytes);
+        gridsum_crypto::hash_secret(
+            "gridsum/1 draw nonce",
+            &[secret.as_bytes(), &self.entropy, counts.as_flattened()],
+        )
+    }
+
     pub fn draw(&mut self) -> Token {
         self.drawn += 1;
         let hash = gridsum_crypto::hash("gridsum/1 token", &[&self.entropy, &self.drawn.to_le_bytes()]);

@@ -9,13 +9,15 @@
 use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
 use super::padding::Padding;
 use crate::exchange::{SharedLink, Token};
+use crate::time_ceiling::TimeCeiling;
 use crate::time_floor::TimeFloor;
 use crate::{Meter, Storage};
 use alloc::vec;
 use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
-use gridsum_protocol::datagram::{Request, Response};
-use gridsum_protocol::{Operator, Shared, UnixMs, coap};
+use gridsum_protocol::datagram::{Request, Response, Wanted};
+use gridsum_protocol::signed_time::{Challenge, FreshTimes};
+use gridsum_protocol::{Hash, Interval, Operator, Shared, UnixMs, coap};
 
 /// CoAP's `ACK_TIMEOUT`. It doubles with each round that does not bring enough.
 const TIMEOUT_MS: u64 = 2_000;
@@ -24,6 +26,10 @@ const DOUBLINGS_MAX: u8 = 6;
 const TIMEOUT_MS_MIN: u64 = 1_200;
 /// After so many rounds, every other one is padded in full. A server under a flood drops short requests first.
 const SHORT_ROUNDS: u8 = 2;
+/// For the answer to how many nonces a request for fresh times has room, in even and in odd rounds. Most are signed alone by an
+/// operator, unless it is flooded. Every other request to a gateway fits a small modem.
+const OPERATOR_ROOM: [usize; 2] = [FreshTimes::OPERATOR_NONCES_MAX, 1];
+const GATEWAY_ROOM: [usize; 2] = [64, FreshTimes::GATEWAY_NONCES_MAX];
 /// On a link that is spared, a further source is asked once every meter could have had a request and its answer carried.
 const EXCHANGE_BYTES: u32 = 300;
 
@@ -50,6 +56,18 @@ pub(super) struct TimePoller {
     doubt: (bool, bool),
     /// The epoch whose operators are asked, and the best that each has said in this search.
     heard: (u32, Vec<Option<TimeFloor>>),
+    /// What goes with the token, if the meter needs fresh times.
+    nonce: Option<Nonce>,
+    /// Whether it needs them, but must first be told the uptime, as any answer does. Where samples are rare, the last is too old.
+    lacks_uptime: bool,
+}
+
+struct Nonce {
+    bytes: Hash,
+    /// An uptime that had passed when it was drawn.
+    uptime_ms: u64,
+    /// What each operator has signed with it, or else the end of time.
+    times_ms: Vec<UnixMs>,
 }
 
 impl TimePoller {
@@ -104,6 +122,7 @@ impl TimePoller {
             self.is_protracted &= self.heard.0 == epoch;
             self.has_witnesses = false;
             (self.token, self.heard) = (Some(tokens.draw()), (epoch, vec![None; threshold.size()]));
+            self.nonce = None;
         }
         if (core::mem::replace(&mut self.deadline, deadline) != deadline && deadline.is_some()) || is_new {
             (self.rounds, self.sources_left, self.next_round) = (0, 0, now);
@@ -121,6 +140,7 @@ impl TimePoller {
                 now + timeout_ms + u64::from(u32::from_le_bytes(tokens.draw())) % (timeout_ms / 2);
             self.rounds = self.rounds.checked_add(1).unwrap_or(DOUBLINGS_MAX);
             (self.sources_left, self.doubt) = (sources, (false, false));
+            self.renew_nonce(now, meter, tokens);
             self.next_source = if self.is_protracted { self.next_source.min(now + longest_ms) } else { 0 };
         }
         self.is_protracted |= self.rounds > 1 && deadline.is_none();
@@ -154,18 +174,59 @@ impl TimePoller {
                                 && self.padding.take(now, network, committee)
                         }
                     };
-                    if self.rounds > 1 || self.is_protracted || index + count >= threshold.witnesses() {
+                    let is_enough = self.lacks_uptime || index + count >= threshold.witnesses();
+                    if self.rounds > 1 || self.is_protracted || is_enough {
                         let pause_ms = self.pause_ms(link, network.link.is_some(), longest_ms);
                         (self.next_source, self.next_round) = (now + pause_ms, self.next_round + pause_ms);
                     }
                 }
                 // A gateway gives the announced committee's times after the others, if the request has room for both.
-                let payload = Request::time(count, is_padded || (self.of_successor && count > 1));
+                let is_office = (network.gateways.len()..relay_count).contains(&index);
+                let payload = match self.nonce.as_ref().filter(|_| !is_office) {
+                    Some(it) => {
+                        let room = if count > 1 { GATEWAY_ROOM } else { OPERATOR_ROOM }
+                            [usize::from(self.rounds % 2)];
+                        Request::fresh_time(
+                            Challenge { epoch, nonce: it.bytes },
+                            count,
+                            room,
+                            is_padded && !is_heard,
+                        )
+                    }
+                    // No question is shorter.
+                    None if self.lacks_uptime && !is_office && self.rounds <= SHORT_ROUNDS => {
+                        Request::handover(Wanted { epoch: epoch.saturating_add(1), offset: 0, bytes: 0 })
+                    }
+                    None => Request::time(count, is_padded || (self.of_successor && count > 1)),
+                };
                 let message_id = u32::from_le_bytes(tokens.draw()) as u16;
                 return Some(Transmit { to, datagram: coap::request(message_id, &self.token?, payload) });
             }
         }
         None
+    }
+
+    /// Draws a nonce if the meter needs fresh times, unless answers to the last would still be of use.
+    fn renew_nonce(&mut self, now: UnixMs, meter: &Meter<impl Storage>, tokens: &mut TokenGenerator) {
+        let is_needed = match self.of_successor {
+            true => meter.needs_ceiling(self.committee(now, meter)),
+            false => meter.needs_fresh_times(now),
+        };
+        let told = meter
+            .dating
+            .told
+            .filter(|(_, then)| now.saturating_sub(*then) <= meter.schedule().slack_ms() / 2);
+        self.lacks_uptime = is_needed && self.nonce.is_none() && told.is_none();
+        if let Some((uptime_ms, _)) = told
+            && is_needed
+            && self.nonce.as_ref().is_none_or(|it| it.is_stale(meter, uptime_ms))
+        {
+            // Answers to the last nonce would be taken for forgeries.
+            self.token = Some(tokens.draw());
+            let import_wh = meter.recorder.last_sample().map_or(0, |it| it.import_wh);
+            let bytes = tokens.nonce(&meter.config.secret, [uptime_ms, import_wh]);
+            self.nonce = Some(Nonce { bytes, uptime_ms, times_ms: vec![UnixMs::MAX; self.heard.1.len()] });
+        }
     }
 
     /// The time to the next request on a link that is spared. `longest_ms` is a quarter of what the search has left.
@@ -185,7 +246,7 @@ impl TimePoller {
         self.token.is_some_and(|token| coap::token(datagram) == Some(&token))
     }
 
-    /// Takes a datagram that it [`Self::awaits`], and gives the meter the latest time that `f + 1` operators vouch for.
+    /// Takes a datagram that it [`Self::awaits`], and gives the meter the tightest bounds that `f + 1` operators vouch for.
     pub fn handle(
         &mut self,
         now: UnixMs,
@@ -193,22 +254,42 @@ impl TimePoller {
         datagram: &[u8],
         meter: &mut Meter<impl Storage>,
     ) -> Reception {
-        let Some((_, Response::Times(times))) = coap::read_response(datagram) else {
-            return Reception::Doubted;
-        };
-        let (committee, (epoch, heard)) = (self.committee(now, meter).clone(), &mut self.heard);
-        if self.rounds == 0 || *epoch != committee.terms().epoch {
+        let committee = self.committee(now, meter).clone();
+        if self.rounds == 0 || self.heard.0 != committee.terms().epoch {
             return Reception::Doubted;
         }
+        if self.lacks_uptime {
+            // A new search begins at once, with the uptime that this answer has brought.
+            self.rest();
+        }
+        let (times, root) = match (coap::read_response(datagram), &self.nonce) {
+            (Some((_, Response::Times(times))), _) => (times, None),
+            (Some((_, Response::FreshTimes(fresh))), Some(nonce))
+                if let Some(root) = fresh.root(&nonce.bytes) =>
+            {
+                (fresh.times.iter().map(|it| it.expand(&committee)).collect(), Some(root))
+            }
+            _ => return Reception::Doubted,
+        };
+        let (epoch, heard) = &mut self.heard;
         // Anyone can replay a time. So while a reading waits, no answer shows that the server is there.
-        let mut reception = if self.deadline.is_some() { Reception::Doubted } else { Reception::Believed };
+        let is_doubted = self.deadline.is_some() || (self.nonce.is_some() && times.is_empty());
+        let mut reception = if is_doubted { Reception::Doubted } else { Reception::Believed };
         let witnesses = committee.threshold().witnesses();
         let skipped = if self.of_successor { times.len().saturating_sub(witnesses) } else { 0 };
         for signed in times[skipped..].iter().take(witnesses) {
-            let Some(known) = signed.verify(&committee).and_then(|it| heard.get_mut(it.index())) else {
+            let Some(signer) = signed.verify_with(&committee, root.as_ref()) else {
                 (reception, self.doubt.0) = (Reception::Doubted, true);
                 break;
             };
+            let Some(known) = heard.get_mut(signer.index()) else { break };
+            if let Some(lowest) = self
+                .nonce
+                .as_mut()
+                .and_then(|it| it.times_ms.get_mut(signer.index()).filter(|_| root.is_some()))
+            {
+                *lowest = signed.time_ms.min(*lowest);
+            }
             if known.is_none() && (self.rounds > 1 || self.is_protracted) {
                 self.next_source = 0;
                 self.padding = Padding::default();
@@ -225,9 +306,21 @@ impl TimePoller {
             if self.of_successor {
                 meter.successor.floor =
                     Some(floor).filter(|it| it.is_above(meter.successor.floor)).or(meter.successor.floor);
-                return reception;
+            } else {
+                meter.dating.is_fresh |= meter.raise_floor(&committee, floor);
             }
-            meter.dating.is_fresh |= meter.raise_floor(&committee, floor);
+        }
+        if let Some(nonce) = &self.nonce
+            && let Some(time_ms) = nonce.vouched_ms(witnesses)
+        {
+            // Retired keys are believed as far as they are for the floor.
+            let last = if *epoch < meter.epoch() { meter.epochs.from } else { Interval::MAX };
+            let known =
+                if self.of_successor { &mut meter.successor.ceiling } else { &mut meter.dating.ceiling };
+            TimeCeiling { time_ms, uptime_ms: nonce.uptime_ms, last }.lower(known);
+            if nonce.is_stale(meter, uptime_ms) {
+                self.rest();
+            }
         }
         reception
     }
@@ -237,5 +330,18 @@ impl TimePoller {
             return announced;
         }
         meter.timekeepers(now)
+    }
+}
+
+impl Nonce {
+    /// Whether an operator that got it now could no longer date a reading with it.
+    fn is_stale(&self, meter: &Meter<impl Storage>, uptime_ms: u64) -> bool {
+        uptime_ms.wrapping_sub(self.uptime_ms).cast_signed() > meter.lateness_ms_max().cast_signed()
+    }
+
+    /// The earliest time that so many operators' own do not exceed.
+    fn vouched_ms(&self, witnesses: usize) -> Option<UnixMs> {
+        let times = || self.times_ms.iter().copied().filter(|&it| it < UnixMs::MAX);
+        times().filter(|&time_ms| times().filter(|&other| other <= time_ms).count() >= witnesses).min()
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! It is void after a boot, so it is never synced. Without it the meter only has to ask, so no failure here is an error.
 
+use crate::storage::CHECKSUM_BYTES;
+use crate::time_ceiling::TimeCeiling;
 use crate::time_floor::TimeFloor;
 use crate::{Meter, Storage};
 use gridsum_protocol::{UnixMs, wire};
@@ -29,23 +31,30 @@ impl FloorFile {
         let _ = fs::remove_file(folder.join(NAME));
     }
 
-    /// Gives the meter the file's floor, if that shows more than its own.
+    /// Gives the meter the file's floor and ceiling, if they show more than its own.
     pub fn load(&self, meter: &mut Meter<impl Storage>) {
-        meter.dating.floor =
-            self.read(meter).filter(|it| it.is_above(meter.dating.floor)).or(meter.dating.floor);
-    }
-
-    /// Stores the meter's floor, if that shows more than the file's.
-    pub fn store(&self, meter: &Meter<impl Storage>) {
-        if let Some(floor) = meter.dating.floor.filter(|it| it.is_above(self.read(meter))) {
-            let _ = self.write(&self.encode(meter, floor));
+        if let Some(stored) = self.read(meter) {
+            let (floor, ceiling) = tightest(stored, meter);
+            (meter.dating.floor, meter.dating.ceiling) = (Some(floor), ceiling);
         }
     }
 
-    fn read(&self, meter: &Meter<impl Storage>) -> Option<TimeFloor> {
+    /// Stores the meter's own, if they show more than the file's.
+    pub fn store(&self, meter: &Meter<impl Storage>) {
+        let Some(floor) = meter.dating.floor else { return };
+        let stored = self.read(meter);
+        let bounds = tightest(stored.unwrap_or((floor, None)), meter);
+        if stored != Some(bounds) {
+            let _ = self.write(&self.encode(meter, bounds));
+        }
+    }
+
+    fn read(&self, meter: &Meter<impl Storage>) -> Option<Bounds> {
         let bytes = fs::read(&self.path).ok()?;
-        let (time_ms, uptime_ms): (UnixMs, u64) = wire::decode(bytes.get(..size_of::<[u64; 2]>())?).ok()?;
-        Some(TimeFloor { time_ms, uptime_ms }).filter(|&floor| self.encode(meter, floor) == bytes)
+        let content = &mut bytes.get(..bytes.len().checked_sub(CHECKSUM_BYTES)?)?;
+        let (time_ms, uptime_ms): (UnixMs, u64) = wire::take(content).ok()?;
+        let bounds = (TimeFloor { time_ms, uptime_ms }, wire::take(content).ok());
+        (self.encode(meter, bounds) == bytes).then_some(bounds)
     }
 
     /// One write in place, so that a process that is killed leaves the old floor or the new.
@@ -57,9 +66,18 @@ impl FloorFile {
     }
 
     /// The checksum covers the boot and the newest committee, since a floor outlasts neither.
-    fn encode(&self, meter: &Meter<impl Storage>, floor: TimeFloor) -> Vec<u8> {
-        let content = (floor.time_ms, floor.uptime_ms);
-        let covered = wire::encode(&(content, self.boot, meter.newest().fingerprint()));
-        wire::encode(&(content, meter.store.checksum(NUMBER, &covered)))
+    fn encode(&self, meter: &Meter<impl Storage>, (floor, ceiling): Bounds) -> Vec<u8> {
+        let mut content = wire::encode(&(floor.time_ms, floor.uptime_ms));
+        content.extend(ceiling.iter().flat_map(wire::encode));
+        let covered = [&content[..], &wire::encode(&(self.boot, meter.newest().fingerprint()))].concat();
+        [&content[..], &meter.store.checksum(NUMBER, &covered)].concat()
     }
+}
+
+type Bounds = (TimeFloor, Option<TimeCeiling>);
+
+/// The best of these and the meter's own.
+fn tightest((floor, mut ceiling): Bounds, meter: &Meter<impl Storage>) -> Bounds {
+    meter.dating.ceiling.into_iter().for_each(|own| own.lower(&mut ceiling));
+    (meter.dating.floor.filter(|own| !floor.is_above(Some(*own))).unwrap_or(floor), ceiling)
 }

@@ -123,6 +123,7 @@ impl Home {
             Request::Report(it, report) => (report.into(), it.counter, Some(report), false),
             Request::Poll(it, subject) => (*subject, it.counter, None, false),
             Request::Time { .. } => return world.times(port, now),
+            Request::FreshTime { challenge, .. } => return world.fresh_times(port, challenge, now),
             _ => return world.answer(port, request),
         };
         let committee = world.committee_chain.committee_at(subject.interval);
@@ -157,7 +158,7 @@ impl Home {
 
 fn subject(request: &Request, now: UnixMs) -> &'static str {
     match request {
-        Request::Time { .. } => "time",
+        Request::Time { .. } | Request::FreshTime { .. } => "time",
         Request::Handover(wanted) if wanted.bytes == 0 => "questions",
         Request::Handover(_) => "pieces",
         Request::Relay(Relay { subject, .. }) | Request::Poll(_, subject)

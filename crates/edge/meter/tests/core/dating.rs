@@ -137,17 +137,22 @@ impl Life {
                 Response::Receipt(self.world.rejection(&it))
             }
             (Request::Time { .. }, _) => self.world.times(port, true_ms),
+            (Request::FreshTime { challenge, .. }, _) => self.world.fresh_times(port, challenge, true_ms),
             (_, Response::Receipt(it)) if true_ms + 5000 < close(it.interval) => too_early(),
             (Request::Report(_, it), _) if true_ms + 5000 < close(it.header().interval) => too_early(),
             (Request::Poll(_, it), _) if true_ms + 5000 < close(it.interval) => too_early(),
             (_, response) => response,
         };
-        self.time_requests += usize::from(matches!(request, Request::Time { .. }));
+        self.time_requests +=
+            usize::from(matches!(request, Request::Time { .. } | Request::FreshTime { .. }));
         self.left.extend(report.map(|it| (it.interval, *self.left.get(&it.interval).unwrap_or(&true_ms))));
         let is_taken = !matches!(honest, Response::Hint { .. });
         if let Some((delay_ms, response)) =
             path(Exchange { world: &self.world, true_ms, port, request: &request, honest })
         {
+            // Only an attacker answers a nonce with plain times, and it is bound to no length.
+            let is_forged = matches!((&request, &response), (Request::FreshTime { .. }, Response::Times(_)));
+            let caller = if is_forged { caller.unlimited() } else { caller };
             self.on_their_way.push((
                 true_ms + delay_ms,
                 self.world.respond_to((&caller, &request), &response).expect("nothing is amplified"),
@@ -182,7 +187,7 @@ fn honest(it: Exchange) -> Reply {
 }
 
 fn is_for_time(it: &Exchange) -> bool {
-    matches!(it.request, Request::Time { .. })
+    matches!(it.request, Request::Time { .. } | Request::FreshTime { .. })
 }
 
 /// Operators 1 and 2 say that all time has passed, and the gateway passes their word on, one of them twice.
@@ -587,7 +592,6 @@ fn an_outbox_that_is_rolled_back_brings_back_no_reading_that_gave_way() {
 /// Both records are lost after a reading was signed, and the meter is formatted by a clock that is right. Later somebody
 /// puts the clock back, and replays the operators' word of that time.
 #[test]
-#[should_panic(expected = "known issue: format-taken-back")]
 fn a_replayed_time_takes_back_nothing_that_formatting_gave_up() {
     let mut life = Life::new(ROUTES[0]);
     life.run(close(5) + 60_000, honest);
@@ -598,7 +602,7 @@ fn a_replayed_time_takes_back_nothing_that_formatting_gave_up() {
     life.behind_ms = close(2);
     life.run(close(6), |it| is_for_time(&it).then(|| (0, it.world.times(it.port, it.true_ms - close(2)))));
     let second = life.device.meter().post(close(6), 5, 1);
-    assert!(second.is_err(), "known issue: format-taken-back");
+    assert!(second.is_err());
 }
 
 /// They relay its report to the others, and pass on their peers' times where a request has room.
@@ -779,4 +783,135 @@ fn nor_does_it_learn_anything_once_the_first_reading_has_had_its_answer() {
         let _ = life.device.meter().post_by_clock(close(5), life.uptime_ms, 5, second_wh);
         assert_eq!(life.device.meter().agenda(close(5)).count(), 0, "{second_wh}");
     }
+}
+
+/// Its committee has this cutoff.
+fn life_with_cutoff(routes: (bool, bool), cutoff_ms: u64) -> Life {
+    let mut life = Life::new(routes);
+    life.world = World::with_cutoff(cutoff_ms);
+    life.flash = life.world.factory().0;
+    life.restart();
+    life
+}
+
+const SIX_HOURS_MS: u64 = 24 * INTERVAL_MS;
+
+/// Keeps the clock inside interval 9 for four hours, while all that is heard is the time.
+fn hold_the_clock_back(life: &mut Life, mut path: impl FnMut(Exchange) -> Reply) {
+    life.run(close(8) + 100_000, &mut path);
+    while life.behind_ms < 16 * INTERVAL_MS {
+        life.run(life.true_ms + 600_000, |it| if is_for_time(&it) { path(it) } else { None });
+        life.behind_ms += 600_000;
+    }
+}
+
+/// The attacker passes on true times, or two liars' that fit the clock beside them, or every answer that it has kept.
+#[test]
+fn under_a_cutoff_of_six_hours_no_later_energy_is_signed_in_time_to_count() {
+    for (routes, attack) in
+        ROUTES.into_iter().flat_map(|it| ["true", "liars", "replay", "boot"].map(|way| (it, way)))
+    {
+        let (mut life, mut kept) = (life_with_cutoff(routes, SIX_HOURS_MS), BTreeMap::new());
+        hold_the_clock_back(&mut life, |it| {
+            if is_for_time(&it) && it.true_ms < close(10) {
+                kept.insert(it.port, it.honest.clone());
+            }
+            honest(it)
+        });
+        if attack == "boot" {
+            life.restart();
+        }
+        let behind_ms = life.behind_ms;
+        life.run(close(11) + behind_ms - 60_000, |it| match (it.request, attack) {
+            (Request::FreshTime { challenge, .. }, "liars") if it.port <= 2 => {
+                Some((0, it.world.fresh_times(it.port, challenge, it.true_ms - behind_ms)))
+            }
+            (Request::FreshTime { .. }, "replay") => Some((0, kept.get(&it.port)?.clone())),
+            (_, "boot") if is_for_time(&it) => Some((0, it.world.times(it.port, it.true_ms - behind_ms))),
+            _ => honest(it),
+        });
+        assert_eq!(life.device.meter().reading(10), Some(4500), "the home used 900 Wh");
+        assert!(life.left.contains_key(&8) && !life.left.contains_key(&10), "{routes:?}, {attack}");
+    }
+}
+
+/// The clock is ten minutes behind, and each answer is held back for as long, so that it fits the clock when it comes.
+#[test]
+fn nor_is_it_if_a_true_answer_is_held_back() {
+    let mut life = life_with_cutoff(ROUTES[1], SIX_HOURS_MS);
+    life.run(close(3) + 100_000, honest);
+    life.restart();
+    life.behind_ms = 600_000;
+    life.run(close(8), |it| Some((if is_for_time(&it) { 600_000 } else { 0 }, it.honest)));
+    assert!(life.device.meter().reading(6).is_some() && life.left.keys().all(|&it| it <= 3));
+}
+
+/// Two operators answer first, and say that all time has passed. The others take their time.
+#[test]
+fn a_long_cutoff_costs_no_reading_beside_two_liars_or_with_drift_or_rare_samples() {
+    let cases = [(1000, 10_000, 0), (970, 10_000, 7000), (1030, 10_000, 40_000), (1000, 180_000, 7000)];
+    for (routes, (tick_ms, pace_ms, round_trip_ms)) in
+        ROUTES.into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
+        let mut life = life_with_cutoff(routes, 300_000);
+        (life.tick_ms, life.pace_ms) = (tick_ms, pace_ms);
+        life.run(close(10), |it| match it.request {
+            Request::FreshTime { challenge, .. } if it.port <= 2 => {
+                Some((0, it.world.fresh_times(it.port, challenge, close(1000))))
+            }
+            _ => Some((round_trip_ms, it.honest)),
+        });
+        assert!(
+            (2..10).all(|it| life.on_time.contains(&it)),
+            "{routes:?}, {tick_ms}, {pace_ms}: {:?}",
+            life.left
+        );
+    }
+}
+
+#[test]
+fn nor_does_a_handover_or_an_outage_of_three_intervals() {
+    for first in 4..8 {
+        let mut life = life_with_cutoff(ROUTES[1], SIX_HOURS_MS);
+        life.world.hand_over(1);
+        life.run(close(first) - 60_000, honest);
+        life.run(close(first + 2) + 400_000, |_| None);
+        life.run(close(16), honest);
+        assert!(
+            (2..16).all(|it| life.left.get(&it).is_some_and(|&left| left < close(it + 6))),
+            "{:?}",
+            life.left
+        );
+    }
+}
+
+#[test]
+fn a_long_cutoff_costs_one_request_in_three_intervals_and_an_ordinary_one_none() {
+    for (cutoff_ms, requests) in [(110_000, 0..=0), (120_000, 0..=0), (300_000, 5..=7)] {
+        let mut life = life_with_cutoff(ROUTES[1], cutoff_ms);
+        life.run(close(3), honest);
+        life.time_requests = 0;
+        life.run(close(23), honest);
+        assert!(requests.contains(&life.time_requests), "{cutoff_ms}: {}", life.time_requests);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: long-cutoff-needs-three")]
+fn under_a_long_cutoff_a_meter_that_reaches_only_two_operators_is_counted_too() {
+    let mut life = life_with_cutoff(ROUTES[0], 300_000);
+    life.run(close(2) + 300_000, |it| if it.port > 2 { None } else { honest(it) });
+    assert_eq!(life.device.meter().reading(2), Some(900));
+    assert!(life.left.contains_key(&2), "known issue: long-cutoff-needs-three");
+}
+
+/// While a stall puts off the decision, one liar can still have such a report counted.
+#[test]
+#[should_panic(expected = "known issue: misdated-report-meets-stall")]
+fn later_energy_is_not_signed_after_the_cutoff_either() {
+    let mut life = Life::new(ROUTES[1]);
+    hold_the_clock_back(&mut life, honest);
+    life.run(close(11) + life.behind_ms - 60_000, honest);
+    assert_eq!(life.device.meter().reading(10), Some(4500), "the home used 900 Wh");
+    assert!(!life.left.contains_key(&10), "known issue: misdated-report-meets-stall");
 }

@@ -54,12 +54,18 @@ impl Rig {
                     }
                     _ => {}
                 }
-                let is_other = matches!(request, Request::Time { .. } | Request::Handover(_));
+                let is_other = matches!(
+                    request,
+                    Request::Time { .. } | Request::FreshTime { .. } | Request::Handover(_)
+                );
                 let Some(at) = (if is_other { Some(0) } else { answer_ms }).map(|it| self.now + it) else {
                     continue;
                 };
                 let response = match request {
                     Request::Time { .. } => self.world.times(transmit.to.port, self.now),
+                    Request::FreshTime { challenge, .. } => {
+                        self.world.fresh_times(transmit.to.port, &challenge, self.now)
+                    }
                     _ => self.world.answer(transmit.to.port, &request),
                 };
                 let position = self.answers.partition_point(|it| it.0 <= at);

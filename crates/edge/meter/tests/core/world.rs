@@ -14,7 +14,7 @@ use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::receipt::{JoinedAcks, Receipt};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
-use gridsum_protocol::signed_time::SignedTime;
+use gridsum_protocol::signed_time::{Challenge, Nonces, SignedTime};
 use gridsum_protocol::totals::{SignedSummary, Summary};
 use gridsum_protocol::{Hash, Interval, Operator, Threshold, UnixMs};
 use rand::SeedableRng;
@@ -141,6 +141,19 @@ impl World {
         let epoch = self.committee_chain.committee_at(true_ms / INTERVAL_MS).terms().epoch;
         let signers = if server <= 7 { server..=server } else { 5..=7 };
         Response::Times(signers.map(|operator| self.signed_time(epoch, operator, true_ms)).collect())
+    }
+
+    /// The same with a meter's nonce, which at a gateway shares its signatures with another.
+    pub fn fresh_times(&self, server: u16, challenge: &Challenge, time_ms: UnixMs) -> Response {
+        let nonces =
+            Nonces::new([&challenge.nonce].into_iter().chain((server > 7).then_some(&Hash([0; 32]))));
+        let epoch =
+            challenge.epoch.max(self.committee_chain.committee_at(time_ms / INTERVAL_MS).terms().epoch);
+        let operators = &self.epochs[epoch as usize].operators;
+        let signers = if server <= 7 { &operators[usize::from(server) - 1..][..1] } else { &operators[4..] };
+        let sign = |key| SignedTime::sign_with(&self.trusted(), key, time_ms, Some(&nonces.root()));
+        let times = signers.iter().map(|it| sign(&it.signing)).collect();
+        Response::FreshTimes(nonces.answers(times).next().unwrap())
     }
 
     pub fn signed_time(&self, epoch: u32, operator: u16, time_ms: UnixMs) -> SignedTime {

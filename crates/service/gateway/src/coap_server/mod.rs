@@ -173,6 +173,10 @@ impl CoapServer {
                 return None;
             }
             Ok((requester, Request::Time { .. })) => Deferred::Time(requester),
+            Ok((requester, Request::FreshTime { challenge, .. })) => {
+                self.gateway.fresh_times(challenge, self.reply_to(requester, Response::FreshTimes));
+                return None;
+            }
             Ok((requester, Request::Billing(request))) => self.relay_billing(requester, request)?,
             Ok((requester, Request::Report(..) | Request::Poll(..) | Request::Relay(_))) => {
                 Deferred::Hint(requester, Notice::Malformed)
@@ -205,24 +209,25 @@ impl CoapServer {
     }
 
     /// Returns the refusal, if the request is not sent on.
-    fn relay_billing(
-        &self,
-        Requester { peer, caller }: Requester,
-        request: billing::Request,
-    ) -> Option<Deferred> {
-        let socket = self.socket.clone();
-        let reply = move |response| {
-            let mut sender = Sender::new(&socket);
-            caller
-                .respond(&Response::Billing(response))
-                .into_iter()
-                .for_each(|bytes| sender.push(peer, bytes));
-            sender.flush();
-        };
-        if self.gateway.billing.relay(request, reply) {
+    fn relay_billing(&self, requester: Requester, request: billing::Request) -> Option<Deferred> {
+        if self.gateway.billing.relay(request, self.reply_to(requester, Response::Billing)) {
             return None;
         }
-        Some(Deferred::Error(peer, caller.respond(&Response::Billing(UNRELAYED))?))
+        Some(Deferred::Error(requester.peer, requester.caller.respond(&Response::Billing(UNRELAYED))?))
+    }
+
+    /// What sends an answer from another thread.
+    fn reply_to<T>(
+        &self,
+        Requester { peer, caller }: Requester,
+        wrap: fn(T) -> Response,
+    ) -> impl FnOnce(T) + use<T> {
+        let socket = self.socket.clone();
+        move |answer| {
+            let mut sender = Sender::new(&socket);
+            caller.respond(&wrap(answer)).into_iter().for_each(|bytes| sender.push(peer, bytes));
+            sender.flush();
+        }
     }
 
     fn defer(&mut self, since: Instant, request: Deferred) {

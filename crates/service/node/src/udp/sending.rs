@@ -48,10 +48,10 @@ struct Waiting {
 }
 
 impl PacedSender {
-    /// The sockets share one address, so any of them can answer what came to another. `cut` gives a piece, or the time.
+    /// The sockets share one address, so any of them can answer what came to another. `cut` gives pieces, and the time.
     pub fn start(
         sockets: &[Socket],
-        cut: impl Fn(Public) -> Response + Clone + Send + 'static,
+        cut: impl Fn(&[Public]) -> Vec<Response> + Clone + Send + 'static,
     ) -> io::Result<Self> {
         let (waiting, mut wakers) = (Arc::<Mutex<Waiting>>::default(), Vec::new());
         for socket in sockets {
@@ -111,7 +111,11 @@ impl Waiting {
 }
 
 /// At most so many of the oldest responses. If there are none, it is the answers to requests for pieces.
-fn next(waiting: &Mutex<Waiting>, count_max: usize, cut: &impl Fn(Public) -> Response) -> Option<Responses> {
+fn next(
+    waiting: &Mutex<Waiting>,
+    count_max: usize,
+    cut: &impl Fn(&[Public]) -> Vec<Response>,
+) -> Option<Responses> {
     let mut waiting = waiting.lock();
     if let Some(oldest) = waiting.responses.front_mut() {
         let responses = Vec::from_iter(oldest.take(count_max));
@@ -122,8 +126,9 @@ fn next(waiting: &Mutex<Waiting>, count_max: usize, cut: &impl Fn(Public) -> Res
     }
     let requests = Vec::from_iter(std::iter::from_fn(|| waiting.pieces.pop()).take(count_max));
     drop(waiting);
-    let answer = |it: PieceRequest<Peer>| Some((it.from, it.caller.respond(&cut(it.wanted))?));
-    (!requests.is_empty()).then(|| requests.into_iter().filter_map(answer).collect())
+    let responses = cut(&Vec::from_iter(requests.iter().map(|it| it.wanted)));
+    let answer = |(it, response): (PieceRequest<Peer>, _)| Some((it.from, it.caller.respond(&response)?));
+    (!requests.is_empty()).then(|| requests.into_iter().zip(responses).filter_map(answer).collect())
 }
 
 /// Sends through one socket, within that socket's share of the link.
@@ -132,7 +137,7 @@ fn run(
     woken: &mpsc::Receiver<()>,
     waiting: &Mutex<Waiting>,
     threads: usize,
-    cut: &impl Fn(Public) -> Response,
+    cut: &impl Fn(&[Public]) -> Vec<Response>,
 ) {
     // When the link will have carried all that has been sent. This goes by the clock, since a sleep may take several
     // times as long as was asked.
@@ -168,7 +173,7 @@ mod tests {
     fn pieces_get_what_other_answers_leave_of_the_link() {
         let [stranger, meter] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
         let outbox = PacedSender { waiting: Arc::default(), wakers: Vec::new() };
-        let cut = |_| Response::Piece { total: 0, bytes: Vec::new() };
+        let cut = |asked: &[Public]| vec![Response::Piece { total: 0, bytes: Vec::new() }; asked.len()];
         let sent = || Some(Vec::from_iter(next(&outbox.waiting, 2, &cut)?.iter().map(|it| it.0.remote)));
         outbox.send_pieces((0..3).map(|_| request(stranger, 0)).collect());
         assert_eq!(sent(), Some(vec![stranger; 2]));

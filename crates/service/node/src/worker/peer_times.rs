@@ -1,8 +1,10 @@
 //! The peers' signed times, which a worker passes on. A meter needs those of `f + 1` operators, and may hear only one.
 
+use super::Public;
 use super::Worker;
 use super::clock::MonotonicMs;
 use crate::Runtime;
+use gridsum_protocol::datagram::Response;
 use gridsum_protocol::signed_time::SignedTime;
 use parking_lot::Mutex;
 use std::cmp::Reverse;
@@ -15,6 +17,21 @@ const CHOICE_MS: u64 = 500;
 pub(super) struct PeerTimes(Mutex<Option<(MonotonicMs, Vec<SignedTime>)>>);
 
 impl<E: Runtime> Worker<E> {
+    /// The answers to requests that anyone may make, in their order. Those for fresh times share signatures.
+    pub fn answer_public(&self, requests: &[Public]) -> Vec<Response> {
+        let nonces = Vec::from_iter(requests.iter().filter_map(|it| match it {
+            Public::FreshTime { nonce, .. } => Some(*nonce),
+            _ => None,
+        }));
+        let mut fresh = self.ingress.fresh_times(&nonces).map(Response::FreshTimes);
+        let answers = requests.iter().filter_map(|it| match *it {
+            Public::Piece(wanted) => Some(self.membership.piece(wanted)),
+            Public::Time { is_whole } => Some(Response::Times(self.signed_times(is_whole))),
+            Public::FreshTime { .. } => fresh.next(),
+        });
+        answers.collect()
+    }
+
     /// The answer to a meter's request for the time: this operator's own, and the latest of `f` others if the request
     /// `is_whole`, and so has room for them.
     pub fn signed_times(&self, is_whole: bool) -> Vec<SignedTime> {

@@ -80,6 +80,12 @@ pub fn describe(plan: &Plan, roster: &Roster, previous: Option<&Committee>) -> a
         text,
         "  cutoff      {cutoff:#} after each close; meters send in the first {window:#}{retimed}"
     )?;
+    if schedule.has_long_cutoff() {
+        writeln!(
+            text,
+            "              LONG: meters that ask for no fresh times can be made to sign readings up to that late"
+        )?;
+    }
     writeln!(text, "  notice      {notice_intervals} intervals")?;
     writeln!(
         text,

@@ -1,0 +1,73 @@
+//! Has the operators sign the time with meters' nonces. Those that come within a moment share one request to each.
+
+use super::{Uploader, UploaderState};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use gridsum_protocol::signed_time::{FreshTimes, Nonces, SignedTime};
+use gridsum_protocol::{Hash, Operator, wire};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const GATHER: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Times that lie so close together are not worth improving on.
+const SPREAD_MS: u64 = 2000;
+
+/// The nonces that wait for the next request, each with what takes its answer.
+pub(super) type Gathered = Vec<(Hash, Box<dyn FnOnce(FreshTimes) + Send>)>;
+
+impl Uploader {
+    /// Gives `reply` the answer to a nonce, which has fewer than `f + 1` times if no more came. If too many nonces wait
+    /// already, `reply` is dropped.
+    pub fn fresh_times(&self, nonce: Hash, reply: impl FnOnce(FreshTimes) + Send + 'static) {
+        let mut gathered = self.0.nonces.lock();
+        if gathered.is_empty() {
+            self.0.runtime.spawn(self.0.clone().answer_nonces());
+        }
+        if gathered.len() < FreshTimes::GATEWAY_NONCES_MAX {
+            gathered.push((nonce, Box::new(reply)));
+        }
+    }
+}
+
+impl UploaderState {
+    async fn answer_nonces(self: Arc<Self>) {
+        sleep(GATHER).await;
+        let gathered = std::mem::take(&mut *self.nonces.lock());
+        let (nonces, threshold) =
+            (Nonces::new(gathered.iter().map(|(nonce, _)| nonce)), self.committee.threshold());
+        let mut answers = FuturesUnordered::from_iter(
+            threshold.operators().map(|it| self.ask_fresh_time(it, nonces.root())),
+        );
+        let mut times = Vec::new();
+        while let Some(answer) = answers.next().await {
+            times.extend(answer);
+            if closest(&mut times, threshold.witnesses()).is_some_and(|it| spread_ms(it) <= SPREAD_MS) {
+                break;
+            }
+        }
+        let times = closest(&mut times, threshold.witnesses()).map(<[_]>::to_vec).unwrap_or(times);
+        gathered.into_iter().zip(nonces.answers(times)).for_each(|((_, reply), answer)| reply(answer));
+    }
+
+    async fn ask_fresh_time(&self, operator: Operator, root: Hash) -> Option<SignedTime> {
+        let link = self.routes[operator.index()].clocks.first()?.as_ref().ok()?;
+        let answer =
+            timeout(PATIENCE, link.fetch(wire::encode_versioned(&root).into(), 1 + SignedTime::BYTES));
+        let signed: SignedTime = wire::decode_versioned(&answer.await.ok()?.ok()?).ok()?;
+        // A liar that passed on another's would make one operator count as two.
+        (signed.verify_with(&self.committee, Some(&root)) == Some(operator)).then_some(signed)
+    }
+}
+
+/// A meter takes the earliest of `f + 1` times for its floor and the latest for its ceiling. One of them is honest, so liars
+/// loosen neither by more than their spread.
+fn closest(times: &mut [SignedTime], count: usize) -> Option<&[SignedTime]> {
+    times.sort_by_key(|it| it.time_ms);
+    times.windows(count).min_by_key(|it| spread_ms(it))
+}
+
+fn spread_ms(sorted: &[SignedTime]) -> u64 {
+    sorted.last().zip(sorted.first()).map_or(0, |(last, first)| last.time_ms - first.time_ms)
+}
