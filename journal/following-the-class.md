@@ -21,9 +21,9 @@ A report names its class, and counts only if the roster agrees. A meter never re
 
 | the refusal comes from | the class changes from |
 |---|---|
-| three operators, under their keys | that interval, if it is the newest, fits the other class and has not changed class before. Otherwise as below. |
-| a gateway, with `--no-direct` or `--transport http`, if that is its last word when the try is given up or 2 s before the next close | the interval after the newest reading. A gateway proves nothing, so the first report may count. |
+| three operators, under their keys | that interval, if it is the newest, fits the other class and has not changed class twice. Otherwise as below. |
+| any server of a meter that has a gateway, if that is its last word when the try is given up or 2 s before the next close, and no other holds the report; or the responses that `response` is given | the interval after the newest reading. A gateway proves nothing, so the first report may count. |
 | anyone else | never |
 
 Two reports of one reading in two classes have [independent masks](../docs/cryptography.md), and are [no evidence](../docs/wire-format.md) against the meter. A false refusal is put right by the next true one. So is a change that was dated by a clock far ahead, which in the first version held up all later ones.
-A meter [never goes below its key's class](bugs/bug-lower-class-silences-meter.md). `request` signs in the class that the folder has, but `response` does not change it. Firmware sets its own.
+A meter [never goes below its key's class](bugs/bug-lower-class-silences-meter.md). Firmware sets its own.

@@ -1,6 +1,6 @@
 # A damaged digit without a checksum can cost a sound telegram too
 
-**Open.** With neither checksums nor parity bits, a damaged digit that contradicts only one telegram beside it costs that one too, and so a reading or two if a dongle passes on only one in 20 or 30 s. Have the dongle pass on every telegram.
+**A limit.** With neither checksums nor parity bits, a damaged digit that contradicts only one telegram beside it costs that one too, and so a reading or two if a dongle passes on only one in 20 or 30 s. Have the dongle pass on every telegram.
 
 **How it showed.** An independent test of the clients saw it once at each pace, beside [slow-dongle-loses-intervals](bug-slow-dongle-loses-intervals.md).
 
@@ -16,8 +16,10 @@
 
 In the last row 120 may have become 128, or 135 may have become 125, and no later telegram tells which. To use either would sign what the register never showed.
 
-**Test.** `a_damaged_digit_costs_only_its_own_telegram` fails without the fix. It takes the place of a test that demanded the loss of both neighbours. `a_slightly_damaged_digit_costs_only_its_own_telegram` is expected to fail.
+**Test.** `a_damaged_digit_costs_only_its_own_telegram` fails without the fix. It takes the place of a test that demanded the loss of both neighbours. `of_two_that_only_contradict_each_other_neither_is_passed_on` pins the edge.
 
 **Cost.** None.
 
 **Rerun.** One real run showed no gain. It had one-minute intervals, a cutoff of 40 s and a telegram in 20 s. The sound neighbour could be confirmed only 38 s after the close, when the meter had stopped waiting, so both programs lost that reading.
+
+**Upheld as a limit** by an independent review. Both true histories give the same telegrams.

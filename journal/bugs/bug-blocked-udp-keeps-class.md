@@ -1,11 +1,13 @@
-# A meter whose UDP is blocked does not follow its new class
+# A meter whose UDP is blocked did not follow its new class
 
-**Open.** If a household's meter reaches only its gateway but lacks `--no-direct`, and its row is made industrial under the same key, every reading is refused, with that reason. Give it `--no-direct`, or a new key.
+**Fixed.** If a household's meter reached only its gateway but lacked `--no-direct`, and its row was made industrial under the same key, every reading was refused.
 
 **Found by** reading the fix for [gateway-only-meter-keeps-class](bug-gateway-only-meter-keeps-class.md).
 
-**Cause.** A meter that may go to the operators [takes only their word](../following-the-class.md) on its class, and this one never hears it.
+**Cause.** A meter that may go to the operators took only their word on its class, and this one never heard it.
 
-**A fix to try.** Take the gateway's word if no operator was heard. As things stand, a lying gateway could then turn the class of any meter during an outage, which would cost it the first reading after that. So the operators' refusal would first have to let that reading be signed anew.
+**Fix.** It [takes the gateway's word](../following-the-class.md) if the try is given up and no server holds the report. A lying gateway can so turn any meter's class during an outage. So three operators' refusal now lets a reading be signed anew even if the class has just changed, and the lie costs only a round trip.
 
-**Test.** `a_meter_that_cannot_reach_the_operators_takes_its_gateways_word_on_its_class` is expected to fail.
+**Test.** `a_meter_that_cannot_reach_the_operators_takes_its_gateways_word_on_its_class` was the expected failure. `if_that_word_was_false_the_operators_refusal_costs_no_reading` fails without the second part.
+
+**Cost.** The refused reading is lost, since a gateway may have uploaded it.

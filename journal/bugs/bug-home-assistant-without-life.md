@@ -1,6 +1,6 @@
 # With Home Assistant and no sign of life, a sound meter stops for good
 
-**Open.** If Home Assistant shows neither the meter's clock nor its voltage, and is older than 2024.4 or has another integration than DSMR, `gridsum-meter` stops for good when the load is first low and steady, which also shows that load once. Enable one of those sensors, and give `--alive-sensor`.
+**A limit.** If Home Assistant shows neither the meter's clock nor its voltage, and is older than 2024.4 or has another integration than DSMR, `gridsum-meter` refuses to start. One that was installed earlier stops for good when the load is first low and steady, which shows that load once. Enable one of those sensors, and give `--alive-sensor`.
 
 **Found by** a review of the known issues. It was left over from [silence-shows-load](bug-silence-shows-load.md), and both common integrations leave those sensors disabled.
 
@@ -17,8 +17,12 @@
 
 For the others, nothing that we know of tells the two cases apart, so they stay refused.
 
-**Test.** `a_dsmr_meter_with_neither_clock_nor_voltage_is_sampled_while_its_telegrams_come` fails without the fix. `a_polled_meter_with_neither_clock_nor_voltage_goes_on_while_its_home_is_idle` is expected to fail.
+**Fixed for new meters.** A folder that remembers no sample is refused at its first start, whatever the load. A sensor that is only unavailable makes it wait. `a_new_meter_with_no_sign_of_life_is_refused_whatever_its_load` fails without that.
+
+**Test.** `a_dsmr_meter_with_neither_clock_nor_voltage_is_sampled_while_its_telegrams_come` fails without the fix. `a_meter_with_no_sign_of_life_of_its_own_is_refused_for_good_once_it_has_stood_still` pins the edge.
 
 **Cost.** One more library, `tokio-tungstenite`, and two messages to Home Assistant for each poll.
 
 **Rerun.** A real Home Assistant 2026.2.3 read an idle home's made-up telegrams by its DSMR integration. The old program stopped. The new one was saved in four intervals, and gave no reading in the two that a gap in the telegrams touched. No other version was tried.
+
+**Upheld as a limit** by an independent review. Such a source cannot be supported.

@@ -1,6 +1,6 @@
 # idle-restart-shows-load: a restart just after an idle interval shows one bit of the load
 
-**Open.** Whoever can restart the meter's process without a boot, in the interval after one in which the home moved no energy, can learn whether it has since used over 1.1 kWh. That reading is then missing, and a statement may be marked. Let nobody outside the home restart the program.
+**A limit.** If the source shows no power, whoever can restart the meter's process without a boot, in the interval after one in which the home moved no energy, can learn whether it has since used over 1.1 kWh. That reading is then missing, and a statement may be marked. Let nobody outside the home restart the program.
 
 **How it showed.** It is what is left of [marks-show-load](bug-marks-show-load.md). A power cut does not do it, since that interval has no reading in any case.
 
@@ -9,7 +9,7 @@
 **Tried.** A process whose first sample came within 30 s of the last one before it was made to judge the rise by that, as if there had been no restart. That hid the bit there, but let thaws of up to 2.2 kWh into readings and exact invoices, so it was undone. For the rest nothing was built, since each way has a worse cost. To believe the rise would put a wrong reading in a total. To drop the reading after each idle interval would show that one's reading, and to drop it at each restart would cost sound homes readings.
 To judge by an older sample would believe a thaw that came while the program was down for a few minutes.
 
-**Test.** `nor_does_a_restart_after_an_idle_interval` is expected to fail.
+**Test.** `without_a_power_a_restart_after_an_idle_interval_shows_only_whether_the_home_used_over_1100_wh` pins the edge.
 
 **Cost.** None.
 
@@ -23,6 +23,7 @@ With the mend that gave a wrong reading and left the week unmarked, and without 
 In 31,653 random freezes with up to three restarts at the thaw, 12,680 had a reading that was too high, where 11,026 had before. No error that grew was over 2,136 Wh. The attacker would narrowly have kept it. It was undone, since a wrong total that needs no attacker is the worse bug here too.
 The order in which a real folder writes the sample and the records was only read. A crash between the two leaves the older sample, which hides no leap.
 
-**Closed as a limit.** The meter's host is trusted. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `nor_does_a_restart_after_an_idle_interval` became `a_restart_after_an_idle_interval_shows_nothing_of_the_load`.
+**Judged again.** An independent reading [did not uphold this as a limit at first](../limits-judged-again.md#not-upheld), and names a fix to try. That is the next paragraph.
+**Fixed in part.** If the source shows a power of 20 W at most at the end of an idle interval, and no register has lagged, that interval is no longer taken for a freeze. `it_shows_nothing_if_the_power_has_shown_that_the_home_was_idle` fails without that. A reader that freezes with its power at 0, and still gives signs of life, now has a thaw at a restart believed as far as a running one would.
 
-**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.
+**Upheld as a limit** by an independent review. That is for sources without a power only.

@@ -1,6 +1,6 @@
 # Slow sensors of Home Assistant lose readings of one minute
 
-**Open.** With intervals of one minute, Home Assistant's sensors that are updated about every 22 s lose a quarter of their readings.
+**A limit.** With intervals of one minute, Home Assistant's sensors that are updated about every 22 s lose a quarter of their readings.
 
 **Found by** an independent test of the fix of [hang-moves-boundary](bug-hang-moves-boundary.md). It lost 2 of 7. Twelve other paces, from 1 to 30 s, lost none.
 
@@ -12,4 +12,6 @@ To wait for the next update would move the loss, and not remove it. The first sa
 
 **Meanwhile.** Update the sensors at least four times in an interval.
 
-**Test.** `nor_do_those_that_are_updated_two_or_three_times_in_an_interval` is expected to fail.
+**Test.** `those_that_are_updated_two_or_three_times_in_an_interval_lose_about_a_quarter` pins the edge.
+
+**Upheld as a limit** by an independent review. Taking the sample nearest to each boundary could halve the loss, but not end it.

@@ -9,3 +9,5 @@
 **A fix to try.** Count a longer step as one day. That would end the first case, but not the second.
 
 **Test.** `it_forgets_readings_that_are_over_a_day_apart_too` is expected to fail.
+
+**Looked at again.** To count each step for itself, up to a day, brings back [wrong-clock-empties-outbox](bug-wrong-clock-empties-outbox.md): in `nor_do_those_whose_intervals_the_caller_took_from_that_clock`, four jumps would count for two days and remove the true reading. So would the fix above. Neither was built.

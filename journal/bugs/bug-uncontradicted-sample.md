@@ -1,6 +1,6 @@
 # uncontradicted-sample: a wrong sample is believed if a real home could have given it
 
-**A limit.** gridsum reports what the register shows. One that is wrong at a boundary gives a wrong reading if nothing contradicts it before the reading is sent: by up to 1.5 kWh with a sample every 10 s, and up to the class with one in each interval. A frozen one gives 0 unless its source also shows the power. An invoice can be wrong in the same ways, and be called exact. Give the meter a sample every few seconds, from a source that shows the power.
+**A limit.** gridsum reports what the register shows. One that is wrong at a boundary gives a wrong reading if nothing contradicts it before the reading is sent: by up to 1.5 kWh with a sample every 10 s, or [0.3 kWh with the power](bug-leap-beside-power.md), and up to the class with one in each interval. A frozen one gives 0 unless its source also shows the power. An invoice can be wrong in the same ways, and be called exact. Give the meter a sample every few seconds, from a source that shows the power.
 
 **How it showed.** It is what is left of [register-dip](bug-register-dip.md) and [impossible-leap](bug-impossible-leap.md).
 Also left is the return from a dip of under three times the energy between two samples, which one ordinary step has passed for: random towns of real meters showed that. A bill can be wrong by such a dip, or by one for whose return a leap has passed that never falls back. [One that does](bug-leap-passes-for-return.md) is handled.

@@ -19,3 +19,5 @@ if that depends on the registers, whoever makes a gap learns the same, and if no
 **Closed as a limit.** Neighbours hide a reading only as far as their own readings are unknown, and only down to the step of their registers. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_home_that_is_switched_off_unseen_gives_no_reading` became `a_home_that_is_switched_off_unseen_gives_no_reading`.
 
 **Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.
+
+**Looked at again.** To take a silence of two minutes for an outage costs a reading at each slow restart of Home Assistant or a broker, and power for a moment every 119 s defeats it. It was not built.

@@ -23,3 +23,5 @@ through six changes of its pace. Firmware has no such check, and no option that 
 **Test.** `rows_that_come_at_each_step_are_refused_though_nobody_has_said_so` shows the refusal, and `undeclared_rows_at_each_step_do_not_show_a_steady_load` is expected to fail.
 
 **Cost.** A made-up source that adds the same to its counter in each turn, and is paused three times, is refused too.
+
+**Not upheld as a limit.** An independent review agreed that no rule can hide whether such a source is idle. But the timing gives the load itself, and a later moment for all meters, spread by their phases, would hide that. It would shorten every fleet's window, so it was not built.

@@ -1,6 +1,7 @@
 //! The commands of `gridsum-meter`. They are a library so that the demo can offer them too.
 
 mod committee;
+mod erase;
 mod init;
 mod inspect;
 mod payloads;
@@ -32,6 +33,8 @@ pub enum Command {
     Run(Box<run::Args>),
     /// Print what the meter has told the utility for a bill, or check an invoice against it.
     Statement(statement::Args),
+    /// Erase the statements in the folder, so that the next household cannot read them. No invoice can be checked against them afterwards.
+    EraseStatements(erase::Args),
     /// Print what a P1 telegram says, or why it is unusable.
     Inspect(inspect::Args),
     /// Write the payload of a CoAP request to a file, for another client to send.
@@ -50,6 +53,7 @@ impl Command {
             Self::Submit(args) => submit::run(args),
             Self::Run(args) => run::run(*args),
             Self::Statement(args) => statement::run(args),
+            Self::EraseStatements(args) => erase::run(args),
             Self::Inspect(args) => inspect::run(args),
             Self::Request(args) => payloads::request(args),
             Self::Response(args) => payloads::response(args),

@@ -155,6 +155,9 @@ pub fn response(ResponseArgs { reading, files }: ResponseArgs) -> anyhow::Result
         }
     }
     let Ok(verdict) = receipt.verify(&committee) else {
+        if receipt.verdicts().next().is_none() && is_of_wrong_class(&files, &committee) {
+            home.follow_class(interval, false)?;
+        }
         println!(
             "meter {}, interval {interval}: none (too few verdicts so far). It stays in the outbox.",
             Label(meter)
@@ -165,6 +168,22 @@ pub fn response(ResponseArgs { reading, files }: ResponseArgs) -> anyhow::Result
     let path = home.receipt_path(interval);
     println!("meter {}, interval {interval}: {}. Receipt: {}", Label(meter), name(verdict), path.display());
     Ok(u8::from(verdict != Verdict::Saved).into())
+}
+
+/// Whether a gateway says so, or `f + 1` operators do. Nothing proves it, but whoever carries the responses could keep the
+/// meter out in any case.
+fn is_of_wrong_class(files: &[PathBuf], committee: &Committee) -> bool {
+    let responses =
+        Vec::from_iter(files.iter().filter_map(|it| wire::decode_datagram(&std::fs::read(it).ok()?).ok()));
+    let is_refusal = |it: &&Response| {
+        matches!(
+            it,
+            Response::Notice { notice: Notice::WrongClass, .. }
+                | Response::Hint { notice: Notice::WrongClass, .. }
+        )
+    };
+    matches!(responses[..], [Response::Hint { notice: Notice::WrongClass, .. }])
+        || responses.iter().filter(is_refusal).count() >= committee.threshold().witnesses()
 }
 
 /// The signed verdicts in a response. Which operator it is from shows in whose key it verifies under.

@@ -4,8 +4,8 @@ use crate::unanswered::Unanswered;
 use anyhow::Context;
 use gridsum_meter::Error::{Forgotten, NoReading, OtherFormat, OutOfRange, SecondReading};
 use gridsum_meter::home::HomeError;
-use gridsum_meter_daemon::{DaemonError, MeterDaemon, ReportOutcome};
-use gridsum_protocol::Interval;
+use gridsum_meter_daemon::{DaemonError, Dating, MeterDaemon, ReportOutcome};
+use gridsum_protocol::{Interval, UnixMs};
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -21,7 +21,10 @@ pub struct Args {
     /// The interval's net energy in Wh, negative for export
     #[arg(long, allow_negative_numbers = true)]
     wh: i64,
-    /// The interval's number. The default is the one that closed last, if the operators confirm this machine's clock. After exit code 3, it is that try's interval
+    /// When it was measured, by this machine's clock: RFC 3339 with an offset, or Unix seconds. It is for the interval that had just closed, if the operators confirm that clock. The command can be repeated at any time
+    #[arg(long, value_name = "TIME", conflicts_with = "interval", value_parser = parse_time)]
+    at: Option<UnixMs>,
+    /// The interval's number, which you vouch for. The default is the one that closed last, if the operators confirm this machine's clock. After exit code 3, it is that try's interval
     #[arg(long, value_name = "K")]
     interval: Option<Interval>,
     #[command(flatten)]
@@ -29,6 +32,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if let Some(at_ms) = args.at {
+        return submit_at(&args, at_ms).map(Into::into);
+    }
     let folder = &args.reporting.folder.dir;
     let ended = attempt(&args);
     if ended.as_ref().is_ok_and(|&code| code != NOT_KNOWN) {
@@ -46,6 +52,25 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let _ = gridsum_cli::exit(ended.map(Into::into));
     eprintln!("this try could not be noted, so after the next close repeat it only with --interval");
     Ok(NEEDS_INTERVAL.into())
+}
+
+fn parse_time(text: &str) -> Result<UnixMs, &'static str> {
+    gridsum_meter_daemon::parse_time(text)
+        .ok_or("expected a time such as 2027-01-10T19:00:00+01:00, or Unix seconds")
+}
+
+/// The time tells a retry from the next reading, so this needs no note of what is unanswered.
+fn submit_at(args: &Args, at_ms: UnixMs) -> anyhow::Result<u8> {
+    let mut daemon = args.reporting.daemon(None, |_| {})?;
+    let interval = daemon.ended_at(at_ms).context("no interval had closed by that time")?;
+    let runtime = crate::runtime()?;
+    let submitted = runtime.block_on(daemon.submit(interval, args.wh, Dating::At(at_ms)));
+    let has_outcome = submitted.is_ok();
+    let code = tell(args, submitted, &daemon.receipt_path(interval))?;
+    if has_outcome {
+        runtime.block_on(daemon.stay(interval));
+    }
+    Ok(code)
 }
 
 fn attempt(args: &Args) -> anyhow::Result<u8> {
@@ -67,7 +92,8 @@ fn attempt(args: &Args) -> anyhow::Result<u8> {
     // The refusal of another reading does not answer the one that is kept.
     let is_same = daemon.reading(interval).is_none_or(|wh| wh == args.wh);
     let runtime = crate::runtime()?;
-    let submitted = runtime.block_on(daemon.submit(interval, args.wh, args.interval.is_none()));
+    let dating = if args.interval.is_some() { Dating::Vouched } else { Dating::Now };
+    let submitted = runtime.block_on(daemon.submit(interval, args.wh, dating));
     let has_outcome = submitted.is_ok();
     let code = tell(args, submitted, &daemon.receipt_path(interval))?;
     if code != NOT_KNOWN && other.is_none() && (earlier.is_none() || is_same) {
@@ -135,7 +161,7 @@ fn retry(args: &Args, daemon: MeterDaemon, interval: Interval, last_closed: Inte
 fn announce(args: &Args, outcome: &ReportOutcome) -> u8 {
     let code = args.reporting.announce(outcome);
     // To name an interval is to vouch for it, so one that only the clock has chosen is never advised.
-    if code == NOT_KNOWN && outcome.report.is_some() {
+    if code == NOT_KNOWN && outcome.report.is_some() && args.at.is_none() {
         eprintln!("to learn whether it counts, run the command again with --interval {}", outcome.interval);
     }
     code

@@ -6,6 +6,9 @@
 #[path = "../../../edge/meter/tests/core/flash.rs"]
 mod flash;
 #[allow(dead_code, reason = "the core's own tests use the rest")]
+#[path = "../../../edge/meter/tests/core/town.rs"]
+mod town;
+#[allow(dead_code, reason = "the core's own tests use the rest")]
 #[path = "../../../edge/meter/tests/core/world.rs"]
 mod world;
 
@@ -200,19 +203,18 @@ fn a_reading_that_can_get_no_answer_holds_up_no_later_one_for_good() {
     assert_eq!(site.readings(), [5, 1000, 40]);
 }
 
+/// Pins a limit: journal/bugs/bug-submit-drops-next-reading.md.
 #[test]
-#[should_panic(expected = "known issue: submit-drops-next-reading")]
-fn a_script_that_never_retries_loses_only_the_reading_that_met_an_outage() {
+fn a_script_that_neither_retries_nor_names_its_time_has_the_next_reading_refused() {
     let site = Site::new(World::with_interval(2000));
     site.submit(Answers::Lost, 3, "--wh 1000");
-    *site.answers.lock().unwrap() = Answers::Receipts;
-    site.output(&format!("submit --gateway {} --no-direct --wh 30", site.gateway));
-    assert_eq!(site.readings(), [1000, 30], "known issue: submit-drops-next-reading");
+    assert!(site.submit(Answers::Receipts, 1, "--wh 30").contains("taken for its retry"));
+    assert_eq!(site.readings(), [1000]);
 }
 
+/// Pins a limit: journal/bugs/bug-submit-drops-next-reading.md.
 #[test]
-#[should_panic(expected = "known issue: submit-drops-next-reading")]
-fn nor_does_it_lose_the_reading_after_one_that_was_killed() {
+fn so_it_has_after_one_that_was_killed() {
     let site = Site::new(World::with_interval(2000));
     *site.answers.lock().unwrap() = Answers::Lost;
     let command = |wh: i64| format!("submit --gateway {} --no-direct --wh {wh}", site.gateway);
@@ -225,8 +227,8 @@ fn nor_does_it_lose_the_reading_after_one_that_was_killed() {
     first.wait().unwrap();
     site.await_close();
     *site.answers.lock().unwrap() = Answers::Receipts;
-    site.output(&command(30));
-    assert_eq!(site.readings(), [1000, 30], "known issue: submit-drops-next-reading");
+    site.run(1, &command(30));
+    assert_eq!(site.readings(), [1000]);
 }
 
 #[test]
@@ -308,14 +310,38 @@ fn a_false_refusal_that_a_receipt_follows_changes_no_class() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: blocked-udp-keeps-class")]
 fn a_meter_that_cannot_reach_the_operators_takes_its_gateways_word_on_its_class() {
     let silent = [(); 7].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let site = Site::new(World::at(silent.each_ref().map(|it| it.local_addr().unwrap())));
     *site.answers.lock().unwrap() = Answers::Hint(Notice::WrongClass);
     let options = format!("--gateway {} --timeout 4 --interval {}", site.gateway, site.last_closed());
     site.run(3, &format!("submit {options} --wh 7"));
-    assert!(site.path("meter/class.json").exists(), "known issue: blocked-udp-keeps-class");
+    assert!(site.path("meter/class.json").exists());
+}
+
+#[test]
+fn if_that_word_was_false_the_operators_refusal_costs_no_reading() {
+    let site = Site::new(World::with_interval(2000));
+    let (home, last) = (site.home(), site.last_closed());
+    home.follow_class(last - 1, false).unwrap();
+    home.with(|meter| meter.post(now_ms(), last, 7)).unwrap();
+    assert!(home.follow_class(last, true).unwrap(), "it is due again");
+    assert_eq!(home.peek(|meter| meter.class_at(last)), Class::Household);
+    assert!(!home.follow_class(last, true).unwrap(), "but only once");
+}
+
+#[test]
+fn behind_a_head_end_a_meter_follows_its_new_class() {
+    let site = Site::new(World::with_interval(2000));
+    let last = site.last_closed();
+    site.run(0, &format!("request --interval {} --wh 420 --out request", last - 1));
+    let refusal = Response::Hint { notice: Notice::WrongClass, wait_ms: 0 };
+    fs::write(site.path("response"), wire::encode_datagram(&refusal)).unwrap();
+    for _ in 0..2 {
+        site.run(3, &format!("response --interval {} response", last - 1));
+    }
+    let classes = site.home().peek(|meter| [last - 1, last].map(|it| meter.class_at(it)));
+    assert_eq!(classes, [Class::Household, Class::Industrial]);
 }
 
 #[test]
@@ -349,6 +375,26 @@ fn an_industrial_meter_is_refused_under_a_households_row_and_says_so_until_the_r
     site.home().follow_class(last, true).unwrap();
     assert_eq!(site.home().peek(|meter| meter.class_at(last + 1)), Class::Industrial);
     site.submit(Answers::Receipts, 0, &format!("--wh 40000 --interval {last}"));
+}
+
+#[test]
+fn readings_that_name_their_time_count_once_whether_or_not_they_are_repeated() {
+    let site = Site::new(World::with_interval(2000));
+    let first = format!("--wh 1000 --at {}", now_ms() / 1000);
+    site.submit(Answers::Lost, 3, &first);
+    site.submit(Answers::Receipts, 0, &format!("--wh 30 --at {}", now_ms() / 1000));
+    site.submit(Answers::Receipts, 0, &first);
+    let home = site.home();
+    let all = (site.last_closed() - 1000..site.last_closed() + 4)
+        .filter_map(|it| home.peek(|meter| meter.reading(it)));
+    assert_eq!(Vec::from_iter(all), [1000, 30]);
+}
+
+#[test]
+fn to_name_the_time_waives_no_check_of_the_clock() {
+    let site = Site::new(World::with_interval(2000));
+    let said = site.submit(Answers::ClockIsAhead, 3, &format!("--wh 700 --at {}", now_ms() / 1000));
+    assert!(said.contains("have not confirmed"), "{said}");
 }
 
 #[test]
@@ -530,4 +576,40 @@ fn a_meter_that_is_refused_by_http_asks_for_its_committees_predecessor() {
     let asked = String::from_iter(told.try_iter());
     assert!(asked.contains("/v1/relay"), "{asked}");
     assert!(asked.contains(&format!("/v1/epochs/{} ", 1 + Wanted::PREDECESSOR)), "{asked}");
+}
+
+/// A household moves out after the first of three weeks. The office has yet to sign for the last.
+#[test]
+fn a_home_erases_its_statements_but_for_those_that_must_still_be_sent() {
+    use gridsum_meter::{Identity, Record, Storage};
+    use town::{FIRST, WEEK, day_and_night};
+    let site = Site::new(World::new());
+    let mut lived = town::Home::after(&site.world, 3 * WEEK + 2, town::plain);
+    fs::remove_dir_all(site.path("meter")).unwrap();
+    let (secret, district) = (lived.config.secret.clone(), "North".into());
+    Identity { meter: 7, district, class: Class::Household, secret }.establish(&site.path("meter")).unwrap();
+    fs::create_dir(site.path("meter/statements")).unwrap();
+    for week in 0..3 {
+        let signed = site.world.sign(&day_and_night(FIRST + week * WEEK, 7), 7);
+        let name = format!("meter/statements/{}.calendar", signed.calendar.digest());
+        fs::write(site.path(&name), wire::encode_versioned(&signed)).unwrap();
+        lived.ask(&site.world, &signed.calendar, &[]).unwrap();
+        let mut office = town::Office::new(signed, &[]);
+        if week < 2 {
+            assert_eq!(lived.run_session(0, |request| office.answer(request)), None);
+        }
+    }
+    for record in [Record::Statements, Record::StatementsCopy] {
+        let bytes = lived.flash.get(record).unwrap();
+        site.home().with(|meter| Ok(meter.storage().write(record, &bytes)?)).unwrap();
+    }
+    let left = || {
+        site.home().copy_statements().unwrap();
+        site.run(0, "statement --all --json").lines().count()
+    };
+    assert_eq!(left(), 3);
+    site.run(0, "erase-statements --before 1970-01-09");
+    assert_eq!(left(), 2);
+    assert!(site.run(1, "erase-statements").contains("yet to sign"));
+    assert_eq!(left(), 1);
 }

@@ -134,7 +134,8 @@ fn parse_whole(text: &str) -> Option<u64> {
     [".0", ".00"].iter().find_map(|zeros| text.strip_suffix(zeros)).unwrap_or(text).parse().ok()
 }
 
-fn parse_time(text: &str) -> Option<UnixMs> {
+/// Reads RFC 3339 with an offset, or Unix seconds.
+pub fn parse_time(text: &str) -> Option<UnixMs> {
     let instant = match text.parse() {
         Ok(seconds) => jiff::Timestamp::from_second(seconds),
         Err(_) => text.parse(),

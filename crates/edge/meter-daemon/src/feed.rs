@@ -26,6 +26,8 @@ pub(crate) struct Feed {
     late: LateSamples,
     /// Whether a stand-in that was no repeat has been left out, so that the meter has yet to hear its values.
     has_news: bool,
+    /// Whether one of those outran the power.
+    has_outrun: bool,
     has_had_sample: bool,
     /// A sample that is older than this is a recording's, whose pace shows nothing.
     tolerance_ms: u64,
@@ -44,6 +46,7 @@ impl Feed {
             stand_ins: StandIns::new(*schedule, tolerance_ms),
             late: LateSamples::new(*schedule, tolerance_ms),
             has_news: false,
+            has_outrun: false,
             has_had_sample: false,
             tolerance_ms,
             power_w: None,
@@ -67,6 +70,7 @@ impl Feed {
                 }
                 let power = self.watch(&sample, is_live.then(|| home.folder()));
                 self.has_news |= !std::mem::take(&mut self.is_repeat);
+                self.has_outrun |= power == Power::Outrun;
                 let mark_ms = home.peek(|meter| meter.mark_ms());
                 if let Some(taken_ms) = self.taken_ms.take()
                     && self.stand_ins.would_mislead(sample.at_ms, taken_ms, mark_ms)
@@ -74,9 +78,10 @@ impl Feed {
                     return Ok(Vec::new());
                 }
                 let sample = self.late.date(sample, mark_ms);
+                let lags = matches!(power, Power::Uncounted | Power::NeverCounted);
+                let power = if std::mem::take(&mut self.has_outrun) && !lags { Power::Outrun } else { power };
                 let notes = SampleNotes { is_repeat: !std::mem::take(&mut self.has_news), power };
                 let entries = home.with(|meter| meter.sample_with(now, sample, notes))?;
-                let lags = matches!(power, Power::Uncounted | Power::NeverCounted);
                 if lags && entries.contains(&Entry::Lost(Loss::Lag)) {
                     self.watch.distrust();
                 }

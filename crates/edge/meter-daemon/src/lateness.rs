@@ -12,8 +12,10 @@ use gridsum_protocol::UnixMs;
 use gridsum_protocol::schedule::Schedule;
 use std::collections::VecDeque;
 
-/// The pace is the median of so many gaps.
+/// The pace is taken from so many gaps.
 const GAPS_KEPT: usize = 64;
+/// One gap in so many may be a stall, and counts for no more than the longest of the rest.
+const STALL_PARTS: usize = 8;
 /// A source's own times are no finer than this.
 const LATE_MS_MIN: u64 = 1000;
 
@@ -52,7 +54,11 @@ impl Arrivals {
     fn behind_ms(&self) -> Option<u64> {
         let mut sorted = Vec::from_iter(self.gaps_ms.iter().copied());
         sorted.sort_unstable();
-        let pace_ms = sorted[sorted.len().checked_sub(2)?.div_ceil(2)];
+        let median_ms = sorted[sorted.len().checked_sub(2)?.div_ceil(2)];
+        // Of arrivals that come in pairs or threes, the median is the short gap.
+        let longest_ms = sorted[(sorted.len() - 1) * (STALL_PARTS - 1) / STALL_PARTS];
+        let mean_ms = sorted.iter().map(|it| *it.min(&longest_ms)).sum::<u64>() / sorted.len() as u64;
+        let pace_ms = median_ms.max(mean_ms);
         let (mut span_ms, mut paced_ms, mut behind_ms) = (0, 0, 0);
         for gap_ms in &self.gaps_ms {
             if span_ms > 2 * self.tolerance_ms {
@@ -110,7 +116,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue: uneven-signs-pass-for-late")]
     fn punctual_signs_that_come_in_pairs_are_not_late() {
         let late_ms = |offsets_ms: &[u64]| {
             let mut arrivals = Arrivals::new(30_000);
@@ -125,6 +130,7 @@ mod tests {
         assert_eq!([late_ms(&[0]), late_ms(&[0, 20])], [0, 0]);
         // Half a period is allowed, so that the mean gap would do as the pace.
         let paired_ms = late_ms(&[0, 120]);
-        assert!(paired_ms <= 5000, "known issue: uneven-signs-pass-for-late: {paired_ms} ms");
+        assert!(paired_ms <= 5000, "{paired_ms} ms");
+        assert!(late_ms(&[0, 700, 1400]) <= 6000);
     }
 }

@@ -14,6 +14,7 @@ mod error;
 #[cfg(test)]
 mod fault_tests;
 mod feed;
+mod first_tries;
 mod home_assistant;
 mod late_moves;
 mod lateness;
@@ -51,7 +52,8 @@ mod town;
 #[path = "../../meter/tests/core/world.rs"]
 mod world;
 
-pub use daemon::{MeterDaemon, ReportOutcome, Undelivered};
+pub use csv::parse_time;
+pub use daemon::{Dating, MeterDaemon, ReportOutcome, Undelivered};
 pub use error::DaemonError;
 pub use home_assistant::HomeAssistant;
 pub use mqtt::Topic;

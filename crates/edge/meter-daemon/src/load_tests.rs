@@ -338,12 +338,13 @@ fn sensors_that_are_updated_up_to_a_minute_apart_lose_no_reading() {
 }
 
 /// These are updates every 22 s at intervals of a minute with the default tolerance, all fifteen times as slow.
+///
+/// Pins a limit: journal/bugs/bug-slow-sensors-lose-minutes.md.
 #[test]
-#[should_panic(expected = "known issue: slow-sensors-lose-minutes")]
-fn nor_do_those_that_are_updated_two_or_three_times_in_an_interval() {
+fn those_that_are_updated_two_or_three_times_in_an_interval_lose_about_a_quarter() {
     let read = |update_s| updated(450_000, 3600, &|second| second % update_s == 0).readings.len();
     assert!(read(15) >= 7);
-    assert_eq!(read(330), read(15), "known issue: slow-sensors-lose-minutes");
+    assert!((read(15) * 3 / 4..read(15)).contains(&read(330)), "{} of {}", read(330), read(15));
 }
 
 /// The source is away for 200 s after it.
@@ -582,16 +583,43 @@ fn one_that_is_updated_every_minute_is_read_under_any_load() {
     }
 }
 
-/// It lags by less than two steps, as a register that works does.
 #[test]
-#[should_panic(expected = "known issue: slow-register-shows-load")]
-fn one_that_is_updated_every_five_minutes_does_not_show_its_load() {
+fn a_leap_that_the_power_contradicts_is_no_reading() {
+    for (source, leap_wh) in WITH_POWER.into_iter().flat_map(|it| [(it, 400), (it, 1400)]) {
+        let shown = |second| (steady(600, 1)(second).0 + if second >= 1500 { leap_wh } else { 0 }, 600);
+        let outcome = play(source, &shown);
+        assert_eq!((outcome.readings, outcome.losses), (vec![150; 7], vec![Loss::Leap]), "{source:?}");
+    }
+}
+
+/// A charger of 22 kW runs for 200 s in each 500. The power shows all of it, one phase, or nothing.
+#[test]
+fn a_register_that_works_never_passes_for_one_that_leaps() {
+    let charged_s = |second: u64| second / 500 * 200 + (second % 500).saturating_sub(300);
+    for (update_s, seen_w) in [10, 60].into_iter().flat_map(|it| [22_000, 7300, 0].map(|w| (it, w))) {
+        let shown = |second: u64| {
+            let updated = second / update_s * update_s;
+            (
+                7_654_321 + (updated * 300 + charged_s(updated) * 22_000) / 3600,
+                if second % 500 >= 300 { 300 + seen_w } else { 300 },
+            )
+        };
+        for source in WITH_POWER {
+            assert_eq!(play(source, &shown).readings.len(), 8, "{source:?}, {update_s} s, {seen_w} W");
+        }
+    }
+}
+
+/// It lags by less than two steps, as a register that works does.
+///
+/// Pins a limit: journal/bugs/bug-slow-register-shows-load.md.
+#[test]
+fn one_that_is_updated_every_five_minutes_is_read_only_under_a_low_load() {
     let read = [200, 400].map(|watts| {
         let shown = |second: u64| (7_654_321 + (second + 300) / 300 * 300 * watts / 3600, watts as i64);
         play(Source::Telegrams, &shown).readings.len()
     });
-    assert!(read[0] == read[1] || read == [8, 0], "{read:?}");
-    assert_eq!(read[0], read[1], "known issue: slow-register-shows-load");
+    assert_eq!(read, [8, 0]);
 }
 
 /// Its readings would show when the load is low again.

@@ -4,6 +4,7 @@
 //! public, so a register that works must never be blamed, whatever the load. Every rule here errs that way.
 
 use gridsum_meter::{Power, Sample};
+use std::collections::VecDeque;
 
 /// The coarsest step that gives readings.
 const STEP_WH: f64 = 10.0;
@@ -13,6 +14,15 @@ const UNCOUNTED_WH_MAX: f64 = 2.0 * STEP_WH;
 const STARTING_W: i64 = 20;
 /// Registers that have cost a reading and then caught up so often, with no quick movement between, are updated too seldom.
 const LATE_MOVES_MAX: u8 = 3;
+/// A home may draw this much that its power does not show: between two samples, or on phases that the sensor lacks.
+const UNSEEN_W: f64 = 25_000.0;
+/// A register's last movement may have been so old when it was seen.
+const AGE_MS_MAX: u64 = 30_000;
+/// Between samples that are further apart, the power says too little of a rise.
+const DENSE_MS_MAX: u64 = 60_000;
+/// A register that has moved by no more than this has no step that could pass for a leap.
+const FINE_WH_MAX: f64 = 100.0;
+const PEAKS_MAX: usize = 256;
 const MS_PER_HOUR: f64 = 3_600_000.0;
 
 /// Follows one source from sample to sample.
@@ -46,6 +56,12 @@ struct Seen {
     late_moves: u8,
     /// The uptime at which the power last changed its direction, unless a register has moved since.
     turned_ms: Option<u64>,
+    /// The uptime of the last sample.
+    sampled_ms: u64,
+    /// The recent powers that no later one has reached, without their signs, and their uptimes. The highest comes first.
+    peaks: VecDeque<(u64, u64)>,
+    /// Whether a register has moved by a little that the power explains.
+    has_agreed: bool,
 }
 
 #[derive(Default)]
@@ -94,6 +110,9 @@ impl PowerWatch {
                 .filter(|it| it.device == sample.device)
                 .map_or(0, |it| it.count),
             turned_ms: None,
+            sampled_ms: sample.uptime_ms,
+            peaks: VecDeque::new(),
+            has_agreed: false,
         });
         let is_recent = |since_ms: u64| sample.uptime_ms.wrapping_sub(since_ms) <= self.patience_ms;
         let has_any_moved = seen.registers.iter().zip(values_wh).any(|(register, wh)| wh != register.wh);
@@ -109,6 +128,8 @@ impl PowerWatch {
         let flow_wh = flow_w.abs() as f64 * span_ms as f64 / MS_PER_HOUR;
         seen.shown_wh += flow_wh;
         let lags = |it: &Register| it.uncounted_wh > UNCOUNTED_WH_MAX && it.uncounted_ms > self.patience_ms;
+        let is_lagging = seen.registers.iter().any(lags);
+        let is_outrun = seen.is_outrun(sample, self.patience_ms) && !is_lagging;
         for ((register, wh), own_w) in seen.registers.iter_mut().zip(values_wh).zip([flow_w, -flow_w]) {
             if wh != register.wh {
                 seen.is_distrusted &= lags(register);
@@ -129,8 +150,14 @@ impl PowerWatch {
             Some(Register { moved_ms: None, .. }) => Power::NeverCounted,
             Some(_) => Power::Uncounted,
             None if seen.is_distrusted || seen.late_moves >= LATE_MOVES_MAX => Power::Uncounted,
-            None if seen.power.is_some() && seen.shown_wh <= STEP_WH => Power::Idle,
-            None => Power::Counted,
+            None if is_outrun => Power::Outrun,
+            None => match (seen.power, seen.shown_wh <= STEP_WH) {
+                (Some((w, _)), is_idle) if w.unsigned_abs() <= STARTING_W.unsigned_abs() => {
+                    Power::Quiet { is_idle }
+                }
+                (Some(_), true) => Power::Idle,
+                _ => Power::Counted,
+            },
         }
     }
 
@@ -148,6 +175,28 @@ impl Register {
 }
 
 impl Seen {
+    /// Whether a register has risen by far more than the highest recent power explains. The last power must be this sample's.
+    fn is_outrun(&mut self, sample: &Sample, patience_ms: u64) -> bool {
+        let since = |uptime_ms: u64| sample.uptime_ms.wrapping_sub(uptime_ms);
+        let gap_ms = since(std::mem::replace(&mut self.sampled_ms, sample.uptime_ms));
+        let Some(now_w) = self.power.map(|(w, _)| w.unsigned_abs()) else { return false };
+        let reach_ms = gap_ms.saturating_add(patience_ms);
+        self.peaks.retain(|&(w, uptime_ms)| w > now_w && since(uptime_ms) <= reach_ms);
+        self.peaks.truncate(PEAKS_MAX);
+        self.peaks.push_back((now_w, sample.uptime_ms));
+
+        let (had_agreed, mut is_outrun) = (self.has_agreed, false);
+        for (register, wh) in self.registers.iter().zip([sample.import_wh, sample.export_wh]) {
+            let span_ms =
+                register.moved_ms.map_or(reach_ms, |it| since(it).min(reach_ms)).saturating_add(AGE_MS_MAX);
+            let (rise_wh, hours) = (wh.saturating_sub(register.wh) as f64, span_ms as f64 / MS_PER_HOUR);
+            let shown_wh = self.peaks[0].0 as f64 * hours;
+            self.has_agreed |= rise_wh > 0.0 && rise_wh <= FINE_WH_MAX.min(shown_wh + UNCOUNTED_WH_MAX);
+            is_outrun |= rise_wh > 2.0 * shown_wh + UNSEEN_W * hours;
+        }
+        is_outrun && had_agreed && gap_ms <= DENSE_MS_MAX
+    }
+
     /// Whether this power flows the other way than the last.
     fn turns_to(&self, power_w: Option<i64>) -> bool {
         let both = self.power.zip(power_w);

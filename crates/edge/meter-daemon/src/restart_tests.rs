@@ -34,14 +34,14 @@ fn uplink(gateway: &str) -> Uplink {
 }
 
 /// A meter's folder, and a committee whose interval 1 has just closed.
-struct Site {
+pub(crate) struct Site {
     rehearsal: Rehearsal,
     committee: Arc<Committee>,
-    folder: TempDir,
+    pub folder: TempDir,
 }
 
 impl Site {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let nowhere = |_, _| Default::default();
         let mut rehearsal =
             Rehearsal::new(Threshold::new(7).unwrap(), 1, Default::default(), nowhere, &mut rand::rng());
@@ -54,11 +54,15 @@ impl Site {
         Self { rehearsal, committee, folder }
     }
 
+    pub fn daemon(&self, gateway: &str) -> MeterDaemon {
+        let home = Home::open(self.folder.path(), self.committee.clone(), |_| {}).unwrap();
+        MeterDaemon::new(home, uplink(gateway)).unwrap()
+    }
+
     /// Submits a reading by the clock, and stops the program once a report has reached its gateway.
     async fn submit(&self, interval: Interval, wh: i64, is_told_the_time: bool) -> ReportId {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
-        let home = Home::open(self.folder.path(), self.committee.clone(), |_| {}).unwrap();
-        let mut daemon = MeterDaemon::new(home, uplink(&socket.local_addr().unwrap().to_string())).unwrap();
+        let mut daemon = self.daemon(&socket.local_addr().unwrap().to_string());
         let report_comes = async {
             let mut buffer = [0; 2048];
             loop {
@@ -81,7 +85,7 @@ impl Site {
             }
         };
         tokio::select! {
-            outcome = daemon.submit(interval, wh, true) => panic!("no report has come: {outcome:?}"),
+            outcome = daemon.submit(interval, wh, crate::Dating::Now) => panic!("no report has come: {outcome:?}"),
             report = report_comes => report,
         }
     }

@@ -58,6 +58,13 @@ pub enum Power {
     Counted,
     /// They have had nothing to count. Registers that have never moved then give readings, whatever their values.
     Idle,
+    /// It shows next to nothing now, and none lags. So if they have stood still, they were not frozen.
+    Quiet {
+        /// Whether they are [idle](Self::Idle) too.
+        is_idle: bool,
+    },
+    /// One has risen by far more than it explains, which is a leap unless the meter is industrial.
+    Outrun,
     /// One lags behind it, so no reading starts or ends at this sample.
     Uncounted,
     /// One lags, and has never been seen to move. So it may have lagged at the last boundary too.

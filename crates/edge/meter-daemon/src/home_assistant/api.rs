@@ -112,6 +112,11 @@ impl<'a> ApiClient<'a> {
         state.map(str::to_owned).ok_or_else(|| ApiError::Unavailable(sensor.into()))
     }
 
+    /// Whether a sensor is out of reach for now. One whose state is `unknown` may be one that the meter does not have.
+    pub fn is_down(&self, sensor: &str) -> bool {
+        self.runtime.block_on(self.entity(sensor)).is_ok_and(|entity| entity["state"] == "unavailable")
+    }
+
     fn wh(&self, sensor: &str) -> Result<u64, ApiError> {
         let wh = self.value(sensor, ENERGY_UNITS)?.round() as i64;
         wh.try_into().map_err(|_| ApiError::Negative(sensor.into()))

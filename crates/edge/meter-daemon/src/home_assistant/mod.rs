@@ -43,7 +43,7 @@ pub struct HomeAssistant {
     /// looked for among the meter's sensors. Failing that, the times of its telegrams serve, or else the power and the
     /// energy until they first stand still.
     pub alive: Option<String>,
-    /// Made when they have. The meter is then refused, since it would be silent whenever the home is idle.
+    /// Made when they have, and for a new meter at once. It is then refused without better signs, since it would be silent whenever the home is idle.
     pub refusal_file: PathBuf,
 }
 
@@ -107,9 +107,7 @@ impl HomeAssistant {
             match freshness.check(values, asked_ms, ClockReading::now()) {
                 Ok(events) => events.into_iter().try_for_each(&mut tell)?,
                 Err(SensorFault::Stale(_)) if matches!(signs, Some(Signs::Load)) => {
-                    let file = &self.refusal_file;
-                    std::fs::write(file, "")
-                        .map_err(|error| DaemonError::Input(file.display().to_string(), error))?;
+                    self.demand_signs()?;
                     // Better signs may have come since the start.
                     signs = None;
                     freshness.forget();
@@ -118,6 +116,12 @@ impl HomeAssistant {
             }
             std::thread::sleep(POLL_PAUSE);
         }
+    }
+
+    /// From now on, the load is no sign of life.
+    pub(crate) fn demand_signs(&self) -> Result<(), DaemonError> {
+        let file = &self.refusal_file;
+        std::fs::write(file, "").map_err(|error| DaemonError::Input(file.display().to_string(), error))
     }
 
     fn load_sensors(&self) -> Vec<String> {
@@ -129,6 +133,13 @@ impl HomeAssistant {
         Ok(match self.find_alive(api)? {
             alive if !alive.is_empty() => Signs::Sensors(alive),
             _ if api.last_telegram().is_some() => Signs::Telegrams,
+            // A refusal ends the program, so it waits for a sensor that may come back.
+            _ if self.refusal_file.exists()
+                && let Some(sensor) =
+                    signs::candidates(self).into_iter().flatten().find(|it| api.is_down(it)) =>
+            {
+                return Err(ApiError::Unavailable(sensor));
+            }
             _ => Signs::Load,
         })
     }

@@ -165,6 +165,7 @@ fn stand_in() -> String {
                 "/api/states/sensor.nan" => Some(("nan", "kWh")),
                 "/api/states/sensor.net" => Some(("-3.5", "kWh")),
                 "/api/states/sensor.endless" => Some((&*endless, "Wh")),
+                "/api/states/sensor.down_voltage" => Some(("unavailable", "V")),
                 "/api/states/sensor.bare_voltage" => Some(("unknown", "V")),
                 path => match path.strip_prefix("/api/states/sensor.").and_then(|id| id.split_once('_')) {
                     Some((_, "energy" | "energy_2")) => Some(("1234.567", "kWh")),
@@ -298,6 +299,7 @@ fn a_home_that_uses_nothing_is_sampled_by_its_meters_own_clock_or_voltages() {
     }
 }
 
+/// Pins a limit: journal/bugs/bug-home-assistant-without-life.md.
 #[test]
 fn a_meter_with_no_sign_of_life_of_its_own_is_refused_for_good_once_it_has_stood_still() {
     let (source, _file) = with_token("secret");
@@ -318,6 +320,25 @@ fn a_meter_with_no_sign_of_life_of_its_own_is_refused_for_good_once_it_has_stood
     assert!(matches!(starting, Err(DaemonError::NoReading(_))), "it waits: {starting:?}");
 }
 
+#[tokio::test]
+async fn a_new_meter_with_no_sign_of_life_is_refused_whatever_its_load() {
+    let ((source, _file), site) = (with_token("secret"), crate::restart_tests::Site::new());
+    let source = HomeAssistant { refusal_file: site.folder.path().join("refusal"), ..source };
+    let busy = crate::SampleSource::HomeAssistant(idle_meter(&source, "rising", "power"));
+    let timing =
+        crate::Timing { clock: crate::TimeSource::Host, winter_offset_hours: 1, tolerance_ms: 30_000 };
+    let running = site.daemon("127.0.0.1:1").run(busy, timing, "1".parse().unwrap(), drop);
+    let ended = tokio::time::timeout(Duration::from_secs(60), running).await;
+    assert!(matches!(ended, Ok(Err(DaemonError::NoAliveSensor))), "{ended:?}");
+
+    let starting =
+        std::thread::spawn(move || first_sample(&idle_meter(&source, "down_energy", "down_power")));
+    assert!(
+        matches!(starting.join().unwrap(), Err(DaemonError::NoReading(_))),
+        "it waits for an unavailable sensor"
+    );
+}
+
 #[test]
 fn a_dsmr_meter_with_neither_clock_nor_voltage_is_sampled_while_its_telegrams_come() {
     let ((source, _file), refusal) = (with_token("secret"), tempfile::NamedTempFile::new().unwrap());
@@ -327,14 +348,4 @@ fn a_dsmr_meter_with_neither_clock_nor_voltage_is_sampled_while_its_telegrams_co
     assert_eq!(quiet.unwrap().import_wh, 1_234_567);
     assert!(matches!(&hung, Err(DaemonError::NoReading(why)) if why.contains("stale")), "{hung:?}");
     assert!(matches!(old, Err(DaemonError::NoAliveSensor)), "{old:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue: home-assistant-without-life")]
-fn a_polled_meter_with_neither_clock_nor_voltage_goes_on_while_its_home_is_idle() {
-    let ((source, _file), folder) = (with_token("secret"), tempfile::tempdir().unwrap());
-    let source = HomeAssistant { refusal_file: folder.path().join("refusal"), ..source };
-    let ended = first_sample(&idle_meter(&source, "bare_energy", "bare_power"));
-    assert!(!matches!(ended, Err(DaemonError::NoAliveSensor)), "known issue: home-assistant-without-life");
-    assert!(ended.is_ok());
 }

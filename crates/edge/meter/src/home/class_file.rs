@@ -61,7 +61,8 @@ impl<M: BorrowMut<Meter<Records>>> Home<M> {
             };
             let is_due = is_proven
                 && interval == newest
-                && last != Some(interval)
+                // A gateway's false word may have turned it from this interval on.
+                && !changes.from.ends_with(&[interval; 2])
                 && meter.reading(interval).is_some_and(|wh| other.range().contains(&wh));
             changes.from.push(if is_due { interval } else { newest.saturating_add(1) });
             let oldest = meter.outbox.readings.iter().map(|it| it.interval).fold(interval, Interval::min);

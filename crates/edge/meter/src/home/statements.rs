@@ -5,7 +5,7 @@ use super::{Home, HomeError, Records, numbered};
 use crate::Meter;
 use crate::billing::IssuedStatement;
 use gridsum_protocol::billing::{Calendar, SignedCalendar};
-use gridsum_protocol::{Hash, wire};
+use gridsum_protocol::{Hash, Interval, wire};
 use std::borrow::BorrowMut;
 use std::path::{Path, PathBuf};
 
@@ -22,6 +22,15 @@ impl<M: BorrowMut<Meter<Records>>> Home<M> {
             }
         }
         Ok(())
+    }
+
+    /// Erases the statements that end by this interval, but for those that must still be sent. Returns how many are erased.
+    pub fn erase_statements(&self, until: Interval) -> Result<usize, HomeError> {
+        let kept = self.with(|meter| meter.erase_answers(until).and_then(|()| meter.answers()))?;
+        let is_erased = |&(end, _): &(Interval, _)| end <= until && kept.iter().all(|it| it.until != end);
+        let files = Vec::from_iter(numbered(&self.folder.join(FOLDER)).filter(is_erased));
+        files.iter().try_for_each(|(_, path)| std::fs::remove_file(path).map_err(StoreError::at(path)))?;
+        Ok(files.len())
     }
 }
 

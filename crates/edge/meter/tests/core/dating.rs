@@ -4,7 +4,7 @@
 use crate::flash::{Flash, Leaves};
 use crate::town::{Office, day_and_night};
 use crate::world::{INTERVAL_MS, World, close, config};
-use gridsum_meter::{Address, Config, Device, Error, Event, Meter, Network, Record, Sample};
+use gridsum_meter::{Address, Config, Device, Entry, Error, Event, Meter, Network, Record, Sample};
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Request, Response, Subject};
 use gridsum_protocol::{Interval, UnixMs, coap};
@@ -914,4 +914,23 @@ fn later_energy_is_not_signed_after_the_cutoff_either() {
     life.run(close(11) + life.behind_ms - 60_000, honest);
     assert_eq!(life.device.meter().reading(10), Some(4500), "the home used 900 Wh");
     assert!(!life.left.contains_key(&10), "known issue: misdated-report-meets-stall");
+}
+
+/// With intervals of a minute, a dongle's telegram comes 12 s before each close, which is too early to be dated.
+#[test]
+fn a_sample_that_is_too_early_to_count_does_not_take_the_place_of_one_that_comes_in_time() {
+    let (_, mut meter) = World::with_interval(60_000).factory();
+    let mut ends_s = Vec::new();
+    for at_ms in (600_000..900_000).step_by(1000) {
+        let sample = Sample { at_ms, uptime_ms: at_ms, import_wh: at_ms / 997, export_wh: 0, device: 1 };
+        let entries =
+            if at_ms % 30_000 == 18_000 { meter.sample(at_ms, sample) } else { meter.handle_timeout(at_ms) };
+        ends_s.extend(
+            entries
+                .unwrap()
+                .iter()
+                .filter_map(|it| matches!(it, Entry::Reading { .. }).then_some(at_ms / 1000 % 60)),
+        );
+    }
+    assert_eq!(ends_s, [18; 4]);
 }

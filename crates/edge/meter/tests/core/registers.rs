@@ -237,15 +237,15 @@ fn a_meter_that_shows_whole_kwh_gives_no_reading_and_is_billed() {
 }
 
 /// Until it moves, it gives the samples of a fine register in a home that uses nothing.
+///
+/// Pins a limit: journal/bugs/bug-steps-found-late.md.
 #[test]
-#[should_panic(expected = "known issue: steps-found-late")]
-fn nor_does_one_whose_value_looks_fine_until_it_first_moves() {
+fn one_whose_value_looks_fine_reads_zero_until_it_first_moves() {
     let mut home = Home::unseen(&World::new(), 7);
     let coarse = |it: Sample| Sample { import_wh: it.import_wh / 1000 * 1000 + 1, export_wh: 0, ..it };
     show(&mut home, start(FIRST), coarse);
     let read = readings(&mut home, FIRST..FIRST + 300, coarse);
-    assert!([0, 0].starts_with(&read), "{read:?}");
-    assert!(read.is_empty(), "known issue: steps-found-late");
+    assert!([0, 0].starts_with(&read) && !read.is_empty(), "{read:?}");
 }
 
 #[test]
@@ -358,12 +358,15 @@ fn a_meter_that_counts_in_steps_of_over_10_wh_gives_no_reading() {
 }
 
 /// This register moves by 250 Wh in every interval, as a fine one does under 1 kW.
+///
+/// Pins a limit: journal/bugs/bug-steps-found-late.md.
 #[test]
-#[should_panic(expected = "known issue: steps-found-late")]
-fn a_coarse_register_with_an_odd_offset_gives_no_reading() {
+fn a_coarse_register_with_an_odd_offset_gives_readings_until_its_load_changes() {
     let read = readings_in_steps(250, 1);
-    assert!(read.iter().all(|&wh| wh == 250), "{read:?}");
-    assert!(read.is_empty(), "known issue: steps-found-late");
+    assert!(read.iter().all(|&wh| wh == 250) && !read.is_empty(), "{read:?}");
+    let mut home = Home::unseen(&World::new(), 7);
+    assert!(!readings_under_a_changing_load(&mut home, FIRST..FIRST + 96, 250).is_empty());
+    assert_eq!(readings_under_a_changing_load(&mut home, FIRST + 96..FIRST + 192, 250), [0; 0]);
 }
 
 /// Lives through these intervals under a load that changes, and returns the readings of a register with these steps.

@@ -3,8 +3,8 @@
 
 use crate::clocks::start;
 use crate::town::*;
-use crate::world::World;
-use gridsum_meter::Entry;
+use crate::world::{INTERVAL_MS, World};
+use gridsum_meter::{Entry, Power, Sample, SampleNotes};
 use gridsum_protocol::billing::Statement;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -78,15 +78,39 @@ fn nor_does_a_gap_that_begins_just_before_a_weeks_end() {
     assert_eq!(marks[0], marks[1]);
 }
 
+/// Pins a limit: journal/bugs/bug-idle-restart-shows-load.md.
 #[test]
-#[should_panic(expected = "known issue: idle-restart-shows-load")]
-fn a_restart_after_an_idle_interval_shows_nothing_of_the_load() {
+fn without_a_power_a_restart_after_an_idle_interval_shows_only_whether_the_home_used_over_1100_wh() {
     let are_alike = [Attack::WarmRestart, Attack::Restart].map(|attack| {
         let [least, under, over, most] = [101, 1001, 1201, 2001].map(|wh| seen(attack, 0, wh));
         assert!(least == under && over == most, "{attack:?}");
         under == over
     });
-    assert_eq!(are_alike, [true; 2], "known issue: idle-restart-shows-load");
+    assert_eq!(are_alike, [false; 2]);
+}
+
+#[test]
+fn it_shows_nothing_if_the_power_has_shown_that_the_home_was_idle() {
+    let seen = |power, wh| {
+        let world = World::new();
+        let mut home = Home::new(&world, 7);
+        home.config.boot = Some(1);
+        home.reboot(&world);
+        home.live(FIRST..FIRST + 4, plain);
+        home.sample(start(FIRST + 4));
+        let idle = Sample {
+            at_ms: start(FIRST + 5),
+            uptime_ms: home.registers.uptime_ms + INTERVAL_MS,
+            ..home.registers
+        };
+        home.meter.sample_with(idle.at_ms, idle, SampleNotes { is_repeat: false, power }).unwrap();
+        home.registers = Sample { import_wh: idle.import_wh + wh, ..idle };
+        home.reboot(&world);
+        home.sample_after(800_000, start(FIRST + 5) + 800_000);
+        matches!(home.sample_after(100_000, start(FIRST + 6))[..], [Entry::Reading { .. }])
+    };
+    assert_eq!([101, 1001, 1201, 2001].map(|wh| seen(Power::Quiet { is_idle: false }, wh)), [true; 4]);
+    assert_eq!([101, 2001].map(|wh| seen(Power::Counted, wh)), [true, false], "it may have been frozen");
 }
 
 /// The register fell by 2.2 kWh in the first week, so a rise of half that may be its return.
