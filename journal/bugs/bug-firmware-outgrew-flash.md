@@ -13,3 +13,6 @@
 **Cost.** An interval takes up to 0.3% more instructions.
 
 **Attack.** It was read, and nothing was found. The firmware's tests of billing and of its costs were run again.
+
+**Again.** Custody, fresh times and small datagrams took the image to 259,536 bytes, over the test's 253,952. Of 30 of the compiler's options, five together gave back 2.6 KB: a threshold of 8 for inlining, no placing of blocks, constants beside their code, and smaller spills and jump tables.
+Outlining, merging functions and hoisting gave nothing or cost more, and link-time optimisation of the C gave 0.3 KB. The largest item that is left is BLAKE3, whose rounds are unrolled twice, in 9 KB.
