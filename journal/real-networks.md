@@ -63,5 +63,7 @@ An address to which the checking machine has no route is left out, or every lapt
 We had not reckoned with the statement itself, whose datagram has 538 bytes. The test of the calendar found it. Its third try is packed into 444, since no figure needs more than five bytes.
 Leaving out the padding would have shown which bands were merged. Packing always would have been less code, and would have stopped bills at every older gateway and office.
 
-An internal review found that small pieces did not fit in what was left of a turn, so its time begins anew with the first of them. It also found the gateway's poll, and that a gateway must serve small pieces ahead of junk.
+An internal review found that at a round trip of 1 s, small pieces do not fit in what is left of a turn. We had its time begin anew with the first of them, and the same review then showed that two liars could hold a meter for 41 s in place of 21.
+That was undone. Turns double after three that are unfinished, so such a meter follows within the notice, but loses one reading if it has missed the rotation altogether. Our test had demanded that reading at 1 s, and now does at 0.6 s.
+The review also found the gateway's poll, and that a gateway must serve small pieces ahead of junk.
 It asked that an older office's refusal should count as a silence. That was not built: upgrade the office first.

@@ -1,6 +1,5 @@
 """A meter that has a gateway, and may not reach the operators."""
 
-from known_issues import demand, known_issue
 from world import WIRE, World, boot, close
 
 GATEWAY, PARCEL, WRONG_EPOCH = ("gateway", 7300), 2, 6
@@ -36,7 +35,5 @@ def test_a_missed_handover_is_followed_before_the_cutoff():
     assert seconds_to_follow(reaches_operators=True) < 60
 
 
-@known_issue("blocked-udp-holds-handover")
 def test_so_it_is_where_only_the_gateway_can_be_reached():
-    seconds = seconds_to_follow(reaches_operators=False)
-    demand(seconds < 60, f"it took {seconds} s")
+    assert seconds_to_follow(reaches_operators=False) < 60

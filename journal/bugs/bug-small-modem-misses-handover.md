@@ -10,4 +10,4 @@
 
 **Test.** `a_meter_behind_a_small_modem_follows_a_rotation_and_one_that_it_has_missed`, `and_fetches_its_calendar_and_states_through_a_small_modem`, `the_longest_statement_can_be_packed_into_less_than_a_report`, `a_receipt_that_was_not_ready_is_fetched_over_a_path_that_drops_polls_for_their_length` and `a_small_piece_wins_the_next_small_one_and_nothing_longer`.
 
-**Cost.** On such a path, 4 s for each source. A node under a flood drops small requests first. A gateway's signed rejection may still be too long for the path, and the meter then ends with no verdict.
+**Cost.** On such a path, 4 s for each source. With a round trip of 1 s, that costs the first reading after a rotation that the meter has slept through. A node under a flood drops small requests first. A gateway's signed rejection may still be too long for the path, and the meter then ends with no verdict.

@@ -46,6 +46,7 @@ pub(super) struct HandoverPace {
     search: Endings,
     /// Since it last began to ask every source once.
     round: Endings,
+    has_begun_again: bool,
 }
 
 impl HandoverPace {
@@ -86,6 +87,13 @@ impl HandoverPace {
         }
     }
 
+    /// Whether the search is to go back to the gateways: once, if they and an operator have been silent, and nobody else has
+    /// been heard. A forger of refusals could otherwise keep the last operators from their turns.
+    pub fn begins_again(&mut self, gateways: usize) -> bool {
+        let is_unheard = self.search.denied + self.search.unfinished == 0 && self.search.silent > gateways;
+        is_unheard && !core::mem::replace(&mut self.has_begun_again, true)
+    }
+
     /// Whether more turns have failed than lying or departed sources explain. The link is then down, slow or full.
     pub fn has_failed_widely(&self, Sources { gateways, witnesses, .. }: Sources) -> bool {
         self.search.unfinished >= gateways + witnesses || self.search.silent >= gateways + 2 * witnesses
@@ -118,6 +126,6 @@ impl HandoverPace {
 
     /// Forgets all but the round trips.
     pub fn end_search(&mut self) {
-        (self.search, self.round) = Default::default();
+        (self.search, self.round, self.has_begun_again) = Default::default();
     }
 }

@@ -8,9 +8,6 @@ use super::handover_offers::Sources;
 use crate::exchange::Token;
 use gridsum_protocol::Operator;
 
-/// Firmware has no flash to spare.
-pub(super) const CALLS_ROLL: bool = cfg!(feature = "std");
-
 /// It lasts from a gateway's offer to the end of that round.
 pub(super) struct HandoverRollCall {
     pub token: Token,

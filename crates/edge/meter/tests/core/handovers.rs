@@ -139,7 +139,7 @@ fn a_meter_on_a_narrow_link_follows_a_rotation_though_only_the_pieces_are_slow()
 /// The path drops what is longer than 512 bytes. No response is longer than its request.
 #[test]
 fn a_meter_behind_a_small_modem_follows_a_rotation_and_one_that_it_has_missed() {
-    for (round_trip_ms, gateways) in [50, 1_000, 7_000].into_iter().flat_map(|ms| [(ms, 0), (ms, 1)]) {
+    for (round_trip_ms, gateways) in [50, 600, 1_000, 7_000].into_iter().flat_map(|ms| [(ms, 0), (ms, 1)]) {
         let (mut link, mut dropped) = (Link::new(gateways, 1), 0);
         let reply = &mut |_, request: &Request, response| match request {
             Request::Handover(wanted)
@@ -156,10 +156,30 @@ fn a_meter_behind_a_small_modem_follows_a_rotation_and_one_that_it_has_missed() 
         link.world.hand_over(20);
         link.now = close(40);
         assert!(
-            link.saves(40, 60_000, reply) || round_trip_ms > 1_000,
+            link.saves(40, 60_000, reply) || round_trip_ms > 600,
             "{round_trip_ms} ms, {gateways} gateways"
         );
         assert!(link.saves(41, 60_000, reply) && dropped > 0, "{round_trip_ms} ms, {gateways} gateways");
+    }
+}
+
+/// They answer each first question late, and then only the request for a small piece, as their turns end.
+#[test]
+fn liars_gain_no_time_by_playing_a_small_modem() {
+    for entropy in 0..28 {
+        let (mut link, mut questions) = (Link::new(0, entropy), [0; 3]);
+        link.world.hand_over(1);
+        link.now = close(30);
+        let reply = &mut |port: u16, request: &Request, response| match request {
+            Request::Handover(wanted) if port <= 2 => {
+                let questions = &mut questions[usize::from(port)];
+                *questions += usize::from(wanted.bytes == 0);
+                let piece = Response::Piece { total: LONGEST as u32, bytes: vec![0; wanted.bytes] };
+                (*questions % 2 == 0 && wanted.bytes < PIECE_BYTES_MAX).then_some((1_900, piece))
+            }
+            _ => Some((50, response)),
+        };
+        assert!(link.saves(30, 22_000, reply), "{entropy}");
     }
 }
 
