@@ -1,6 +1,8 @@
 # A meter whose UDP is blocked follows a handover too slowly
 
-**Fixed.** A meter that had a gateway, could not reach the operators and had missed a rotation took 78 s to follow it in firmware, and one to two minutes with `gridsum-meter` if the gateway too was reached only by HTTP. It lost the readings whose cutoffs passed meanwhile.
+**Open.** Under a cutoff that is shorter than the default, a meter that has a gateway, cannot reach the operators and has missed a rotation loses the readings of the next 30 to 50 s. `--no-direct` spares it that.
+
+**At first** it was so at any cutoff. A meter that had a gateway, could not reach the operators and had missed a rotation took 78 s to follow it in firmware, and one to two minutes with `gridsum-meter` if the gateway too was reached only by HTTP. It lost the readings whose cutoffs passed meanwhile.
 
 **Found by** an independent test of the meters' fixes. 3acd3b40 does the same. At intervals of 30 s and a notice of 60 s, a test of the clients saw a running meter lose four readings in a row, and `submit` six. With `--no-direct` none was lost.
 
@@ -28,4 +30,5 @@ We had guessed that the question should turn to HTTP sooner. An internal review 
 
 `so_does_one_that_reaches_its_gateway_only_after_twenty_seconds` and the firmware's `test_so_it_is_where_only_the_gateway_can_be_reached` test these.
 
-**What it still costs.** The 30 s in which operators may contradict the gateway stay, after up to 20 s before HTTP. So under a cutoff that is shorter than the default, such a meter loses the first reading after a missed rotation. `--no-direct` spares it that.
+**What is left.** The 30 s in which operators may contradict the gateway stay, after up to 20 s before HTTP. `and_one_whose_cutoff_is_short` is expected to fail.
+A fix to try: a running meter whose routine questions have found every operator silent for hours has had its wait already.
