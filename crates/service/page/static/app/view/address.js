@@ -5,7 +5,7 @@ import { useEffect, useState } from "../../vendor/preact.js";
 /** Browsers ignore, or refuse, an address that changes with every step of a slider. */
 const SETTLE_MS = 150;
 /** The browser's Back undoes a change of these. */
-const PLACES = ["district", "area", "within", "level", "view"];
+const PLACES = ["district", "area", "within", "level", "view", "period", "meter"];
 
 const read = (url) => Object.fromEntries(new URLSearchParams(new URL(url).hash.slice(1)));
 
