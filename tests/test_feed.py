@@ -339,6 +339,22 @@ def test_a_broker_is_reached_by_tls_and_what_it_refuses_is_not_taken_as_delivere
     until(lambda: owed() > first)
 
 
+def test_a_meter_reads_its_broker_over_tls(room, past):
+    assert room.run("certificate", "--host=127.0.0.1", "--out=tls").returncode == 0
+    room.broker("certfile tls/certificate.pem\nkeyfile tls/key.pem\nallow_anonymous true")
+    assert room.start("init", "gridsum-meter", "init", "--meter=1", "--district=A").wait() == 0
+    source = f"--mqtt=mqtts://127.0.0.1:{room.broker_port}", "--mqtt-topic=p1"
+    run = "gridsum-meter", "run", "--committee", past.file, "--allow-lab-keys", *source
+    with room.start("meter", *run) as meter:
+        room.logged("TLS fails", "meter")
+        meter.kill()
+    room.start("meter", *run, "--mqtt-ca=tls/ca.pem")
+    room.logged("SUBACK", "broker")
+    address = "-h", "127.0.0.1", "-p", str(room.broker_port), "--cafile", "tls/ca.pem"
+    room.start("dongle", "mosquitto_pub", *address, "-t", "p1", "-m", "/ABC5 half\r\n/ABC5 of one\r\n")
+    room.logged("cut short", "meter")
+
+
 def test_modbus_addresses_never_change_and_nothing_can_be_written(room, past):
     before, after = room.points(past), room.points(past, "--areas=areas.csv")
     assert before.items() < after.items() and len(set(after.values())) == len(after) == 9

@@ -2,6 +2,7 @@
 
 use clap::value_parser;
 use gridsum_cli::Log;
+use gridsum_client::access::Access;
 use gridsum_meter::Address;
 use gridsum_meter_daemon::{HomeAssistant, Ratio, SampleSource, TimeSource, Timing, Topic};
 use std::collections::HashSet;
@@ -31,6 +32,9 @@ pub struct Args {
     /// A file that holds that user's password
     #[arg(long, value_name = "FILE", requires = "mqtt_user")]
     mqtt_password_file: Option<PathBuf>,
+    /// The certificate authority (PEM) of a broker at mqtts:// [default: the system's]
+    #[arg(long, value_name = "FILE", requires = "mqtt")]
+    mqtt_ca: Option<PathBuf>,
     #[command(flatten)]
     sensors: Sensors,
     /// Rows of --csv come when a register moves. An empty line must then come every 10 s or so as a sign of life, and the last row is sampled at each
@@ -67,9 +71,9 @@ struct Input {
     /// Read live telegrams from a TCP socket, such as ser2net's
     #[arg(long, value_name = "HOST:PORT")]
     tcp: Option<String>,
-    /// Read live telegrams from an MQTT broker, where a P1 dongle publishes them
+    /// Read live telegrams from an MQTT broker, where a P1 dongle publishes them. Put mqtts:// before it for TLS
     #[arg(long, value_name = "HOST[:PORT]", requires = "mqtt_topic", value_parser = parse_broker)]
-    mqtt: Option<Address>,
+    mqtt: Option<(Address, bool)>,
     /// Read a meter's sensors from the Home Assistant at this address (http:// or https://, with the port)
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     #[arg(requires_all = ["home_assistant_token_file", "import_sensor", "power_sensor"])]
@@ -137,10 +141,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let source = match args.input {
         Input { serial: Some(path), .. } => SampleSource::Serial { path, baud: args.baud },
         Input { tcp: Some(address), .. } => SampleSource::Tcp(address),
-        Input { mqtt: Some(Address { host, port }), .. } => {
+        Input { mqtt: Some((Address { host, port }, has_tls)), .. } => {
+            anyhow::ensure!(
+                has_tls || args.mqtt_ca.is_none(),
+                "--mqtt-ca needs a broker that begins with mqtts://"
+            );
+            let access = Access {
+                ca_pem: args.mqtt_ca.as_deref().map(gridsum_cli::read_ca).transpose()?,
+                token: None,
+            };
+            let tls = has_tls.then(|| access.tls()).transpose()?.map(|mut tls| {
+                tls.alpn_protocols.clear();
+                tls.into()
+            });
             let (name, login) =
                 (args.mqtt_topic.unwrap_or_default(), args.mqtt_user.zip(args.mqtt_password_file));
-            SampleSource::Mqtt(Topic { host, port, name, login })
+            SampleSource::Mqtt(Topic { host, port, name, login, tls })
         }
         Input { home_assistant: Some(url), .. } => {
             SampleSource::HomeAssistant(args.sensors.at(url, &args.reporting.folder.dir)?)
@@ -192,6 +208,13 @@ fn parse_entity(text: &str) -> Result<String, &'static str> {
     if is_entity { Ok(text.into()) } else { Err("expected an entity id, such as sensor.energy_import") }
 }
 
-fn parse_broker(text: &str) -> Result<Address, &'static str> {
-    Address::from_authority(text, 1883).ok_or("expected a host, or host:port")
+/// The broker's address, and whether it speaks TLS.
+fn parse_broker(text: &str) -> Result<(Address, bool), &'static str> {
+    let (authority, has_tls) = match text.split_once("://") {
+        None => (text, false),
+        Some((scheme @ ("mqtt" | "mqtts"), rest)) => (rest.trim_end_matches('/'), scheme == "mqtts"),
+        Some(_) => return Err("expected mqtt:// or mqtts:// before the host, or nothing"),
+    };
+    let address = Address::from_authority(authority, if has_tls { 8883 } else { 1883 });
+    Ok((address.ok_or("expected a host, or host:port")?, has_tls))
 }

@@ -35,11 +35,6 @@ pub async fn winner(authority: &str) -> io::Result<SocketAddr> {
     }
 }
 
-/// The same for a thread outside any runtime.
-pub fn winner_blocking(authority: &str) -> io::Result<SocketAddr> {
-    block_on(winner(authority))
-}
-
 fn block_on<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
