@@ -1,5 +1,7 @@
 //! BLAKE3, with a tag that keeps each use apart from every other.
 
+#[cfg(all(target_os = "none", not(target_has_atomic = "32")))]
+use crate::small_blake3 as blake3;
 use borsh::{BorshDeserialize, BorshSerialize};
 use core::fmt;
 use curve25519_dalek::Scalar;

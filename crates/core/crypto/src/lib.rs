@@ -64,11 +64,14 @@ pub mod dealing;
 mod group;
 mod hash;
 mod hash_lanes;
+// Such a processor is a Cortex-M0, or as small.
 pub mod merkle;
 pub mod pad;
 pub mod schnorr;
 pub mod seal;
 mod share;
+#[cfg(any(test, all(target_os = "none", not(target_has_atomic = "32"))))]
+mod small_blake3;
 pub mod sums;
 mod threshold;
 
