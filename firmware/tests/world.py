@@ -20,7 +20,7 @@ from reference_meter import stub
 ROOT = Path(__file__).resolve().parents[2]
 BUILT = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 M4, BILLING, M0 = (BUILT / "firmware" / f"cortex-{name}.elf" for name in ("m4", "m4-billing", "m0"))
-REPORT, POLL, HANDOVER, BILLING_REQUEST, RELAY_POLL, TIME, ENVELOPE = 0, 1, 4, 5, 7, 8, 11
+REPORT, POLL, HANDOVER, BILLING_REQUEST, RELAY_POLL, TIME, ENVELOPE, FRESH_TIME = 0, 1, 4, 5, 7, 8, 11, 14
 # The version of datagrams.
 WIRE = 4
 ANNOUNCEMENT = 2**31
@@ -73,6 +73,12 @@ class Committee:
         signed = digest("time", bytes(self.terms.first_roster), u64(time_ms))
         times = (bytes(key.verify_key) + u64(time_ms) + key.sign(signed).signature for key in OPERATORS[:3])
         return [bytes([WIRE, 6]) + sequence([time]) for time in times]
+
+    def fresh_times(self, time_ms, nonce):
+        """The same with a nonce, which is the only leaf of its tree."""
+        signed = digest("fresh time", bytes(self.terms.first_roster), u64(time_ms), digest("nonce", nonce))
+        times = (bytes(key.verify_key)[:8] + u64(time_ms) + key.sign(signed).signature for key in OPERATORS[:3])
+        return [bytes([WIRE, 11, 0, 0, 1, 0]) + sequence([]) + sequence([time]) for time in times]
 
     def receipt(self, report):
         """What a relay brings back: five acks of one full group, joined."""
@@ -146,7 +152,10 @@ class World:
         request = datagram[4 + len(token) :].partition(b"\xff")[2]
         if report := report_in(request):
             self.reports[int.from_bytes(report[13:21], "little")].add(report)
-        responses = self.tell_time() if request[1] == TIME else self.respond(token, request)
+        if request[1] == FRESH_TIME:
+            responses = FIRST.fresh_times(self.now, request[6:38])
+        else:
+            responses = self.tell_time() if request[1] == TIME else self.respond(token, request)
         for response in [] if self.is_silent else responses:
             self.inbox.append(bytes([0x60 | len(token), 0x44]) + datagram[2:4] + token + b"\xff" + response)
 
