@@ -34,6 +34,8 @@ Every cutoff is now safe for a meter that asks, so no new one is refused. A cere
 
 The doubling had a cause that the design had missed. A nonce must be tied to an uptime that the meter was *told*: one that is reckoned from the clock can be put ahead, which lowers the ceiling. `poll_transmit` has no uptime, and with one sample an interval the last is 450 s old. So such a meter first asks any short question, and draws its nonce when the answer tells it the uptime.
 
+**It took 3.7 KB of the Cortex-M0's flash, which was not there.** Eighteen options of the compiler gave under 300 bytes each. The list of symbols showed that the `blake3` crate unrolls its compression twice, in 14 KB. That target now has `small_blake3.rs`, which loops over the round that the prover has already, and is tested against the crate.
+
 ## What an internal review found
 
 | finding | what became of it |
@@ -57,6 +59,6 @@ A cutoff is long if it is over both the lesser of 120 s and half an interval, an
 | 300 s | 120 s | 60 s | 23 minutes |
 | 900 s | 120 s | 120 s | 54 minutes |
 
-A node signs 4,096 nonces a second alone, and beyond that up to 64 together. A request has room for the lone answer in odd rounds, and for the shared one in even rounds. A gateway gathers up to 4,096 for 100 ms. Readings whose caller vouches for them, and recordings, need no ceiling.
+A node signs 4,096 nonces a second alone, and beyond that up to 64 together. A request has room for the lone answer in odd rounds, and for the shared one in even rounds. A gateway gathers up to 4,096 for 100 ms, and keeps half of those places for requests that are padded in full. Up to 256 more whose answers must fit a small modem share signatures by 64s. Readings whose caller vouches for them, and recordings, need no ceiling.
 
 **A head-end must poll about every 45 minutes,** since both bounds allow the uptime to drift by a 32nd. Four hours would need a declared drift, carried from one signed time for a day at most, and never into `is_past`.

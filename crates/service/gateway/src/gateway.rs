@@ -129,10 +129,11 @@ impl Gateway {
         Some(self.uploaders.to(chain.announced()?.1).ok()?.signed_times())
     }
 
-    /// Has a meter's nonce signed with the time. `reply` is dropped if there is no room for it.
+    /// Has a meter's nonce signed with the time, in an answer of at most `room` bytes. `reply` is dropped if it is turned away.
     pub fn fresh_times(
         &self,
         Challenge { epoch, nonce }: Challenge,
+        room: usize,
         reply: impl FnOnce(FreshTimes) + Send + 'static,
     ) {
         let chain = self.uploaders.follower.committee_chain();
@@ -142,7 +143,7 @@ impl Gateway {
             .find(|it| it.terms().epoch == epoch);
         let committee = named.cloned().unwrap_or_else(|| self.uploaders.committee_in_charge());
         if let Ok(uploader) = self.uploaders.to(&committee) {
-            uploader.fresh_times(nonce, reply);
+            uploader.fresh_times(nonce, room, reply);
         }
     }
 

@@ -15,6 +15,7 @@ use gridsum_protocol::answer::Notice;
 use gridsum_protocol::billing::batch;
 use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, HOLD_MS};
 use gridsum_protocol::parcel::Parcel;
+use gridsum_protocol::signed_time::FreshTimes;
 use gridsum_protocol::{signed_time, wire};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -87,7 +88,11 @@ async fn time(
 ) -> Result<Vec<u8>, Problem> {
     if let Ok(challenge) = wire::decode_versioned(&caller.receive(body, DATAGRAM_BYTES_MAX).await?.bytes) {
         let (reply, answer) = oneshot::channel();
-        gateway.fresh_times(challenge, move |times| drop(reply.send(times)));
+        gateway.fresh_times(
+            challenge,
+            FreshTimes::bytes_max(FreshTimes::GATEWAY_NONCES_MAX, 4),
+            move |times| drop(reply.send(times)),
+        );
         return Ok(wire::encode_versioned(&answer.await.map_err(|_| problem(Notice::Busy))?));
     }
     let end = Instant::now() + Duration::from_millis(HOLD_MS);

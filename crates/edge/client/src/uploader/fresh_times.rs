@@ -3,6 +3,7 @@
 use super::{Uploader, UploaderState};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use gridsum_protocol::datagram::PIECE_BYTES_MAX;
 use gridsum_protocol::signed_time::{FreshTimes, Nonces, SignedTime};
 use gridsum_protocol::{Hash, Operator, wire};
 use std::sync::Arc;
@@ -14,27 +15,55 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// Times that lie so close together are not worth improving on.
 const SPREAD_MS: u64 = 2000;
 
-/// The nonces that wait for the next request, each with what takes its answer.
-pub(super) type Gathered = Vec<(Hash, Box<dyn FnOnce(FreshTimes) + Send>)>;
+/// The path among so many fits the datagram of a small modem.
+const FEW_NONCES_MAX: usize = 64;
+/// So many requests may wait whose answers must be short. They share their signatures with fewer others.
+const SHORT_MAX: usize = 4 * FEW_NONCES_MAX;
+
+type Waiting = (Hash, Box<dyn FnOnce(FreshTimes) + Send>);
+
+/// The nonces that wait for the next requests, each with what takes its answer.
+#[derive(Default)]
+pub(super) struct Gathered {
+    short: Vec<Waiting>,
+    long: Vec<Waiting>,
+}
 
 impl Uploader {
-    /// Gives `reply` the answer to a nonce, which has fewer than `f + 1` times if no more came. If too many nonces wait
-    /// already, `reply` is dropped.
-    pub fn fresh_times(&self, nonce: Hash, reply: impl FnOnce(FreshTimes) + Send + 'static) {
-        let mut gathered = self.0.nonces.lock();
-        if gathered.is_empty() {
-            self.0.runtime.spawn(self.0.clone().answer_nonces());
+    /// Gives `reply` the answer to a nonce, which has fewer than `f + 1` times if no more came. It may take `room` bytes.
+    ///
+    /// If that is too little, or too many nonces wait already, `reply` is dropped. Half of the places are kept for requests
+    /// that were padded in full, so that a flood costs its sender as much as one of parcels.
+    pub fn fresh_times(&self, nonce: Hash, room: usize, reply: impl FnOnce(FreshTimes) + Send + 'static) {
+        let fits = |nonces| room >= FreshTimes::bytes_max(nonces, self.committee().threshold().witnesses());
+        let Gathered { short, long } = &mut *self.0.nonces.lock();
+        let is_first = short.is_empty() && long.is_empty();
+        let (waiting, places) = match FreshTimes::GATEWAY_NONCES_MAX {
+            most if room >= PIECE_BYTES_MAX => (long, most),
+            most if fits(most) => (long, most / 2),
+            _ if fits(FEW_NONCES_MAX) => (short, SHORT_MAX),
+            _ => return,
+        };
+        if waiting.len() < places {
+            waiting.push((nonce, Box::new(reply)));
         }
-        if gathered.len() < FreshTimes::GATEWAY_NONCES_MAX {
-            gathered.push((nonce, Box::new(reply)));
+        if is_first {
+            self.0.runtime.spawn(self.0.clone().gather_nonces());
         }
     }
 }
 
 impl UploaderState {
-    async fn answer_nonces(self: Arc<Self>) {
+    async fn gather_nonces(self: Arc<Self>) {
         sleep(GATHER).await;
-        let gathered = std::mem::take(&mut *self.nonces.lock());
+        let Gathered { mut short, long } = std::mem::take(&mut *self.nonces.lock());
+        let few = std::iter::from_fn(|| Some(short.split_off(short.len().saturating_sub(FEW_NONCES_MAX))));
+        for group in few.take_while(|it| !it.is_empty()).chain(Some(long).filter(|it| !it.is_empty())) {
+            self.runtime.spawn(self.clone().answer_nonces(group));
+        }
+    }
+
+    async fn answer_nonces(self: Arc<Self>, gathered: Vec<Waiting>) {
         let (nonces, threshold) =
             (Nonces::new(gathered.iter().map(|(nonce, _)| nonce)), self.committee.threshold());
         let mut answers = FuturesUnordered::from_iter(

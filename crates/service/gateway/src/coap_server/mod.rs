@@ -174,7 +174,11 @@ impl CoapServer {
             }
             Ok((requester, Request::Time { .. })) => Deferred::Time(requester),
             Ok((requester, Request::FreshTime { challenge, .. })) => {
-                self.gateway.fresh_times(challenge, self.reply_to(requester, Response::FreshTimes));
+                self.gateway.fresh_times(
+                    challenge,
+                    bytes.len(),
+                    self.reply_to(requester, Response::FreshTimes),
+                );
                 return None;
             }
             Ok((requester, Request::Billing(request))) => self.relay_billing(requester, request)?,
