@@ -48,6 +48,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 
 ## Restarts, disks and clocks
 
+- [Tails and whole votes](anchor-tails.md): the least that an anchor must give back to a node that lost its disk.
 - [The anchor](anchor.md): a second machine that may only say no. [Its service](anchor-service.md): cells, their store, and what an answer proves.
 - [The first anchor](first-anchor.md).
 - [Two anchors](two-anchors.md).
@@ -63,6 +64,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 
 ## Rosters, registers and handovers
 
+- [Snapshots of the register](register-snapshots.md): each round checks its own roster. [Renaming a district](renaming-a-district.md).
 - [The ceremony](ceremony.md): making 21 keys among seven operators who trust nobody.
 - [The roll call](roll-call.md): one command for each operator, and how short a code read aloud can be.
 - [A false predecessor](false-predecessor.md): how a ceremony approved two committees, and where the next one now starts.
@@ -82,6 +84,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 
 ## Bills
 
+- [Conserving energy](conserving-energy.md): one flow decides what displays settle. [Why a power cut must mark a bill](power-cuts-mark-bills.md).
 - [Statements](statements.md): bills that the meter adds up itself, and what building them changed in the design.
 - [The office](office.md): one SQL for two databases, and how large a gap between bills and totals is honest.
 - [The office's journal](office-journal.md): a receipt that stands for two copies. [Settling by the display](displays.md).
@@ -93,6 +96,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 
 ## Meters and their sources
 
+- [Fresh times](fresh-times.md): dating a reading from both sides, where the cutoff is long.
 - [Real meters](real-meters.md): from a P1 port to readings.
 - [Readings from Home Assistant](home-assistant.md): telling a frozen sensor from a quiet home.
 - [Real inputs](real-inputs.md): real meters' telegrams, and real people's files.
@@ -110,6 +114,8 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 
 ## Thin links, relays and gateways
 
+- [Custody](custody.md): an operator's word before it has verified a report, so that meters stop feeding a backlog.
+- [Real networks](real-networks.md): one dialler, IPv6, HTTP/1.1 and small datagrams.
 - [Relaying](relaying.md): why polls choked the links, one datagram against seven, and a lane that ran ahead.
 - [A meter's timers](meter-timers.md): when to send, to send again, and to give up on UDP.
 - [Thin links and slow receipts](thin-links.md): a meter asks before it resends, and readings go before receipts.
@@ -146,6 +152,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [One signature for a group](group-verdicts.md): lines of checkers, the oldest first, and verdicts checked side by side.
 - [The round's thread](round-thread.md): columns, batches that jobs check, and one node among stand-ins.
 - [Should lanes attest groups?](group-attestation.md) It saves 0.2 µs, and lets a lying relay stall honest lanes.
+- [Scheduling rounds](scheduling-rounds.md): the live interval first, the order in an overload, and a warning of load.
 - [Overload](overload.md): slow the senders, and refuse nobody.
 - [Timeouts that liars cannot inflate](timeouts.md): measure the links, and count time, not views.
 - [Serving peers](serving-peers.md): make them wait for what they cost.

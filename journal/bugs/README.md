@@ -14,13 +14,13 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [Bills and the office](#bills-and-the-office)
 - [Readers, mirrors and audits](#readers-mirrors-and-audits)
 - [The feed, areas and pages](#the-feed-areas-and-pages)
+- [Networks and addresses](#networks-and-addresses)
 - [Operating, packages and the lab](#operating-packages-and-the-lab)
 
 ## Closing an interval
 
 ### Open
 
-- [far-lone-holder](bug-far-lone-holder.md): hundreds of readings that only a very far operator holds are left out.
 - [farther-haul](bug-farther-haul.md): liars can still make a far operator fetch too much.
 - [slow-after-catching-up](bug-slow-after-catching-up.md): beside two liars, the decision takes over 10 s from an operator's catching up.
 
@@ -38,6 +38,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [done-on-a-lost-pass](bug-done-on-a-lost-pass.md): a holder was done thanks to a pass that only it had heard.
 - [drip](bug-drip.md): a decided branch was fetched one batch at a time.
 - [far-fetch](bug-far-fetch.md): reports crossed a long link at a thousand for each round trip.
+- [far-lone-holder](bug-far-lone-holder.md): hundreds of readings that only a very far operator holds are left out.
 - [far-operator](bug-far-operator.md): two liars kept views too short for a far operator.
 - [fetch-waits-for-disk](bug-fetch-waits-for-disk.md): each round trip for reports waited for the syncs of a slow disk.
 - [graft](bug-graft.md): an honest seal reached 90 MB that came at 1.3 MB/s.
@@ -75,11 +76,8 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [blackout-and-restore](bug-blackout-and-restore.md): a power cut beside a restored machine waits for a person.
 - [boots-follow-jump](bug-boots-follow-jump.md): four machines that boot during a jump of the clocks drop readings.
 - [clock-breaks-anchor](bug-clock-breaks-anchor.md): a clock that is wrong for seconds ends an anchor's word.
-- [day-long-jump-before-first-interval](bug-day-long-jump-before-first-interval.md): a jump of over 12 hours into the first interval is followed.
 - [forgetful-anchor-waits](bug-forgetful-anchor-waits.md): a node waits if its anchor has restarted too.
 - [returning-lost-disk-is-silent](bug-returning-lost-disk-is-silent.md): a node that returns without its data does not answer rebooted peers.
-- [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
-- [unsent-passes-block-recovery](bug-unsent-passes-block-recovery.md): a node that loses its disk just as it passes reports cannot recover.
 
 ### Limits
 
@@ -99,8 +97,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [booted-together](bug-booted-together.md): a restored machine relies on others that have booted too.
 - [copy-without-notes](bug-copy-without-notes.md): a record's copy vouched for notes of votes that were gone.
 - [crash-loses-late-date](bug-crash-loses-late-date.md): a crash at the end of a stall lost an interval's date.
+- [day-long-jump-before-first-interval](bug-day-long-jump-before-first-interval.md): a jump of over 12 hours into the first interval is followed.
 - [early-files-refused](bug-early-files-refused.md): what commit 98886d6b stored no longer opened.
 - [early-spare](bug-early-spare.md): two machines both pass for an operator's first.
+- [evidence-fetched-at-every-start](bug-evidence-fetched-at-every-start.md): each start fetched all peers' evidence again.
 - [false-alarm-of-a-blank-anchor](bug-false-alarm-of-a-blank-anchor.md): a node said that a sound anchor had lost data.
 - [floor-outlasts-rejoin](bug-floor-outlasts-rejoin.md): `rejoin --accept-risk` could not pass the anchor's floor.
 - [force-seal-claims-success](bug-force-seal-claims-success.md): `force-seal` said that a worker had sealed when it had not.
@@ -113,6 +113,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [jump-before-first-interval](bug-jump-before-first-interval.md): a jump before the first interval was believed, and outlived its mending.
 - [killed-restore-locks-keys](bug-killed-restore-locks-keys.md): a restore that was killed could not be run again.
 - [late-first-start](bug-late-first-start.md): a committee that first starts late needs all seven.
+- [lost-conflict-hides-rivals](bug-lost-conflict-hides-rivals.md): a node that lost its file of reports did not seal beside hacked meters.
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
 - [memory-snapshot](bug-memory-snapshot.md): a machine that is restored with its memory does not know it.
 - [mended-boot-confirms-next-jump](bug-mended-boot-confirms-next-jump.md): the wrong time of a boot confirmed a later jump.
@@ -161,6 +162,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [slow-start](bug-slow-start.md): a start waits for the whole filesystem.
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
+- [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [three-restarts-stop-totals](bug-three-restarts-stop-totals.md): three sites that restarted in their first boot stopped all totals.
 - [trial-restore-needs-folder](bug-trial-restore-needs-folder.md): a trial restore failed if its folder's name ended in a dot.
 - [twin-anchors-look-alike](bug-twin-anchors-look-alike.md): two copies of one anchor could both pass for the first.
@@ -168,6 +170,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [unheard-seal](bug-unheard-seal.md): a restored operator acks beyond a seal that only liars heard.
 - [unnoted-vote](bug-unnoted-vote.md): a vote whose note cannot be written leaves all the same.
 - [unsent-end-blocks-recovery](bug-unsent-end-blocks-recovery.md): a node that lost its disk just at a cutoff could not recover.
+- [unsent-passes-block-recovery](bug-unsent-passes-block-recovery.md): a node that loses its disk just as it passes reports cannot recover.
 - [unset-clock-passes-for-first-start](bug-unset-clock-passes-for-first-start.md): a blank spare whose clock was never set passed for the first machine.
 - [unwitnessed-words](bug-unwitnessed-words.md): a snapshot from within an interval can hide the last acks or votes.
 - [upgrade-signs-totals-twice](bug-upgrade-signs-totals-twice.md): an upgrade from data format 2 gave an empty interval two signed roots.
@@ -179,7 +182,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [burst-at-cut-off-gateway](bug-burst-at-cut-off-gateway.md): a burst can lose readings at a gateway that gets no tags.
-- [busy-neighbour-delays-receipts](bug-busy-neighbour-delays-receipts.md): other programs on a node's cores delay the receipts after a stall.
 - [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md): five overtaking copies still give two lying relays second turns.
 - [deferral-is-checked-once](bug-deferral-is-checked-once.md): a meter checks a deferral without tags only once.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md): a stranger can put off the end of admission at a node that lacks pads.
@@ -188,7 +190,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
 - [mesh-with-little-quiet-time](bug-mesh-with-little-quiet-time.md): a mesh with short intervals or a late cutoff can still lose readings in a partition.
 - [next-report-drops-receipt](bug-next-report-drops-receipt.md): the next report displaces the poll for the last one's receipt.
-- [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [presumed-link-delays-receipts](bug-presumed-link-delays-receipts.md): a presumed link delays receipts.
 - [rest-outlasts-promise](bug-rest-outlasts-promise.md): on a lossy mesh the last receipts are late.
 - [slow-lossy-mesh-in-split](bug-slow-lossy-mesh-in-split.md): a slow and lossy mesh can lose a reading in a partition.
@@ -203,6 +204,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
 - [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
+- [busy-neighbour-delays-receipts](bug-busy-neighbour-delays-receipts.md): other programs on a node's cores delay the receipts after a stall.
 - [busy-relays-delay-receipt](bug-busy-relays-delay-receipt.md): beside two faulty operators, `busy` kept a relayed meter from its receipt for over a minute.
 - [closed-readers-evict-uploads](bug-closed-readers-evict-uploads.md): readers that had been closed still crowded uploads out.
 - [common-token-to-former-url](bug-common-token-to-former-url.md): the common token still goes to a URL that its operator has given up.
@@ -242,6 +244,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [mesh-stays-full](bug-mesh-stays-full.md): a mesh that was owed two intervals' receipts stayed full for ten minutes.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
 - [no-rejection-after-handover](bug-no-rejection-after-handover.md): with private lists, a reading from before a handover gets no rejection.
+- [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [old-device-takes-place](bug-old-device-takes-place.md): a report that waits under old terms keeps out one under the new.
 - [overload-loses-readings](bug-overload-loses-readings.md): meters that waited for receipts kept others' first copies off the operators' links.
 - [overtaking-copies](bug-overtaking-copies.md): a stranger's copies denied a meter its receipt.
@@ -251,6 +254,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [pending-without-report](bug-pending-without-report.md): an overloaded operator told a meter that it held a report that it lacked.
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-tokens-are-lost](bug-piped-tokens-are-lost.md): a gateway lost the tokens that came through a pipe.
+- [plain-gateway-drops-parcel-file](bug-plain-gateway-drops-parcel-file.md): a gateway without a mesh's settings dropped the parcels that it had taken over.
 - [private-lists-give-no-rejection](bug-private-lists-give-no-rejection.md): with private lists, a change of any row took the late rejection from every meter.
 - [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
 - [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
@@ -283,20 +287,18 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
-- [bad-digit-takes-neighbour](bug-bad-digit-takes-neighbour.md): a damaged digit without a checksum costs a sound telegram too.
-- [home-assistant-without-life](bug-home-assistant-without-life.md): with Home Assistant and no sign of life, a sound meter stops for good.
-- [idle-restart-shows-load](bug-idle-restart-shows-load.md): a restart just after an idle interval shows one bit of the load.
-- [overlapping-rows-pass-for-fall](bug-overlapping-rows-pass-for-fall.md): rows that are given again can pass for a register that fell.
-- [slow-register-shows-load](bug-slow-register-shows-load.md): a register that is updated every few minutes is read only under a low load.
-- [slow-sensors-lose-minutes](bug-slow-sensors-lose-minutes.md): slow sensors of Home Assistant lose readings of one minute.
-- [steps-found-late](bug-steps-found-late.md): a coarse register with an odd offset is found out only as its load changes.
-- [uneven-signs-pass-for-late](bug-uneven-signs-pass-for-late.md): punctual signs that come in pairs are taken to be late.
 - [unseen-outage](bug-unseen-outage.md): a meter that is not told of an outage still signs 0 Wh.
 - [untold-pace-shows-load](bug-untold-pace-shows-load.md): samples at each change show the load, unless the meter is told of them.
 
 ### Limits
 
+- [bad-digit-takes-neighbour](bug-bad-digit-takes-neighbour.md): a damaged digit without a checksum costs a sound telegram too.
+- [home-assistant-without-life](bug-home-assistant-without-life.md): with Home Assistant and no sign of life, a sound meter stops for good.
+- [idle-restart-shows-load](bug-idle-restart-shows-load.md): a restart just after an idle interval shows one bit of the load.
 - [last-digit](bug-last-digit.md): among meters that count in tens, a total ends in one home's last digit.
+- [slow-register-shows-load](bug-slow-register-shows-load.md): a register that is updated every few minutes is read only under a low load.
+- [slow-sensors-lose-minutes](bug-slow-sensors-lose-minutes.md): slow sensors of Home Assistant lose readings of one minute.
+- [steps-found-late](bug-steps-found-late.md): a coarse register with an odd offset is found out only as its load changes.
 - [uncontradicted-sample](bug-uncontradicted-sample.md): a wrong sample is believed if a real home could have given it.
 
 ### Fixed
@@ -318,13 +320,17 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [hang-moves-boundary](bug-hang-moves-boundary.md): a hang of Home Assistant moved a boundary by twice the tolerance.
 - [hourly-register](bug-hourly-register.md): a register that moved hourly gave 0, 0, 0 and the whole hour.
 - [impossible-leap](bug-impossible-leap.md): a register that leapt within seconds was believed.
+- [leap-beside-power](bug-leap-beside-power.md): a leap that the same telegrams' power contradicted became a reading.
 - [leap-misjudged](bug-leap-misjudged.md): a restart forgot a leap, and a wrong second sample was believed.
 - [long-tolerance-shows-load](bug-long-tolerance-shows-load.md): under a long tolerance, an old time still shows when the last sample came.
 - [lost-dip-returns-as-reading](bug-lost-dip-returns-as-reading.md): after a lost outbox, a dip's return was sent as a reading.
+- [meter-mqtt-without-tls](bug-meter-mqtt-without-tls.md): a meter could read its broker only in the clear.
+- [minutes-early-sample-is-late](bug-minutes-early-sample-is-late.md): with intervals of a minute, a sample that was too early to count took the place of one that would have.
 - [noise-opens-breaker](bug-noise-opens-breaker.md): one flipped bit passed for an open breaker.
 - [odd-steps](bug-odd-steps.md): meters that count in steps such as 250 Wh passed as cover.
 - [offset-steps](bug-offset-steps.md): a coarse register with an odd offset passed as cover.
 - [outage-during-restart](bug-outage-during-restart.md): a power failure that was counted during a restart went unseen.
+- [overlapping-rows-pass-for-fall](bug-overlapping-rows-pass-for-fall.md): rows that are given again can pass for a register that fell.
 - [pause-signs-stale-row](bug-pause-signs-stale-row.md): after a pause, a meter signed a reading from a row that had waited in the pipe.
 - [power-blames-working-register](bug-power-blames-working-register.md): the watch on the power silenced four kinds of honest meter.
 - [register-dip](bug-register-dip.md): a register that read too low for a moment was signed all over again.
@@ -346,6 +352,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [stretched-reading](bug-stretched-reading.md): one reading covered eight hours.
 - [switched-off](bug-switched-off.md): the utility read a home by opening its neighbours' breakers.
 - [transformer-ratio](bug-transformer-ratio.md): a meter behind transformers gave a fraction of the energy.
+- [uneven-signs-pass-for-late](bug-uneven-signs-pass-for-late.md): punctual signs that come in pairs are taken to be late.
 - [uneven-signs-silence-meter](bug-uneven-signs-silence-meter.md): uneven signs of life silence a meter.
 - [unread-telegrams](bug-unread-telegrams.md): some meters and dongles gave no reading at all.
 
@@ -353,25 +360,27 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
-- [blocked-udp-keeps-class](bug-blocked-udp-keeps-class.md): a meter whose UDP is blocked does not follow its new class.
-- [format-taken-back](bug-format-taken-back.md): a replayed time can undo what formatting gave up.
+- [long-cutoff-needs-three](bug-long-cutoff-needs-three.md): under a long cutoff, a meter that reaches only two operators is not counted.
+- [misdated-report-meets-stall](bug-misdated-report-meets-stall.md): a misdated report that leaves after its cutoff can count, beside a liar and a stall.
 - [sparse-readings-never-age](bug-sparse-readings-never-age.md): readings that are over a day apart outlast `--keep-days`.
-- [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
 
 ### Limits
 
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md): a meter that is restored across a boot can sign twice.
 - [slightly-early-reading](bug-slightly-early-reading.md): a reading can be shifted by a tenth of an interval.
+- [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
 
 ### Fixed
 
 - [banked-reports](bug-banked-reports.md): a quiet interval could be signed as a busy one.
 - [billing-firmware-outgrew-ram](bug-billing-firmware-outgrew-ram.md): the firmware with billing no longer fitted 96 KB.
+- [blocked-udp-keeps-class](bug-blocked-udp-keeps-class.md): a meter whose UDP is blocked does not follow its new class.
 - [boot-hides-clock-step](bug-boot-hides-clock-step.md): a boot hides a step of the clock.
 - [brief-full-disk-ends-run](bug-brief-full-disk-ends-run.md): a disk that was full for a moment ended run.
 - [clock-ahead](bug-clock-ahead.md): readings that were signed under a fast clock were counted when their time came.
 - [clock-wrong-from-boot](bug-clock-wrong-from-boot.md): a clock that is wrong from a boot on is believed if the meter has never heard the operators.
 - [conflict-overwrites-receipt](bug-conflict-overwrites-receipt.md): a rejection replaced the receipt of a saved reading.
+- [cut-off-meter-says-nothing](bug-cut-off-meter-says-nothing.md): with short intervals, a meter that got no answers said nothing.
 - [damaged-key-signs-again](bug-damaged-key-signs-again.md): one flipped bit between two tries gave a meter's signing key away.
 - [damaged-record-loses-statement](bug-damaged-record-loses-statement.md): one damaged record lost a period.
 - [damaged-records](bug-damaged-records.md): one damaged file cost every receipt, or stopped the meter.
@@ -380,15 +389,19 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [equal-reading-sent-again](bug-equal-reading-sent-again.md): a clock that was set back learned which quarter hours were equal.
 - [equal-reading-submitted-again](bug-equal-reading-submitted-again.md): a clock that was set back learned whether two submitted readings were equal.
 - [equal-readings-show](bug-equal-readings-show.md): two reports for a forgotten interval showed whether their readings were equal.
+- [error-said-twice](bug-error-said-twice.md): an error gave its reason twice.
 - [exit-1-for-a-counted-reading](bug-exit-1-for-a-counted-reading.md): submit said that a counted reading would never count.
 - [failed-read](bug-failed-read.md): one failed read of the flash made a reading late.
 - [failed-start-spoils-copy](bug-failed-start-spoils-copy.md): a start that failed after a restore let a meter sign twice.
 - [firmware-outgrew-flash](bug-firmware-outgrew-flash.md): the Cortex-M0's image no longer fitted 256 KB.
 - [firmware-reset](bug-firmware-reset.md): two liars ran the firmware out of memory.
 - [floor-lost-at-restart](bug-floor-lost-at-restart.md): a meter's program forgot the time when it was started again.
+- [format-taken-back](bug-format-taken-back.md): a replayed time can undo what formatting gave up.
 - [formatted-ahead](bug-formatted-ahead.md): a meter that was formatted under a fast clock was silent until that date.
 - [gateway-only-meter-keeps-class](bug-gateway-only-meter-keeps-class.md): a meter with only a gateway did not follow its new class.
+- [head-end-keeps-class](bug-head-end-keeps-class.md): a meter behind a head-end did not follow its new class.
 - [later-try-takes-note](bug-later-try-takes-note.md): a later reading took a retry's note.
+- [long-cutoff-shifts-reading](bug-long-cutoff-shifts-reading.md): under a long cutoff, a later interval's energy could be signed as an earlier one's.
 - [meter-resends-other-deployment](bug-meter-resends-other-deployment.md): a meter signed one deployment's reading into another's total.
 - [misdated-hours](bug-misdated-hours.md): a clock that stayed wrong gave wrong readings and unmarked bills.
 - [new-class-silences-meter](bug-new-class-silences-meter.md): the advice for a meter over its class silenced it.
@@ -405,10 +418,12 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [spent-copy-misread](bug-spent-copy-misread.md): a meter read another user's file as its copy of `spent`, and passed over its own.
 - [spent-runs](bug-spent-runs.md): two hours of false times silenced a meter for years.
 - [stale-submit-flips-class](bug-stale-submit-flips-class.md): a `submit` that outlived the next close turned a meter's class back.
+- [statements-outlast-household](bug-statements-outlast-household.md): the next household could read the last one's statements.
 - [steady-wrong-clock-prunes](bug-steady-wrong-clock-prunes.md): a clock that stayed a week ahead removed every receipt.
 - [step-back-drops-energy](bug-step-back-drops-energy.md): a clock that was put back left energy between two saved readings.
 - [submit-advice-misdates-reading](bug-submit-advice-misdates-reading.md): `submit` advised naming the interval that a wrong clock had chosen.
 - [submit-again-counts-twice](bug-submit-again-counts-twice.md): running submit again after exit code 3 put one reading into two totals.
+- [submit-interval-waives-clock](bug-submit-interval-waives-clock.md): the manual's advice to scripts waived the check of the clock.
 - [submit-retry-still-misdated](bug-submit-retry-still-misdated.md): three kinds of exit code 3 still let a retry pass for a later reading.
 - [suspend-dates-reading](bug-suspend-dates-reading.md): a reading from before a suspend was dated by what came after.
 - [too-few-timekeepers](bug-too-few-timekeepers.md): a meter that heard fewer than three operators sent nothing.
@@ -421,15 +436,12 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
-- [blank-node-checks-old-roster](bug-blank-node-checks-old-roster.md): a node that is catching up can vouch for meters that it has not checked.
 - [full-annex-refuses-district](bug-full-annex-refuses-district.md): a lead can name only so many of other slices' disowned meters.
-- [lower-class-silences-meter](bug-lower-class-silences-meter.md): a meter that was made industrial is silent under a household's row.
-- [renaming-refuses-totals](bug-renaming-refuses-totals.md): while a district is being renamed, its totals can be refused.
-- [restore-forgets-allowance](bug-restore-forgets-allowance.md): a restored node counts every row that was ever approved as unattended.
 
 ### Limits
 
 - [false-register-refuses-district](bug-false-register-refuses-district.md): a false register can cost a district its total.
+- [lower-class-silences-meter](bug-lower-class-silences-meter.md): a meter that was made industrial is silent under a household's row.
 
 ### Fixed
 
@@ -439,6 +451,8 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
 - [at-once-ends-no-overlap](bug-at-once-ends-no-overlap.md): `roster change --at-once` did nothing if the row had been adopted already.
 - [at-once-is-forgotten](bug-at-once-is-forgotten.md): a stolen key's row got an overlap when a later change carried it on.
+- [blank-node-checks-old-roster](bug-blank-node-checks-old-roster.md): a node that is catching up can vouch for meters that it has not checked.
+- [blank-node-disowns-swapped-meters](bug-blank-node-disowns-swapped-meters.md): wiped nodes disowned meters that had long been swapped.
 - [busy-notice-shortens-lead](bug-busy-notice-shortens-lead.md): just after three changes, a swap's overlap begins too late for an early visit.
 - [cells-beyond-header](bug-cells-beyond-header.md): a register confirmed a meter whose row said `removed`.
 - [change-races-adoption](bug-change-races-adoption.md): rows were refused just after another change.
@@ -474,8 +488,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [removal-of-unknown-meter](bug-removal-of-unknown-meter.md): removing a meter that was never enrolled said nothing.
 - [removal-passes-for-mass](bug-removal-passes-for-mass.md): a removal of a third of a small town passed for a mass disowning.
 - [removed-meters-stay](bug-removed-meters-stay.md): replaced meters stayed enrolled, as cover in a depot.
+- [renaming-refuses-totals](bug-renaming-refuses-totals.md): while a district is being renamed, its totals can be refused.
 - [replanned-device-drops-old-key](bug-replanned-device-drops-old-key.md): another device for an adopted swap ended the key of the one on the wall.
 - [respelt-export-loses-pool](bug-respelt-export-loses-pool.md): an export that respelt every district lost the pool.
+- [restore-forgets-allowance](bug-restore-forgets-allowance.md): a restored node counts every row that was ever approved as unattended.
 - [restore-revives-approvals](bug-restore-revives-approvals.md): a restore brought back an approval that had been taken back.
 - [roster-files-misread](bug-roster-files-misread.md): `roster sync` took four kinds of file wrongly.
 - [rotation-cuts-swap-short](bug-rotation-cuts-swap-short.md): a rotation's handover ended a planned swap's overlap.
@@ -511,8 +527,8 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
+- [announced-file-loses-readings](bug-announced-file-loses-readings.md): a meter that is given a ceremony's new committee file too soon loses its readings.
 - [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
-- [late-first-reading-never-answered](bug-late-first-reading-never-answered.md): a new meter's reading from before its committee took over gets no answer.
 - [liars-first-turns](bug-liars-first-turns.md): a meter that has little time to spare for catching up loses it to the liars' first turns.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md): one newcomer can keep its handover waiting.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md): six operators cannot renew the keys without the seventh.
@@ -542,6 +558,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [head-end-misses-handover](bug-head-end-misses-handover.md): meters behind a head-end were never counted after a rotation.
 - [held-back-rotation](bug-held-back-rotation.md): liars spent an old rotation to void the ceremony that would replace them.
 - [invented-past](bug-invented-past.md): the utility put an epoch of its own before the first ceremony.
+- [late-first-reading-never-answered](bug-late-first-reading-never-answered.md): a new meter's reading from before its committee took over gets no answer.
 - [leaver-outlasts-its-secrets](bug-leaver-outlasts-its-secrets.md): an operator that had left was still a peer once the old secrets were gone.
 - [liar-spoils-next-authority](bug-liar-spoils-next-authority.md): a liar's part of the file of authorities could hide its neighbour's.
 - [liars-slow-catching-up](bug-liars-slow-catching-up.md): two liars made a meter late that had slept through many rotations.
@@ -606,14 +623,13 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
-- [benched-device-voids-display](bug-benched-device-voids-display.md): displays do not settle a swap that was put off, if the new device ran meanwhile.
 - [display-lacks-ratio](bug-display-lacks-ratio.md): the guide for displays left out the ratio.
 - [gaps-fill-profile](bug-gaps-fill-profile.md): with short intervals, frequent gaps shorten what a meter remembers.
-- [last-bench-day-takes-share](bug-last-bench-day-takes-share.md): a meter's last day before its enrolment takes a share of its next statement.
-- [running-meter-cut-in-vacancy](bug-running-meter-cut-in-vacancy.md): a meter that runs on through a vacancy is billed too little.
 
 ### Limits
 
+- [last-bench-day-takes-share](bug-last-bench-day-takes-share.md): a meter's last day before its enrolment takes a share of its next statement.
+- [running-meter-cut-in-vacancy](bug-running-meter-cut-in-vacancy.md): a meter that runs on through a vacancy is billed too little.
 - [series-misses-bills](bug-series-misses-bills.md): the final series alone does not add up to the bills.
 - [shallow-reset](bug-shallow-reset.md): a register that is put back to an earlier value loses the energy in between.
 
@@ -623,6 +639,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [apportioned-invoice-called-wrong](bug-apportioned-invoice-called-wrong.md): a right share failed the home's check.
 - [backup-names-no-journal](bug-backup-names-no-journal.md): commands passed over the journal after an old backup was restored.
 - [bench-time-takes-share](bug-bench-time-takes-share.md): days on a test bench take a share of a new meter's first whole period.
+- [benched-device-voids-display](bug-benched-device-voids-display.md): displays do not settle a swap that was put off, if the new device ran meanwhile.
 - [bill-lags-a-move](bug-bill-lags-a-move.md): a bill lags a move.
 - [blank-last-stay](bug-blank-last-stay.md): a household's last stay is estimated for good if it is blank.
 - [blank-stay-drops-energy](bug-blank-stay-drops-energy.md): the energy of a blank stay was never billed.
@@ -659,6 +676,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [gap-at-move-voids-display](bug-gap-at-move-voids-display.md): displays do not settle a gap across a move.
 - [gap-exact-under-flat-tariff](bug-gap-exact-under-flat-tariff.md): a stay that lay in a gap was marked exact.
 - [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
+- [gap-moves-past-short-stay](bug-gap-moves-past-short-stay.md): gaps at both ends of a short stay made true displays be refused.
 - [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
 - [hacked-meter-skews-estimates](bug-hacked-meter-skews-estimates.md): one meter moved its neighbours' estimates.
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
@@ -684,6 +702,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [lost-page-hides-points](bug-lost-page-hides-points.md): after a lost page, a meter's statement came up to a day late.
 - [lost-records-forget-dip](bug-lost-records-forget-dip.md): a meter that has lost both its records bills a dip's return as exact.
 - [marks-show-load](bug-marks-show-load.md): a power cut or a gap made a statement show whether a home had just used 1.1 kWh.
+- [mean-price-passes](bug-mean-price-passes.md): a run that billed merged bands at a mean price succeeded.
 - [metered-elsewhen-exact](bug-metered-elsewhen-exact.md): an invoice was exact if two counts happened to agree.
 - [minutes-call-after-96-minutes](bug-minutes-call-after-96-minutes.md): with one-minute intervals, statements were called for after 96 minutes.
 - [misleading-area-and-move](bug-misleading-area-and-move.md): two messages give the wrong reason.
@@ -699,10 +718,12 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [old-backup-loses-statements](bug-old-backup-loses-statements.md): a statement that no meter holds any more is lost with the database.
 - [old-office-skips-journal](bug-old-office-skips-journal.md): an office of 1bd5d95f gave receipts after the upgrade.
 - [older-outbox-hides-dip](bug-older-outbox-hides-dip.md): an outbox that went back into a deeper dip hid a later one.
+- [ordinary-billing-files-refused](bug-ordinary-billing-files-refused.md): ordinary files of prices and displays were refused, and an absurd row was recorded without a word.
 - [password-in-stray-url](bug-password-in-stray-url.md): an error repeated a password that was given in the wrong place.
 - [password-inside-a-name](bug-password-inside-a-name.md): PostgreSQL repeated a password as part of a name.
 - [password-still-repeated](bug-password-still-repeated.md): an error repeated a password that was given as a name, or as an argument.
 - [pool-loses-synchronous-commit](bug-pool-loses-synchronous-commit.md): behind a pool of connections, a commit might not wait for the disk.
+- [put-off-swap-at-move-bills-twice](bug-put-off-swap-at-move-bills-twice.md): a swap that was planned for the day of a move, and put off, billed some hours twice.
 - [put-off-swap-loses-statement](bug-put-off-swap-loses-statement.md): a swap that was put off past a period's end lost the period's statement.
 - [put-off-swap-voids-display](bug-put-off-swap-voids-display.md): a swap that was put off made the displays useless.
 - [recall-misses-statements](bug-recall-misses-statements.md): a meter dropped statements that a restored office lacked.
@@ -728,12 +749,15 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [short-gap-exact](bug-short-gap-exact.md): an invoice with short gaps was marked exact.
 - [short-hole-is-never-billed](bug-short-hole-is-never-billed.md): up to six days between two calendars were on no bill, and nothing said so.
 - [short-next-stay-drops-carry](bug-short-next-stay-drops-carry.md): energy that was carried and stated was not billed.
+- [short-only-stay](bug-short-only-stay.md): a household's only stay of under six days could not be settled by its display.
 - [short-unmetered-exact](bug-short-unmetered-exact.md): an invoice that left out some hours was marked exact.
 - [silent-database-hangs-office](bug-silent-database-hangs-office.md): one silent connection stopped the office.
+- [silent-in-rehearsal](bug-silent-in-rehearsal.md): in a rehearsal, silences were dated by the calendar and measured by the clock.
 - [silent-works-as-household](bug-silent-works-as-household.md): a silent works was estimated as a household.
 - [small-district-fails-job](bug-small-district-fails-job.md): one district that was too small failed every monthly job.
 - [small-falls-push-out-large](bug-small-falls-push-out-large.md): four small falls make a meter forget a large one.
 - [sslrootcert-adds-to-public-roots](bug-sslrootcert-adds-to-public-roots.md): the office trusted public authorities beside `sslrootcert`.
+- [stall-blinds-view](bug-stall-blinds-view.md): one slow answer left old figures in the settlement view for a minute, and small faults.
 - [stored-gaps-rot](bug-stored-gaps-rot.md): a flipped bit in the database could take an invoice's mark away.
 - [stored-rows-rot](bug-stored-rows-rot.md): one changed value beside the statements gave wrong invoices, and leaks.
 - [stored-statement-rot](bug-stored-statement-rot.md): a flipped bit in the database was billed as exact.
@@ -751,6 +775,9 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [use-makes-up-for-dip](bug-use-makes-up-for-dip.md): a home's own use makes up for a dip that small falls have crowded out.
 - [vacancy-cuts-statement](bug-vacancy-cuts-statement.md): a statement was cut down for a week in which the home was switched off.
 - [vacancy-gives-other-invoice](bug-vacancy-gives-other-invoice.md): a household of a vacancy was given another's invoice.
+- [view-open-to-local-users](bug-view-open-to-local-users.md): every user of a machine could open every bill in its settlement view.
+- [view-outlives-restore](bug-view-outlives-restore.md): a settlement view that was left running through a restore showed wrong verdicts as current.
+- [view-words-doubts-wrongly](bug-view-words-doubts-wrongly.md): the settlement view gave false reasons for an estimate, and hid corrected invoices.
 
 ## Readers, mirrors and audits
 
@@ -781,6 +808,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [fast-clock-stops-new-auditor](bug-fast-clock-stops-new-auditor.md): an auditor that first started with a fast clock audited nothing.
 - [fast-download-evicted](bug-fast-download-evicted.md): a crowd could cut the very download that never paused.
 - [follower-ends-on-one-fetch](bug-follower-ends-on-one-fetch.md): a command that followed totals ended on one failed fetch.
+- [green-button-unmarked](bug-green-button-unmarked.md): green Button gave half of the system's energy as a plain reading.
 - [half-promise-fills-mirror](bug-half-promise-fills-mirror.md): half a promise to push held 144 KiB.
 - [history-goes-back](bug-history-goes-back.md): a later history showed less than an earlier one.
 - [hung-operator-drains-python](bug-hung-operator-drains-python.md): a hung operator drains Python of files.
@@ -830,10 +858,9 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ## The feed, areas and pages
 
-### Open
+### Limits
 
 - [killed-feed-leaves-figure](bug-killed-feed-leaves-figure.md): a killed feed leaves a good figure beyond a bridge.
-- [refused-name-passes-for-live](bug-refused-name-passes-for-live.md): a figure that the broker refuses by its name passes for published.
 
 ### Fixed
 
@@ -844,11 +871,13 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [backlog-goes-to-nobody](bug-backlog-goes-to-nobody.md): the feed sent its backlog to nobody.
 - [bridge-keeps-good-figure](bug-bridge-keeps-good-figure.md): a bridged broker keeps a good figure.
 - [change-within-an-hour](bug-change-within-an-hour.md): hours overlapped where the clocks change within one.
+- [control-room-slips](bug-control-room-slips.md): the control room said that 461 readings were missing, where 461 were counted.
 - [districts-enrol-removed-meters](bug-districts-enrol-removed-meters.md): a plan of districts counts removed meters.
 - [districts-unlike-status](bug-districts-unlike-status.md): a plan of districts passes over an unlike column of states.
 - [dot-splits-topic](bug-dot-splits-topic.md): a dot splits a topic.
 - [failed-fetch-as-no-totals](bug-failed-fetch-as-no-totals.md): the control room showed wrong figures for what it could not fetch.
 - [failed-start-waits](bug-failed-start-waits.md): a page that could not start waited for a person.
+- [false-typo-warning](bug-false-typo-warning.md): a small district was taken for a slip of the pen.
 - [feeder-loses-its-point](bug-feeder-loses-its-point.md): a feeder loses its name and its point.
 - [feeder-name-goes-to-namesake](bug-feeder-name-goes-to-namesake.md): a feeder's name went to its namesake.
 - [hung-request-freezes-bill](bug-hung-request-freezes-bill.md): one unanswered request froze a bill.
@@ -865,14 +894,30 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [page-stops-at-three-denials](bug-page-stops-at-three-denials.md): the page called an interval unpublished that three operators served.
 - [part-outgrows-broker](bug-part-outgrows-broker.md): a part was larger than the broker takes.
 - [part-outgrows-payload-limit](bug-part-outgrows-payload-limit.md): parts outgrew a limit that the broker does not name.
+- [partial-area-counts-refused](bug-partial-area-counts-refused.md): a partial area's row counted the meters of its refused districts.
+- [partial-system-load](bug-partial-system-load.md): half of the system passed for its load in Prometheus.
+- [planner-ignores-factories](bug-planner-ignores-factories.md): `gridsum districts` put a factory among homes without a word.
 - [refused-figures-pass-for-live](bug-refused-figures-pass-for-live.md): figures that the broker refused passed for delivered.
+- [refused-name-passes-for-live](bug-refused-name-passes-for-live.md): a figure that the broker refuses by its name passes for published.
 - [renamed-district-shortens-area](bug-renamed-district-shortens-area.md): a range across a renaming gave short areas as whole.
 - [small-page-faults](bug-small-page-faults.md): small faults of the pages.
+- [switched-feeder-renamed](bug-switched-feeder-renamed.md): a feeder that was switched to another substation lost its name.
 - [system-good-without-district](bug-system-good-without-district.md): the system was `good` without one of its districts.
 - [tiles-claim-too-much](bug-tiles-claim-too-much.md): the settlement view's tiles claim too much.
 - [unknown-point-is-silent](bug-unknown-point-is-silent.md): an unknown point is silent.
 - [usual-hides-lost-meters](bug-usual-hides-lost-meters.md): "Against usual" hid meters that fell silent.
 - [write-points-drops-columns](bug-write-points-drops-columns.md): `--write-points` drops other columns.
+
+## Networks and addresses
+
+### Fixed
+
+- [proxy-without-http2](bug-proxy-without-http2.md): behind a proxy that speaks only HTTP/1.1, nothing was saved.
+- [renewal-with-same-times](bug-renewal-with-same-times.md): a renewed certificate was not taken up if its files' times were the same.
+- [servers-lack-ipv6](bug-servers-lack-ipv6.md): servers listened on IPv4 only, and the checks passed.
+- [silent-first-address](bug-silent-first-address.md): a name's silent first address was never passed over.
+- [small-modem-misses-handover](bug-small-modem-misses-handover.md): a modem that passes 1,024 bytes worked until the first rotation, and then never.
+- [zone-name-fails-by-udp](bug-zone-name-fails-by-udp.md): a link-local gateway worked by HTTP, but not by UDP.
 
 ## Operating, packages and the lab
 
