@@ -16,7 +16,7 @@ def test_the_request_and_the_note_of_custody_are_as_documented():
     request, response = bytes.fromhex(vector["request"]), wire.coap(bytes.fromhex(vector["response"]))[1]
 
     ticket = wire.digest("custody request", keys[0], report, wire.u32(vector["counter"]), series=2)[:4]
-    assert (len(request), request[14:16], request[17:21]) == (480, (65004 - 12 - 269).to_bytes(2, "big"), ticket)
+    assert (len(request), request[14:16], request[17:21]) == (465, (65004 - 12 - 269).to_bytes(2, "big"), ticket)
     assert wire.subject_of(wire.request(wire.coap(request)[1])[0])[2] == report
 
     tags = wire.custody_note(response)

@@ -148,8 +148,10 @@ class World:
 
     def send(self, address, datagram):
         token = datagram[4:][: datagram[0] & 15]
-        # No option that the meter sends has the payload's marker in it.
-        request = datagram[4 + len(token) :].partition(b"\xff")[2]
+        rest = datagram[4 + len(token) :]
+        # Of the options that the meter sends, only its ticket for custody may have the payload's marker in it.
+        past_ticket = {b"\x2a\xe4\xfc\xd3": 12, b"\x2a\xed\xfc\xd3": 13}.get(bytes(rest[4:8]), 0)
+        request = rest[past_ticket:].partition(b"\xff")[2]
         if report := report_in(request):
             self.reports[int.from_bytes(report[13:21], "little")].add(report)
         if request[1] == FRESH_TIME:

@@ -10,8 +10,8 @@
 //! A meter's half is spelt out here. The library allocates for each option, so one datagram could fill a small heap. So is a
 //! server's half for what our own meters send, which it has by the million.
 
-use crate::custody::{self, CustodyTicket};
-use crate::datagram::{Request, Response, envelope_kind};
+use crate::custody::CustodyTicket;
+use crate::datagram::{Request, Response};
 use crate::note::UploadTag;
 use crate::wire;
 use alloc::vec::Vec;
@@ -62,12 +62,17 @@ pub fn observe(message_id: u16, token: &[u8], payload: Vec<u8>) -> Vec<u8> {
     write_request(FETCH, OBSERVE_OPTIONS, message_id, token, &payload)
 }
 
-/// The same for a [`Request::Relay`] that asks for custody. An envelope for a receipt is padded, to make room for the notes.
-pub fn observe_custody(message_id: u16, token: &[u8], payload: Vec<u8>, ticket: CustodyTicket) -> Vec<u8> {
+/// The same for a [`Request::Relay`] that asks for custody. It is padded to about `bytes_min`, to make room for notes
+/// beside a receipt.
+pub fn observe_custody(
+    message_id: u16,
+    token: &[u8],
+    payload: Vec<u8>,
+    ticket: CustodyTicket,
+    bytes_min: usize,
+) -> Vec<u8> {
     let least = 4 + token.len() + OBSERVE_OPTIONS.len() + PADDED_CUSTODY.len() + 1 + 13 + 1 + payload.len();
-    let spare =
-        custody::PADDED_BYTES.checked_sub(least).filter(|_| payload.get(1) == Some(&envelope_kind(false)));
-    let options = match spare.map(|bytes| bytes.min(u8::MAX.into())) {
+    let options = match bytes_min.checked_sub(least).map(|bytes| bytes.min(u8::MAX.into())) {
         Some(spare) => {
             let padding = alloc::vec![0; 13 + spare - ticket.len()];
             [OBSERVE_OPTIONS, PADDED_CUSTODY, &[spare as u8], &ticket, &padding].concat()
@@ -339,7 +344,7 @@ mod tests {
 
     #[test]
     fn whatever_is_read_without_the_library_it_reads_the_same() {
-        let for_custody = [11, 12].map(|kind| observe_custody(7, b"t", vec![4, kind], *b"abcd"));
+        let for_custody = [0, 99].map(|bytes| observe_custody(7, b"t", vec![4], *b"abcd", bytes));
         let plain = [request(7, b"", vec![1, 2]), observe(7, b"12345678", vec![PAYLOAD_MARKER; 9])];
         for usual in [plain, for_custody].concat() {
             assert!(read_usual(&usual).is_some());

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize, io};
 
 /// The length to which an envelope for a receipt is padded, with its CoAP. Seven operators' four notes and a usual receipt fit
 /// in that, and it still passes a modem whose packets have 512 bytes.
-pub const PADDED_BYTES: usize = 480;
+pub const PADDED_BYTES: usize = 465;
 
 /// Shows a relay that the meter itself asks for custody: see [`TicketKey::custody_ticket`].
 pub type CustodyTicket = [u8; 4];

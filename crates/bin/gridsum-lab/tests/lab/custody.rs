@@ -18,7 +18,7 @@ fn ask(running: &Running, dealer: &Dealer, parcel: &Parcel, relay: Operator) -> 
     let url = &running.testbed.committee().worker(relay, 0).unwrap().url;
     let envelope = Request::envelope(parcel, keys, relay, 1);
     let datagram =
-        coap::observe_custody(1, b"token", envelope, keys[relay.index()].custody_ticket(&parcel.id(), 1));
+        coap::observe_custody(1, b"token", envelope, keys[relay.index()].custody_ticket(&parcel.id(), 1), 0);
     socket.send_to(&datagram, url.trim_start_matches("http://")).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
     let (mut tagged, mut others, mut buffer) = (OperatorSet::default(), Vec::new(), [0; 1500]);

@@ -2,10 +2,10 @@
 
 use super::message::Forwarded;
 use super::*;
-use gridsum_meter::exchange::Relayed;
+use gridsum_meter::exchange::{Relayed, SharedLink};
 use gridsum_meter::{Dealer, MeterSecret};
 use gridsum_protocol::answer::{Answer, Group, Verdict};
-use gridsum_protocol::custody::CustodyTag;
+use gridsum_protocol::custody::{CustodyTag, PADDED_BYTES};
 use gridsum_protocol::datagram::{Request, Response, Subject};
 use gridsum_protocol::note::{NOTES_MAX, SavedTag};
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -65,6 +65,8 @@ impl Town {
         let dealer = Dealer::alone(7, Class::Household, MeterSecret::random(&mut rng), &committee).unwrap();
         let (parcel, now) = (dealer.parcel(1, 420).unwrap(), committee.schedule().close(1));
         let meter = Relayed::new(committee.clone(), parcel.clone(), dealer.ticket_keys(), *b"abcd", now, now);
+        // A meter that is told of a link does not pad its envelopes.
+        let meter = meter.on_link(Some(SharedLink { kbit_s: 1_000, meters: 1 }));
         Self { rehearsal, committee, meter, parcel, keys: dealer.ticket_keys().into(), now, verified: 0 }
     }
 
@@ -177,7 +179,10 @@ impl Town {
     /// The same as [`Self::relay_with_group`], where each member has sent an envelope that asks for custody.
     fn relay_for_custody(&self, wants_note: bool) -> Relay<u64> {
         let envelope = Request::envelope_for(wants_note, &self.parcel, &self.keys, Operator(1), 1);
-        let caller = coap::read_request(&coap::observe_custody(1, b"12345678", envelope, [0; 4])).unwrap().0;
+        let caller =
+            coap::read_request(&coap::observe_custody(1, b"12345678", envelope, [0; 4], PADDED_BYTES))
+                .unwrap()
+                .0;
         let request = |meter| {
             let plain = request(meter, 0);
             RelayRequest {

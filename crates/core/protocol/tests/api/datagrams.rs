@@ -3,7 +3,7 @@
 use crate::vectors::pin;
 use crate::world::{FACTORY, INTERVAL, World, class};
 use gridsum_protocol::answer::{Group, Notice, Verdict};
-use gridsum_protocol::custody::{CustodyNote, CustodyTag, Outlook};
+use gridsum_protocol::custody::{CustodyNote, CustodyTag, Outlook, PADDED_BYTES};
 use gridsum_protocol::datagram::{
     Credential, GroupVerdict, Request, Response, Subject, poll_digest, relay_group_reports,
 };
@@ -324,6 +324,7 @@ fn tickets_and_datagrams_match_their_vectors() {
                 b"abcd",
                 payload,
                 key.custody_ticket(&parcel.id(), counter.into()),
+                PADDED_BYTES,
             ),
             _ => coap::observe(counter, b"abcd", payload),
         };

@@ -135,12 +135,12 @@ impl Turns {
     }
 
     /// The longest turn of the last of so many operators that have been asked. The first `f` may all be faulty, so they share
-    /// half of the meter's time. Only a shared link's turns are ever that long. One that cannot even carry every first
+    /// half of the meter's time. That holds whatever tags of custody say. A shared link that cannot even carry every first
     /// copy is left to those.
     pub fn early_ms_max(&self, asked: UnixMs, operators: usize) -> u64 {
         let ExchangeTimes { began, cutoff, link, .. } = self.times;
         match self.threshold.faults().checked_sub(operators) {
-            Some(others) if link.is_some_and(|it| it.spare_turns(&self.schedule) > 0) && asked <= cutoff => {
+            Some(others) if link.is_none_or(|it| it.spare_turns(&self.schedule) > 0) && asked <= cutoff => {
                 let end = (began + self.left_ms(began) / 2).saturating_sub(others as u64 * TURN_MS);
                 end.max(began + FIRST_TIMEOUT_MS + (operators as u64 - 1) * TURN_MS)
                     .saturating_sub(asked)

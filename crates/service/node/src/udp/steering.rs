@@ -91,7 +91,7 @@ mod tests {
     fn first_copies_have_their_own_sockets_and_each_sender_keeps_to_one_of_each_kind() {
         let payload = |kind: u8| [&[DATAGRAM_VERSION, kind][..], &[0; 300]].concat();
         let plain = |kind| coap::observe(1, b"12345678", payload(kind));
-        let for_custody = coap::observe_custody(1, b"", payload(11), [0; 4]);
+        let for_custody = coap::observe_custody(1, b"", payload(11), [0; 4], 0);
         let firsts =
             [plain(0), plain(11), plain(12), for_custody.clone(), coap::request(1, b"t", payload(0))];
         let rest = [plain(1), plain(7), plain(4), coap::non_confirmable(for_custody), vec![0; 90], vec![]];

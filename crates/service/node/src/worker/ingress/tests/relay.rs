@@ -51,7 +51,7 @@ impl Rig {
                 self.admission.seat.threshold(),
             ),
         };
-        coap::observe_custody(1, b"token", payload, keys[0].custody_ticket(&parcel.id(), ticketed))
+        coap::observe_custody(1, b"token", payload, keys[0].custody_ticket(&parcel.id(), ticketed), 0)
     }
 
     /// Gives the round a backlog of ten seconds.
