@@ -9,7 +9,6 @@ Independent tests of 95b42e6e and a1287559 found these on real processes, each w
 | head-end-keeps-class | a test of the clients | After its row was made industrial, a meter behind a head-end had 8 of 8 readings refused, with that reason. | `response` only prints `WrongClass`. It could follow the rule for `--no-direct`. |
 | announced-file-loses-readings | a test of the clients | A new meter with a rotation's own committee file lost every reading until that committee was adopted. | A predecessor is served only with an adopted handover. Meanwhile give it the committee that is in charge. |
 | plain-gateway-drops-parcel-file | a test of [that fix](bugs/bug-parcel-file-has-no-owner.md), which caused it | A gateway without `--link-kbit-s` took over a dead one's parcels, and died while still cut off. 4 of 4 readings were `late`, which 95b42e6e saved. | `left_over` removes the file at once. Remove it when the last of those parcels is done. |
-| slow-auditor-waits-at-overdue | a test of [that fix](bugs/bug-stuck-interval-stops-auditor.md) | An auditor with a slow clock still waited at an overdue interval, and lost seven audits. | It judges by its own clock that the next interval is not due. |
 | gap-moves-past-short-stay | a test of [that fix](bugs/bug-gap-at-move-voids-display.md), which caused it | In one home of 220, with a move a day before a period's end, a true display took 109 kWh from the next invoice. That was billed 39 kWh for 95, marked, and its own display was refused. It had been 148. | Gaps at both ends of a short stay let energy move past it. |
 | put-off-swap-at-move-bills-twice | the same test; it is older | A swap was planned for the day of a move, and put off. A household was billed 282 kWh for displays of 270, marked but `settled`. | Not traced further. |
 

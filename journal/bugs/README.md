@@ -845,6 +845,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [rival-handover-in-history](bug-rival-handover-in-history.md): a history took a handover on one operator's word.
 - [roster-holds-lookups](bug-roster-holds-lookups.md): two requests with homes_only held up every reader.
 - [slow-audit](bug-slow-audit.md): on a slow link two liars could hold an audit until the stubs were pruned.
+- [slow-auditor-waits-at-overdue](bug-slow-auditor-waits-at-overdue.md): an auditor with a slow clock waited at an overdue interval.
 - [slow-honest-called-wrong](bug-slow-honest-called-wrong.md): slow honest operators were called wrong.
 - [slow-liar-blinds-follower](bug-slow-liar-blinds-follower.md): one liar kept totals from a reader who waited.
 - [stalled-sums-fill-mirror](bug-stalled-sums-fill-mirror.md): running sums were charged to nobody.

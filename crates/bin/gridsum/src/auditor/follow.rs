@@ -141,18 +141,18 @@ impl Follower {
             let interval = next.interval;
             let until_due = Duration::from_millis(self.due_ms(interval).saturating_sub(now_ms()));
             let error = match self.step(&mut next, self.watched.rest(WAIT_MAX.min(until_due.max(pause)))) {
-                Ok(Step::NotDue) => continue,
                 Ok(Step::Recorded) => {
                     (next, has_begun) = ((interval + 1).into(), true);
                     continue;
                 }
-                // Nodes prune later intervals' reports while this one waits.
-                Ok(Step::Overdue(_)) if self.newest_published() > Some(interval) => {
+                // Nodes prune later intervals' reports while this one waits. This machine's clock may be slow.
+                Ok(Step::NotDue | Step::Overdue(_)) if self.newest_published() > Some(interval) => {
                     tracing::warn!(interval, "its totals are overdue, so later intervals are audited first");
                     passed_over.push_back(std::mem::replace(&mut next, (interval + 1).into()));
                     has_begun = true;
                     continue;
                 }
+                Ok(Step::NotDue) => continue,
                 Ok(Step::Overdue(why)) => anyhow::Error::new(why).context("cannot fetch the totals"),
                 Err(error) => error,
             };

@@ -122,8 +122,15 @@ fn evidence_that_is_served_only_after_the_audit_comes_into_the_record_and_slande
 
 /// Seven intervals of a minute, of which two are overdue.
 fn town_with_holes() -> town::Town {
+    town_with_holes_from(1_760_911_260_000)
+}
+
+fn town_with_holes_from(first_close_ms: u64) -> town::Town {
     let meters = Vec::from_iter((0..60).map(|meter| ("Harbour", meter)));
-    let town = town::Town::with_interval(60_000, &std::env::temp_dir(), None, &meters);
+    let mut town = town::Town::with_interval(60_000, &std::env::temp_dir(), None, &meters);
+    town.rehearsal.terms.schedule.first_close_ms = first_close_ms;
+    town.committee = town.rehearsal.sign().unwrap();
+    town.write("committee.toml", &town.committee.to_toml());
     town.served.write().unwrap().lists = Some(Default::default());
     town.publish(7, |_, _| Some(100));
     town.served.write().unwrap().overdue = vec![2, 4];
@@ -163,6 +170,17 @@ fn overdue_intervals_hold_up_no_later_audit_and_get_their_own_even_after_a_resta
     town.served.write().unwrap().overdue.clear();
     let _auditor = start(&town, follow);
     town.eventually("the other", || has(&[0, 1, 2, 3, 4, 5, 6]));
+}
+
+#[test]
+fn an_auditor_whose_clock_is_a_day_slow_passes_over_an_overdue_interval_too() {
+    let town = town_with_holes_from(gridsum_client::now_ms() + 86_400_000);
+    town.served.write().unwrap().overdue = vec![2];
+    let _auditor = start(&town, "audit --follow --record record --admin-listen 127.0.0.1:0");
+    let is_audited = |interval: u64| town.log().contains(&format!("Interval {interval} "));
+    town.eventually("the earlier ones", || is_audited(1));
+    town.eventually("the later ones", || (3..7).all(is_audited));
+    assert!(!is_audited(2));
 }
 
 #[test]

@@ -48,7 +48,7 @@ pub struct Town {
     pub roster: Roster,
     pub served: Arc<RwLock<Served>>,
     pub committee: Committee,
-    rehearsal: Rehearsal,
+    pub rehearsal: Rehearsal,
     folder: tempfile::TempDir,
 }
 
