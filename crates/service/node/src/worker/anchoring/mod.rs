@@ -19,6 +19,7 @@ pub(super) use voucher::Voucher;
 
 use super::{Membership, Services};
 use crate::Runtime;
+use crate::engine::voting_scheme;
 use crate::store::StoreError;
 use crate::store::votes::Journalled;
 use crate::tail::{Returned, TailKey};
@@ -215,11 +216,16 @@ pub(super) async fn follow<E: Runtime>(
         return Ok(());
     }
     // If the tail has changed since the cell was read, so has the stamp, and the round's first write is refused.
-    let Returned { batches, artifacts } = match membership.seat(interval) {
-        Some(seat) => TailKey::new(&seat, interval).open(client.tail(Topic::Interval(interval)).await),
-        None => Returned::default(),
+    let (batches, journal) = match membership.seat(interval) {
+        Some(seat) => {
+            let pieces = client.tail(Topic::Interval(interval)).await;
+            let Returned { batches, artifacts } = TailKey::new(&seat, interval).open(pieces);
+            let scheme = voting_scheme(&seat.committee, &seat.scope(interval), &seat.secrets.signing);
+            (batches, scheme.and_then(|scheme| Journalled::of_cell(&cell, artifacts, &scheme)))
+        }
+        None => (Vec::new(), (!cell.has_votes()).then(Journalled::default)),
     };
-    let journal = Journalled::of_cell(&cell, artifacts).ok_or(Unfollowable::Voted(interval))?;
+    let journal = journal.ok_or(Unfollowable::Voted(interval))?;
     services.participation.disown_log(interval).await?;
     if cell.has_votes() {
         tracing::warn!(interval, "taking back its votes from its anchor");
