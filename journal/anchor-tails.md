@@ -47,9 +47,26 @@ An internal review read the design before it was built, and found no second vote
 | A lead worker's note of the totals that it signed is lost with its log. | It was before. The totals are a function of the decisions, so it can only sign the same. |
 | An old anchor and a new node refuse each other, so both must restart. | Kept. All seven restart together for the peer protocol anyway. |
 
+Reading the code afterwards, it found a way to a second vote. Pieces that go ahead of a write can arrive without it, and among them a certificate with the node's own unanchored vote. The recovered node would send that on, and could then vote the other way. So a certificate comes back only if the cell names the own vote in it, which also covers a hacked anchor that keeps refused pieces.
+
+## Cost
+
+Seven nodes and their anchors shared five cores of a busy machine, with folders in memory. 40,000 meters sent through relays within 10 s. Release programs of cc2582cd took turns with the same plus only this change, four runs each, and all passed `gridsum-lab check`.
+
+| mean, and range | without tails | with |
+|---|--:|--:|
+| bytes to an anchor, for each reading | 2 | 123 (121 to 126) |
+| half of the receipts, ms | 644 (622 to 681) | 655 (646 to 664) |
+| 99% of the receipts, ms | 876 (825 to 907) | 870 (854 to 896) |
+| a node's CPU, s | 3.18 (2.35 to 3.54) | 3.21 (2.73 to 3.71) |
+| an anchor's CPU, s | 0.07 | 0.07 |
+| cutoff to totals, ms | 143 (78 to 209) | 186 (86 to 285) |
+
+Only the bytes differ by more than the noise, which would hide 20% of CPU or 100 ms before the totals. At 4,000 readings a second, other lanes' tails are often short enough to go at once. In a large burst they are not, and by count the cost falls to 36 bytes. No large burst was timed.
+
 ## What it still gets wrong
 
 - [An anchor that has had a break](bugs/bug-forgetful-anchor-waits.md) gives nothing back.
 - After `rejoin --accept-risk` a node can vote before its lane ends, and its cell forgets earlier votes. A later recovery is then no safer than that command.
-- Recovery waits for the absent author if a long batch of its lane reached only this node, less than two seconds before the disk was lost and before the seal.
-- A node that is cut off for long enough fills the tails, after three million passes. Its later batches are then unprotected until peers have them.
+- [Recovery can still wait for another lane](bugs/bug-fork-blocks-recovery.md), if that has forked or its author has just died.
+- A node that is cut off for long enough fills the tails, after three million passes. Later batches are then unprotected until peers have them, also in the rounds after the heal while the old ones wait. Old pieces are not pushed out, since they may be the only copies for minutes, and a new one only for a moment.

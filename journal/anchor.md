@@ -60,7 +60,7 @@ The check's own forgetful anchor remembers until its node goes down, so it does 
 - **A restart of 5 s or more waits if the anchor has had a break meanwhile,** beside two absent operators. That is the price of [the permit](#the-permit).
 - **A late first start still waits** beside two absent operators, unless [the ceremony has met the anchor](first-anchor.md). To any other it looks like a blank spare with an anchor of its own.
 - **An anchor gives back only what is on its shelf.** At first it kept no totals at all, and `restored-three` broke B16. [The shelf](bugs/bug-restored-signers-forget-totals.md) mended that.
-- **Recovery needs every head.** [Tails](anchor-tails.md) supply the last batches. It stalls if a resumed node has written other batches into its log, or if a liar's lane has forked. `--accept-risk` is then left.
+- **Recovery needs every head.** [Tails](anchor-tails.md) supply the last batches. It stalls if a resumed node has written other batches into its log, or if [a liar's lane has forked](bugs/bug-fork-blocks-recovery.md). `--accept-risk` is then left.
   So it is when all seven are restored from backups, which hold no data folder. On real processes the open interval stayed at `recovering`, and later ones went on. After `--accept-risk` it counted none of its 56 saved readings, which no disk held.
 - **A node that runs for a while without its anchor** leaves that behind unnoticed. Start the anchor again before the node returns to it, so that it vouches for nothing earlier.
 

@@ -20,4 +20,4 @@ An internal review found that the probation must end for the inherited time too.
 
 **Cost.** After a true correction, a first interval with under a quarter of the meters is up to 15 minutes late.
 
-**What remains.** The times that nodes sign for meters still follow the jump, since meters need them to report after a true correction. [Machines that boot in a jump](bug-boots-follow-jump.md) have no former time.
+**What remains.** The times that nodes sign for meters still follow the jump, since meters need them to report after a true correction. So if a quarter of the meters already run and follow the same wrong time, they report, and end the probation. No node can tell that from a true correction. [Machines that boot in a jump](bug-boots-follow-jump.md) have no former time.

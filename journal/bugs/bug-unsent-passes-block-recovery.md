@@ -10,6 +10,6 @@ The same stall came if an absent operator's last batch had reached only this nod
 
 **Tests.** `so_is_one_whose_last_passes_were_anchored_and_never_sent` was the expected failure. `so_is_one_that_alone_had_followed_the_last_batch_of_an_operator_that_is_now_absent` has the other lane, and `a_lost_log_is_recovered_though_no_peer_has_its_last_batches` plays both in the simulator.
 
-The test that found it is unchanged. We once had it wait until the peer had the passes, and 36 runs of 36 passed. But [an independent check](../replaced-tests.md#the-fixes-since-95b42e6e) found that weaker, so it was undone.
+The test that found it is unchanged, and now passed 108 times of 108, with 36 copies at once. We once had it wait until the peer had the passes, and 36 runs of 36 passed. But [an independent check](../replaced-tests.md#the-fixes-since-95b42e6e) found that weaker, so it was undone.
 
-**Cost.** 36 bytes to the anchor for each reading.
+**Cost.** [36 to 126 bytes](../anchor-tails.md#cost) to the anchor for each reading.

@@ -3,6 +3,7 @@
 use crate::bench::{Bench, CUTOFF_MS};
 use crate::system;
 use crate::witnesses::{restore, vouch_for};
+use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{Event, Record, Tuning};
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::{Batch, Body};
@@ -98,4 +99,24 @@ fn no_batch_is_followed_that_does_not_lead_to_an_anchored_head() {
     recover(&mut bench, tails);
     assert!(!bench.node(1).has_recovered && !bench.node(1).ledger.contains(&rival));
     assert_eq!(bench.progress(2).lane_entries[0], 50);
+}
+
+/// Liar 6 forks its lane after its passes, and falls silent. Only operator 1 has followed the first branch.
+#[test]
+#[should_panic(expected = "known issue: fork-blocks-recovery")]
+fn a_lost_log_is_recovered_though_peers_follow_another_branch_of_a_lane() {
+    let mut bench = Bench::new(&[51]);
+    bench.node(7).round = None;
+    bench.send_own_numbers(0..50);
+    bench.run_until(2_000);
+    let (liar, head) = (bench.node(6).seat.clone(), bench.node(6).round.take().expect("it is up").heads()[5]);
+    for (body, followers) in [(Body::End, 1..=1), (Body::Booted, 2..=5)] {
+        let batch = Batch::sign(&liar.scope(0), Operator(6), head, body, &liar.secrets.signing).0;
+        followers
+            .for_each(|to| bench.tell(to, Event::Message(liar.me, Message::Batches(vec![batch.clone()]))));
+    }
+    let tails = bench.node(1).tails.clone();
+    assert!(tails.iter().any(|batch| batch.author == Operator(6)));
+    recover(&mut bench, tails);
+    assert!(bench.node(1).has_recovered, "known issue: fork-blocks-recovery");
 }

@@ -1,0 +1,17 @@
+# A liar's fork can keep a node with a lost disk from recovering
+
+**Open.** If a liar forks its lane and falls silent, another operator is absent, and a third loses its disk, that interval can wait for the absent one or for `gridsum rejoin --accept-risk`. That is three faults, and no answer is wrong.
+
+**Found by** an internal review of [the tails](../anchor-tails.md). It is older than they are.
+
+**Cause.** The node must follow the branch that its lost log had followed. It fetches each lane from the start, and knows only the digests at its end. So peers can serve it the other branch first, and a lane is never followed back.
+
+The same wait comes with no liar, if a batch of 1,024 entries or more reached only this node, its author died, and the disk was lost within two seconds and before the seal. The anchor is not yet given such a batch.
+
+**Fixes that were weighed, and not built.**
+
+- Stop fetching where the anchor's tail begins. That mends the test, but a liar can fork before that, since three peers may have one branch and a fourth the other.
+- Have the anchor keep every followed head. That is about 300 KB in each interval, which a stuck one would let pile up.
+- Fetch each lane newest batch first, as a seal's branches are. With no reports at hand all ids must travel, which is several times the bytes.
+
+**Test.** `a_lost_log_is_recovered_though_peers_follow_another_branch_of_a_lane` is expected to fail.
