@@ -42,7 +42,7 @@ It also advised charging a parked poll when it is forwarded. It is charged when 
 ## When a tag leaves
 
 The round confirms an id if it is the only one that it stores for the meter, nothing is known against it, admission is open, and the round is not recovering. Such a report is due, so the lane cannot end without it.
-The confirmation is an action like an ack, and so waits for the sync, the participation record and the anchor. It does not wait for the lane's witnesses, since those take a verified pass. A holder that loses its disk and its record is one of the two faults.
+The confirmation is an action like an ack, and so waits for the sync, the participation record and the anchor. It does not wait for the lane's witnesses, since those take a verified pass. A holder that loses its disk is one of the two faults, even if it recovers in time, since no anchor keeps an unpassed report.
 
 A wrong guess: that a second question from one relay could get its notice beside its tag. A notice waits for no anchor, and would have closed the request first. Custody is now that question's only answer.
 

@@ -31,6 +31,7 @@ That fix, to steer repeats to a socket of their own, cannot go by the counter. T
 
 **Repeats are now kept apart.** A meter sends only its first copy to each operator as confirmable CoAP. A node has its sockets in pairs, and a classic BPF program, which needs no privilege, steers by that bit. It knows older meters' polls and probes by their kind and length.
 A reader takes four batches of first copies for each one of the rest, so they keep their room in a flood of repeats too. `repeats_that_come_during_a_pause_crowd_out_no_first_copy` passes, with its repeats marked. As it was, it is now `nor_do_repeats_that_pass_for_first_copies`, and is still expected to fail. `only_the_first_copy_to_each_operator_is_confirmable` holds the meter to that.
+A retry whose first copy was lost on the way is marked too, and so still shares its room with polls.
 
 Other marks were weighed. A bit of the counter or of the token would send some older or stock clients' first copies to the wrong socket. An option costs three bytes, and lies at no fixed place. One socket for all repeats would let a single sender's flood take every probe's room, where it now takes an eighth.
 The price is a second buffer for each reader, which takes memory only when it fills, and 64 MiB more during a start.

@@ -6,7 +6,7 @@
 
 **Cause.** Meters on thin links fetch their receipts over minutes, so a round that has given notes stayed while anyone asked. It counted questions, and not who asks them.
 
-**Fix.** The longest stay follows how many different meters asked this relay for a note, which takes each one's ticket. Each adds 25 s to 90 s, or to twice the cutoff and 35 s if that is longer.
+**Fix.** The longest stay follows how many different meters asked this relay for a note, which takes each one's ticket. Each adds 25 s to twice the cutoff and 35 s.
 Questions still decide whether the round stays that long, but neither they nor replays can raise the bound.
 
 **Tried.** To count each meter's *questions* once would only raise the price to 18 meters, or to a stranger who replays their polls. A shorter stay for all sends every honest meter of a thin link to a quorum for its receipt, which that link cannot carry.

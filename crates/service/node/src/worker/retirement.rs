@@ -42,7 +42,7 @@ impl RetirementTimer {
     /// Whether the round has stayed long enough. `questions` is how many it has had since the cutoff, and `noted` how many
     /// meters have asked it for notes.
     pub fn is_over(&mut self, now: MonotonicMs, questions: u64, noted: u64) -> bool {
-        let needed_ms = self.noted_lull_ms.max(STAY_MS_MAX) + noted * STAY_PER_NOTE_MS;
+        let needed_ms = STAY_MS_MAX.max(self.noted_lull_ms + noted * STAY_PER_NOTE_MS);
         let (burst, lull_ms, least_ms, most_ms) = match noted > 0 {
             true => (1, self.noted_lull_ms, self.noted_lull_ms, needed_ms.min(NOTED_STAY_MS_MAX)),
             false => (BURST_QUESTIONS, STAY_AFTER_BURST_MS, STAY_MS_MIN, STAY_MS_MAX),
