@@ -21,6 +21,9 @@ Leaving out the short question after any one quick source was built too. Near li
 
 Fetching from several sources at once was not built. It takes a buffer of up to 8 KB for each, and the firmware's heap has room for one more at most, which two liars can fill.
 
+Asking one source for all of its later pieces at once was built, in [this patch](../../experiments/pieces-side-by-side.patch), and left out. It keeps the turns and the wait for rivals, and passes the tests of handovers.
+Twelve rotations behind, a meter was then on time up to a round trip of 700 ms without liars, for 500 before. Beside two liars it was 450 ms for 400, so the expected failure stayed. And a gateway or a node that is short of room serves only one piece at a time.
+
 **Test.** `two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare`, at 350 ms, fails without the fix. `nor_one_whose_link_is_slower_still`, at 500 ms, is expected to fail.
 `quick_rivals_do_not_keep_a_meter_from_the_short_question` guards the narrow links.
 
