@@ -92,7 +92,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
     settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
     // Its meters know a gateway by its address, so that is what lasts across a restart.
-    let by_address = || format!("gateway-{}-{}", args.listen.ip(), args.listen.port()).into();
+    let host = if args.listen.ip().is_unspecified() { "any".into() } else { args.listen.ip().to_string() };
+    let by_address = || format!("gateway-{}-{}", host.replace(':', "_"), args.listen.port()).into();
     let parcels = args.handovers.clone().unwrap_or_else(by_address).with_added_extension("parcels");
     let (parcel_file, _claim) = match limits.meshes.is_empty() {
         true => (Some(ParcelFile::only_left_over(parcels)), None),
