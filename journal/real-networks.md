@@ -18,13 +18,15 @@ The next address starts after 250 ms. The race includes the greeting, where ther
 An address that has taken the call has 2 s to itself. With 250 ms, every meter on a cellular link would have paid for two TLS handshakes.
 A greeting's error is not held back by a silent address for more than 2 s, since a gateway finds its wrong clock by the error of TLS.
 
-Three libraries take no stream:
+The race first had no memory. An internal review pointed out that a balancer which ends TLS itself, and then says nothing or 502, wins every time. So an address at which an upload or a meter's request fails, or is given up after 10 s, goes to the end of its name's list.
+`a_balancer_before_a_dead_server_wins_only_the_first_race` tests that.
+
+Two libraries take no stream:
 
 - **reqwest** gets a resolver that runs the race, and returns the winner. A resolver is not told the port, so a layer reads that from the request's debug form. That is ugly, and a test pins it. Passing the port at each of 35 places that build a client would have failed without a word at the first that forgot.
-- **rumqttc**, in the meter, is given the winner.
 - **sqlx** goes through the office's tunnel, if the name has several addresses when the office starts.
 
-For these, and for the feed's MQTT and the meter's TCP source, only TCP is raced. An address that takes the call and says nothing still holds them up.
+For these, and for MQTT and the meter's TCP source, only TCP is raced. An address that takes the call and says nothing still holds them up.
 
 On a real committee, a gateway's upload address had three records: one dropped, one mute, and one an HTTP/1.1 proxy. The reading was saved in 2.8 s. With a dead first address it had not been in 55 s.
 

@@ -10,4 +10,4 @@
 
 **Test.** `an_address_that_is_silent_at_any_step_gives_way_to_the_next` and `the_resolver_learns_the_port`. The review's two set-ups, with real names and a firewall, pass.
 
-**Cost.** For a name with several addresses, readers and the meter's MQTT source open one connection more, and the office reaches PostgreSQL through its tunnel.
+**Cost.** For a name with several addresses, readers open one connection more, and the office reaches PostgreSQL through its tunnel.

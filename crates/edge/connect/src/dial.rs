@@ -4,6 +4,7 @@
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -15,6 +16,21 @@ const HEAD_START: Duration = Duration::from_millis(250);
 const GREETING_HEAD_START: Duration = Duration::from_secs(2);
 /// How many of a name's addresses are tried.
 const ADDRESSES_MAX: usize = 16;
+const DEMOTED_MAX: usize = 64;
+
+/// The addresses that have won a race and then failed, the latest last. A meter has a link for each request, so this is the
+/// process's.
+static DEMOTED: Mutex<Vec<SocketAddr>> = Mutex::new(Vec::new());
+
+/// Has an address tried after its name's others from now on. One that greets well and serves nothing would win every race.
+pub fn demote(address: SocketAddr) {
+    let mut demoted = DEMOTED.lock();
+    demoted.retain(|it| *it != address);
+    demoted.push(address);
+    if demoted.len() > DEMOTED_MAX {
+        demoted.remove(0);
+    }
+}
 
 /// Connects to a `host:port`, with Nagle's algorithm off.
 pub async fn tcp(authority: &str) -> io::Result<TcpStream> {
@@ -23,20 +39,17 @@ pub async fn tcp(authority: &str) -> io::Result<TcpStream> {
 
 /// The same for a thread outside any runtime. The stream blocks.
 pub fn tcp_blocking(authority: &str) -> io::Result<std::net::TcpStream> {
-    let stream = block_on(async { tcp(authority).await?.into_std() })?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let stream = runtime.block_on(async { tcp(authority).await?.into_std() })?;
     stream.set_nonblocking(false).map(|()| stream)
 }
 
 /// The address to give a library that takes no stream. Of several, it is the one that has just answered.
-pub async fn winner(authority: &str) -> io::Result<SocketAddr> {
+pub(crate) async fn winner(authority: &str) -> io::Result<SocketAddr> {
     match &resolve(authority).await?[..] {
         [only] => Ok(*only),
         several => tcp_then(several, |stream| async move { stream.peer_addr() }).await,
     }
-}
-
-fn block_on<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
 }
 
 /// Connects, and shakes hands by `greet`. So it also passes over an address that takes the call and then says nothing,
@@ -121,7 +134,7 @@ pub async fn resolve(authority: &str) -> io::Result<Vec<SocketAddr>> {
     if found.is_empty() { Err(failure) } else { Ok(in_turn(found)) }
 }
 
-/// Leaves out repeats, puts the families in turn, and keeps the first few.
+/// Leaves out repeats, puts the families in turn and the demoted last, and keeps the first few.
 pub fn in_turn(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
     let mut ranked: Vec<(usize, SocketAddr)> = Vec::new();
     for address in addresses {
@@ -129,7 +142,8 @@ pub fn in_turn(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
             ranked.push((ranked.iter().filter(|(_, it)| it.is_ipv4() == address.is_ipv4()).count(), address));
         }
     }
-    ranked.sort_by_key(|&(rank, _)| rank);
+    let demoted = DEMOTED.lock();
+    ranked.sort_by_key(|(rank, address)| (demoted.iter().position(|it| it == address), *rank));
     ranked.into_iter().map(|(_, address)| address).take(ADDRESSES_MAX).collect()
 }
 

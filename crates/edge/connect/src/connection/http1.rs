@@ -3,6 +3,7 @@
 use super::{Body, Broken, CONNECT_TIMEOUT, Dialer, Source, Stream};
 use crate::dial;
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use http::{Request, Response, header};
 use http_body_util::Full;
 use hyper::client::conn::http1::{Builder, SendRequest};
@@ -10,7 +11,6 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -25,18 +25,17 @@ type Sender = SendRequest<Full<Bytes>>;
 
 pub(super) struct Pool {
     dialer: Dialer,
-    address: SocketAddr,
+    pub address: SocketAddr,
     /// One is ready once its last response has been read.
     senders: Mutex<Vec<Sender>>,
     places: Arc<Semaphore>,
     opened: Instant,
-    has_failed: AtomicBool,
 }
 
 impl Pool {
     pub fn new(dialer: Dialer, address: SocketAddr) -> Self {
-        let (places, (senders, has_failed)) = (Arc::new(Semaphore::new(SOCKETS_MAX)), Default::default());
-        Self { dialer, address, senders, places, opened: Instant::now(), has_failed }
+        let (places, senders) = (Arc::new(Semaphore::new(SOCKETS_MAX)), Default::default());
+        Self { dialer, address, senders, places, opened: Instant::now() }
     }
 
     pub async fn add(&self, stream: Box<dyn Stream>) -> hyper::Result<()> {
@@ -44,8 +43,8 @@ impl Pool {
         sender.ready().await.map(|()| self.senders.lock().push(sender))
     }
 
-    pub fn is_spent(&self) -> bool {
-        self.has_failed.load(Relaxed) || self.opened.elapsed() > LIFE
+    pub fn is_old(&self) -> bool {
+        self.opened.elapsed() > LIFE
     }
 
     pub async fn send(&self, mut request: Request<()>, body: &[Bytes]) -> Result<Response<Body>, Broken> {
@@ -59,23 +58,18 @@ impl Pool {
         let ask = async |mut sender: Sender| {
             let response = sender.send_request(request.clone()).await?;
             self.senders.lock().push(sender);
-            Ok(response)
+            Ok::<_, Broken>(response)
         };
         let ask_anew = async {
             let address = [self.address];
             let open = dial::tcp_then(&address, |socket| self.dialer.open(socket, || {}));
             ask(handshake(timeout(CONNECT_TIMEOUT, open).await??.0).await?).await
         };
-        let response = async {
-            // The server may have closed an idle socket just now.
-            if let Some(sender) = self.idle()
-                && let Ok(response) = ask(sender).await
-            {
-                return Ok(response);
-            }
-            ask_anew.await
+        // The server may have closed an idle socket just now.
+        let response = match OptionFuture::from(self.idle().map(&ask)).await {
+            Some(Ok(response)) => response,
+            _ => ask_anew.await?,
         };
-        let response = response.await.inspect_err(|_: &Broken| self.has_failed.store(true, Relaxed))?;
         Ok(response.map(|body| Body(Source::Http1 { body, _place })))
     }
 

@@ -18,10 +18,12 @@ use socket2::{SockRef, TcpKeepalive};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 use tokio_util::io::{InspectReader, InspectWriter};
 
@@ -32,6 +34,10 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(10))
     .with_interval(Duration::from_secs(5))
     .with_retries(2);
+
+const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(30);
+/// A request that is given up after this long counts against its address.
+const STALL: Duration = Duration::from_secs(10);
 
 /// Why a request broke off.
 pub type Broken = Box<dyn std::error::Error + Send + Sync>;
@@ -60,7 +66,7 @@ impl Dialer {
         }
         // Only its first word shows that there is a server behind an address. That is worth a round trip if there are others.
         let greet = |socket| async {
-            let connection = self.greet(socket).await?;
+            let connection = self.greet(socket, true).await?;
             let has_spoken = if let Some(http2) = &connection.http2 { http2.speaks().await } else { true };
             if has_spoken { Ok(connection) } else { Err(ErrorKind::ConnectionAborted.into()) }
         };
@@ -72,10 +78,10 @@ impl Dialer {
 
     /// Connects to one of these.
     pub async fn connect_to(&self, addresses: &[SocketAddr]) -> io::Result<Connection> {
-        dial::tcp_then(addresses, |socket| self.greet(socket)).await
+        dial::tcp_then(addresses, |socket| self.greet(socket, addresses.len() > 1)).await
     }
 
-    async fn greet(&self, socket: TcpStream) -> io::Result<Connection> {
+    async fn greet(&self, socket: TcpStream, has_rivals: bool) -> io::Result<Connection> {
         let (http1, health) =
             (http1::Pool::new(self.clone(), socket.peer_addr()?), Arc::<http2::Health>::default());
         let listener = health.clone();
@@ -89,7 +95,7 @@ impl Dialer {
                     .map_err(io::Error::other)?,
             )
         };
-        Ok(Connection { http2, http1: Arc::new(http1) })
+        Ok(Connection { http2, http1: Arc::new(http1), has_failed: Arc::default(), has_rivals })
     }
 
     /// Also says whether the protocol is HTTP/2, if TLS has settled that.
@@ -99,6 +105,7 @@ impl Dialer {
         hear: impl Fn() + Send + Unpin + 'static,
     ) -> io::Result<(Box<dyn Stream>, Option<bool>)> {
         SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
+        SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
         let (reads, writes) = (self.counter.clone(), self.counter.clone());
         let socket = InspectReader::new(socket, move |bytes| {
             reads.add_received(bytes);
@@ -120,11 +127,23 @@ impl Dialer {
 pub struct Connection {
     http2: Option<http2::Connection>,
     http1: Arc<http1::Pool>,
+    has_failed: Arc<AtomicBool>,
+    /// Whether the name has other addresses.
+    has_rivals: bool,
 }
 
 impl Connection {
     /// Sends a request whose body is in pieces, and waits for the head of the response.
     pub async fn send(self, request: Request<()>, body: &[Bytes]) -> Result<Response<Body>, Broken> {
+        let mut verdict = Verdict { connection: &self, began: Instant::now(), has_failed: None };
+        let response = self.send_in_either(request, body).await;
+        // These are a proxy's words for a server that it cannot reach.
+        let is_dead_end = |it: &Response<Body>| matches!(it.status().as_u16(), 502 | 504);
+        verdict.has_failed = Some(response.as_ref().map_or(true, is_dead_end));
+        response
+    }
+
+    async fn send_in_either(&self, request: Request<()>, body: &[Bytes]) -> Result<Response<Body>, Broken> {
         if let Some(http2) = self.http2.as_ref().filter(|it| !it.is_declined()) {
             match http2.clone().send(request.clone(), body).await {
                 Err(_) if !http2.is_understood() => {}
@@ -137,7 +156,25 @@ impl Connection {
     /// Whether further requests need another.
     pub fn is_spent(&self) -> bool {
         let http2 = self.http2.as_ref().filter(|it| !it.is_declined());
-        http2.map_or_else(|| self.http1.is_spent(), http2::Connection::is_spent)
+        let has_failed = self.has_failed.load(Relaxed);
+        // HTTP/2 knows by itself whether it is still of use, unless another address may do better.
+        http2.map_or(has_failed || self.http1.is_old(), |it| it.is_spent() || (has_failed && self.has_rivals))
+    }
+}
+
+/// Holds a request that fails against its address, or one that is dropped after a long wait.
+struct Verdict<'a> {
+    connection: &'a Connection,
+    began: Instant,
+    has_failed: Option<bool>,
+}
+
+impl Drop for Verdict<'_> {
+    fn drop(&mut self) {
+        if self.has_failed.unwrap_or_else(|| self.began.elapsed() >= STALL) {
+            self.connection.has_failed.store(true, Relaxed);
+            dial::demote(self.connection.http1.address);
+        }
     }
 }
 
@@ -174,4 +211,34 @@ impl Body {
 /// Roughly what a request costs in memory.
 pub fn request_cost(body: &[Bytes]) -> usize {
     body.iter().map(Bytes::len).sum::<usize>() + 4096
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::net::TcpListener;
+
+    async fn answering(status: u16) -> SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        tokio::spawn(async move {
+            let mut connection = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+            while let Some(Ok((_, mut reply))) = connection.accept().await {
+                reply.send_response(Response::builder().status(status).body(()).unwrap(), true).unwrap();
+            }
+        });
+        address
+    }
+
+    #[tokio::test]
+    async fn a_balancer_before_a_dead_server_wins_only_the_first_race() {
+        let addresses = [answering(502).await, answering(200).await];
+        let dialer =
+            Dialer { uri: Uri::from_static("http://a.example/"), tls: None, counter: Arc::default() };
+        for (status, is_spent) in [(502, true), (200, false)] {
+            let connection = dialer.connect_to(&dial::in_turn(addresses.into())).await.unwrap();
+            let response = connection.clone().send(Request::get(&dialer.uri).body(()).unwrap(), &[]).await;
+            assert_eq!((response.unwrap().status().as_u16(), connection.is_spent()), (status, is_spent));
+        }
+    }
 }
