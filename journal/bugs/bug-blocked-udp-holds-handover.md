@@ -24,7 +24,7 @@ Shorter turns were not chosen: an operator on a slow path could then no longer c
 | `submit` | 6 | 3 or 4 | 0 |
 
 **Second fix.** With the default cutoff and all UDP dropped, `submit` took 91 s on a real committee, and was `late`. The search that begins at a start had passed the gateway before the meter turned to HTTP, and went through all seven operators before it came back.
-A refusal now sends a search back to the gateways, once, if nobody has answered it. Firmware has the roll call too, for 0.5 KB.
+A refusal now sends a search back to the gateways, once, if nobody has answered it. The same run then took 50.3 s, and was saved. Firmware has the roll call too, for 0.5 KB.
 
 We had guessed that the question should turn to HTTP sooner. An internal review showed that a fleet whose power returns would then open connections all at once, and that was not built.
 
