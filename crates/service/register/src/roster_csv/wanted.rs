@@ -92,18 +92,21 @@ impl WantedRoster {
         Ok(wanted)
     }
 
-    /// A rounded id would remove a meter, and enrol its device under a number for which it does not sign.
+    /// A rounded id would remove a meter at once, and enrol its device under a number for which it does not sign. A dated line
+    /// need not have that meter's key.
     fn refuse_rounded(&self, line: &WantedLine, registry: &Registry) -> anyhow::Result<()> {
         let mut ids = unrounded(line.meter);
-        let Some((_, new)) = line.place.as_ref().filter(|_| !ids.is_empty()) else { return Ok(()) };
-        let has_its_key = |meter| {
-            registry.find(meter).and_then(|it| it.row).is_some_and(|it| it.signing_key == new.signing_key)
+        let is_meant = |it: &Enrolment| {
+            line.from.is_some()
+                || line.place.as_ref().is_some_and(|(_, new)| it.signing_key == new.signing_key)
         };
-        if registry.find(line.meter).is_none()
-            && let Some(meant) = ids.find(|&meter| has_its_key(meter) && !self.names(meter))
+        let may_be = |meter| registry.find(meter).and_then(|it| it.row).is_some_and(is_meant);
+        if !ids.is_empty()
+            && registry.find(line.meter).is_none()
+            && let Some(meant) = ids.find(|&meter| may_be(meter) && !self.names(meter))
         {
             bail!(
-                "line {}: meter {} has the key of meter {}; has a spreadsheet rounded its id?",
+                "line {}: meter {} may stand for meter {}, which no line names; has a spreadsheet rounded its id?",
                 line.number,
                 Label(line.meter),
                 Label(meant)

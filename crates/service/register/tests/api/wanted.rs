@@ -348,6 +348,12 @@ fn an_id_that_a_spreadsheet_has_rounded_takes_no_meter_out() {
     town.operator.first =
         Roster::new((0..200).chain([id]).map(|it| ("Harbour", enrolment(it, keys)))).unwrap();
     assert!(refusal(&mut town, &installed((0..200).chain([rounded]))).contains("has a spreadsheet rounded"));
+    for lone in [line(rounded, new_keys(), "planned", Some(100)), line(rounded, keys, "removed", Some(100))] {
+        assert!(
+            refusal(&mut town, &(installed(0..200) + &lone)).contains("has a spreadsheet rounded"),
+            "{lone}"
+        );
+    }
     let another = installed(0..200) + &line(rounded, new_keys(), "", None);
     assert_eq!(town.sync(&another, 0, false).unwrap(), [2, 0, 0]);
 }
