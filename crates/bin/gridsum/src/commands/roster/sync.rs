@@ -72,7 +72,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
         eprintln!("Fetching the roster, and reading {megabytes} MB of {}.", args.file.display());
     }
     let (reader, history, first) = super::fetch(&args.waiting.connection.reader()?).await?;
-    let mut sync = Sync { args: &args, zone, key, reader, history, first, wanted: None };
+    let mut sync = Sync { args: &args, zone, key, reader, history, first, wanted: None, complaint: None };
     if args.follow {
         return tokio::select! {
             never = sync.follow() => never,
@@ -104,6 +104,8 @@ struct Sync<'a> {
     history: History,
     first: Roster,
     wanted: Option<(Stamp, WantedRoster)>,
+    /// Why a later version of the file cannot be used.
+    complaint: Option<String>,
 }
 
 struct Report {
@@ -142,17 +144,39 @@ impl Sync<'_> {
         self.reader = self.reader.follow().await;
         self.history =
             self.reader.complete(self.history.clone()).await.context("cannot fetch the history")?;
-        let Self { args, zone, key, reader, history, first, wanted } = self;
+        let Self { args, zone, key, reader, history, first, wanted, complaint } = self;
         let committee = history.committee_chain().newest();
         ensure!(
             key.public() == history.committee_chain().last_fixed().terms().utility,
             AmendmentError::Unsigned
         );
-        let (registry, stamp) = (history.registry(first, u64::MAX), args.stamp()?);
-        let (_, wanted) = match wanted.take().filter(|(read, _)| *read == stamp || !args.follow) {
-            Some(known) => wanted.insert(known),
-            None => wanted.insert((stamp, args.read(&registry, committee.schedule(), zone).await?)),
+        let registry = history.registry(first, u64::MAX);
+        let known = wanted.as_ref().map(|(stamp, _)| *stamp);
+        let renew = async {
+            let stamp = args.stamp()?;
+            if known.is_some_and(|known| known == stamp || !args.follow) {
+                return Ok(None);
+            }
+            let read = args.read(&registry, committee.schedule(), zone).await?;
+            if known.is_some() {
+                args.plan(&read, &registry, history, first, &[]).with_context(|| args.cannot_use())?;
+            }
+            anyhow::Ok(Some((stamp, read)))
         };
+        let refusal = match renew.await {
+            Ok(renewed) => {
+                *wanted = renewed.or(wanted.take());
+                None
+            }
+            // One bad line must not cost every home whose swap falls due meanwhile its readings.
+            Err(error) if known.is_some() => Some(gridsum_cli::printable(&error)),
+            Err(error) => return Err(error),
+        };
+        if let Some(why) = refusal.as_ref().filter(|_| refusal != *complaint) {
+            eprintln!("error: {why}; going on with the file as it was before");
+        }
+        *complaint = refusal;
+        let (_, wanted) = wanted.as_ref().context("no file has been read")?;
         let held = reader.application(key, history).await.context("cannot learn which rows wait")?;
         let backlog = Backlog::beside(&args.utility_key);
         let Carried { pieces: waiting, at_once } =
