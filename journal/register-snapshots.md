@@ -40,7 +40,16 @@ A second review moved the count of amendments to before the read, which can take
 
 ## Cost
 
-A lead worker keeps 24 bytes of memory and 22 of disk for each meter, and writes the file about twice for each adoption. A check holds the whole first roster in memory, as before.
+A lead worker keeps 24 bytes of memory for each meter, where a register took 90 while it was read. It writes the file about twice for each adoption. A check holds the whole first roster in memory, as before.
+
+These are single runs of a test build on a busy machine, without the disk. The roster had 400 districts, and 1,000 swaps in their overlap.
+
+| meters | the file, MB | to parse the register, s | to check two terms, s | to encode; to decode, s |
+|--:|--:|--:|--:|--:|
+| 2 million | 50 | 6.4 | 2.5 | 0.2; 0.2 |
+| 20 million | 500 | 90 | 55 | 2.1; 2.5 |
+
+A term is checked an interval ahead at least. So rounds wait for the first two only at a blank start, and for the last at a restart.
 
 ## Left as it was
 

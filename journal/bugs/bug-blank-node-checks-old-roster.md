@@ -10,4 +10,4 @@
 
 **Test.** `a_wiped_node_is_not_ready_before_it_has_checked_the_meters_that_were_enrolled_later` was the expected failure. `no_round_opens_under_a_roster_that_has_not_been_held_against_the_register` has the wait, and `a_worker_that_catches_up_neither_forgets_a_confirmed_mass_nor_accepts_one_by_pieces` the copy.
 
-**Cost.** 24 bytes of a lead worker's memory for each meter, and 22 of its disk.
+**Cost.** 24 bytes of a lead worker's memory for each meter, and 25 of its disk.
