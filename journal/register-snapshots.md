@@ -38,6 +38,8 @@ Sparing every later row is wrong too. A row that only ends an overlap needs no g
 
 A second review moved the count of amendments to before the read, which can take minutes. It also found that the first build kept a restarted node out of rounds that it had already acked in, for as long as a mass waited.
 
+A third, of the code, found that a planned device was spared if a person had approved it for another district or class. It now goes by its keys alone. One case is left, on the side of a refusal: a node that is killed before it has caught up, and whose register then stays down, judges the rows of its downtime too.
+
 ## Cost
 
 A lead worker keeps 24 bytes of memory for each meter, where a register took 90 while it was read. It writes the file about twice for each adoption. A check holds the whole first roster in memory, as before.

@@ -169,7 +169,7 @@ impl Disowner {
         self.findings.send_modify(|findings| {
             let error = found.as_ref().err().cloned();
             if let Some(error) = error.as_ref().filter(|_| error != findings.roster_error) {
-                tracing::error!("{error}; until it can be read, the roster is not held against the register");
+                tracing::error!("{error}; until it can be read, no interval is begun under a new roster");
             }
             findings.roster_error = error;
             if let Some(check) = found.ok().filter(|check| *check != *findings.roster) {

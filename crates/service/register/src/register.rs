@@ -126,6 +126,11 @@ impl Register {
             && matches!(self.entry(row.meter), Some(Entry::Installed(home, ..)) if self.districts.get(district) == Some(home))
     }
 
+    /// Whether it plans a device with these keys for the meter, in whatever district and class.
+    pub(crate) fn plans_device(&self, row: &Enrolment) -> bool {
+        matches!(find(&self.planned, row.meter), Some(Entry::Installed(.., known)) if *known == keys(&self.salt, row))
+    }
+
     /// Whether an entry has just this district, class and pair of keys.
     fn gives(&self, entry: &Entry, district: &str, row: &Enrolment) -> bool {
         let number = self.districts.get(district);

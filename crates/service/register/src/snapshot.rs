@@ -76,7 +76,7 @@ impl Snapshot {
         let later = self.seen.filter(|seen| *seen < count).map(|seen| LaterRows::new(history, first, seen));
         let disowns = |district, row: &Enrolment| {
             self.register.disowns_among(registry.sizes(), district, row)
-                && !later.as_ref().is_some_and(|later| later.spares(district, row, &self.register))
+                && !later.as_ref().is_some_and(|later| later.spares(row, &self.register))
         };
         let mut disowned = BTreeMap::<_, BTreeSet<_>>::new();
         let has_both = |pair: [&str; 2]| pair.iter().all(|name| registry.sizes().contains_key(name));
@@ -121,11 +121,11 @@ impl<'a> LaterRows<'a> {
 
     /// Whether the register was read too early to speak of this row. Otherwise one that fails during a roll-out would have
     /// the district refused. But no later row gives cover to a planned device, or to a meter that had none.
-    fn spares(&self, district: &str, row: &Enrolment, register: &Register) -> bool {
+    fn spares(&self, row: &Enrolment, register: &Register) -> bool {
         let then = self.then.find(row.meter).and_then(|it| Some((it.district, it.row?)));
         (self.keys.contains(&(row.meter, row.signing_key.0)) || then.is_some_and(|(_, then)| then == row))
             && !then.is_some_and(|(district, row)| register.disowns_among(self.then.sizes(), district, row))
-            && !register.plans(district, row)
+            && !register.plans_device(row)
     }
 }
 

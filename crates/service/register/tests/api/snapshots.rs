@@ -140,6 +140,7 @@ fn no_later_row_gives_cover_to_a_meter_that_had_none_or_to_a_planned_device() {
         (&depot, "Harbour", 2),
         (&depot, "Hill", OWN_KEYS),
         (&van, "Harbour", 2),
+        (&van, "Hill", 2),
     ] {
         let mut town = Town::new(&[("Harbour", 100), ("Hill", 100)]);
         let term = town.adopt(0, &rows(0..49, district, keys), Overlap::None);
