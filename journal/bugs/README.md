@@ -77,6 +77,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [boots-follow-jump](bug-boots-follow-jump.md): four machines that boot during a jump of the clocks drop readings.
 - [clock-breaks-anchor](bug-clock-breaks-anchor.md): a clock that is wrong for seconds ends an anchor's word.
 - [forgetful-anchor-waits](bug-forgetful-anchor-waits.md): a node waits if its anchor has restarted too.
+- [fork-blocks-recovery](bug-fork-blocks-recovery.md): a liar's fork can keep a node with a lost disk from recovering.
 - [returning-lost-disk-is-silent](bug-returning-lost-disk-is-silent.md): a node that returns without its data does not answer rebooted peers.
 
 ### Limits
