@@ -85,5 +85,6 @@ fn statement() -> Statement {
         over_class: true,
         carried: 0,
         falls: Default::default(),
+        has_ratio: false,
     }
 }

@@ -180,6 +180,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "--billing needs a way to the utility: give --gateway or --office"
     );
     let daemon = args.reporting.daemon(args.office, |config| {
+        config.has_ratio = args.ratio != Ratio::default();
         (config.has_repeats, config.vouches_for_clock) = (source.has_repeats(), source.is_recording());
         (config.tolerance_ms, config.boot, config.bills) = (timing.tolerance_ms, source.boot(), bills)
     })?;

@@ -80,6 +80,7 @@ fn model(calendar: &Calendar) -> Statement {
         unmetered: 0,
         over_class: false,
         falls: Default::default(),
+        has_ratio: false,
         carried: 0,
     }
 }

@@ -28,6 +28,7 @@ fn main() {
             unmetered: 0,
             over_class: false,
             falls: Default::default(),
+            has_ratio: false,
             carried: 0,
         }
         .sign(&key)

@@ -208,6 +208,7 @@ fn a_home_finds_whatever_is_wrong_with_an_invoice() {
         unmetered: 0,
         over_class: false,
         falls: Default::default(),
+        has_ratio: false,
         carried: 0,
     };
     let invoice: Invoice = serde_json::from_value(json!({

@@ -10,13 +10,14 @@ use crate::rows::{self, BadRow};
 use crate::store::{Enrolments, Entry, Period, Store, Writer, checksum, list, signed};
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::TryStreamExt;
 use gridsum_billing::Decimal;
-use gridsum_protocol::billing::Figure;
+use gridsum_protocol::billing::{Figure, SignedStatement};
 use gridsum_protocol::label::Label;
-use gridsum_protocol::{Interval, MeterId};
+use gridsum_protocol::{Interval, MeterId, wire};
 use jiff::civil::Date;
 use sqlx::AssertSqlSafe;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 
 /// A shorter row must be a household's or a device's whole time. Any other is more likely a slip in a date, and the days
@@ -32,6 +33,7 @@ const COLUMNS: [Column; 8] = [
     Sparse("closing_export"),
     Optional("ratio"),
 ];
+const RATIO: usize = 7;
 pub(crate) const TABLE: &str = "CREATE TABLE displays
     (meter BIGINT NOT NULL, opened TEXT NOT NULL, closed TEXT NOT NULL, import_kwh BIGINT NOT NULL,
      export_kwh BIGINT NOT NULL, checksum BIGINT NOT NULL, PRIMARY KEY (meter, opened))";
@@ -60,25 +62,28 @@ pub struct Recorded {
 pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::Result<Recorded> {
     let (days, mut given) = (Days::of(store).await?, Vec::new());
     let mut bad = rows::read(path, COLUMNS, |line, cells| {
-        given.push((line, Display::parse(cells, &days)?));
+        given.push((line, Display::parse(cells, &days)?, !cells[RATIO].is_empty()));
         Ok(())
     })?;
-    let meters = Vec::from_iter(given.iter().map(|(_, display)| display.meter));
+    let meters = Vec::from_iter(given.iter().map(|(_, display, _)| display.meter));
     store.catch_up().await?;
     let (known, moves, periods) =
         (store.enrolments(&meters).await?, Moves::of(store, &meters).await?, store.periods().await?);
-    let mut writer = store.level_writer().await?;
+    let (scaled, mut writer) = (with_ratio(store, &meters).await?, store.level_writer().await?);
     let (mut held, mut good) = (HashMap::<_, Vec<Display>>::new(), Vec::new());
     for display in select(writer.sql(), &format!("meter IN ({})", list(meters))).await? {
         held.entry(display.meter).or_default().push(display);
     }
-    for (line, display) in given {
+    for (line, display, has_ratio) in given {
         let (meter, held) = (Label(display.meter), held.entry(display.meter).or_default());
         let why = match held.iter().find(|it| it.opened < display.closed && display.opened < it.closed) {
             _ if !known.contains_key(&meter.0) => format!("meter {meter} was never enrolled"),
             Some(other) if *other != display => format!(
                 "meter {meter} has other figures for {} to {}; --undo forgets those, given their own row",
                 other.opened, other.closed
+            ),
+            None if !has_ratio && scaled.contains(&meter.0) => format!(
+                "meter {meter} has a ratio; give it in a column `ratio`, or 1 there if these figures are multiplied already"
             ),
             None if !display.is_long_or_whole(&known[&meter.0], &moves, &periods)? => format!(
                 "the closing figures must be read {DAYS_MIN} days or more after the opening ones, unless a move or a \
@@ -107,6 +112,20 @@ pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::
         }
     }
     Ok(Recorded { good: good.len(), bad, unused })
+}
+
+/// Those of these meters of which any statement says that they have a ratio. Transformers outlast a swap.
+async fn with_ratio(store: &Store, meters: &[MeterId]) -> anyhow::Result<HashSet<MeterId>> {
+    let sql = format!(
+        "SELECT statement FROM statements WHERE period IN (SELECT period FROM periods) AND meter IN ({})",
+        list(meters.iter().copied())
+    );
+    let all = sqlx::query_scalar::<_, Vec<u8>>(AssertSqlSafe(sql)).persistent(false).fetch(store.pool());
+    let scaled = |bytes: Vec<u8>| {
+        let signed = wire::decode_versioned::<SignedStatement>(&bytes).ok();
+        std::future::ready(Ok(signed.filter(|it| it.statement.has_ratio).map(|it| it.statement.meter)))
+    };
+    Ok(all.try_filter_map(scaled).try_collect().await?)
 }
 
 impl Display {

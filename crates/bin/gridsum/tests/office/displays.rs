@@ -611,18 +611,22 @@ fn no_energy_moves_where_a_gap_cannot_explain_the_display() {
     assert_eq!(billed(&town, 1, 1), "statement 792 0");
 }
 
-/// The first household took 576 kWh, of which the display shows a quarter.
+/// The first household took 576 kWh, of which the display shows a quarter. Meter 2's row was multiplied by hand, and
+/// recorded before its statement came.
 #[test]
-#[should_panic(expected = "known issue: display-lacks-ratio")]
 fn a_display_without_its_ratio_moves_no_energy_to_the_next_household() {
     let town = town(None, &[("Harbour", 1..3)]);
     let [a, ..] = weeks(&town);
-    town.send(&town.open_office(), [stated(&a, 1)]);
-    town.write("moves.csv", "meter,day\n1,2025-11-02\n");
+    let (office, multiplied) = (town.open_office(), "2,2025-10-27,0,0,2025-11-02,576,0");
+    town.write("moves.csv", "meter,day\n1,2025-11-02\n2,2025-11-02\n");
     town.run(0, "moves moves.csv");
-    record(&town, 0, "", "1,2025-10-27,0,0,2025-11-02,144,0");
-    let bills = billed(&town, 1, 0);
-    assert!(bills.contains(" 96 0"), "known issue: display-lacks-ratio: {bills}");
+    record(&town, 0, "", multiplied);
+    town.send(&office, [1, 2].map(|meter| Statement { has_ratio: true, ..stated(&a, meter) }));
+    assert!(record(&town, 1, "", "1,2025-10-27,0,0,2025-11-02,144,0").contains("meter 1 has a ratio"));
+    assert_eq!(billed(&town, 1, 0), "apportioned 576 0, apportioned 96 0");
+    town.write("more.csv", &format!("{HEADER},ratio\n1,2025-10-27,10.75,0,2025-11-02,154.8,0,4\n{multiplied},"));
+    town.run(0, "displays more.csv");
+    assert_eq!([1, 2].map(|meter| billed(&town, meter, 0)), ["apportioned 576 0 settled, apportioned 96 0"; 2]);
 }
 
 /// The swap is planned for Monday, put off, and made at noon on Thursday. The new device ran idle on a bench until then.

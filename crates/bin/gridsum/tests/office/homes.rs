@@ -37,6 +37,7 @@ pub fn statement(
         unmetered: 0,
         over_class: false,
         falls: Default::default(),
+        has_ratio: false,
         carried: 0,
     }
 }

@@ -25,6 +25,8 @@ const UNMETERED_BIT: u32 = 1 << 31;
 /// [`Statement::falls`] travels in the two bits below that.
 const FALL_NOW_BIT: u32 = 1 << 30;
 const FALL_BEFORE_BIT: u32 = 1 << 29;
+/// And [`Statement::has_ratio`] in the next.
+const RATIO_BIT: u32 = 1 << 28;
 
 /// What a meter's registers moved during one stay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +56,9 @@ pub struct Statement {
     /// Whether the meter watches for a register's return from a fall.
     #[serde(default, skip_serializing_if = "OpenFalls::are_none")]
     pub falls: OpenFalls,
+    /// Whether the meter multiplies its registers by a transformer's ratio, so that its display shows less.
+    #[serde(default, skip_serializing_if = "core::ops::Not::not")]
+    pub has_ratio: bool,
 }
 
 /// Whether a register has fallen and not come back. Its return would be no energy, and only a meter that remembers the
@@ -109,13 +114,14 @@ impl Statement {
 
 impl BorshSerialize for Statement {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried, falls } =
+        let Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried, falls, has_ratio } =
             self;
         let last = unmetered & !OVER_CLASS_BIT | if *over_class { OVER_CLASS_BIT } else { 0 };
         let carried = carried | u32::from(unmetered & OVER_CLASS_BIT) << u16::BITS;
         let carried = carried
             | (u32::from(falls.now) * FALL_NOW_BIT)
-            | (u32::from(falls.at_last_statement) * FALL_BEFORE_BIT);
+            | (u32::from(falls.at_last_statement) * FALL_BEFORE_BIT)
+            | (u32::from(*has_ratio) * RATIO_BIT);
         BorshSerialize::serialize(&(meter, calendar, stay, import, export, spread, last, carried), writer)
     }
 }
@@ -129,8 +135,9 @@ impl BorshDeserialize for Statement {
         let unmetered = last & !OVER_CLASS_BIT | ((carried & UNMETERED_BIT) >> u16::BITS) as u16;
         let falls =
             OpenFalls { at_last_statement: carried & FALL_BEFORE_BIT != 0, now: carried & FALL_NOW_BIT != 0 };
-        let (over_class, carried) = (last & OVER_CLASS_BIT != 0, carried % FALL_BEFORE_BIT);
-        Ok(Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried, falls })
+        let (over_class, has_ratio) = (last & OVER_CLASS_BIT != 0, carried & RATIO_BIT != 0);
+        let carried = carried % RATIO_BIT;
+        Ok(Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried, falls, has_ratio })
     }
 }
 

@@ -48,6 +48,7 @@ fn statement(calendar: &Calendar, figures: Vec<Figure>) -> Statement {
         unmetered: 0,
         over_class: false,
         falls: Default::default(),
+        has_ratio: false,
         carried: 0,
     }
 }
