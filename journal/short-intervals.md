@@ -39,7 +39,7 @@ Only the last option was built.
 | A second recorder for quarter hours. | It doubles the stored history of registers and clock, and the two could disagree on what to believe. |
 | **Write each point, and fold it into the next.** | |
 
-A point is folded if it is inside a quarter hour, and the steps on both its sides are plain: no gap, timed, one device, rising within the class, and with the same doubts. So all that the sieve looks for stays where it happened, a restart loses nothing, and there are no more writes than before.
+A point is folded if it is inside a quarter hour, and the steps on both its sides are plain: one device, rising within the class, and with the same doubts. [A gap is folded too](bugs/bug-gaps-fill-profile.md), unless it reaches out of the quarter hour. So all that the sieve looks for stays where it happened, a restart loses nothing, and there are no more writes than before.
 Each point says how many it has swallowed, in four bits of the byte that it had already. The sieve and the builder ask the point, and not the schedule, so a profile can be partly old. A page that counts folds begins with two bytes that no older page begins with. Pages of quarter hours are unchanged.
 
 The profile now holds 69.4 days of minutes, and 69.9 of five. [Gaps shorten that](bugs/bug-gaps-fill-profile.md). A month's statement took 6.4 ms at one minute, 4.9 at five and 4.6 at fifteen, in one run each on a busy server. The firmware grew by 1.1 KB.

@@ -1,23 +1,16 @@
-# gaps-fill-profile: with short intervals, frequent gaps shorten what a meter remembers
+# gaps-fill-profile: with short intervals, frequent gaps shortened what a meter remembers
 
-**Open.** At one-minute intervals, two missed samples an hour in firmware, or about ten with `gridsum-meter`, overwrite the start of a month, whose energy is then spread and marked. A quarter hour takes one point of the load profile, and each gap inside it takes two more.
+**Fixed.** At one-minute intervals, two missed samples an hour in firmware, or about ten with `gridsum-meter`, overwrote the start of a month, whose energy was then spread and marked.
 
-| at one minute, a boundary is missed | firmware's profile holds |
-|---|--:|
-| never | 69 days |
-| once an hour | 38 days |
-| twice an hour | 26 days |
-| three times an hour | 21 days |
+**How it showed.** Firmware's profile held 69 days without gaps, 38 with one an hour, and 21 with three. [An independent reading](../limits-judged-again.md#not-upheld) did not uphold that as a limit.
 
-What is overwritten becomes one gap. Its energy is billed, spread evenly over the bands, and the invoice is marked.
+**Cause.** A quarter hour took one point of [the load profile](../short-intervals.md), and each gap inside it two more. Each gap also counts as a leap that may have been missed, and that count took four bytes.
 
-**Fixed in part.** In a folder, a page now grows until it covers 26 hours or has 254 points. By reckoning, three gaps an hour then leave 67 days, and ten leave 28.
-`in_a_folder_only_the_gaps_themselves_are_spread` asks for a month after 66 days. More points would need a wider place in the stored cursor. Firmware's pages are bound to 512 bytes by its flash and memory.
+**Fix.** A gap inside a quarter hour is folded like any other step, if the registers rose within the class. The point's count of timed intervals says how much of it lay in gaps, so a statement spreads and marks just as many as before. A gap across a quarter hour's boundary keeps its points.
+The sieve finds a clock's steps by their gaps, which is why they had been kept. It now ends a run at a point that lacks two timed intervals or more, and takes those for the gap's length.
 
-**Remedy.** Repair the source of samples, or bill by the fortnight.
+Folding alone gave about 30 days with three gaps an hour, which is too few for a month. New pages therefore store the count of leaps in their low bits, and a page's mark says which kind it is. Stored pages are read and filled as before. By reckoning, firmware now holds 40 days with three gaps an hour, and as long with any number that lie inside quarter hours. In a folder, [pages also grow](../short-intervals.md).
 
-**Why it stays.** To fold a gap into its quarter hour would hide it from the sieve, which finds a clock's steps by their gaps. See [the design](../short-intervals.md).
+**Test.** `a_missed_minute_in_every_twenty_does_not_overwrite_the_start_of_a_month` was the expected failure, and now demands the exact count of spread minutes after 38 days. `in_a_folder_only_the_gaps_themselves_are_spread` lives 66 days with a gap in every eight minutes, where it lived 13. `a_small_step_of_the_clock_is_found_though_its_gap_was_folded` guards the sieve.
 
-**Tests.** `a_missed_sample_every_hour_marks_only_its_two_intervals` and `a_missed_minute_in_every_twenty_does_not_overwrite_the_start_of_a_month`.
-
-**Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.
+**Cost.** A gap after a stay marks its last step, which is now a whole quarter hour: 11 more minutes in that test, where it was 5. Earlier programs cannot read the new pages. If most quarter hours' own boundaries are missed, firmware still holds less than a month.

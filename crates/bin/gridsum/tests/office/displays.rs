@@ -624,9 +624,15 @@ fn a_display_without_its_ratio_moves_no_energy_to_the_next_household() {
     town.send(&office, [1, 2].map(|meter| Statement { has_ratio: true, ..stated(&a, meter) }));
     assert!(record(&town, 1, "", "1,2025-10-27,0,0,2025-11-02,144,0").contains("meter 1 has a ratio"));
     assert_eq!(billed(&town, 1, 0), "apportioned 576 0, apportioned 96 0");
-    town.write("more.csv", &format!("{HEADER},ratio\n1,2025-10-27,10.75,0,2025-11-02,154.8,0,4\n{multiplied},"));
+    town.write(
+        "more.csv",
+        &format!("{HEADER},ratio\n1,2025-10-27,10.75,0,2025-11-02,154.8,0,4\n{multiplied},"),
+    );
     town.run(0, "displays more.csv");
-    assert_eq!([1, 2].map(|meter| billed(&town, meter, 0)), ["apportioned 576 0 settled, apportioned 96 0"; 2]);
+    assert_eq!(
+        [1, 2].map(|meter| billed(&town, meter, 0)),
+        ["apportioned 576 0 settled, apportioned 96 0"; 2]
+    );
 }
 
 /// The swap is planned for Monday, put off, and made at noon on Thursday. The new device ran idle on a bench until then.

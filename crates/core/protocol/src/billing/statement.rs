@@ -114,8 +114,19 @@ impl Statement {
 
 impl BorshSerialize for Statement {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried, falls, has_ratio } =
-            self;
+        let Self {
+            meter,
+            calendar,
+            stay,
+            import,
+            export,
+            spread,
+            unmetered,
+            over_class,
+            carried,
+            falls,
+            has_ratio,
+        } = self;
         let last = unmetered & !OVER_CLASS_BIT | if *over_class { OVER_CLASS_BIT } else { 0 };
         let carried = carried | u32::from(unmetered & OVER_CLASS_BIT) << u16::BITS;
         let carried = carried
@@ -137,7 +148,19 @@ impl BorshDeserialize for Statement {
             OpenFalls { at_last_statement: carried & FALL_BEFORE_BIT != 0, now: carried & FALL_NOW_BIT != 0 };
         let (over_class, has_ratio) = (last & OVER_CLASS_BIT != 0, carried & RATIO_BIT != 0);
         let carried = carried % RATIO_BIT;
-        Ok(Self { meter, calendar, stay, import, export, spread, unmetered, over_class, carried, falls, has_ratio })
+        Ok(Self {
+            meter,
+            calendar,
+            stay,
+            import,
+            export,
+            spread,
+            unmetered,
+            over_class,
+            carried,
+            falls,
+            has_ratio,
+        })
     }
 }
 

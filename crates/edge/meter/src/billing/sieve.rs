@@ -48,13 +48,15 @@ struct Finding {
 /// Points for consecutive intervals.
 struct Run {
     ordinals: Range<u32>,
+    /// How many intervals just before its first point were timed, after or before a gap that was folded into that.
+    timed_before: u8,
     first: Interval,
     last: Interval,
 }
 
 impl Run {
     fn points(&self) -> u64 {
-        self.last - self.first + 1
+        self.last - self.first + 1 + u64::from(self.timed_before)
     }
 }
 
@@ -143,15 +145,20 @@ impl Sieve {
             if !Contradictions::differ_only_by_leaps(point.contradictions, contradictions) {
                 self.contradicted = ordinal + 1;
             }
+            let timed = pass.taken.map_or(0, |last| last.timed_until(point)) as u64;
             if interval > self.latest || pass.is_repeat(point) {
                 return;
             }
+            // A step forward of the clock leaves two intervals or more that were not timed.
+            let has_gap = timed + 1 < point.span();
             match &mut run {
-                Some(run) if interval.checked_sub(run.last) == Some(point.span()) => {
+                Some(run) if interval.checked_sub(run.last) == Some(point.span()) && !has_gap => {
                     (run.ordinals.end, run.last) = (ordinal + 1, interval);
                 }
                 _ => {
-                    let next = Run { ordinals: ordinal..ordinal + 1, first: interval, last: interval };
+                    let timed_before = if has_gap { timed as u8 } else { 0 };
+                    let next =
+                        Run { ordinals: ordinal..ordinal + 1, timed_before, first: interval, last: interval };
                     run.replace(next).into_iter().for_each(|ended| contest.enter(ended, self));
                 }
             }
@@ -291,7 +298,9 @@ impl Contest {
     /// The first ordinal after the last gap in which the clock can have been put forward by so many intervals. If it is
     /// now put back by as many, it may have been ahead ever since, whichever run is believed.
     fn put_forward_by(&self, intervals: u64) -> Option<u32> {
-        let has_room = |pair: &&[Run]| pair[1].first.saturating_sub(pair[0].last) >= intervals.max(2);
+        let has_room = |pair: &&[Run]| {
+            pair[1].first.saturating_sub(pair[0].last) >= intervals.max(2) + u64::from(pair[1].timed_before)
+        };
         self.believed.windows(2).rfind(has_room).map(|pair| pair[1].ordinals.start)
     }
 

@@ -174,6 +174,19 @@ fn a_fault_inside_a_quarter_hour_leaves_the_sum_right_and_the_statement_marked()
     });
 }
 
+/// The clock is put forward inside one quarter hour, and back by as much three hours later.
+#[test]
+fn a_small_step_of_the_clock_is_found_though_its_gap_was_folded() {
+    let (mut life, from) = (Life::new(1), 2 * DAY + 6 * HOUR + 2);
+    life.live(0..from, usual);
+    for end in from + 1..=WEEK {
+        life.live_unseen(end - 1..end, usual);
+        life.home.sample_after(60_000, (ORIGIN + end + if end <= from + 180 { 6 } else { 0 }) * 60_000);
+    }
+    let statement = life.state(0..WEEK, night_or_day).unwrap();
+    assert!(life.spread_minutes(&statement) >= 180, "{statement:?}");
+}
+
 #[test]
 fn a_band_needs_twelve_and_a_half_hours() {
     at_both_lengths(|minutes| {
@@ -294,10 +307,10 @@ fn sessions_are_an_hour_apart() {
     });
 }
 
-/// One gap in every eight minutes fills a page's places before its time is up.
+/// With a gap in every eight minutes, the period's last quarter hour has two, and 11 other minutes.
 #[test]
 fn in_a_folder_only_the_gaps_themselves_are_spread() {
-    for (every, days, last_step) in [(20, 66, 15), (8, 13, 5)] {
+    for (every, days, last_step) in [(20, 66, 15), (8, 66, 11)] {
         let (mut life, period) = (Life::new(1), (days - 1).min(31) * DAY);
         life.home.flash.0.borrow_mut().has_room = true;
         for from in (0..days * DAY).step_by(every as usize) {
@@ -313,16 +326,27 @@ fn in_a_folder_only_the_gaps_themselves_are_spread() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: gaps-fill-profile")]
 fn a_missed_minute_in_every_twenty_does_not_overwrite_the_start_of_a_month() {
     let mut life = Life::new(1);
-    for from in (0..31 * DAY).step_by(20) {
+    for from in (0..38 * DAY).step_by(20) {
         life.live(from..from + 9, usual);
         life.live_unseen(from + 9..from + 11, usual);
         life.live(from + 11..from + 20, usual);
     }
     let statement = life.state(0..31 * DAY, |_| 0).unwrap();
     assert_eq!(figures(&statement.import), true_figures(0..31 * DAY, 1, |_| 0));
-    assert!(life.spread_minutes(&statement) < 14 * DAY, "{statement:?}");
-    assert!(life.spread_minutes(&statement) < 10 * DAY, "known issue: gaps-fill-profile");
+    // A gap after the period marks its last quarter hour, which has a gap of its own.
+    assert_eq!(life.spread_minutes(&statement), 2 * 31 * DAY / 20 + 13);
+}
+
+#[test]
+fn a_statement_says_whether_its_meter_has_a_ratio() {
+    for has_ratio in [false, true] {
+        let mut life = Life::new(15);
+        life.home.config.has_ratio = has_ratio;
+        life.home.reboot(&life.world);
+        life.live(0..WEEK, usual);
+        let statement = life.state(0..WEEK, night_or_day).unwrap();
+        assert_eq!((statement.has_ratio, statement.carried), (has_ratio, 0));
+    }
 }
