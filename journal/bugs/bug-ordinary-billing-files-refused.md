@@ -13,3 +13,5 @@
 **Test.** `prices_may_come_newest_first_and_with_a_row_twice`, `a_display_may_have_decimals_and_no_export`, and `figures_that_cannot_be_right_settle_nothing_and_say_why`, which no longer expects 9.5 to be refused.
 
 **Cost.** Recording a row takes as long as writing its meter's invoice.
+
+**Attack.** An internal review found two misreadings that the fix had brought. `10.000` to `12.016` between commas, which had been refused as not whole, became 2 kWh. Such figures are refused again, unless the closing one shows that the point is decimal. And empty export cells took a solar home's credit away, so they are refused once the meter has stated any export. Both tests above have those cases.

@@ -8,7 +8,7 @@ use crate::moves::Moves;
 use crate::rows::Column::{self, Number, Optional, Sparse, Text};
 use crate::rows::{self, BadRow};
 use crate::store::{Enrolments, Entry, Period, Store, Writer, checksum, list, signed};
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::TryStreamExt;
 use gridsum_billing::Decimal;
@@ -33,6 +33,7 @@ const COLUMNS: [Column; 8] = [
     Sparse("closing_export"),
     Optional("ratio"),
 ];
+const EXPORT: usize = 3;
 const RATIO: usize = 7;
 pub(crate) const TABLE: &str = "CREATE TABLE displays
     (meter BIGINT NOT NULL, opened TEXT NOT NULL, closed TEXT NOT NULL, import_kwh BIGINT NOT NULL,
@@ -62,19 +63,20 @@ pub struct Recorded {
 pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::Result<Recorded> {
     let (days, mut given) = (Days::of(store).await?, Vec::new());
     let mut bad = rows::read(path, COLUMNS, |line, cells| {
-        given.push((line, Display::parse(cells, &days)?, !cells[RATIO].is_empty()));
+        given.push((line, Display::parse(cells, &days)?, [cells[RATIO], cells[EXPORT]].map(str::is_empty)));
         Ok(())
     })?;
     let meters = Vec::from_iter(given.iter().map(|(_, display, _)| display.meter));
     store.catch_up().await?;
     let (known, moves, periods) =
         (store.enrolments(&meters).await?, Moves::of(store, &meters).await?, store.periods().await?);
-    let (scaled, mut writer) = (with_ratio(store, &meters).await?, store.level_writer().await?);
+    let ([scaled, exporting], mut writer) =
+        (with_ratio_and_export(store, &meters).await?, store.level_writer().await?);
     let (mut held, mut good) = (HashMap::<_, Vec<Display>>::new(), Vec::new());
     for display in select(writer.sql(), &format!("meter IN ({})", list(meters))).await? {
         held.entry(display.meter).or_default().push(display);
     }
-    for (line, display, has_ratio) in given {
+    for (line, display, [lacks_ratio, lacks_export]) in given {
         let (meter, held) = (Label(display.meter), held.entry(display.meter).or_default());
         let why = match held.iter().find(|it| it.opened < display.closed && display.opened < it.closed) {
             _ if !known.contains_key(&meter.0) => format!("meter {meter} was never enrolled"),
@@ -82,7 +84,10 @@ pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::
                 "meter {meter} has other figures for {} to {}; --undo forgets those, given their own row",
                 other.opened, other.closed
             ),
-            None if !has_ratio && scaled.contains(&meter.0) => format!(
+            None if lacks_export && exporting.contains(&meter.0) => {
+                format!("meter {meter} has stated export, so the row needs its figures")
+            }
+            None if lacks_ratio && scaled.contains(&meter.0) => format!(
                 "meter {meter} has a ratio; give it in a column `ratio`, or 1 there if these figures are multiplied already"
             ),
             None if !display.is_long_or_whole(&known[&meter.0], &moves, &periods)? => format!(
@@ -107,25 +112,33 @@ pub async fn record_displays(store: &Store, path: &Path, undo: bool) -> anyhow::
     if let Some(period) = periods.last().filter(|_| !undo) {
         let settlement = Settlement::open(store, Some(period.first_day)).await?;
         for (line, display) in &good {
-            let why = settlement.judge(display).await?.why_refused();
+            let why = settlement
+                .judge(display)
+                .await
+                .context("the rows are recorded, but cannot be checked")?
+                .why_refused();
             unused.extend(why.map(|why| BadRow::new(path, *line, why.into())));
         }
     }
     Ok(Recorded { good: good.len(), bad, unused })
 }
 
-/// Those of these meters of which any statement says that they have a ratio. Transformers outlast a swap.
-async fn with_ratio(store: &Store, meters: &[MeterId]) -> anyhow::Result<HashSet<MeterId>> {
+/// Those of these meters of which any statement has a ratio, and those of which any has export. Transformers and
+/// solar panels outlast a swap.
+async fn with_ratio_and_export(store: &Store, meters: &[MeterId]) -> anyhow::Result<[HashSet<MeterId>; 2]> {
     let sql = format!(
         "SELECT statement FROM statements WHERE period IN (SELECT period FROM periods) AND meter IN ({})",
         list(meters.iter().copied())
     );
-    let all = sqlx::query_scalar::<_, Vec<u8>>(AssertSqlSafe(sql)).persistent(false).fetch(store.pool());
-    let scaled = |bytes: Vec<u8>| {
-        let signed = wire::decode_versioned::<SignedStatement>(&bytes).ok();
-        std::future::ready(Ok(signed.filter(|it| it.statement.has_ratio).map(|it| it.statement.meter)))
-    };
-    Ok(all.try_filter_map(scaled).try_collect().await?)
+    let mut all = sqlx::query_scalar::<_, Vec<u8>>(AssertSqlSafe(sql)).persistent(false).fetch(store.pool());
+    let (mut scaled, mut exporting) = (HashSet::new(), HashSet::new());
+    while let Some(bytes) = all.try_next().await? {
+        if let Ok(SignedStatement { statement, .. }) = wire::decode_versioned(&bytes) {
+            scaled.extend(statement.has_ratio.then_some(statement.meter));
+            exporting.extend(statement.export.iter().any(|it| it.kwh > 0).then_some(statement.meter));
+        }
+    }
+    Ok([scaled, exporting])
 }
 
 impl Display {
@@ -144,17 +157,18 @@ impl Display {
         if days.start.duration_until(days.end).as_hours() >= 24 * DAYS_MIN {
             return Ok(true);
         }
-        let mut ends = moves.days(self.meter);
+        // Each event's day, and the last on which its display may be said to be read.
+        let mut events = Vec::from_iter(moves.days(self.meter).into_iter().map(|day| day..=day));
         for at in
             rows.keys().into_iter().flat_map(|(_, it)| [it.start, it.end]).filter(|&it| it < Interval::MAX)
         {
             if let Some(period) = periods.iter().rfind(|it| it.calendar.first <= at) {
-                // The key may have changed on the evening before.
                 let day = period.start(at).in_tz(&period.calendar.time_zone)?.date();
-                ends.extend([day, day.tomorrow()?]);
+                events.push(day..=day.tomorrow()?);
             }
         }
-        Ok(ends.contains(&days.start) && ends.contains(&days.end))
+        Ok(events.iter().any(|it| it.contains(&days.start))
+            && events.iter().any(|it| it.contains(&days.end) && days.start < *it.start()))
     }
 
     fn parse(cells: [&str; 8], days: &Days) -> Result<Self, String> {
@@ -182,6 +196,14 @@ impl Display {
 /// Each figure is cut short to whole kWh after the ratio, so that rows which follow each other add up.
 fn moved(opening: &str, closing: &str, ratio: Decimal) -> Result<u64, String> {
     let [from, to] = [number(opening, "a number of kWh", 0)?, number(closing, "a number of kWh", 0)?];
+    // A misread figure would settle a silent meter's bill, so the usual guess at a decimal mark is not enough here.
+    let is_doubtful = |it: Decimal| it.scale() == 3 && (Decimal::ONE..Decimal::ONE_THOUSAND).contains(&it);
+    if is_doubtful(to) || (is_doubtful(from) && to.scale() == 0) {
+        return Err(
+            "a figure like 1.234 may be in thousands; write it without that mark, or with a fourth decimal"
+                .into(),
+        );
+    }
     let cannot = format!("one display cannot go from {opening} to {closing}");
     if to < from {
         let zeros = "0".repeat(from.trunc().to_string().len());

@@ -182,6 +182,7 @@ fn figures_that_cannot_be_right_settle_nothing_and_say_why() {
         ("6,2025-11-03,0,0,2025-11-08,9,0", "6 days or more"),
         ("6,2025-11-03,0,0,2025-11-03,9,0", "a later day"),
         ("6,2025-11-03,0,0,2025-11-09,9 kWh,0", "is not a number of kWh"),
+        ("6,2025-11-03,10.000,0,2025-11-09,12.016,0", "may be in thousands"),
         ("6,2025-11-03,-1,0,2025-11-09,9,0", "is not a number of kWh"),
         ("6,2025-11-03,0,,2025-11-09,9,4", "both figures of export"),
         ("6,2025-11-03,,0,2025-11-09,9,0", "`opening_import` needs a value"),
@@ -749,8 +750,9 @@ fn a_row_beside_a_blank_statement_is_believed_as_far_as_the_class_allows_in_thei
 #[test]
 fn a_display_may_have_decimals_and_no_export() {
     let town = town(None, &[("Harbour", 1..4)]);
-    weeks(&town);
-    let _office = town.open_office();
+    let [.., c] = weeks(&town);
+    town.send(&town.open_office(), [statement(&c, 1, WEEK, |_| -100)]);
+    assert!(record(&town, 1, "", "1,2025-10-27,120,,2025-11-03,220,").contains("has stated export"));
     let rows = "1,2025-10-27,120.0,3.0,2025-11-03,220.0,5.0\n2,2025-10-27,120.9,,2025-11-03,220.4,NULL";
     record(&town, 0, "", rows);
     town.write("more.csv", &format!("{}\n3;2025-10-27;120,9;;2025-11-03;220,4;", HEADER.replace(',', ";")));
@@ -771,7 +773,9 @@ fn a_row_of_a_few_days_settles_a_households_or_a_devices_only_stay() {
     town.send(&town.open_office(), [stated(&a, 1), stated(&b, 1), stated(&a, 2)]);
     town.write("moves.csv", "meter,day\n1,2025-11-04\n1,2025-11-07\n");
     town.run(0, "moves moves.csv");
-    assert!(record(&town, 1, "", "1,2025-11-04,0,0,2025-11-06,72,0").contains("6 days or more"));
+    for slip in ["1,2025-11-04,0,0,2025-11-06,72,0", "2,2025-11-07,0,0,2025-11-08,72,0"] {
+        assert!(record(&town, 1, "", slip).contains("6 days or more"));
+    }
     record(&town, 0, "", "1,2025-11-04,0,0,2025-11-07,72,0\n2,2025-11-04,0,0,2025-11-07,72,0");
     assert_eq!(billed(&town, 1, 1), "apportioned 150 0, apportioned 72 0 settled, apportioned 450 0");
     assert!(billed(&town, 2, 1).contains("display 112 0 settled"), "{}", billed(&town, 2, 1));
