@@ -34,13 +34,14 @@ Every cutoff is now safe for a meter that asks, so no new one is refused. A cere
 
 The doubling had a cause that the design had missed. A nonce must be tied to an uptime that the meter was *told*: one that is reckoned from the clock can be put ahead, which lowers the ceiling. `poll_transmit` has no uptime, and with one sample an interval the last is 450 s old. So such a meter first asks any short question, and draws its nonce when the answer tells it the uptime.
 
-**It took 3.7 KB of the Cortex-M0's flash, which was not there.** Eighteen options of the compiler gave under 300 bytes each. The list of symbols showed that the `blake3` crate unrolls its compression twice, in 14 KB. That target now has `small_blake3.rs`, which loops over the round that the prover has already, and is tested against the crate.
+**It took 3.7 KB of the Cortex-M0's flash, which was not there.** Some fifteen options of the compiler gave under 300 bytes each. The list of symbols showed that the `blake3` crate unrolls its compression twice, in 14 KB. That target now has `small_blake3.rs`, which loops over the round that the prover has already, and is tested against the crate. A report there takes 87 million instructions, and took 69. To keep the crate and leave fresh times out of that board instead gave 256,016 bytes, which is still 2,064 over its limit. With `small_blake3.rs` it has 247,360.
 
 ## What an internal review found
 
 | finding | what became of it |
 |---|---|
-| A node that answers only once its clock is confirmed waits for reports that wait for it. | It answers whenever its plain time is not 0. |
+| A node that answers only once its clock is confirmed waits for reports that wait for it. | It is enough that `f` peers' clocks agree. |
+| The time that a node keeps while its wall clock has jumped ahead is only a lower bound, since its machine may have stood still. Beside two liars it gave a ceiling that was hours too low. This was found after the first version had been built. | It gives no fresh time meanwhile. |
 | A ceiling that is not stored loses readings of `submit` while operators are paused. | It is in the file `floor`. |
 | Drawing nonces anew starves slow links. | One is kept until no answer to it could date a reading. |
 | Two near liars answer first. | The meter asks until the reading is dated, and a gateway until three times lie within 2 s. |

@@ -1,6 +1,6 @@
 # idle-restart-shows-load: a restart just after an idle interval shows one bit of the load
 
-**A limit.** If the source shows no power, whoever can restart the meter's process without a boot, in the interval after one in which the home moved no energy, can learn whether it has since used over 1.1 kWh. That reading is then missing, and a statement may be marked. Let nobody outside the home restart the program.
+**A limit.** If the source shows no power every minute, whoever can restart the meter's process without a boot, in the interval after one in which the home moved no energy, can learn whether it has since used over 1.1 kWh. That reading is then missing, and a statement may be marked. Let nobody outside the home restart the program.
 
 **How it showed.** It is what is left of [marks-show-load](bug-marks-show-load.md). A power cut does not do it, since that interval has no reading in any case.
 
@@ -24,6 +24,6 @@ In 31,653 random freezes with up to three restarts at the thaw, 12,680 had a rea
 The order in which a real folder writes the sample and the records was only read. A crash between the two leaves the older sample, which hides no leap.
 
 **Judged again.** An independent reading [did not uphold this as a limit at first](../limits-judged-again.md#not-upheld), and names a fix to try. That is the next paragraph.
-**Fixed in part.** If the source shows a power of 20 W at most at the end of an idle interval, and no register has lagged, that interval is no longer taken for a freeze. `it_shows_nothing_if_the_power_has_shown_that_the_home_was_idle` fails without that. A reader that freezes with its power at 0, and still gives signs of life, now has a thaw at a restart believed as far as a running one would.
+**Fixed in part.** If samples come every minute at least, with a power of 20 W at most at the end of an idle interval, and no register has lagged, that interval is no longer taken for a freeze. `it_shows_nothing_if_the_power_has_shown_that_the_home_was_idle` fails without that. A reader that freezes with its power at 0, and still gives signs of life, now has a thaw at a restart believed as far as a running one would.
 
 **Upheld as a limit** by an independent review. That is for sources without a power only.

@@ -11,7 +11,6 @@
 | `submit --interval` and `request` | none: the caller says which interval the energy is of |
 | `submit` and `gridsum_post` | as for a clock, but from the call. The meter cannot know when the energy was measured. |
 | the uptime stands still between a reading and the word on the time that dates it, as in a virtual machine that is frozen | that long. It takes control of the machine. [A suspend is counted](bug-suspend-dates-reading.md). |
-| an operator's machine stood still just before its node restarted, so that it signs a time that is behind, beside two liars | that long, under a long cutoff, and until the meter's ceiling is renewed. That is a third fault. |
 | `run --file` | none: a recording's own times stand for the uptime |
 | three operators' clocks are ahead, or their keys are stolen while the meter still takes them to be in charge | none. That is a third fault. |
 

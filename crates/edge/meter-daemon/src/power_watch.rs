@@ -18,7 +18,7 @@ const LATE_MOVES_MAX: u8 = 3;
 const UNSEEN_W: f64 = 25_000.0;
 /// A register's last movement may have been so old when it was seen.
 const AGE_MS_MAX: u64 = 30_000;
-/// Between samples that are further apart, the power says too little of a rise.
+/// Between samples that are further apart, the power says too little of what the registers should have done.
 const DENSE_MS_MAX: u64 = 60_000;
 /// A register that has moved by no more than this has no step that could pass for a leap.
 const FINE_WH_MAX: f64 = 100.0;
@@ -128,8 +128,9 @@ impl PowerWatch {
         let flow_wh = flow_w.abs() as f64 * span_ms as f64 / MS_PER_HOUR;
         seen.shown_wh += flow_wh;
         let lags = |it: &Register| it.uncounted_wh > UNCOUNTED_WH_MAX && it.uncounted_ms > self.patience_ms;
+        let is_dense = sample.uptime_ms.wrapping_sub(seen.sampled_ms) <= DENSE_MS_MAX;
         let is_lagging = seen.registers.iter().any(lags);
-        let is_outrun = seen.is_outrun(sample, self.patience_ms) && !is_lagging;
+        let is_outrun = seen.is_outrun(sample, self.patience_ms) && is_dense && !is_lagging;
         for ((register, wh), own_w) in seen.registers.iter_mut().zip(values_wh).zip([flow_w, -flow_w]) {
             if wh != register.wh {
                 seen.is_distrusted &= lags(register);
@@ -152,7 +153,7 @@ impl PowerWatch {
             None if seen.is_distrusted || seen.late_moves >= LATE_MOVES_MAX => Power::Uncounted,
             None if is_outrun => Power::Outrun,
             None => match (seen.power, seen.shown_wh <= STEP_WH) {
-                (Some((w, _)), is_idle) if w.unsigned_abs() <= STARTING_W.unsigned_abs() => {
+                (Some((w, _)), is_idle) if is_dense && w.unsigned_abs() <= STARTING_W.unsigned_abs() => {
                     Power::Quiet { is_idle }
                 }
                 (Some(_), true) => Power::Idle,
@@ -194,7 +195,7 @@ impl Seen {
             self.has_agreed |= rise_wh > 0.0 && rise_wh <= FINE_WH_MAX.min(shown_wh + UNCOUNTED_WH_MAX);
             is_outrun |= rise_wh > 2.0 * shown_wh + UNSEEN_W * hours;
         }
-        is_outrun && had_agreed && gap_ms <= DENSE_MS_MAX
+        is_outrun && had_agreed
     }
 
     /// Whether this power flows the other way than the last.

@@ -835,14 +835,16 @@ fn under_a_cutoff_of_six_hours_no_later_energy_is_signed_in_time_to_count() {
     }
 }
 
-/// The clock is ten minutes behind, and each answer is held back for as long, so that it fits the clock when it comes.
+/// The clock is 150 s behind, and each fresh time is held back for 100 s, so that it nearly fits the clock when it comes.
 #[test]
 fn nor_is_it_if_a_true_answer_is_held_back() {
     let mut life = life_with_cutoff(ROUTES[1], SIX_HOURS_MS);
     life.run(close(3) + 100_000, honest);
     life.restart();
-    life.behind_ms = 600_000;
-    life.run(close(8), |it| Some((if is_for_time(&it) { 600_000 } else { 0 }, it.honest)));
+    life.behind_ms = 150_000;
+    life.run(close(8), |it| {
+        Some((if matches!(it.request, Request::FreshTime { .. }) { 100_000 } else { 0 }, it.honest))
+    });
     assert!(life.device.meter().reading(6).is_some() && life.left.keys().all(|&it| it <= 3));
 }
 

@@ -74,6 +74,12 @@ impl<E: Runtime> WorkerClock<E> {
         self.trust.read().vouched_ms(reading)
     }
 
+    /// See [`Trust::present_ms`].
+    pub fn present_ms(&self) -> Option<UnixMs> {
+        let reading = self.read();
+        self.trust.read().present_ms(reading)
+    }
+
     pub fn monotonic_ms(&self) -> MonotonicMs {
         gridsum_clock::unix_ms(self.context.current()).saturating_add_signed(self.hook.skipped_ms())
     }

@@ -152,6 +152,11 @@ impl Trust {
         }
     }
 
+    /// The same, if it is an upper bound too. A wall clock that is ahead of it may be right, since the machine may have stood still.
+    pub fn present_ms(&self, now: ClockReading) -> Option<UnixMs> {
+        Some(self.vouched_ms(now)).filter(|&it| it > 0 && now.wall_ms.saturating_sub(it) <= CLOCK_STEP_MS_MAX)
+    }
+
     /// Whether the wall clock is being followed.
     pub fn believes(&self, now: ClockReading) -> bool {
         self.trusted.is_some() && self.time(now) == now.wall_ms

@@ -76,6 +76,14 @@ fn a_jump_is_ignored_though_two_liars_confirm_it_and_four_more_clocks_show_it() 
 }
 
 #[test]
+fn a_machine_that_may_have_stood_still_vouches_for_no_upper_bound() {
+    let worker = Worker::running();
+    let now = |ahead_ms| ClockReading { wall_ms: TRUE_MS + 1000 + ahead_ms, monotonic_ms: 1000 };
+    assert_eq!(worker.trust.vouched_ms(now(3_600_000)), TRUE_MS + 1000);
+    assert_eq!([0, 3_600_000].map(|it| worker.trust.present_ms(now(it))), [Some(TRUE_MS + 1000), None]);
+}
+
+#[test]
 fn a_corrected_clock_is_believed_as_soon_as_three_peers_confirm_it() {
     let mut worker = Worker::default();
     assert_eq!(worker.run(-60_000, 1), Some(-60_000));
