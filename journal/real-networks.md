@@ -18,7 +18,7 @@ The next address starts after 250 ms. The race includes the greeting, where ther
 An address that has taken the call has 2 s to itself. With 250 ms, every meter on a cellular link would have paid for two TLS handshakes.
 A greeting's error is not held back by a silent address for more than 2 s, since a gateway finds its wrong clock by the error of TLS.
 
-The race first had no memory. An internal review pointed out that a balancer which ends TLS itself, and then says nothing or 502, wins every time. So an address at which an upload or a meter's request fails, or is given up after 10 s, goes to the end of its name's list.
+The race first had no memory. An internal review pointed out that a balancer which ends TLS itself, and then says nothing or 502, wins every time. So an address at which an upload or a meter's request fails, or is given up after 10 s with none answered yet, goes to the end of its name's list.
 `a_balancer_before_a_dead_server_wins_only_the_first_race` tests that.
 
 Two libraries take no stream:

@@ -95,7 +95,13 @@ impl Dialer {
                     .map_err(io::Error::other)?,
             )
         };
-        Ok(Connection { http2, http1: Arc::new(http1), has_failed: Arc::default(), has_rivals })
+        Ok(Connection {
+            http2,
+            http1: Arc::new(http1),
+            has_failed: Arc::default(),
+            has_answered: Arc::default(),
+            has_rivals,
+        })
     }
 
     /// Also says whether the protocol is HTTP/2, if TLS has settled that.
@@ -128,6 +134,7 @@ pub struct Connection {
     http2: Option<http2::Connection>,
     http1: Arc<http1::Pool>,
     has_failed: Arc<AtomicBool>,
+    has_answered: Arc<AtomicBool>,
     /// Whether the name has other addresses.
     has_rivals: bool,
 }
@@ -139,6 +146,7 @@ impl Connection {
         let response = self.send_in_either(request, body).await;
         // These are a proxy's words for a server that it cannot reach.
         let is_dead_end = |it: &Response<Body>| matches!(it.status().as_u16(), 502 | 504);
+        self.has_answered.fetch_or(response.is_ok(), Relaxed);
         verdict.has_failed = Some(response.as_ref().map_or(true, is_dead_end));
         response
     }
@@ -162,7 +170,8 @@ impl Connection {
     }
 }
 
-/// Holds a request that fails against its address, or one that is dropped after a long wait.
+/// Holds a request that fails against its address, or one that is dropped after a long wait for the first answer. Later ones may
+/// only be queueing.
 struct Verdict<'a> {
     connection: &'a Connection,
     began: Instant,
@@ -171,7 +180,8 @@ struct Verdict<'a> {
 
 impl Drop for Verdict<'_> {
     fn drop(&mut self) {
-        if self.has_failed.unwrap_or_else(|| self.began.elapsed() >= STALL) {
+        let is_mute = || self.began.elapsed() >= STALL && !self.connection.has_answered.load(Relaxed);
+        if self.has_failed.unwrap_or_else(is_mute) {
             self.connection.has_failed.store(true, Relaxed);
             dial::demote(self.connection.http1.address);
         }
