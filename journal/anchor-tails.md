@@ -49,6 +49,10 @@ An internal review read the design before it was built, and found no second vote
 
 Reading the code afterwards, it found a way to a second vote. Pieces that go ahead of a write can arrive without it, and among them a certificate with the node's own unanchored vote. The recovered node would send that on, and could then vote the other way. So a certificate comes back only if the cell names the own vote in it, which also covers a hacked anchor that keeps refused pieces.
 
+## How it was tried
+
+Beyond the seeds in the tests, 312 more of five plans in which a node loses its disk kept every promise. With the votes left out of the new journal, the judge saw a second vote in 5 seeds of 8. The tests of certificates fail without their rule. The recovery of votes was not played on real processes.
+
 ## Cost
 
 Seven nodes and their anchors shared five cores of a busy machine, with folders in memory. 40,000 meters sent through relays within 10 s. Release programs of cc2582cd took turns with the same plus only this change, four runs each, and all passed `gridsum-lab check`.

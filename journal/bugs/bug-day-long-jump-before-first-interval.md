@@ -16,7 +16,7 @@
 
 An internal review found that the probation must end for the inherited time too. Otherwise a true correction and a restart would refuse readings for 15 minutes.
 
-**Test.** The expected failure demanded that the *time* stay, which the test above forbids. With that review's consent, `a_jump_into_the_first_interval_ends_no_admission_unless_a_quarter_of_the_meters_report` replaces it, and demands the outcome. `a_probation_outlasts_restarts_until_the_first_interval_is_known_to_have_come` has the restarts.
+**Test.** The expected failure demanded that the *time* stay, which the test above forbids. With that review's consent, `a_jump_into_the_first_interval_ends_no_admission_unless_a_quarter_of_the_meters_report` replaces it, and demands the outcome. `a_probation_outlasts_restarts_until_the_first_interval_is_known_to_have_come` has the restarts. Both fail without the fix.
 
 **Cost.** After a true correction, a first interval with under a quarter of the meters is up to 15 minutes late.
 
