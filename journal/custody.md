@@ -75,6 +75,24 @@ On real processes, 250,000 meters in a sharp burst beside two liars overloaded a
 | custody, no padding | 4.5 | 46 s | 10.5 s | 246 |
 | custody, padded to 480 | 3.2 | 27 s | 0.4 s | 193 |
 
+A release build is not overloaded by the same meters, and there **the gain has a price beside liars.** These are single runs on four cores of a busy machine, where the core-seconds of a calm run varied by a fifth. Each saved every reading, and passed `gridsum-lab check`. *Old* is cc2582cd.
+
+| case | meters | nodes | datagrams a reading | receipts in seconds: median, 99%, last | nodes' core-seconds |
+|---|---|---|--:|---|--:|
+| 100,000, calm | old | old | 1.00 | 0.6, 0.8, 0.9 | 36 |
+| | old | new | 1.00 | 0.6, 0.8, 0.9 | 37 |
+| | new | new | 1.00 | 0.6, 0.8, 0.9 | 30 |
+| 250,000, sharp | old | old | 2.23 | 7, 10, 11 | 76 |
+| | new | new | 1.00 | 7, 10, 12 | 76 |
+| the same beside two liars | old | old | 3.31 | 13, 23, 58 | 100 |
+| | new | old | 3.32 | 10, 20, 54 | 101 |
+| | old | new | 3.24 | 12, 26, 78 | 112 |
+| | new | new | 2.27 | 19, 54, 81 | 144 |
+| | new | new, again | 1.91 | 14, 32, 77 | 122 |
+
+The cause of the slower receipts was not found. The new liars are worse than the old: a meter that is shown five tags and no receipt waits out the stated backlog, and timed junk beside a notice or a cut group still pushes the receipt out.
+Two things are worth trying first. A meter in custody that meets one silence still gives way until the cutoff. And each of its parked polls is forwarded, even if another relay has sent the receipt.
+
 ## For whoever writes the meter's single sender
 
 - `coap::observe_custody` writes the request, and `CustodyTag::verify` gives an `Outlook`. A new counter draws all the tags again.
