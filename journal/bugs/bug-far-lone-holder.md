@@ -46,7 +46,7 @@ A larger first request was weighed again. It sends no duplicates, but still take
 
 **What is left.** With more than 8,192 such reports, none is pushed, since that is a late burst which peers have too. An operator 2 s away has seen no pass of anything from its last 4 s, so that also happens while over 2,000 ordinary reports a second are still coming at the cutoff. It then fares as before. The bench has no TCP, and the push was not played on real far links.
 
-**Tests.** `of_hundreds_that_reached_only_an_operator_two_seconds_away_all_count` was the expected failure, and now has 3,000 too. `a_peer_may_send_only_so_much_unasked_only_near_the_cutoff_and_from_its_own_share` has the bounds.
+**Tests.** `of_hundreds_that_reached_only_an_operator_two_seconds_away_all_count` was the expected failure, and now has 3,000 too. `a_peer_may_send_only_so_much_unasked_only_near_the_cutoff_and_from_its_own_share` has the bounds. `so_they_do_if_it_was_held_back_for_another_round_at_the_cutoff` has a push that must wait.
 Two tests that withhold a batch's ids now drop pushes too, or their fault would no longer strike. An internal review checked that, and their assertions are unchanged.
 
 **Cost.** Up to 2.8 MB to each far peer, and from it, in an interval.

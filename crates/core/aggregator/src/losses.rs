@@ -15,6 +15,10 @@ use std::collections::BTreeMap;
 pub(crate) struct Losses {
     /// When the present wait began.
     waiting_since: Option<Uptime>,
+    /// Whether other rounds have held up this one's fetching during that wait.
+    was_held_up: bool,
+    /// Whether a wait has had to be repeated for that reason. The round is then held back from no peer any more.
+    pub is_urgent: bool,
     /// When [`Self::further_holders`] looks next, and whom it has named so far.
     next_search: Uptime,
     asked: BTreeMap<Key, OperatorSet>,
@@ -24,6 +28,11 @@ impl Losses {
     /// Starts the wait again, because another report has just been found to be gone.
     pub fn postpone(&mut self) {
         self.waiting_since = None;
+    }
+
+    /// Notes that the holders may not have been asked, or their replies not checked, for the sake of another round.
+    pub fn note_held_up(&mut self) {
+        self.was_held_up = true;
     }
 
     /// The peers to ask for a lost report, though their lanes mention only its rival. Each is named once.
@@ -60,6 +69,10 @@ impl Losses {
                 && table.may_fail_or_lose(cx.me, table.slot(key))
         };
         let lost: Vec<_> = table.keys().filter(is_lost).map(|key| table.slot(key)).collect();
+        if std::mem::take(&mut self.was_held_up) {
+            self.is_urgent |= !lost.is_empty();
+            return Vec::new();
+        }
         cx.counters.declared_lost += lost.len() as u64;
         lost.chunks(BATCH_ENTRIES_MAX).map(|slots| Body::Lost(slots.to_vec())).collect()
     }
@@ -82,5 +95,18 @@ mod tests {
             losses.review(&table, &mut cx)
         });
         assert_eq!((declared, cx.counters.declared_lost), ([vec![], vec![], vec![Body::Lost(vec![3])]], 1));
+    }
+
+    #[test]
+    fn a_round_that_was_held_up_waits_once_more_and_is_then_held_back_by_none() {
+        let (mut losses, mut table, mut cx) = (Losses::default(), Table::new(METERS), context());
+        let key = table.intern(&entry(3, 1));
+        table[key].passes.insert(cx.me);
+        losses.note_held_up();
+        let declared = [0, LOSS_REVIEW_MS, LOSS_REVIEW_MS, 2 * LOSS_REVIEW_MS].map(|now| {
+            cx.clock.set(now);
+            (losses.review(&table, &mut cx).len(), losses.is_urgent)
+        });
+        assert_eq!(declared, [(0, false), (0, true), (0, true), (1, true)]);
     }
 }

@@ -248,6 +248,21 @@ fn of_hundreds_that_reached_only_an_operator_two_seconds_away_all_count() {
     }
 }
 
+#[test]
+fn so_they_do_if_it_was_held_back_for_another_round_at_the_cutoff() {
+    let mut bench = Bench::new(&[50 + 3_000]);
+    bench.far = (7, 2_000);
+    bench.send_own_numbers(0..50);
+    bench.run_until(CUTOFF_MS - 20);
+    bench.send(&Vec::from_iter((50..3_050).map(|meter| bench.report(meter, 1))), &[7]);
+    for (held_back, until_ms) in [(ALL, 1_000), (&[], 10_000)] {
+        let round = bench.node(7).round.as_mut().expect("it is up");
+        round.hold_back(held_back.iter().copied().map(Operator).collect());
+        bench.run_until(CUTOFF_MS + until_ms);
+    }
+    assert_eq!(bench.finish().statements[0].counted, 3_050);
+}
+
 /// Operator 7 alone gets 30 reports. Its messages are held back during each of these times, which count from the close,
 /// and then all come at once. Returns how many of the 30 count, and how long after the cutoff operator 1 has the totals.
 fn close_with_silences(silences: &[std::ops::Range<u64>]) -> (u64, u64) {

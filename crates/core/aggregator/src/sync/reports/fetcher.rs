@@ -156,9 +156,13 @@ impl ReportFetcher {
         owing.filter(|peer| self.yields[peer.index()].last_fresh.is_some_and(is_recent)).collect()
     }
 
-    /// Whether some peer is not asked for what it owes, for the sake of another round.
-    pub fn is_held_back(&self, state: RoundState, cx: &Context) -> bool {
-        state.held_back.iter().any(|peer| self.wanted.get(peer.index()).is_some_and(|it| it.len() > few(cx)))
+    /// Whether some peer is not asked for what it owes, for the sake of another round, or a reply has long waited for a core.
+    pub fn is_held_up(&self, state: RoundState, cx: &Context) -> bool {
+        self.at_the_cores.first().is_some_and(|&(_, came)| cx.now() >= came + 2 * cx.tuning.retry_ms)
+            || state
+                .held_back
+                .iter()
+                .any(|peer| self.wanted.get(peer.index()).is_some_and(|it| it.len() > few(cx)))
     }
 
     /// Strikes the reports that have come off the debts that stop a lane, which may let it go on. So they are off those of

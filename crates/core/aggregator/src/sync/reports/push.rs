@@ -6,6 +6,7 @@
 use crate::message::{FETCH_REPORTS_MAX, PUSH, PUSHES_MAX};
 use crate::sync::{Local, Statuses};
 use crate::{Key, Owner, Task, Uptime};
+use gridsum_protocol::OperatorSet;
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -13,8 +14,8 @@ pub(in crate::sync) enum Pusher {
     #[default]
     BeforeTheEnd,
     /// By then, a near peer will have said that it has so many batches of this operator's lane. It asks for what it lacks.
-    Due(Uptime, u32),
-    Done,
+    /// These peers have yet to be looked at. One that is held back must wait.
+    Due(Uptime, u32, OperatorSet),
 }
 
 impl Pusher {
@@ -22,17 +23,21 @@ impl Pusher {
     pub fn tick(&mut self, tasks: &mut VecDeque<(Owner, Task)>, statuses: &Statuses, local: &Local) {
         let Local { table, cx, .. } = local;
         let own = local.lanes.lane(cx.me);
-        let batches = match *self {
+        let (batches, free) = match self {
             Self::BeforeTheEnd if own.has_ended() => {
-                return *self = Self::Due(cx.now() + cx.tuning.retry_ms, own.head().batches);
+                return *self =
+                    Self::Due(cx.now() + cx.tuning.retry_ms, own.head().batches, cx.others().collect());
             }
-            Self::Due(at, batches) if cx.now() >= at && local.state.stage.takes_part() => batches,
+            Self::Due(at, batches, peers) if cx.now() >= *at && local.state.stage.takes_part() => {
+                let free = OperatorSet(peers.0 & !local.state.held_back.0);
+                peers.0 &= !free.0;
+                (*batches, free)
+            }
             _ => return,
         };
-        *self = Self::Done;
         let is_behind =
             |peer: &_| statuses.latest(*peer).is_some_and(|it| it.heads[cx.me.index()].batches < batches);
-        let far = statuses.alive(cx).iter().filter(|peer| !local.state.held_back.contains(*peer));
+        let far = statuses.alive(cx).iter().filter(|peer| free.contains(*peer));
         let far = Vec::from_iter(far.filter(is_behind));
         if far.is_empty() {
             return;

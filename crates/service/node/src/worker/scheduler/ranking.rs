@@ -63,11 +63,15 @@ impl Ranking {
         let is_in_time = |it: &Demand| now < it.cutoff.saturating_add(PUBLISHING_MS.min(it.interval_ms));
         self.rounds.entry(interval).or_insert((Class::Backlog, demand)).1 = demand;
         let is_overloaded = self.is_overloaded(report_time);
+        let has_missed = |it: &Demand| now >= it.cutoff.saturating_add(PUBLISHING_MS);
+        // A worker that has restarted in an overload must come to the same order as its peers. A pause leaves one round behind.
+        let behind = || self.live().filter(|it| it.has_bulk && !is_in_time(it));
+        let is_lasting = is_overloaded && behind().count() > 1 && behind().any(has_missed);
         for (class, it) in self.rounds.values_mut() {
-            let may_finish =
-                (it.has_bulk || it.has_honest_supplier) && now < it.cutoff.saturating_add(PUBLISHING_MS);
+            let may_finish = (it.has_bulk || it.has_honest_supplier) && !has_missed(it);
             *class = match *class {
                 _ if it.is_published => Class::Published,
+                _ if is_lasting => Class::Live,
                 _ if is_in_time(it) && it.is_late => Class::Late,
                 _ if is_in_time(it) => Class::Live,
                 Class::Live if may_finish || is_overloaded => Class::Live,
@@ -80,9 +84,13 @@ impl Ranking {
         self.rounds.remove(&interval);
     }
 
+    fn live(&self) -> impl DoubleEndedIterator<Item = &Demand> {
+        self.rounds.values().filter(|(class, _)| *class == Class::Live).map(|(_, it)| it)
+    }
+
     /// Whether live rounds wait for cores, or for links, that are too slow for the newest whole interval.
     fn is_overloaded(&self, report_time: Duration) -> bool {
-        let live = || self.rounds.values().filter(|(class, _)| *class == Class::Live).map(|(_, it)| it);
+        let live = || self.live();
         let Some(newest) = live().rfind(|it| it.cutoff <= self.now) else { return false };
         let (fitting_s, missing) =
             (FITS * newest.interval_ms as f64 / 1e3, newest.meters.saturating_sub(newest.admitted));

@@ -51,6 +51,19 @@ fn in_an_overload_of_the_cores_or_the_links_the_oldest_goes_first_until_that_is_
 }
 
 #[test]
+fn a_worker_that_restarts_in_an_overload_turns_to_the_oldest_once_two_live_rounds_have_fallen_behind() {
+    let mut ranking = Ranking::default();
+    let firsts = [10, 12, 15, 16, 17].map(|minute| {
+        for interval in 0..=minute / 5 {
+            let it = Demand { is_late: interval < 2, has_bulk: true, ..demand(interval) };
+            ranking.note(minute * MINUTE, interval, it, Duration::from_millis(450));
+        }
+        (0..3).min_by_key(|it| ranking.rank(*it)).unwrap()
+    });
+    assert_eq!(firsts, [2, 2, 2, 2, 0]);
+}
+
+#[test]
 fn a_round_that_opens_late_goes_before_the_backlog_and_after_one_that_opened_in_time() {
     let mut ranking = Ranking::default();
     for (interval, is_late) in [(0, true), (1, true), (2, false)] {
