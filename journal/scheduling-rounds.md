@@ -35,13 +35,47 @@ Deadline first is a row of dominoes at 1.5 times the capacity: each round is dis
 
 ## Figures
 
-In the stall above, the live interval had its totals 15 s after its cutoff, and the last delayed one came 78 s after the return, against 126 s. In the overload five of eight intervals were published. Each is one run.
+Seven nodes and 60,000 meters ran as real processes, on a machine whose other cores were busy, with a load of up to 460. So runs of one build differ by a quarter or more. Each cell has every run that was finished.
+*New meters* are those that [wait on custody](custody.md).
+
+**The stall.** Three operators are down for eleven intervals of 13 s, and the nodes share two cores.
+
+| | the live interval, after its cutoff | from the return to the last total | a returning node's memory |
+|---|--:|--:|--:|
+| cc2582cd | 109 and 145 s | 126 and 162 s | 620 to 685 MB |
+| the ranking and the queue alone | 28 s | 155 s | 420 MB |
+| and waiting rounds tick less | 15 s | 78 s | 420 MB |
+| **as it is now,** with new meters | 19.5 s | 92 s | 430 MB |
+| the same, but [oldest first](../experiments/oldest-first.patch) | 53 s | 70 s | 425 MB |
+
+**The overload.** Eight intervals of 16 s, and the nodes share one core, which manages one in about 25 s. A run ends after 300 s.
+
+| | intervals published | at, in s |
+|---|--:|--:|
+| cc2582cd | 0 | |
+| the ranking and the queue alone | 4 | 45, 104, 217, 290 |
+| and waiting rounds tick less | 5 | 29, 99, 203, 249, 294 |
+| a later build, with old meters | 4 | 61, 124, 224, 277 |
+| **as it is now,** with new meters | 2 | 100, 242 |
+| the same, but oldest first | 3 | 65, 150, 224 |
+
+Oldest first is the same order in an overload, and cleared the stall's backlog sooner in its one run. But its live interval waits for every old one, and at full size would miss its deadline. So the live one goes first.
+
+**In the simulator,** with cores half used and jobs that take time, the live interval has its totals 0.3 s after its cutoff after stalls of 3 and 11 intervals, 1.2 s beside a liar and an empty disk, and 5.7 s after a whole notice. Eleven delayed intervals take 89 s, for work of 74. At twice the capacity, ten intervals come at 100% of the cores' pace.
+
+### What was missed
+
+- **An overload keeps its totals coming, but at 17 to 42% of what the core can check, and not 80%.** The order is right, and the checks get only a tenth of the core. Sockets and relaying outrank them, and waiting meters send 22 datagrams a reading. Receipts then take so long that each is asked for three to eight times, at seven signatures each. The lab's meters were also near the end of their own core.
+  To stop relaying repeated questions in an overload changed nothing in one run, which was cut short. What is left to try is to shed repeats at the socket, before their tickets are checked. The simulator has no polls, so it does not show this.
+- **The live interval takes 15 to 20 s on real processes, and not 5.** On shared cores its checks yield to the other nodes' waiting rounds.
+- **The backlog clears in about twice the time of its work.** A delayed interval took 2.7 to 3.4 s once little else ran, so one and a half times twelve of those and 10 s would be 60 to 70 s.
+- **The promise check's `backlog-3` broke B15 in its one run,** with totals up to 71 s after a cutoff. Its size was a guess at half a core, and by the growing fleet below it is more than that core carried that day. It has not been changed, or run again. No run of `backlog-12` or `backlog-wiped` was finished.
 
 ## What we got wrong
 
 - **Idle rounds took the cores.** With the order right, the backlog cleared more slowly than before: 155 s against 126. Jobs had a quarter of the processor. The rest went to 84 waiting rounds, each with 50 ticks and 60 statuses a second. From 20 s after its cutoff a round now ticks ten times a second, and repeats an unchanged status twice. With little else changed, that gave 78 s.
 - **Each report was fetched nearly three times.** A peer had 250 ms before another was asked, and that ran out while its reply waited for a core. The simulator showed it: 99 s for work of 74, and 89 s once mended.
-- **The interval that the outage had cut in two went before the live one,** since both were in time. Its fetching cost the live one 15 s, in which that one's meters polled. Hence the rank for rounds that open late.
+- **The interval that the outage had cut in two went before the live one,** since both were in time. Hence the rank for rounds that open late. Its gain did not show on real processes, where other changes and the machine's load came with it.
 
 An internal review of the design found these before it was built:
 
@@ -51,10 +85,21 @@ An internal review of the design found these before it was built:
 - Late replies could pile up without bound, and a backlog that yields to any open round would have had the low priority for good.
 - A share does not replace the one job out of turn that [a lagging holder](bugs/bug-slow-holder-answers-too-late.md) gives each peer.
 
+A second review read the code, and found three more. One liar could put off another's declaration of loss for good, by staying held back: such a round now waits once more, and is held back from nobody. A node that restarted in an overload ranked the old rounds last, and its peers first: once two live rounds have fallen behind, and one has missed its deadline, all go oldest first. And a push that was held back was never sent.
+
 ## The warning
 
 A worker's *load* is the largest of three shares: the time of its checks, and that of its whole process, against the time from a close to its deadline or the next close; and its own lag after the cutoff against 60 s. It shows the median of five intervals.
 Checks alone would miss sockets and receipts, which are half of the cost. Processor time alone would miss other programs. The time to the totals would blame a node for its peers' faults. Links and memory are not in it.
+
+`scripts/growing-fleet` adds a tenth to the meters in each interval. In one run, with seven nodes and their meters on one core:
+
+| meters | 6,500 | 7,900 | 9,600 | 11,600 | 15,400 | 16,900 |
+|---|--:|--:|--:|--:|--:|--:|
+| load, as the interval began | 11% | 61% | 77% | 94% | 129% | 133% |
+| totals, after the cutoff | 1 s | 1 s | 12 s | 10 s | 49 s | late |
+
+The alert came six intervals before the first late total. But until the shared core was full, each node took it for its own, and thought that it could carry 47,000.
 
 ## Tests that changed
 
