@@ -52,5 +52,6 @@ So a key's stretch between two of another is *put off* if one row spans it, and 
 ## Results
 
 Every earlier test of displays passed unchanged on the first build. The random households have a fourth kind of town, with swaps that are put off and devices on benches, and the former program fails all three of its seeds. They also demand that the periods' separate runs add up to a device's register, whichever displays are read.
+`the_same_for_many_more_households` passed with each of the seeds 100 to 299 for the three earlier kinds of town. The fourth was played only with 43 of those, for want of time.
 
 A guess is still a guess: with gaps at both ends and no row for either neighbour, the longer gap takes the difference. A slip that a shared statement, a gap or unstated time can explain is believed until another row contradicts it. All such invoices are marked.
