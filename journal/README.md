@@ -195,6 +195,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [What is written twice](repeats.md): the limiters and windows that were merged or kept, and distinct types.
 - [The manual](the-manual.md): nine pages from nineteen, and where the rest went.
 - [One harness](one-harness.md) for real processes.
+- [Where things stood at cc2582cd](where-things-stood-at-cc2582cd.md): the earlier targets beside their figures.
 - [What changed before the anchor](changes-before-the-anchor.md): the long changelog of version 0.3.0, and [its sequel](changes-up-to-cc2582cd.md).
 - [A trial of the manual](manual-trial.md): how far a model got with the packages and the manual alone.
 - [Where the manual contradicted itself, and what shortening it dropped](contradictions-resolved.md).

@@ -55,7 +55,7 @@ These steps hold for earlier builds too. Read them all first. Then stop changes 
 
 ## What the fixes since 3acd3b40 cost
 
-These add to the steps above. Each bug's entry has its own cost, and [the journal](where-things-stand.md#what-the-fixes-cost-at-two-million-meters) has the runs with two million meters.
+These add to the steps above. Each bug's entry has its own cost, and [the journal](where-things-stood-at-cc2582cd.md#what-the-fixes-cost-at-two-million-meters) has the runs with two million meters.
 
 | what | cost |
 |---|---|

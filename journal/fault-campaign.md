@@ -464,7 +464,7 @@ The first two rows are of that commit, and the next three name theirs. The rest 
 | `scripts/test` | every test that this page names, but the firmware's | All pass. |
 | `scripts/firmware` | the firmware's, in an emulator | All pass. |
 | [`tests/promises/run`](../tests/promises/README.md) | real processes that fail under load, judged from the wire | [All 130 cases](promise-check.md#all-130-cases-on-the-rebuilt-data-path) were played with seed 0, spread over three builds up to b8f8705c, and 13 with a fresh seed. After the last fixes only `liars`, `liars-haul` and `relayed-busy` were played, and they kept every rule. No saved reading was lost, no total was wrong, and no two differed. One found on-time readings left out, and one counted meters without a receipt; both are fixed. **Four cases broke a rule that is not mended.** In one, totals were late: five nodes first started within an interval, while two were away. In three, faulty relays cost a mesh's meters over half of their time. [Without anchors](promise-check.md#all-104-cases-with-seed-701), an older build gave two totals beside two liars, after a resumed machine, three restored ones or an early spare. |
-| `gridsum-lab simulate`, `scripts/mutants` | fresh seeds; planted bugs | Of 20,000 fresh seeds on b25503ae, one failed, by [a late receipt](bugs/bug-copy-gives-liars-second-turns.md), which is now fixed. On a4440235, 2,000 more passed, and seeds caught 62 of the 67 mutants. [Direct tests catch the others](where-things-stand.md#not-run). |
+| `gridsum-lab simulate`, `scripts/mutants` | fresh seeds; planted bugs | Of 20,000 fresh seeds on b25503ae, one failed, by [a late receipt](bugs/bug-copy-gives-liars-second-turns.md), which is now fixed. On a4440235, 2,000 more passed, and seeds caught 62 of the 67 mutants. [Direct tests catch the others](where-things-stood-at-cc2582cd.md#not-run). |
 | `scripts/campaign` | every fault and lie, with 50,000 meters | At e8343995, [99 of the 380 runs](fault-campaign.md#on-version-03-after-the-fixes) were played, on all four paths, with one worker and with three, and every scenario at least twice. No saved reading was lost, and no total was wrong. 96 passed. **Three missed the deadline,** by up to 41 s, while five runs shared nine cores. One of them also left out 150 unsaved readings that were sent in the last 3 s. Each passed when played once more with fewer beside it. Earlier, through relays, two of 46 runs failed on a machine whose disk was busy: restarts took up to 18 s, and on-time readings were told `late`. At a4440235, [three runs that kill five or more](fault-campaign.md#on-a-busy-disk) passed on a disk that was kept busy. |
 | `scripts/full-links` | links that are too slow for their burst | All 12 runs passed on version 0.2. The three through relays pass on version 0.3. Still narrower, [links](earlier-performance.md#links-that-are-too-narrow) met the deadline, but lost some dying meters' readings. |
 | separate machines | two million meters, with liars and power cuts | No saved reading was lost, and no total was wrong. [Ten independent runs](fault-check-relayed.md) of the sharp burst pass `gridsum-lab check`. So do [three more](fault-check-relayed.md#again-after-the-slower-ticks-the-slices-and-the-mirror) on the later code, though in one of them a fault came before any receipt. With the power cut to all seven across the cutoff, totals came after 15 s. |

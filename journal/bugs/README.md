@@ -452,6 +452,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [approval-outlives-plan](bug-approval-outlives-plan.md): an approval of planned swaps put a district's keys in the utility's van.
 - [at-once-ends-no-overlap](bug-at-once-ends-no-overlap.md): `roster change --at-once` did nothing if the row had been adopted already.
 - [at-once-is-forgotten](bug-at-once-is-forgotten.md): a stolen key's row got an overlap when a later change carried it on.
+- [bad-line-holds-up-swaps](bug-bad-line-holds-up-swaps.md): one bad line held up a followed file's dated swaps.
 - [blank-node-checks-old-roster](bug-blank-node-checks-old-roster.md): a node that is catching up can vouch for meters that it has not checked.
 - [blank-node-disowns-swapped-meters](bug-blank-node-disowns-swapped-meters.md): wiped nodes disowned meters that had long been swapped.
 - [busy-notice-shortens-lead](bug-busy-notice-shortens-lead.md): just after three changes, a swap's overlap begins too late for an early visit.
@@ -496,6 +497,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [restore-revives-approvals](bug-restore-revives-approvals.md): a restore brought back an approval that had been taken back.
 - [roster-files-misread](bug-roster-files-misread.md): `roster sync` took four kinds of file wrongly.
 - [rotation-cuts-swap-short](bug-rotation-cuts-swap-short.md): a rotation's handover ended a planned swap's overlap.
+- [rounded-id-on-dated-line](bug-rounded-id-on-dated-line.md): a rounded id on a lone dated line removed a meter at once.
 - [sat-out-interval-refuses-district](bug-sat-out-interval-refuses-district.md): a stuck interval that was sat out could have a safe district refused.
 - [scattered-depot-meters](bug-scattered-depot-meters.md): a few disowned meters in each of many districts filled the pool.
 - [second-stolen-key-waits](bug-second-stolen-key-waits.md): a second stolen key in a busy notice waits for a turn.
@@ -622,11 +624,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ## Bills and the office
 
-### Open
-
-- [display-lacks-ratio](bug-display-lacks-ratio.md): the guide for displays left out the ratio.
-- [gaps-fill-profile](bug-gaps-fill-profile.md): with short intervals, frequent gaps shorten what a meter remembers.
-
 ### Limits
 
 - [last-bench-day-takes-share](bug-last-bench-day-takes-share.md): a meter's last day before its enrolment takes a share of its next statement.
@@ -657,6 +654,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [display-ends-mark-too-soon](bug-display-ends-mark-too-soon.md): a display that was read during a forgotten dip let its return be billed as exact.
 - [display-ignored-after-carry](bug-display-ignored-after-carry.md): true displays were refused where a statement carried a blank stay past a move.
 - [display-ignored-at-a-move](bug-display-ignored-at-a-move.md): a display settled nothing where a statement covered a move.
+- [display-lacks-ratio](bug-display-lacks-ratio.md): the guide for displays left out the ratio.
 - [display-read-before-new-key](bug-display-read-before-new-key.md): a true display was refused if it was read at a move, hours before the key changed.
 - [display-wrong-at-a-swap](bug-display-wrong-at-a-swap.md): a swap on a period's last or first day billed some hours twice, or not at all.
 - [district-change](bug-district-change.md): moved meters gave false losses and verdicts.
@@ -679,6 +677,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [gap-hides-leap-in-parts](bug-gap-hides-leap-in-parts.md): a leap in parts is billed as exact if a gap follows its fall.
 - [gap-moves-past-short-stay](bug-gap-moves-past-short-stay.md): gaps at both ends of a short stay made true displays be refused.
 - [gaps-called-fraud](bug-gaps-called-fraud.md): honest gaps were called fraud.
+- [gaps-fill-profile](bug-gaps-fill-profile.md): with short intervals, frequent gaps shorten what a meter remembers.
 - [hacked-meter-skews-estimates](bug-hacked-meter-skews-estimates.md): one meter moved its neighbours' estimates.
 - [heavy-use-makes-up-for-dip](bug-heavy-use-makes-up-for-dip.md): a busy home's use still made up for a dip that was crowded out.
 - [index-hides-means](bug-index-hides-means.md): one flipped bit in an index let two estimates show a neighbour's statement.
