@@ -220,7 +220,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A fresh attack on the deadline](fresh-attack-on-the-deadline.md): meters that send only to a far operator, and what found nothing.
 - [Attacking a report's way through a node](attacking-a-reports-way.md): kills, damaged logs and the upgrade in a burst, which lost nothing.
 - [An attack from outside](outside-attack.md): eight ways to stop a gateway, a node or a handover, and what closed them.
-- [Leads that have no test yet](finds-without-tests.md).
+- [Finds that have no test yet](finds-without-tests.md).
 - [The fault campaign](fault-campaign.md), its [results before the cutoff was exact](earlier-results.md), and [rare failures of the tests](rare-failures.md).
 - [The check of the promises](promise-check.md): real processes that fail under load, judged from the wire, after the fixes below.
 - [The promises under faults, through relays](fault-check-relayed.md): power cuts, lost disks and liars with two million meters, and six changes to the simulator's tests.

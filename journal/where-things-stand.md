@@ -14,14 +14,14 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 
 ## Bugs
 
-[40 are open](../docs/known-issues.md), of 73 at cc2582cd. The aim is 30. Of those 73, 25 are fixed, and 11 became limits that an internal review upheld. Three are new, and some 40 more were found and fixed. [The index](bugs/README.md) has each.
+[40 are open](../docs/known-issues.md), and two more have no test yet. There were 73 at cc2582cd, and the aim is 30. Of those 73, 25 are fixed, and 11 became limits that an internal review upheld. Three of the 40 are new, and some 30 more were found and fixed. [The index](bugs/README.md) has each.
 
 | must | state |
 |---|---|
 | The test of a wiped node passes 108 times of 108, with 36 at once. | 108 of 108, unchanged, on 5caf2fd8. [Tails and whole votes](anchor-tails.md). |
 | A reading is from its own interval, whatever the cutoff. | [New meters bound it on both sides](fresh-times.md). Old ones keep the fault at long cutoffs, and no cutoff is refused. [One case is open](bugs/bug-misdated-report-meets-stall.md), and the fix [caused another bug](bugs/bug-long-cutoff-needs-three.md). |
 | Each round checks its own roster, a renamed district keeps its totals, and a restore keeps allowances. | [Done](register-snapshots.md), if the registers [give both names](renaming-a-district.md). |
-| The seven faults of real networks. | [Fixed](real-networks.md). |
+| The seven faults of real networks. | [Fixed](real-networks.md). One more of their kind [is open](finds-without-tests.md). |
 | No energy is billed twice, for seeds 100 to 299. | [One rule of conservation](conserving-energy.md). All 200 pass, on builds from before the last changes to the rows' checks. |
 | A new class by every route; a new meter beside a handover; a handover with UDP blocked. | The first is done. [The second](bugs/bug-announced-file-loses-readings.md) and [the third](bugs/bug-blocked-udp-holds-handover.md) are fixed in part. |
 | The figures that people are shown. | Fixed, but that [a power cut must still mark a bill](power-cuts-mark-bills.md). |
@@ -98,5 +98,5 @@ Two old formats stay in the live protocol, since [confining them would split the
 - The whole promise check, the campaign, the fuzzers and the mutants. The simulator has had about 300 fresh seeds, all of anchors.
 - An upgrade of a running committee. The migrations have unit tests, and cc2582cd's meters were played against the new nodes.
 - Many of the new tests were not seen to fail without their fixes, above all those of networks, custody and the scheduler.
-- Each new design was attacked on paper before it was built, and by reading afterwards. @@TESTER@@
+- Each new design was attacked on paper before it was built, and by reading afterwards. On real processes there was only a short test of 6d60d3e3, with one worker: eight scenarios of 3,000 meters with wipes, rollbacks, stalls, liars and loss, and two records of clients under 48 faults. None broke a promise, but [they left a bug and two leads](finds-without-tests.md).
 - `.ci/run` skips the seven tests that need the public samples, unless `GRIDSUM_SAMPLES` is set. They passed on 5caf2fd8.
