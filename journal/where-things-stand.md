@@ -18,7 +18,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 
 | must | state |
 |---|---|
-| The test of a wiped node passes 108 times of 108, with 36 at once. | 108 of 108, unchanged, on 5caf2fd8. [Tails and whole votes](anchor-tails.md). |
+| The test of a wiped node passes 108 times of 108, with 36 at once. | **Missed: 107 of 108 on 5c04a172,** after 108 of 108 on 5caf2fd8. The test is unchanged, and [the failure](finds-without-tests.md#one-failure-of-the-wiped-nodes-test) looks like another cause. [Tails and whole votes](anchor-tails.md). |
 | A reading is from its own interval, whatever the cutoff. | [New meters bound it on both sides](fresh-times.md). Old ones keep the fault at long cutoffs, and no cutoff is refused. [One case is open](bugs/bug-misdated-report-meets-stall.md), and the fix [caused another bug](bugs/bug-long-cutoff-needs-three.md). |
 | Each round checks its own roster, a renamed district keeps its totals, and a restore keeps allowances. | [Done](register-snapshots.md), if the registers [give both names](renaming-a-district.md). |
 | The seven faults of real networks. | [Fixed](real-networks.md). One more of their kind [is open](finds-without-tests.md). |
@@ -85,7 +85,7 @@ Not begun: estimates in the feed, figures for dark districts, switched feeders, 
 |---|--:|--:|
 | words in the README | 1,000 | 740 |
 | words in the manual | 59,000 / 45,000 | just under 59,000 |
-| `scripts/test` on 8 cores, after the build, minutes | 10 | about ten, by its jobs' times on 32 cores |
+| `scripts/test` on 8 cores, after the build, minutes | 10 | 6.1, in one run |
 | the tests' cold build, core-minutes | fewer | 59, from 64, in one run each |
 | Rust and Python against cc2582cd | +5% / fewer | **+3.9%, with most of the work still to come** |
 | crates | about 30 | 39 |
@@ -98,5 +98,5 @@ Two old formats stay in the live protocol, since [confining them would split the
 - The whole promise check, the campaign, the fuzzers and the mutants. The simulator has had about 300 fresh seeds, all of anchors.
 - An upgrade of a running committee. The migrations have unit tests, and cc2582cd's meters were played against the new nodes.
 - Many of the new tests were not seen to fail without their fixes, above all those of networks, custody and the scheduler.
-- Each new design was attacked on paper before it was built, and by reading afterwards. On real processes there was only a short test of 6d60d3e3, with one worker: eight scenarios of 3,000 meters with wipes, rollbacks, stalls, liars and loss, and two records of clients under 48 faults. None broke a promise, but [they left a bug and two leads](finds-without-tests.md).
-- `.ci/run` skips the seven tests that need the public samples, unless `GRIDSUM_SAMPLES` is set. They passed on 5caf2fd8.
+- Each new design was attacked on paper before it was built, and by reading afterwards. On real processes there was only a short test of 6d60d3e3, with one worker: eight scenarios of 3,000 meters with wipes, rollbacks, stalls, liars and loss, and two records of clients under 48 faults. None broke a promise, nor did a third record on 5c04a172 with 15,602 reports, but [they left a bug and a lead](finds-without-tests.md).
+- `.ci/run` skips the seven tests that need the public samples, unless `GRIDSUM_SAMPLES` is set. They passed on 5c04a172.
