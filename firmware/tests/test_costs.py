@@ -4,7 +4,7 @@ import subprocess
 import tempfile
 
 import pytest
-from world import BUILT, HANDOVER_BYTES_MAX, M0, M4, World, boot, close, in_parallel, vector
+from world import BILLING, BUILT, HANDOVER_BYTES_MAX, M0, M4, World, boot, close, in_parallel, vector
 
 KB, M = 1024, 1_000_000
 
@@ -80,11 +80,11 @@ def test_the_smallest_processor_has_time_and_flash_to_spare(figure):
     figure("M0: instructions to make the report twice", longest(second, "transmit"), 150 * M, 100 * M)
     figure("M0: instructions to verify and note the receipt", longest(second, "datagram"))
     figure("M0: instructions from the boot to the first receipt", instructions(first))
-    figure("M0: stack at the peak", second[-1].stack_bytes)
 
 
-def test_ram_flash_and_instructions(figure):
-    with boot(world := World(20)) as meter:
+def through_two_handovers_and_a_reboot(image):
+    """The calls of the first interval and of the second, and the peaks of the heap and the stack."""
+    with boot(world := World(20), image=image) as meter:
         meter.run_through(21)
         first = meter.calls[:]
         meter.run_through(22)
@@ -96,11 +96,21 @@ def test_ram_flash_and_instructions(figure):
             meter.run_through(interval)
             assert interval in meter.saved() and world.reports[interval].pop()[1] == epoch
         contents = bytes(meter.flash)
-    with boot(world, contents) as again:
+    with boot(world, contents, image=image) as again:
         again.run_through(62)
         assert 62 in again.saved()
     heap = max(meter.calls[-1].heap_bytes, again.calls[-1].heap_bytes)
     stack = max(meter.calls[-1].stack_bytes, again.calls[-1].stack_bytes)
+    return first, second, heap, stack
+
+
+@pytest.mark.parametrize("image", [BILLING, M0], ids=lambda image: image.stem)
+def test_the_stack_holds_a_boot_after_handovers(image, figure):
+    figure(f"{image.stem}: stack at the peak", through_two_handovers_and_a_reboot(image)[-1], 18 * KB, 16 * KB)
+
+
+def test_ram_flash_and_instructions(figure):
+    first, second, heap, stack = through_two_handovers_and_a_reboot(M4)
     flash, static, set_aside = footprint(M4)
 
     figure("RAM at the peak, through two handovers and a reboot (bytes)", static + stack + heap, 96 * KB, 32 * KB)

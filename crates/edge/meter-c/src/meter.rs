@@ -7,7 +7,7 @@ use crate::storage::Flash;
 use crate::{GridsumAddress, GridsumConfig, GridsumEvent, GridsumStatus};
 use alloc::{boxed::Box, vec::Vec};
 use core::mem::MaybeUninit;
-use gridsum_meter::{Device, Entry, Loss, Meter, Reception, Sample, Transmit};
+use gridsum_meter::{Device, Entry, Loss, Meter, Network, Reception, Sample, Transmit};
 use gridsum_protocol::{Shared, wire};
 
 /// No datagram is longer, in either direction.
@@ -91,8 +91,13 @@ pub unsafe extern "C" fn gridsum_open(
 #[inline(never)]
 fn open_with(settings: Settings, entropy: [u8; 32]) -> Result<*mut GridsumMeter> {
     let Settings { meter, committee, network, flash } = settings;
-    let device = Device::new(Meter::open(flash, meter, Shared::new(committee))?, network, entropy);
-    Ok(Box::into_raw(Box::new(GridsumMeter { device, lent: Vec::new() })))
+    Ok(connect(Meter::open(flash, meter, Shared::new(committee))?, network, entropy))
+}
+
+/// Its frame is large, and must not lie on the stack while the stored committees are verified.
+#[inline(never)]
+fn connect(meter: Meter<Flash>, network: Network, entropy: [u8; 32]) -> *mut GridsumMeter {
+    Box::into_raw(Box::new(GridsumMeter { device: Device::new(meter, network, entropy), lent: Vec::new() }))
 }
 
 /// Frees the meter. It writes nothing, so a device may as well lose power. Null is allowed.
