@@ -68,9 +68,21 @@ Seven nodes and their anchors shared five cores of a busy machine, with folders 
 
 Only the bytes differ by more than the noise, which would hide 20% of CPU or 100 ms before the totals. At 4,000 readings a second, other lanes' tails are often short enough to go at once. In a large burst they are not, and by count the cost falls to 36 bytes. No large burst was timed.
 
+## One failure in 108
+
+On 5c04a172 the wiped node's test passed 107 times of 108, with 36 copies at once. Once it waited in vain for the node to sit its interval out, on a disk that took 24 s for a start.
+
+The test wiped the node once the log's folder was there. We guessed that the round makes that folder as it opens, and stopped the node before any report came. It sat out all the same: the folder comes with the first entry, so we had waited for the lane's end.
+The gap is from that entry to the record's note of it, some syncs later. A node that was stopped in it, in three runs of three, had said nothing and sat nothing out. The interval had its total, with all 60 readings, within a second of the cutoff. So the node was right and the test was wrong.
+
+The test now waits for the record's note, and kills both peers before it picks its interval. Its assertions and the moment of the wipe are the same, and an internal review found it as strict. That earlier moment can fall [before the cell's first write](bugs/bug-lost-log-without-cell.md), which was a bug.
+Of its siblings, one copies the disk once the folder is there, and then lets the log grow, so any copy is an old one. The one that fills a disk already waits for the record.
+
+**Totals 53 s after a wipe at a cutoff** were once seen beside two liars, and looked like a timeout. With the node not stopped, and nobody running `rejoin`, the same test took 41 s. That is the wait of a node that has not voted: a notice of 12 intervals, and up to 10 s until it next looks. It is [meant](../docs/protocol.md#recovering-a-lost-log), since the lane would end without the reports that were lost.
+
 ## What it still gets wrong
 
 - [An anchor that has had a break](bugs/bug-forgetful-anchor-waits.md) gives nothing back.
 - After `rejoin --accept-risk` a node can vote before its lane ends, and its cell forgets earlier votes. A later recovery is then no safer than that command.
 - [Recovery can still wait for another lane](bugs/bug-fork-blocks-recovery.md), if that has forked or its author has just died.
-- A node that is cut off for long enough fills the tails, after three million passes. Later batches are then unprotected until peers have them, also in the rounds after the heal while the old ones wait. Old pieces are not pushed out, since they may be the only copies for minutes, and a new one only for a moment.
+- A node that is cut off for long enough fills the tails, after three million passes. [The longest is then dropped](bugs/bug-stall-fills-tails.md), and its interval is unprotected until peers have those batches.

@@ -4,6 +4,7 @@ use crate::anchor::site_with_lasting_anchor;
 use crate::site::{Burst, Site, refusal, until};
 use crate::support::{expect, gridsum};
 use gridsum_client::now_ms;
+use gridsum_node::Participation;
 use gridsum_protocol::Interval;
 use gridsum_protocol::status::Status;
 use std::fs;
@@ -116,13 +117,13 @@ fn beside_an_absent_operator_a_reboot_on_an_intact_disk_needs_nobody() {
 #[test]
 fn beside_an_absent_operator_a_wiped_node_that_has_not_voted_rejoins_without_risk() {
     let (mut site, _anchor) = site_with_lasting_anchor();
-    site.nodes[1].kill();
-    let (interval, reports) = site.reports();
     // Two nodes cannot seal, so node 0 does not vote.
-    site.nodes[2].kill();
+    [1, 2].into_iter().for_each(|node| site.nodes[node].kill());
+    let (interval, reports) = site.reports();
     let pending = site.send(reports);
-    let log = site.nodes[0].folder.data().join(format!("store/ledger-{interval}"));
-    until("node 0 has a log", || log.exists().then_some(()));
+    // Until its record has the log, a node has said nothing, and has nothing to sit out.
+    let record = Participation::path(&site.nodes[0].folder.path().join("operator.key"), &site.committee, 0);
+    until("node 0 has noted a log", || Participation::demands_log(&record, interval).then_some(()));
     until("it is past the cutoff", || (now_ms() > site.committee.schedule().cutoff(interval)).then_some(()));
     wipe(&mut site, 0);
     [0, 2].into_iter().for_each(|node| site.nodes[node].start());

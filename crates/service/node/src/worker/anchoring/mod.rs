@@ -23,7 +23,7 @@ use crate::engine::voting_scheme;
 use crate::store::StoreError;
 use crate::store::votes::Journalled;
 use crate::tail::{Returned, TailKey};
-use gridsum_aggregator::Anchored;
+use gridsum_aggregator::{Anchored, Remembered};
 use gridsum_anchor::{Client, Item, Read, Stamp, Start, Topic};
 use gridsum_protocol::lane::{Batch, Head};
 use gridsum_protocol::{Interval, UnixMs, wire};
@@ -192,6 +192,11 @@ async fn read_vouched<E: Runtime>(
     None
 }
 
+/// Whether an interval's cell was never written. Nothing has then left the worker, though its record may have noted a log.
+fn shows_silence(read: &Read, interval: Interval) -> bool {
+    read.cell.version == 0 && read.floor <= interval
+}
+
 /// Has a round opened for an interval that is sat out, to fetch from peers all that the cell says was followed.
 ///
 /// Every ack rested on those batches, and the own lane is among them. With its votes too, the round cannot contradict itself.
@@ -210,7 +215,10 @@ pub(super) async fn follow<E: Runtime>(
     }
     let read =
         read_vouched(services, client, interval, opening).await.ok_or(Unfollowable::Unvouched(interval))?;
-    let cell = wire::decode_versioned::<Anchored>(&read.cell.content).ok();
+    let cell = match shows_silence(&read, interval) {
+        true => Some(Remembered::default().cell()),
+        false => wire::decode_versioned::<Anchored>(&read.cell.content).ok(),
+    };
     let cell = cell.ok_or(Unfollowable::Unvouched(interval))?;
     if !is_needed && !cell.has_votes() {
         return Ok(());

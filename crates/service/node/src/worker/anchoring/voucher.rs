@@ -7,7 +7,7 @@
 //! A machine that serves on the anchor's word may do that too, if its process finds the cell just as it wrote it.
 
 use super::whole::{READS_MAX, Sighting, Whole};
-use super::{Refill, Umpire, follow, permit, read_vouched};
+use super::{Refill, Umpire, follow, permit, read_vouched, shows_silence};
 use crate::worker::clock::MonotonicMs;
 use crate::worker::lives::{Clearance, committees};
 use crate::worker::supervisor::Withheld;
@@ -112,7 +112,7 @@ impl<E: Runtime> Voucher<E> {
                 && !anchor.silences.lock().contains_key(&interval)
                 && let Some(read) = read_vouched(&self.services, client, interval, opening).await
             {
-                anchor.silences.lock().insert(interval, read.cell.version == 0 && read.floor <= interval);
+                anchor.silences.lock().insert(interval, shows_silence(&read, interval));
             }
         }
     }

@@ -123,6 +123,19 @@ fn a_recovery_whose_write_is_refused_begins_again() {
     });
 }
 
+#[test]
+fn a_log_that_was_lost_before_its_cell_was_first_written_is_recovered() {
+    Runner::default().start(async |context| {
+        let Spare { scene, record, .. } = Spare::noted(context).await.0;
+        record.note(2, 1, 0).await.unwrap();
+        scene.wait(scene.committee.schedule().close(2) - scene.worker.now()).await;
+        assert!(scene.worker.sitting_out().contains(&2));
+        scene.worker.recover(2).await.unwrap();
+        scene.wait(2_000).await;
+        assert!(!scene.worker.sitting_out().contains(&2) && scene.worker.rounds.get(2).is_some());
+    });
+}
+
 /// The first is a late first start, or a machine that was restored to before its first. Neither is one of the faults.
 #[test]
 fn a_worker_that_sits_out_counts_as_a_lost_disk_only_if_its_record_shows_that() {
