@@ -68,10 +68,27 @@ impl Tails {
         }
         for (place, piece) in pieces {
             self.bytes -= self.pieces.remove(&(owner, topic, place)).map_or(0, |old| weight(&old));
-            if self.bytes + weight(&piece) <= BYTES_MAX - if place.track == 0 { 0 } else { RESERVED_BYTES } {
+            let most = BYTES_MAX - weight(&piece) - if place.track == 0 { 0 } else { RESERVED_BYTES };
+            if self.bytes > most {
+                self.make_room_for((owner, topic));
+            }
+            if self.bytes <= most {
                 self.bytes += weight(&piece);
                 self.pieces.insert((owner, topic, place), piece);
             }
+        }
+    }
+
+    /// Removes all but track 0 of the longest tail, unless that is the one in need. One of them must have a gap, and this way a
+    /// stalled round cannot keep out the live ones.
+    fn make_room_for(&mut self, needy: (Owner, Topic)) {
+        let mut lengths = BTreeMap::<_, usize>::new();
+        for (&(owner, topic, _), piece) in self.pieces.iter().filter(|((.., place), _)| place.track > 0) {
+            *lengths.entry((owner, topic)).or_default() += weight(piece);
+        }
+        let longest = lengths.into_iter().max_by_key(|(_, bytes)| *bytes).map(|(tail, _)| tail);
+        if let Some((owner, topic)) = longest.filter(|tail| *tail != needy) {
+            self.remove((owner, topic, Place { track: 1, number: 0 })..(owner, topic, Place::LAST));
         }
     }
 

@@ -208,3 +208,12 @@ fn tails_are_bounded_and_full_ones_keep_out_neither_a_write_nor_the_first_track(
     edit(&client, CELL, stamp, &[place(1, 60)], &[(place(1, 60), long)]).unwrap();
     assert_eq!(tail(&client, CELL), [place(0, 0), place(1, 60)]);
 }
+
+#[test]
+fn the_tail_of_a_stalled_round_makes_room_for_a_live_ones_and_keeps_its_first_track() {
+    let ((_, client), long, live) = (start(), TAIL_PIECE_BYTES_MAX, Topic::Interval(9));
+    let pieces = Vec::from_iter((0..60).map(|number| (place(1, number), long)).chain([(place(0, 0), 1)]));
+    edit(&client, CELL, Stamp::NONE, &[], &pieces).unwrap();
+    edit(&client, live, Stamp::NONE, &[], &[(place(1, 0), long)]).unwrap();
+    assert_eq!([tail(&client, CELL), tail(&client, live)], [[place(0, 0)], [place(1, 0)]]);
+}
