@@ -49,7 +49,9 @@ impl SignedTime {
     /// The same, or as a fresh one with this root.
     pub fn verify_with(&self, committee: &Committee, root: Option<&Hash>) -> Option<Operator> {
         let signed = digest(committee, self.time_ms, root);
-        committee.operator_of(&self.key).filter(|&it| committee.signed_by(it, &signed, &self.signature))
+        let all = || hash("gridsum/2 verified time", &[&signed.0, &wire::encode(self)]);
+        let holds = |by| committee.verify_once(all, || committee.signed_by(by, &signed, &self.signature));
+        committee.operator_of(&self.key).filter(|&it| holds(it))
     }
 }
 

@@ -51,6 +51,17 @@ impl<S: Storage> Meter<S> {
             (Some(clock_ms.wrapping_sub(uptime_ms)), Some((uptime_ms, clock_ms)));
     }
 
+    /// For a simulated meter, which takes no samples and whose uptime is the true time: says what that is, and when the
+    /// operators last told it, if they have.
+    #[cfg(feature = "std")]
+    #[doc(hidden)]
+    pub fn rehearse_time(&mut self, now: UnixMs, heard: Option<UnixMs>) {
+        self.note_clock(now, now);
+        self.dating.floor = heard.map(|time_ms| TimeFloor { time_ms, uptime_ms: time_ms });
+        self.dating.ceiling =
+            heard.map(|_| TimeCeiling { time_ms: now, uptime_ms: now, last: Interval::MAX });
+    }
+
     /// Whether a floor may not be enough, so that the time is asked for with a nonce.
     pub(crate) fn needs_fresh_times(&self, now: UnixMs) -> bool {
         let previous = self.previous().schedule();

@@ -31,6 +31,13 @@ pub trait Storage {
         false
     }
 
+    /// A report that was made beforehand, which is due at its `first_sent_ms`. It is for a process that plays many meters.
+    #[cfg(feature = "std")]
+    #[doc(hidden)]
+    fn prepared(&self, _: Interval) -> Option<&crate::Posted> {
+        None
+    }
+
     /// Is called with each verified receipt before its reading is marked as settled. A storage that has room may keep
     /// it.
     fn keep_receipt(&mut self, _: &Receipt) -> Result<(), StorageError> {

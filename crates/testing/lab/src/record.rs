@@ -91,8 +91,12 @@ pub struct OwnFigures {
     pub datagrams: DatagramCounts,
     /// Those of the hacked meters that have no row, which are in none of the figures above.
     pub hacked_datagrams: u64,
-    /// What meters on shared links sent and received for handovers and the time, which is in none of them either.
+    /// What whole meters sent and received for handovers and the time, which is in none of them either.
     pub upkeep_bytes: u64,
+    /// The part of that which fetched handovers and announcements, and did not just ask whether there were any.
+    pub handover_bytes: u64,
+    /// The datagrams that they sent for all that.
+    pub upkeep_datagrams: u64,
     /// How many of those meters had fetched and confirmed a handover by the end.
     pub followed_handover: usize,
     /// What each shared link was given, if anything.
@@ -125,6 +129,8 @@ impl std::ops::Add for OwnFigures {
             },
             hacked_datagrams: self.hacked_datagrams + other.hacked_datagrams,
             upkeep_bytes: self.upkeep_bytes + other.upkeep_bytes,
+            handover_bytes: self.handover_bytes + other.handover_bytes,
+            upkeep_datagrams: self.upkeep_datagrams + other.upkeep_datagrams,
             followed_handover: self.followed_handover + other.followed_handover,
             links: [self.links, other.links].concat(),
             gateways: [self.gateways, other.gateways].concat(),

@@ -25,6 +25,9 @@ pub struct Transport {
     /// Tell neither meters nor gateways of the scenario's shared links
     #[arg(long)]
     pub untold: bool,
+    /// Play every honest meter whole, as those on shared links are: with its outbox, and asking for the time and handovers
+    #[arg(long, conflicts_with_all = ["batched", "direct"])]
+    pub whole: bool,
     /// What happens to those datagrams.
     #[command(flatten)]
     pub lossy: Lossy,
@@ -39,9 +42,8 @@ impl Transport {
         network: impl FnOnce() -> Result<Network>,
     ) -> Result<Route> {
         let relayed = !self.batched && !self.direct && self.gateways.is_none();
-        let network = || {
-            network().map(|network| Network { relayed, untold: self.untold, lossy: self.lossy, ..network })
-        };
+        let Self { untold, whole, lossy, .. } = *self;
+        let network = || network().map(|network| Network { relayed, untold, whole, lossy, ..network });
         Ok(match (self.batched, links) {
             (true, []) => Route::Batched(batching),
             (true, _) => Route::Mixed(batching, network()?),

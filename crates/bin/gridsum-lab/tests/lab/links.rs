@@ -16,6 +16,17 @@ fn a_link_carries_its_own_district_and_no_other_even_where_meters_share_uploads(
     assert!((420..840).contains(&(links[0]["bytes_up"].parse::<u64>().unwrap() / 100)));
 }
 
+/// The checker sees to it that each held reading is told `late`, and that the live ones count.
+#[test]
+fn meters_that_were_cut_off_return_with_their_older_readings() {
+    let town = "--meters 200 --districts 1 --dying 0 --intervals 2 --interval-s 25 --cutoff-s 20";
+    let played = Played::generate(&format!("{town} --link-bytes 50000 --outage-s 0,25"));
+    played.run("--untold").check();
+    let outcomes = played.table("record/outcomes.csv");
+    let late = Vec::from_iter(outcomes.iter().filter(|row| row["outcome"] != "saved"));
+    assert!(late.len() > 70 && late.iter().all(|row| row["interval"] == "0" && row["outcome"] == "late"));
+}
+
 /// Plays 400 meters beside two liars, by the timetable that `gridsum mesh` gives for these options.
 fn play_the_plan(options: &str, path: &str) {
     let plan = expect(0, &mut gridsum(&format!("mesh --kbit-s 300 --sending even --json {options}")));

@@ -171,7 +171,7 @@ impl Committee {
         });
     }
 
-    /// Has the signatures of each short receipt verified once from now on, with a memory for so many groups. It is for a
+    /// Has the signatures of each short receipt, and signed times, verified once from now on, with a memory for so many groups. It is for a
     /// process that plays many meters.
     #[cfg(feature = "std")]
     pub fn remember_receipts(&self, groups: usize) {

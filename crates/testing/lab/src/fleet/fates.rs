@@ -4,10 +4,11 @@ use super::Fleet;
 use super::plan::{Manner, Send};
 use crate::clock::{Clock, Ms};
 use crate::record::Outcome;
+use foldhash::HashMap;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::receipt::Votes;
-use gridsum_protocol::{OperatorSet, Threshold, UnixMs};
+use gridsum_protocol::{OperatorSet, ReportId, Threshold, UnixMs};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,8 @@ pub(super) struct Fates {
     pub clock: Clock,
     /// One for each reading.
     fates: Vec<Mutex<Fate>>,
+    /// The reports that meters made themselves, for a later committee.
+    remade: Mutex<HashMap<usize, ReportId>>,
     /// Sends that have not started, or whose living meter still waits for an answer.
     pub unfinished: AtomicUsize,
     /// Single requests that have not ended.
@@ -38,6 +41,7 @@ impl Fates {
         Self {
             clock: Clock { zero: committee.schedule().first_close_ms },
             fates: fleet.readings.iter().map(|_| Mutex::default()).collect(),
+            remade: Mutex::default(),
             unfinished: fleet.sends.len().into(),
             unheard: 0.into(),
             saved: 0.into(),
@@ -67,6 +71,13 @@ impl Fates {
         *self.fates[send.reading].lock().sent_ms.get_or_insert(now)
     }
 
+    /// Notes which report a reading's answer was about.
+    pub fn name(&self, reading: usize, id: ReportId) {
+        if id != self.fleet.reports[reading].parcel.id() {
+            self.remade.lock().insert(reading, id);
+        }
+    }
+
     /// Notes how a send ended: with these verified votes, the last of which came at `time`.
     pub fn end(&self, send: Send, votes: Votes, time: UnixMs) {
         let threshold = self.committee.threshold();
@@ -93,19 +104,22 @@ impl Fates {
     /// What has become of each reading that was sent.
     pub fn outcomes(&self) -> impl Iterator<Item = Outcome> {
         let Fleet { readings, reports, .. } = &self.fleet;
-        readings.iter().zip(reports).zip(&self.fates).filter_map(|((reading, report), fate)| {
-            let (fate, close) =
-                (*fate.lock(), Clock { zero: self.committee.schedule().close(reading.interval) });
-            Some(Outcome {
-                meter: reading.meter,
-                interval: reading.interval,
-                wh: reading.wh,
-                report: report.parcel.id(),
-                sent_ms: close.at(fate.sent_ms?),
-                verdict: fate.verdict.map(|(verdict, time)| (verdict, close.at(time))),
-                ackers: fate.ackers,
-            })
-        })
+        let remade = self.remade.lock().clone();
+        readings.iter().zip(reports).zip(&self.fates).zip(0..).filter_map(
+            move |(((reading, report), fate), at)| {
+                let (fate, close) =
+                    (*fate.lock(), Clock { zero: self.committee.schedule().close(reading.interval) });
+                Some(Outcome {
+                    meter: reading.meter,
+                    interval: reading.interval,
+                    wh: reading.wh,
+                    report: remade.get(&at).copied().unwrap_or(report.parcel.id()),
+                    sent_ms: close.at(fate.sent_ms?),
+                    verdict: fate.verdict.map(|(verdict, time)| (verdict, close.at(time))),
+                    ackers: fate.ackers,
+                })
+            },
+        )
     }
 }
 

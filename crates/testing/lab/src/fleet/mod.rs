@@ -33,6 +33,7 @@ pub(crate) type Volley = (MeterId, Vec<(Operator, Vec<u8>)>);
 pub struct Fleet {
     /// That of the committee that the reports are for.
     keyset: Hash,
+    keys: Keys,
     readings: Vec<Reading>,
     /// One for each reading.
     reports: Vec<Signed>,
@@ -58,7 +59,14 @@ impl Fleet {
         let kind = format!("reports-{}-of-{}", part.index, part.count);
         let maker = Maker::with_terms(keys, terms)?;
         let reports = reports::prepare(&readings, &maker, cache.map(|cache| (cache, kind.as_str())))?;
-        Ok(Self { keyset: terms.keyset(), readings, reports, sends, links: Links::new(scenario).into() })
+        Ok(Self {
+            keyset: terms.keyset(),
+            keys,
+            readings,
+            reports,
+            sends,
+            links: Links::new(scenario).into(),
+        })
     }
 
     pub(crate) fn into_reports(self) -> Vec<Signed> {

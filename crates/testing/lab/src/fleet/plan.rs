@@ -14,6 +14,8 @@ pub(super) struct Send {
     /// A position among the readings.
     pub reading: usize,
     pub manner: Manner,
+    /// Whether it is an honest meter's only send for its interval.
+    pub is_plain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +36,9 @@ pub(super) fn plan(scenario: &Scenario, part: Part, threshold: Threshold) -> (Ve
     let (mut readings, mut sends) = (Vec::<Reading>::new(), Vec::new());
     for rows in rows.chunk_by(|a, b| (a.meter, a.interval) == (b.meter, b.interval)) {
         let first = readings.len();
+        let is_alone = rows.iter().filter(|row| row.behaviour != Behaviour::Forged).count() == 1;
         for row in rows {
+            let is_plain = is_alone && row.behaviour == Behaviour::Ok;
             let meter = scenario.meters[row.meter];
             let start_ms = scenario.script.close_ms(row.interval) + row.send_ms;
             act(row, threshold, |after_ms, wh, flaw, manner| {
@@ -44,7 +48,7 @@ pub(super) fn plan(scenario: &Scenario, part: Part, threshold: Threshold) -> (Ve
                     readings.push(wanted);
                     readings.len() - 1
                 });
-                sends.push(Send { at_ms: start_ms + after_ms, reading, manner });
+                sends.push(Send { at_ms: start_ms + after_ms, reading, manner, is_plain });
             });
         }
     }

@@ -1,6 +1,7 @@
 //! Making scenarios. The same recipe always gives the same files.
 
 mod loads;
+mod outage;
 mod population;
 
 use crate::clock::{Ms, ms_from_seconds};
@@ -9,6 +10,7 @@ use crate::scenario::{Behaviour, DistrictLink, Fault, Meter, Row, Scenario, Scri
 use anyhow::{Result, ensure};
 use gridsum_protocol::{Interval, Operator, OperatorSet, Threshold};
 use loads::Loads;
+use outage::Outage;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,10 +34,13 @@ pub struct Recipe {
     pub district_max: Option<usize>,
     /// Puts each district's meters on a shared link of this rate. Several rates are dealt out in turn, from the
     /// largest district, and 0 is no link.
-    #[arg(long, value_name = "KBIT_S", value_delimiter = ',')]
+    #[arg(long, value_name = "KBIT_S", value_delimiter = ',', group = "links")]
     pub link_kbit_s: Vec<f64>,
+    /// Or on one that carries this much for each of its meters between a close and its cutoff.
+    #[arg(long, value_name = "BYTES", group = "links")]
+    pub link_bytes: Option<u32>,
     /// Those links drop what would wait longer than this. Several are dealt out in the same way.
-    #[arg(long, value_name = "MS", value_delimiter = ',', default_value = "2000", requires = "link_kbit_s")]
+    #[arg(long, value_name = "MS", value_delimiter = ',', default_value = "2000", requires = "links")]
     pub link_queue_ms: Vec<u32>,
     /// Picks the meters, their readings and their behaviour.
     #[arg(long, default_value_t = 0)]
@@ -81,6 +86,9 @@ pub struct Recipe {
     /// Raises --dying, --hostile, --late and --silent until every behaviour appears in every interval.
     #[arg(long)]
     pub all_behaviours: bool,
+    /// Who is cut off for a while.
+    #[command(flatten)]
+    pub outage: Outage,
     /// Adds a fault, as in 'kind="kill", nodes=[3,6], at_s=2.5, until_s=40'. May be repeated.
     #[arg(long = "fault", value_name = "FIELDS")]
     pub faults: Vec<Fault>,
@@ -140,7 +148,15 @@ impl Recipe {
         let count = self.meters.unwrap_or(loads.homes().unwrap_or(10_000));
         let district_count = self.districts.unwrap_or((count / 250).clamp(4, 400).min(count));
         let (districts, meters) = population::make(self, count, district_count, &loads, rng)?;
-        let kinds = self.link_kbit_s.iter().cycle().zip(self.link_queue_ms.iter().cycle());
+        let mut rates = self.link_kbit_s.clone();
+        if let Some(bytes) = self.link_bytes {
+            rates = vec![0.0; district_count];
+            meters.iter().for_each(|it| rates[it.district] += f64::from(bytes));
+            rates
+                .iter_mut()
+                .for_each(|rate| *rate = (*rate * 8000.0 / script.cutoff_ms as f64).round() / 1000.0);
+        }
+        let kinds = rates.iter().cycle().zip(self.link_queue_ms.iter().cycle());
         let links = (0..district_count).zip(kinds).filter(|(_, (kbit_s, _))| **kbit_s != 0.0);
         let links = links
             .map(|(district, (&kbit_s, &queue_ms))| DistrictLink::new(district, kbit_s, queue_ms.into()));
@@ -170,6 +186,7 @@ impl Recipe {
                 }
             }
         }
+        self.outage.strike(&script, count, &mut rows, &mut ChaCha8Rng::seed_from_u64(!self.seed))?;
         Ok(Scenario { script, districts, meters, rows, links })
     }
 

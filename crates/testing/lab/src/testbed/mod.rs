@@ -140,6 +140,7 @@ impl Testbed {
         Network {
             relayed: false,
             untold: false,
+            whole: false,
             workers: self.sites.values().map(|site| Some(site.http.address())).collect(),
             slices: self.committee.slices(),
             gateways: self.gateways.addresses(),

@@ -44,10 +44,6 @@ impl Links {
         Self { links: scenario.links.iter().enumerate().map(link).collect(), of_meter: of_meter.collect() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.links.is_empty()
-    }
-
     pub fn of(&self, meter: MeterId) -> Option<&Link> {
         self.of_meter.get(&meter).map(|&number| &self.links[number as usize])
     }

@@ -25,6 +25,8 @@ pub struct Network {
     pub relayed: bool,
     /// Whether meters on a shared link lack the setting for it.
     pub untold: bool,
+    /// Whether all honest meters are played whole, and not only those on shared links.
+    pub whole: bool,
     /// The faults in force. The meters' end of each link acts them out, since a proxy for millions of datagrams
     /// would cost as much as the fleet, and lose some of its own.
     pub faults: watch::Receiver<Vec<Fault>>,
@@ -68,6 +70,7 @@ impl Network {
             gateways: Vec::new(),
             relayed: false,
             untold: false,
+            whole: false,
             faults,
             lossy: Lossy::default(),
         })

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// IPv4's and UDP's.
-const HEADER_BYTES: u64 = 28;
+pub(super) const HEADER_BYTES: u64 = 28;
 /// A delay holds no more than this for one thread. The rest is dropped and counted, as by a full router.
 const HELD_DATAGRAMS_MAX: usize = 4 << 20;
 
