@@ -233,6 +233,12 @@ def an_early_reading_is_left_out(it):
     it.relist(it.early(), 0)
 
 
+@breaks("BD1")
+def a_reading_is_lost_on_the_bad_day(it):
+    it.files.plan["musts"] = {"lost": 0}
+    it.relist(it.early(), 0)
+
+
 def dying(it, count):
     """A counted reading that reached only that many machines. It is made so, since not every town has one."""
     reading = it.early()
