@@ -68,7 +68,7 @@ The lock would be full at four million readings a second. The door has no thread
 | Keeping the backlog in memory | It takes 344 bytes a meter, to save about 0.15 µs. |
 
 So the report log has its old format, and a job still checks every report against its id. The data folder's format rose only for the write-ahead log.
-`tests/data/8f8c1c2c/upgrade.sh` kills seven old nodes after a burst and starts new ones: all 19,928 saved readings were counted.
+`tests/data/8f8c1c2c/upgrade.sh`, which bee6d361 still has, kills seven old nodes after a burst and starts new ones: all 19,928 saved readings were counted.
 
 ## Memory
 

@@ -37,6 +37,6 @@ HTTP errors are shown in words, so a gateway's `/v1/relay` and a node's uploads 
 ## What was run
 
 `tests/test_stored_files.py` restarts seven nodes from folders of 1bd5d95f. Its first version started six, which waited for ever: with no `RUNTIME_DIRECTORY` from before, each counts as rebooted and needs five peers. Hence "reboot no machine" in the steps.
-`tests/data/1bd5d95f/upgrade.sh` plays steps 1 to 6 on the real programs, with 52 meters, a node that tries too soon and one that is left behind.
+`tests/data/1bd5d95f/upgrade.sh`, which bee6d361 still has, plays steps 1 to 6 on the real programs, with 52 meters, a node that tries too soon and one that is left behind.
 In its one whole run, every receipt agreed with its list, nobody was accused, and 18 intervals of 4 s counted nothing. Readings that were under way at the shut-out were counted, but their meters got no receipts.
 Firmware shares the outbox's code, but no flash that an old image wrote has been tried. Nor has an upgrade with several workers.

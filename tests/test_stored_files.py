@@ -151,17 +151,6 @@ def carry_on(processes):
     for evidence in printed("evidence.json"):
         assert evidence in served(f"http://127.0.0.1:7401/v1/evidence?interval={evidence['interval']}").json()
 
-    # Only the first byte of a report of format 3 is looked at.
-    token = tomllib.loads(Path("gateway/tokens.toml").read_text())["1"]
-    upload = struct.pack("<BQ?HHB", 3, old, False, 1, 680, 3) + bytes(679 + 8)
-    for answer in (
-        requests.post("http://127.0.0.1:7400/v1/relay", b"\3\7" + bytes(56) + b"\3" + bytes(679), timeout=30),
-        requests.post(
-            "http://127.0.0.1:7421/v1/reports", upload, headers={"authorization": f"Bearer {token}"}, timeout=30
-        ),
-    ):
-        assert answer.status_code == 400 and "upgrade gridsum" in answer.text, answer.text
-
     schedule = tomllib.loads(Path(COMMITTEE).read_text())["terms"]["schedule"]
     new = int((time.time() - behind_s) * 1000 - schedule["first_close_ms"]) // schedule["interval_ms"] + 4
     reading = ["--dir", "meter1", "--wh", "7", "--interval", str(new)]

@@ -48,9 +48,6 @@ const PADDED_CUSTODY: &[u8] = &[0xed, CUSTODY_DELTA[0], CUSTODY_DELTA[1]];
 /// The marker and a deferral, which follow it.
 const AFTER_TAGS_BYTES: usize = 6;
 const PAYLOAD_MARKER: u8 = 0xff;
-/// The hint "malformed", in wire format 3. A meter of that format would take an error code, or an answer in today's
-/// format, for silence. This it reports, and at a gateway it then tries HTTP, where it is told in words to upgrade.
-const FORMAT_3_REFUSAL: [u8; 5] = [3, 2, 4, 0, 0];
 
 /// Writes a confirmable request that has one response. The token has at most 8 bytes.
 pub fn request(message_id: u16, token: &[u8], payload: Vec<u8>) -> Vec<u8> {
@@ -140,9 +137,6 @@ pub fn message_id(datagram: &[u8]) -> Option<u16> {
 /// Reads a request. The error is what CoAP would have a server send back, if anything; it is never longer.
 pub fn read_request(datagram: &[u8]) -> Result<(Caller, Request), Option<Vec<u8>>> {
     let (caller, custody, payload) = read_usual(datagram).map_or_else(|| read_any(datagram), Ok)?;
-    if payload.first() == Some(&FORMAT_3_REFUSAL[0]) {
-        return Err(caller.succeed_with(&FORMAT_3_REFUSAL, false));
-    }
     let mut request =
         Request::decode(&payload.into()).map_err(|_| caller.refuse(ResponseType::BadRequest))?;
     if let Request::Relay(relay) = &mut request {
@@ -373,13 +367,6 @@ mod tests {
             packet.payload = vec![1, 2, 3];
             assert_eq!(caller.succeed_with(&packet.payload, is_notification), Some(encode(&packet)));
         }
-    }
-
-    #[test]
-    fn a_request_of_format_3_is_refused_in_that_format_and_with_no_more_bytes() {
-        let refusal = |payload: &[u8]| read_request(&observe(7, b"t", payload.into())).err().unwrap();
-        assert_eq!(refusal(&[3, 6, 0, 0]).unwrap(), b"\x61\x45\x00\x07t\xff\x03\x02\x04\x00\x00");
-        assert_eq!(read_request(&request(7, b"t", vec![3])).err(), Some(None));
     }
 
     #[test]

@@ -96,10 +96,6 @@ impl Upload {
             let found = rest.len();
             return Err(DecodeError::Malformed(format!("{count} tickets of 8 bytes cannot fill {found}")));
         }
-        // An old gateway shows this error to its operator, which it would not do with a notice for each report.
-        if Self::split(bytes).take(reports.len()).all(|report| report.first() == Some(&3)) {
-            return Err(DecodeError::DatagramVersion(3));
-        }
         let tickets = rest.as_chunks().0.iter().copied().map(Ticket).collect();
         Ok(Self { interval, late, reports: Report::decode_all(reports), tickets })
     }

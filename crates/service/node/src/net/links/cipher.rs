@@ -1,8 +1,4 @@
-//! The cipher of a link's records.
-//!
-//! Long records carry nearly all the bytes, and have AES-256-GCM, which processors do several times as fast as
-//! ChaCha20-Poly1305. Short ones have the latter in every version, so that any two can read each other's heartbeats and
-//! tell their operators who must upgrade.
+//! The cipher of a link's records: AES-256-GCM, which processors do several times as fast as ChaCha20-Poly1305.
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use commonware_cryptography::{ChaCha20Poly1305, Cipher};
@@ -10,20 +6,11 @@ use commonware_math::algebra::Random;
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
-/// The shortest of the long records. Every heartbeat is shorter.
-const LONG_BYTES_MIN: usize = 4096;
 /// A key is replaced once it has covered this much. TLS 1.3 allows AES-GCM 90 times as much (RFC 8446, section 5.5).
 const KEY_BYTES_MAX: u64 = 1 << 32;
 
-/// One direction of a connection. Each message is two records, of which the first is its length and so is short. That
-/// ties the order of the long records to that of the short ones.
+/// One direction of a connection, with counted nonces under a chain of keys.
 pub(super) struct LinkCipher {
-    short: ChaCha20Poly1305,
-    long: AesGcm,
-}
-
-/// AES-256-GCM with counted nonces, under a chain of keys.
-struct AesGcm {
     key: LessSafeKey,
     next_secret: Zeroizing<[u8; 32]>,
     /// What this key has covered.
@@ -33,37 +20,30 @@ struct AesGcm {
 
 impl Random for LinkCipher {
     fn random(mut rng: impl CryptoRng) -> Self {
-        let (short, mut secret) = (ChaCha20Poly1305::random(&mut rng), Zeroizing::new([0; 32]));
+        let mut secret = Zeroizing::new([0; 32]);
         rng.fill_bytes(&mut *secret);
-        Self { short, long: AesGcm::new(&secret) }
+        Self::new(&secret)
     }
 }
 
 impl Cipher for LinkCipher {
+    /// Both have 16 bytes.
     type Tag = <ChaCha20Poly1305 as Cipher>::Tag;
 
-    fn seal(self, aad: &[u8], data: &mut [u8]) -> Option<(Self, Self::Tag)> {
-        let Self { short, mut long } = self;
-        if data.len() < LONG_BYTES_MIN {
-            return short.seal(aad, data).map(|(short, tag)| (Self { short, long }, tag));
-        }
-        let nonce = long.begin_record(data.len());
-        let tag = long.key.seal_in_place_separate_tag(nonce, Aad::from(aad), data).ok()?;
-        Some((Self { short, long }, Self::Tag::new(tag.as_ref().try_into().ok()?)))
+    fn seal(mut self, aad: &[u8], data: &mut [u8]) -> Option<(Self, Self::Tag)> {
+        let nonce = self.begin_record(data.len());
+        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(aad), data).ok()?;
+        Some((self, Self::Tag::new(tag.as_ref().try_into().ok()?)))
     }
 
-    fn open(self, aad: &[u8], data: &mut [u8], tag: &Self::Tag) -> Option<Self> {
-        let Self { short, mut long } = self;
-        if data.len() < LONG_BYTES_MIN {
-            return short.open(aad, data, tag).map(|short| Self { short, long });
-        }
-        let nonce = long.begin_record(data.len());
-        long.key.open_in_place_separate_tag(nonce, Aad::from(aad), tag, data).ok()?;
-        Some(Self { short, long })
+    fn open(mut self, aad: &[u8], data: &mut [u8], tag: &Self::Tag) -> Option<Self> {
+        let nonce = self.begin_record(data.len());
+        self.key.open_in_place_separate_tag(nonce, Aad::from(aad), tag, data).ok()?;
+        Some(self)
     }
 }
 
-impl AesGcm {
+impl LinkCipher {
     fn new(secret: &[u8; 32]) -> Self {
         let derive = |purpose| Zeroizing::new(blake3::derive_key(purpose, secret));
         let key =
@@ -84,7 +64,8 @@ impl AesGcm {
         let mut nonce = [0; NONCE_LEN];
         nonce[..size_of::<u64>()].copy_from_slice(&self.records.to_le_bytes());
         self.records += 1;
-        self.bytes += bytes as u64;
+        // A record costs the key a block more than its own.
+        self.bytes += bytes as u64 + 16;
         Nonce::assume_unique_for_key(nonce)
     }
 }
@@ -98,8 +79,8 @@ mod tests {
 
     type Record = (Vec<u8>, <LinkCipher as Cipher>::Tag);
 
-    fn cipher<C: Cipher>() -> C {
-        C::random(StdRng::seed_from_u64(1))
+    fn cipher() -> LinkCipher {
+        LinkCipher::random(StdRng::seed_from_u64(1))
     }
 
     /// Records of zeros, with these lengths.
@@ -114,7 +95,7 @@ mod tests {
         records
     }
 
-    fn opens(cipher: impl Cipher<Tag = <LinkCipher as Cipher>::Tag>, records: &[Record]) -> bool {
+    fn opens(cipher: LinkCipher, records: &[Record]) -> bool {
         let opened = records.iter().cloned().try_fold(cipher, |cipher, (mut data, tag)| {
             cipher.open(&[], &mut data, &tag).filter(|_| data.iter().all(|byte| *byte == 0))
         });
@@ -123,31 +104,26 @@ mod tests {
 
     #[test]
     fn records_open_only_unchanged_and_in_their_order() {
-        let records = seal(cipher(), &[4, LONG_BYTES_MIN, 4, LONG_BYTES_MIN, 4, LONG_BYTES_MIN - 1]);
-        assert!(opens(cipher::<LinkCipher>(), &records));
+        let records = seal(cipher(), &[4, 4096, 4, 4096, 4, 4095]);
+        assert!(opens(cipher(), &records));
         for index in 0..records.len() {
             let (mut changed, mut replaced) = (records.clone(), records.clone());
             changed[index].1 = records[(index + 1) % records.len()].1.clone();
             replaced[index] = records[(index + 2) % records.len()].clone();
-            assert!(!opens(cipher::<LinkCipher>(), &changed) && !opens(cipher::<LinkCipher>(), &replaced));
+            assert!(!opens(cipher(), &changed) && !opens(cipher(), &replaced));
         }
     }
 
     #[test]
     fn a_key_that_has_covered_its_share_is_replaced_and_no_keystream_repeats() {
         let nearly_spent = || {
-            let mut cipher = cipher::<LinkCipher>();
-            cipher.long.bytes = KEY_BYTES_MAX - 1;
+            let mut cipher = cipher();
+            cipher.bytes = KEY_BYTES_MAX - 1;
             cipher
         };
-        let [fresh, spent] = [cipher(), nearly_spent()].map(|cipher| seal(cipher, &[LONG_BYTES_MIN; 3]));
+        let [fresh, spent] = [cipher(), nearly_spent()].map(|cipher| seal(cipher, &[4096; 3]));
         assert!(opens(nearly_spent(), &spent));
         assert_eq!(fresh[0], spent[0]);
         assert_eq!(BTreeSet::from_iter(fresh.iter().chain(&spent).map(|(data, _)| data)).len(), 5);
-    }
-
-    #[test]
-    fn every_version_can_read_short_records() {
-        assert!(opens(cipher::<ChaCha20Poly1305>(), &seal(cipher(), &[4, LONG_BYTES_MIN - 1])));
     }
 }
