@@ -121,7 +121,7 @@ impl Reporting {
     fn daemon(
         &self,
         office: Option<String>,
-        adjust: impl FnOnce(&mut Config),
+        adjust: impl FnOnce(&mut Config, u64),
     ) -> anyhow::Result<MeterDaemon> {
         let (committee, access) = self.sending.load()?;
         let transport = match self.transport.as_str() {
@@ -138,9 +138,10 @@ impl Reporting {
             self.link_kbit_s.zip(self.link_meters).map(|(kbit_s, meters)| SharedLink { kbit_s, meters });
         let uplink =
             Uplink::new(Settings { gateways, direct: !self.no_direct, office, transport, access, patience })?;
+        let cutoff_ms = committee.schedule().cutoff_ms;
         let home = Home::open(&self.folder.dir, committee, |config| {
             config.keep_ms = self.keeping.keep_ms();
-            adjust(config);
+            adjust(config, cutoff_ms);
         })?;
         Ok(MeterDaemon::new(home, uplink.on_link(link))?)
     }

@@ -39,7 +39,8 @@ impl Reading {
     fn open(&self) -> anyhow::Result<(Arc<Committee>, Home)> {
         let committee = self.trust.committee()?;
         let home = Home::open(&self.folder.dir, committee.into(), |it| it.keep_ms = self.keeping.keep_ms())?;
-        // The clock may be wrong, so ages go by the intervals alone.
+        // The clock may be wrong, so ages go by the uptime and the intervals.
+        gridsum_meter_daemon::age(&home)?;
         home.prune(0)?;
         if let Some(file) = &self.handovers {
             follow(&home, file)?;

@@ -165,7 +165,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Input { .. } => SampleSource::Csv { is_paced_by_use: args.paced_by_use },
     };
     anyhow::ensure!(
-        !args.paced_by_use || source.has_repeats(),
+        !args.paced_by_use || source.has_signs(),
         "telegrams that come when a value changes would show the home's load, and can give no sign of life; have the \
          dongle pass them on at a steady pace, and leave out --paced-by-use"
     );
@@ -179,9 +179,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         !bills || args.office.is_some() || !args.reporting.gateway.is_empty(),
         "--billing needs a way to the utility: give --gateway or --office"
     );
-    let daemon = args.reporting.daemon(args.office, |config| {
+    let daemon = args.reporting.daemon(args.office, |config, cutoff_ms| {
         config.has_ratio = args.ratio != Ratio::default();
-        (config.has_repeats, config.vouches_for_clock) = (source.has_repeats(), source.is_recording());
+        config.has_repeats = source.has_repeats(cutoff_ms, args.reporting.link_kbit_s.is_some());
+        config.vouches_for_clock = source.is_recording();
         (config.tolerance_ms, config.boot, config.bills) = (timing.tolerance_ms, source.boot(), bills)
     })?;
     let mut worst = 0;

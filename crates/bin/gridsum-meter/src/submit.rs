@@ -61,7 +61,7 @@ fn parse_time(text: &str) -> Result<UnixMs, &'static str> {
 
 /// The time tells a retry from the next reading, so this needs no note of what is unanswered.
 fn submit_at(args: &Args, at_ms: UnixMs) -> anyhow::Result<u8> {
-    let mut daemon = args.reporting.daemon(None, |_| {})?;
+    let mut daemon = args.reporting.daemon(None, |_, _| {})?;
     let interval = daemon.ended_at(at_ms).context("no interval had closed by that time")?;
     let runtime = crate::runtime()?;
     let submitted = runtime.block_on(daemon.submit(interval, args.wh, Dating::At(at_ms)));
@@ -74,7 +74,7 @@ fn submit_at(args: &Args, at_ms: UnixMs) -> anyhow::Result<u8> {
 }
 
 fn attempt(args: &Args) -> anyhow::Result<u8> {
-    let (mut daemon, folder) = (args.reporting.daemon(None, |_| {})?, &args.reporting.folder.dir);
+    let (mut daemon, folder) = (args.reporting.daemon(None, |_, _| {})?, &args.reporting.folder.dir);
     let interval =
         args.interval.or(daemon.last_closed()).context("no interval has closed yet; --interval 0 waits")?;
     let earlier = Unanswered::load(folder, daemon.waiting().first().copied())?.filter(|it| {

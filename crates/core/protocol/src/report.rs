@@ -65,6 +65,13 @@ impl Report {
         })
     }
 
+    /// The same without its signature. Nobody can have that counted, but it still draws the rejection of a late report.
+    pub fn voided(&self) -> Result<Self, DecodeError> {
+        let mut bytes = self.bytes().to_vec();
+        bytes[self.dealing.place(Part::Signature)].fill(0);
+        Self::decode(bytes.into())
+    }
+
     /// The report as it travels.
     pub fn bytes(&self) -> &Bytes {
         self.dealing.bytes()

@@ -1,8 +1,10 @@
 //! This machine's clocks.
 
-use gridsum_meter::{Sample, SteadyClock};
+use gridsum_meter::home::{Home, HomeError, Records};
+use gridsum_meter::{Meter, Sample, SteadyClock};
 use gridsum_protocol::UnixMs;
 use rustix::time::{ClockId, clock_gettime};
+use std::borrow::BorrowMut;
 use std::sync::{LazyLock, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -104,6 +106,12 @@ pub(crate) fn boot() -> Option<u64> {
     };
     let id = std::fs::read_to_string(BOOT_ID).inspect_err(complain).ok()?;
     Some(Sample::device_of(&(id + &std::fs::read_to_string(UPTIME_OFFSETS).unwrap_or_default())))
+}
+
+/// [Ages](Home::age) a folder's readings by this machine's uptime.
+pub fn age(home: &Home<impl BorrowMut<Meter<Records>>>) -> Result<(), HomeError> {
+    static BOOT: LazyLock<Option<u64>> = LazyLock::new(boot);
+    BOOT.map_or(Ok(()), |boot| home.age(boot, uptime_ms()))
 }
 
 #[cfg(test)]

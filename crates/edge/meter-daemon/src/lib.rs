@@ -52,6 +52,7 @@ mod town;
 #[path = "../../meter/tests/core/world.rs"]
 mod world;
 
+pub use clock::age;
 pub use csv::parse_time;
 pub use daemon::{Dating, MeterDaemon, ReportOutcome, Undelivered};
 pub use error::DaemonError;

@@ -483,7 +483,7 @@ fn undeclared(shown: Shown, has_row: &dyn Fn(u64) -> bool) -> Result<Outcome, Da
         Ok(())
     };
     csv::read(rows(shown, has_row, false).as_bytes(), tell).unwrap();
-    live(events, false, 30_000)
+    live(events, crate::SampleSource::Csv { is_paced_by_use: false }.has_repeats(60_000, false), 30_000)
 }
 
 /// A fridge takes the home from 60 to 180 W and back.
@@ -521,14 +521,23 @@ fn telegrams_that_are_held_up_under_a_steady_load_do_not_stop_the_meter() {
 
 /// A steady sampler gives the same rows.
 #[test]
-#[should_panic(expected = "known issue: untold-pace-shows-load")]
 fn undeclared_rows_at_each_step_do_not_show_a_steady_load() {
     let [quiet, busy] = [300, 3600].map(|watts| {
         let shown = steady(watts, 1);
         undeclared(&shown, &|second| has_moved(&shown, second)).unwrap().sent
     });
     assert!(quiet.len() == 8 && busy.len() == 8, "{quiet:?}, {busy:?}");
-    assert_eq!(quiet, busy, "known issue: untold-pace-shows-load");
+    assert_eq!(quiet, busy);
+}
+
+/// This is a limit. With under one step within the tolerance, such a source cannot be told from a dead one.
+#[test]
+fn but_they_give_fewer_readings_at_a_low_load() {
+    let readings = [0, 20, 61, 121].map(|watts| {
+        let shown = steady(watts, 1);
+        undeclared(&shown, &|second| has_moved(&shown, second)).map_or(0, |it| it.sent.len())
+    });
+    assert!(readings[0] == 0 && readings[1] < 8 && readings[3] == 8, "{readings:?}");
 }
 
 #[test]

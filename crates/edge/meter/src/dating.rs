@@ -8,6 +8,7 @@ use crate::time_floor::TimeFloor;
 use crate::{Meter, Sample, Storage};
 use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, Shared, UnixMs};
 
 /// What a meter knows of the time. Only the floor and the ceiling outlast the process, and only in a folder.
@@ -68,6 +69,7 @@ impl<S: Storage> Meter<S> {
         self.needs_ceiling(self.newest())
             || (self.needs_ceiling(self.previous()) && now < previous.cutoff(self.epochs.from))
             || self.doubts_format(now)
+            || self.outbox.readings.iter().any(|it| self.awaits_ceiling(it))
     }
 
     /// How long after its close a reading may be complete, where that takes a ceiling to show.
@@ -129,20 +131,63 @@ impl<S: Storage> Meter<S> {
         }
     }
 
+    /// Whether its report may leave, be it only a [void](Self::is_void) one.
     pub(crate) fn may_sign(&self, reading @ &OutboxEntry { interval, state, .. }: &OutboxEntry) -> bool {
         let schedule = self.committee_at(interval).schedule();
         let is_past = self.dating.floor.is_some_and(|floor| floor.is_past(schedule, interval));
         match state {
             ReadingState::Settled | ReadingState::Waiting => true,
-            ReadingState::Withdrawn => is_past,
+            ReadingState::Withdrawn | ReadingState::Void => is_past,
             ReadingState::Retired => false,
             ReadingState::Dated(..) if !self.needs_dating(reading) => true,
-            ReadingState::Undated(Moment { uptime_ms, boot })
-            | ReadingState::Dated(Moment { uptime_ms, boot }, _) => {
-                let is_same_boot = boot == self.config.boot && !self.dating.inherited.contains(&interval);
-                is_past || (is_same_boot && self.is_dated(interval, uptime_ms, false))
+            ReadingState::Undated(_) | ReadingState::Dated(..) => {
+                (is_past && !self.awaits_ceiling(reading)) || self.is_datable(reading)
             }
         }
+    }
+
+    pub(crate) fn is_void(&self, reading: &OutboxEntry) -> bool {
+        reading.state == ReadingState::Void || (reading.is_undated() && !self.is_datable(reading))
+    }
+
+    fn is_datable(&self, reading: &OutboxEntry) -> bool {
+        self.uptime_of(reading).is_some_and(|uptime_ms| self.is_dated(reading.interval, uptime_ms, false))
+    }
+
+    /// When a reading was complete, if that was in this boot.
+    #[inline(never)]
+    fn uptime_of(&self, reading: &OutboxEntry) -> Option<u64> {
+        let Moment { uptime_ms, boot } = reading.moment()?;
+        (boot == self.config.boot && !self.dating.inherited.contains(&reading.interval)).then_some(uptime_ms)
+    }
+
+    /// Whether the floor says that a reading was complete too late, and the clock that it was not. The floor may come from
+    /// operators whose clocks were ahead, so a recent ceiling must bear it out.
+    #[inline(never)]
+    fn awaits_ceiling(&self, reading: &OutboxEntry) -> bool {
+        let schedule = self.committee_at(reading.interval).schedule();
+        let Some((floor, uptime_ms)) = self.dating.floor.zip(self.uptime_of(reading)) else { return false };
+        let bears_out = |it: &TimeCeiling| {
+            it.uptime_ms.saturating_add(schedule.interval_ms) >= uptime_ms
+                && it.time_ms >= floor.at(it.uptime_ms)
+        };
+        reading.is_undated()
+            && self.dating.told.is_some_and(|(_, clock_ms)| clock_ms <= schedule.cutoff(reading.interval))
+            && self.is_overtaken(floor, schedule, reading.interval, uptime_ms)
+            && !self.dating.ceiling.as_ref().is_some_and(bears_out)
+            && !self.is_datable(reading)
+    }
+
+    /// Whether an interval's cutoff had passed by this uptime, so that a reading which was complete then holds later energy.
+    fn is_overtaken(
+        &self,
+        floor: TimeFloor,
+        schedule: &Schedule,
+        interval: Interval,
+        uptime_ms: u64,
+    ) -> bool {
+        let then = TimeFloor { time_ms: floor.at(uptime_ms), uptime_ms };
+        then.is_past(schedule, interval) && !self.config.vouches_for_clock
     }
 
     /// The state of a new reading that was complete at this uptime.
@@ -197,8 +242,9 @@ impl<S: Storage> Meter<S> {
     ) -> bool {
         let margin_ms = if is_expected { self.recorder.tolerance_ms() / 2 } else { 0 };
         let (schedule, lateness_ms) = (committee.schedule(), self.lateness_ms_max() - margin_ms);
-        floor.is_some_and(|it| it.dates(schedule, interval, uptime_ms))
-            && (!self.needs_ceiling(committee)
-                || ceiling.as_ref().is_some_and(|it| it.dates(schedule, interval, uptime_ms, lateness_ms)))
+        let Some(floor) = floor.filter(|it| it.dates(schedule, interval, uptime_ms)) else { return false };
+        let is_overtaken = !is_expected && self.is_overtaken(floor, schedule, interval, uptime_ms);
+        !(is_overtaken || self.needs_ceiling(committee))
+            || ceiling.as_ref().is_some_and(|it| it.dates(schedule, interval, uptime_ms, lateness_ms))
     }
 }

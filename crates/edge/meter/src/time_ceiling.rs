@@ -1,7 +1,7 @@
 //! What a meter can prove of the true time from above: that it is no later than this.
 //!
 //! Whoever holds a meter's clock back could have a later night taken for the evening. The cutoff keeps such a report from
-//! counting, unless it is [long](Schedule::has_long_cutoff). Then a reading is *dated* only once `f + 1` operators have
+//! counting, unless it is [long](Schedule::has_long_cutoff). Then, or if the floor says that it is late, a reading is *dated* only once `f + 1` operators have
 //! signed the time with a nonce of the meter's, and that time, carried along the uptime, shows that the reading was complete
 //! soon after its close. Holding the nonce or the answers back only raises the ceiling, and no old answer fits a new nonce.
 

@@ -7,6 +7,7 @@ use crate::world::{INTERVAL_MS, World, close, config};
 use gridsum_meter::{Address, Config, Device, Entry, Error, Event, Meter, Network, Record, Sample};
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Request, Response, Subject};
+use gridsum_protocol::report::Report;
 use gridsum_protocol::{Interval, UnixMs, coap};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -46,6 +47,8 @@ struct Life {
     on_their_way: Vec<(UnixMs, Vec<u8>)>,
     /// When each interval's report first left, by the true time.
     left: BTreeMap<Interval, UnixMs>,
+    /// Those of them that the meter has signed.
+    signed: BTreeSet<Interval>,
     /// The intervals whose reports reached a server in time.
     on_time: BTreeSet<Interval>,
     time_requests: usize,
@@ -63,7 +66,7 @@ impl Life {
         };
         let world = World::new();
         let (flash, meter) = world.factory();
-        let (on_their_way, left, on_time, events) = Default::default();
+        let (on_their_way, left, signed, on_time, events) = Default::default();
         Self {
             device: Device::new(meter, network.clone(), [1; 32]),
             world,
@@ -79,6 +82,7 @@ impl Life {
             tick_ms: 1000,
             on_their_way,
             left,
+            signed,
             on_time,
             time_requests: 0,
             events,
@@ -124,11 +128,17 @@ impl Life {
     fn carry(&mut self, port: u16, datagram: &[u8], path: &mut impl FnMut(Exchange) -> Reply) {
         let ((caller, request), true_ms) = (coap::read_request(datagram).unwrap(), self.true_ms);
         let report = match &request {
-            Request::Report(_, report) => Some(Subject::from(report)),
-            Request::Relay(relay) => relay.report.as_ref().map(Subject::from),
-            Request::Parcel(parcel) => Some(Subject::from(parcel)),
+            Request::Report(_, report) => Some(report.clone()),
+            Request::Relay(relay) => relay.report.clone(),
+            Request::Parcel(parcel) => Report::decode(parcel.report().clone()).ok(),
             _ => None,
         };
+        let is_signed = report.as_ref().is_some_and(|it| {
+            let key = config().secret.enrolment(it.header().meter, it.header().class).signing_key;
+            it.claim(key).verify(&self.world.committee_chain.committee_at(it.header().interval).keyset())
+        });
+        let report = report.as_ref().map(Subject::from);
+        self.signed.extend(report.map(|it| it.interval).filter(|_| is_signed));
         let honest = match (&request, self.world.answer(port, &request)) {
             (Request::Billing(_), _) => return,
             (_, Response::Receipt(it))
@@ -907,15 +917,46 @@ fn under_a_long_cutoff_a_meter_that_reaches_only_two_operators_is_counted_too() 
     assert!(life.left.contains_key(&2), "known issue: long-cutoff-needs-three");
 }
 
-/// While a stall puts off the decision, one liar can still have such a report counted.
+/// While a stall puts off the decision, one liar could have such a report counted.
+#[test]
+fn later_energy_is_not_signed_after_the_cutoff_either() {
+    for routes in ROUTES {
+        let mut life = Life::new(routes);
+        hold_the_clock_back(&mut life, honest);
+        life.run(close(11) + life.behind_ms - 60_000, honest);
+        assert_eq!(life.device.meter().reading(10), Some(4500), "the home used 900 Wh");
+        assert!(life.signed.contains(&8) && life.left.contains_key(&10) && !life.signed.contains(&10));
+        assert!(life.events.contains(&Event::Settled { interval: 10, verdict: Verdict::Late }));
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: misdated-report-meets-stall")]
-fn later_energy_is_not_signed_after_the_cutoff_either() {
+fn nor_after_a_boot_at_which_old_times_are_replayed() {
     let mut life = Life::new(ROUTES[1]);
     hold_the_clock_back(&mut life, honest);
-    life.run(close(11) + life.behind_ms - 60_000, honest);
-    assert_eq!(life.device.meter().reading(10), Some(4500), "the home used 900 Wh");
-    assert!(!life.left.contains_key(&10), "known issue: misdated-report-meets-stall");
+    life.restart();
+    let behind_ms = life.behind_ms;
+    life.run(close(12) + behind_ms - 60_000, |it| {
+        is_for_time(&it).then(|| (0, it.world.times(it.port, it.true_ms - behind_ms)))
+    });
+    assert_eq!(life.device.meter().reading(11), Some(4500), "the home used 900 Wh");
+    assert!(!life.signed.contains(&11), "known issue: misdated-report-meets-stall");
+}
+
+#[test]
+fn operators_whose_clocks_were_ahead_at_a_meters_boot_cost_it_no_reading() {
+    for (routes, ahead_ms) in ROUTES.into_iter().zip([1_020_000, 3_600_000, 86_400_000]) {
+        let mut life = Life::new(routes);
+        life.run(close(2) - 60_000, |it| match is_for_time(&it) {
+            true => Some((0, it.world.times(it.port, it.true_ms + ahead_ms))),
+            false => honest(it),
+        });
+        assert!(life.device.meter().proven_time(life.uptime_ms) > Some(life.true_ms + 900_000));
+        life.run(close(14), honest);
+        life.assert_on_time(2..14);
+        assert!((2..14).all(|it| life.signed.contains(&it)), "{:?}", life.signed);
+    }
 }
 
 /// With intervals of a minute, a dongle's telegram comes 12 s before each close, which is too early to be dated.
