@@ -1,6 +1,6 @@
 # untold-pace-shows-load: samples at each change show the load, unless the meter is told of them
 
-**Open.** If a script or a firmware gives a sample whenever a register moves, and does not say so, its reports show the home's load until that is found out. Give samples at [a steady pace](../../docs/meters.md#samples-need-a-steady-pace).
+**A limit.** If a script gives a sample whenever a register moves, and does not say so, a missing report shows that the load is low. In firmware, on a shared link and under a short cutoff, the reports' timing shows the load too. Give samples at [a steady pace](../../docs/meters.md#samples-need-a-steady-pace).
 
 **How it showed.** It is what is left of [samples-pace-reports](bug-samples-pace-reports.md). Telegrams, Home Assistant and the example firmware are not affected.
 
@@ -20,8 +20,13 @@ through six changes of its pace. Firmware has no such check, and no option that 
 
 **What is left.** Under a steady load, an undeclared source gives the very samples of a steady one. At 0 W it gives none, as a dead one does. The meter's host is trusted to keep the pace.
 
-**Test.** `rows_that_come_at_each_step_are_refused_though_nobody_has_said_so` shows the refusal, and `undeclared_rows_at_each_step_do_not_show_a_steady_load` is expected to fail.
+**Test.** `rows_that_come_at_each_step_are_refused_though_nobody_has_said_so` shows the refusal, and `undeclared_rows_at_each_step_do_not_show_a_steady_load` fails without the fix below.
 
 **Cost.** A made-up source that adds the same to its counter in each turn, and is paused three times, is refused too.
 
 **Not upheld as a limit.** An independent review agreed that no rule can hide whether such a source is idle. But the timing gives the load itself, and a later moment for all meters, spread by their phases, would hide that. It would shorten every fleet's window, so it was not built.
+
+**Fixed for scripts.** The fixed moment was dear because every meter got it. Now only CSV gets it, declared or not, since the program knows the pace of every other source. It costs a steady script's readings time for retries: 24 s are left of the default cutoff, and not 30 to 60.
+An internal review showed that it would halve the room of a planned mesh, so a meter that is told of a link keeps its window. So does one under a cutoff of less than 60 s.
+
+**What stays.** The review upheld that such a source looks dead while it moves by less than a step within the tolerance. That is under 120 W with steps of 1 Wh, and `but_they_give_fewer_readings_at_a_low_load` pins it. It held that firmware which breaks the guide's demand for a steady pace is outside the promises, and not that no fix exists.

@@ -15,7 +15,8 @@ use std::io::Read;
 /// and its row takes a moment to arrive.
 const STAMP_AGE_MS_MAX: u64 = 2000;
 
-/// Tells of each row as soon as it is whole. A bad row is skipped, like a bad telegram.
+/// Tells of each row as soon as it is whole. A bad row is skipped, like a bad telegram. The line `outage` says that the home
+/// is switched off, or has been since the last row.
 ///
 /// With `signs`, rows come when a register moves. A line that is empty, or holds only a time, is then a sign of life.
 pub(crate) fn read_rows(
@@ -59,6 +60,10 @@ pub(crate) fn read_rows(
                     true => late.chain(repeater.sample(arrival.now_ms, arrival)).try_for_each(&mut tell)?,
                     false => tell(repeater.skip())?,
                 }
+                continue;
+            }
+            (Line::Row(row), _) if row.cells.len() == 1 && row.cells[0].eq_ignore_ascii_case("outage") => {
+                tell(SourceEvent::Interrupted)?;
                 continue;
             }
             (Line::Row(row), Some((repeater, _))) if let Some(at_ms) = lone_time(&row, last_ms) => {

@@ -530,7 +530,24 @@ fn undeclared_rows_at_each_step_do_not_show_a_steady_load() {
     assert_eq!(quiet, busy);
 }
 
-/// This is a limit. With under one step within the tolerance, such a source cannot be told from a dead one.
+#[test]
+fn a_script_can_tell_of_an_outage() {
+    let mut events = Vec::new();
+    let rows = rows(&steady(900, 1), |second| second % 10 == 0, false);
+    let mut lines = Vec::from_iter(rows.lines());
+    lines.insert(lines.len() / 2 + 30, "Outage");
+    let tell = |event| {
+        let at_ms = if let SourceEvent::Sample(sample, _) = event { Some(sample.at_ms) } else { None };
+        events.push((at_ms.or(events.last().map(|it: &(UnixMs, _)| it.0)).unwrap(), event));
+        Ok(())
+    };
+    csv::read(lines.join("\n").as_bytes(), tell).unwrap();
+    let outcome = live(events, false, 30_000).unwrap();
+    assert_eq!((outcome.sent.len(), outcome.losses), (7, vec![Loss::SwitchedOff]));
+}
+
+/// Pins a limit: journal/bugs/bug-untold-pace-shows-load.md.
+/// With under one step within the tolerance, such a source cannot be told from a dead one.
 #[test]
 fn but_they_give_fewer_readings_at_a_low_load() {
     let readings = [0, 20, 61, 121].map(|watts| {

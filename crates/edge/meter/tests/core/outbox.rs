@@ -258,7 +258,8 @@ fn a_meter_that_never_hears_the_operators_still_forgets_its_readings_even_after_
     }
 }
 
-/// This is a limit, for a machine that is off between them: they look like jumps of the clock.
+/// Pins a limit: journal/bugs/bug-sparse-readings-never-age.md.
+/// On a machine that is off between them, they look like jumps of the clock.
 #[test]
 fn only_the_uptime_ages_readings_that_are_over_a_day_apart() {
     let world = World::new();
