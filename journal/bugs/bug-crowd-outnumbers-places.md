@@ -1,6 +1,6 @@
 # crowd-outnumbers-places: a crowd of thousands closes readers that wait for a mirror
 
-**Open.** If more addresses besiege a mirror than its 4,096 places for readers, and it is short of CPU, a reader with no token is closed before it is answered. Give your readers tokens, which have places of their own, or ask another operator.
+**A limit.** If more addresses besiege a mirror than its 4,096 places for readers, and it is short of CPU, a reader with no token is closed before it is answered. Give your readers tokens, which have places of their own, or ask another operator.
 
 **How it showed.** Under the floods of [mirror-memory](bug-mirror-memory.md) from 6,000 addresses, no audit got the totals from a mirror with one core. Before that fix one of three did. From 1,000 addresses all finish.
 
@@ -20,8 +20,8 @@ Two more were built, and played against the same 6,000 addresses on a busy machi
 So a place alone is not enough: the reader also needs several turns at threads that thousands share. Nothing tells it from a crowd whose addresses each ask once, so no rule can promise it either.
 The fix of mirror-memory stays, since a mirror that runs out of memory serves no holder of a token either.
 
-**Test.** `a_crowd_does_not_close_a_reader_that_is_only_waiting_for_the_server` is expected to fail.
+**Test.** `a_crowd_that_outnumbers_the_places_closes_a_waiting_reader_only_if_it_has_no_token` pins the edge.
 
 **Cost.** None.
 
-**Closed as a limit.** Only a reader with a token is promised an answer, and an auditor needs 2 Mbit/s. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `a_crowd_does_not_close_a_reader_that_is_only_waiting_for_the_server` became `a_crowd_that_outnumbers_the_places_closes_no_waiting_reader_that_has_no_token`.
+**Upheld as a limit** by an independent review. No promise covers a reader without a token, and nothing tells one from the crowd.

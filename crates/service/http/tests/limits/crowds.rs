@@ -232,23 +232,28 @@ async fn a_crowd_without_tokens_cuts_off_no_reader_that_has_one() {
     assert!(stage.counts.refusals(Refusal::Evicted) >= 200);
 }
 
-/// There are 100 places for readers. The first one's answer is not ready until the crowd has come.
+/// Pins a limit: journal/bugs/bug-crowd-outnumbers-places.md
+///
+/// There are 100 places for readers. The first two's answers are not ready until the crowd has come.
 #[tokio::test]
-#[should_panic(expected = "known issue: crowd-outnumbers-places")]
-async fn a_crowd_that_outnumbers_the_places_closes_no_waiting_reader_that_has_no_token() {
-    let (ready, asked) = (Arc::new(tokio::sync::Notify::new()), Arc::new(AtomicUsize::new(0)));
-    let (wait, count) = (ready.clone(), asked.clone());
-    let slow = async move || (count.fetch_add(1, Relaxed), wait.notified().await, "totals").2;
+async fn a_crowd_that_outnumbers_the_places_closes_a_waiting_reader_only_if_it_has_no_token() {
+    let (ready, asked) = (Arc::new(tokio::sync::SetOnce::new()), Arc::new(AtomicUsize::new(0)));
+    let (wait, count, (access, client)) = (ready.clone(), asked.clone(), crate::client());
+    let slow = async move || (count.fetch_add(1, Relaxed), wait.wait().await, "totals").2;
     let routes = Router::new().route("/slow", get(slow)).route("/wait", get(std::future::pending::<()>));
-    let stage = Stage::with("[limits]\nconnections = 400\nidle_s = 600", routes);
-    let mut reader = ask(&stage, 2000, "/slow").await;
-    until(async || asked.load(Relaxed) == 1).await;
+    let stage = Stage::with(&format!("[limits]\nconnections = 400\nidle_s = 600\n{client}"), routes);
+    let (mut stranger, mut holder) = (ask(&stage, 2000, "/slow").await, stage.connect_from(2001).await);
+    let request =
+        format!("GET /slow HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {}\r\n\r\n", access.token.unwrap());
+    holder.write_all(request.as_bytes()).await.unwrap();
+    until(async || asked.load(Relaxed) == 2).await;
     let mut crowd = Vec::new();
     for host in 0..200 {
         crowd.push(ask(&stage, host, "/wait").await);
     }
     until(async || stage.counts.refusals(Refusal::Evicted) >= 100).await;
-    ready.notify_one();
-    let answer = tokio::io::AsyncReadExt::read(&mut reader, &mut [0; 64]).await;
-    assert!(answer.is_ok_and(|bytes| bytes > 0), "known issue: crowd-outnumbers-places");
+    ready.set(()).unwrap();
+    let mut answer = [0; 64];
+    assert!(holder.read(&mut answer).await.is_ok() && answer.starts_with(b"HTTP/1.1 200"));
+    assert_eq!(stranger.read(&mut answer).await.unwrap_or(0), 0);
 }
