@@ -23,3 +23,27 @@ It could not mend these two:
 - **A gateway that ends.** `experiments/tcp_stamps.py` sends an upload on time, and reads it only later. If its sender then did nothing, 0 of 20 looked late. After a ping, 20 did. After the sender closed its socket, as the kernel does for any process that ends, 20 did.
 
 So the rule trades a true reading that is counted a little late for on-time readings that are lost for good.
+
+## Other ways to date the bytes
+
+Linux's `tcp_try_coalesce` merges a segment into the buffer before it, and gives that the new stamp. No option of a socket turns this off, but it fails for a buffer that has a clone. `experiments/tcp_stamps.py` now tries two more means. These are how many of 20 uploads looked late, on Linux 7.3:
+
+| the upload | by its stamp | by `tcpi_last_data_recv` | by its stamp, while an unread raw socket holds clones |
+|---|--:|--:|--:|
+| on time | 0 | 0 | 0 |
+| on time, and then its sender ends | **20** | 0 | 0 |
+| on time, and then a ping | **20** | **20** | 0 |
+| the same, after a stranger has sent 20 MB | **20** | **20** | **20** |
+| late, with or without a ping | 20 | 20 | 20 |
+
+So a gateway that ends is no longer an obstacle, but one late byte still spoils what lies before it. The raw socket dates truly until a flood fills it. A node must then either trust the mark, which a liar can bring about, or lose on-time readings to any stranger.
+It also needs `CAP_NET_RAW`, with which the process that holds the keys could read all of its machine's traffic. The package gives a node no capability.
+
+These were only weighed:
+
+| option | why not |
+|---|---|
+| A socket filter that drops what is late | Classic BPF has no clock, and eBPF needs a privilege. |
+| A timed read by `io_uring` | Its work stops with the process. |
+| A second process that sets the marks | It would pass our tests, which stop one process. A frozen container stops both. |
+| Trust no unread upload, and have gateways repeat them as datagrams | Every gateway that is older, or has no UDP, would lose on-time readings. |

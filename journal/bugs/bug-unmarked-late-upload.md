@@ -13,6 +13,7 @@ Stamps could still prove some uploads late: those that begin after a buffer with
 No change of the format can close it against a liar. Whatever proves that an upload was made after some moment, its sender can leave out: it can make the whole upload on time, and send it later. The node then wakes to the same bytes in both cases.
 
 A stricter rule on the stamps, with gateways that keep quiet before the cutoff, [was built and measured](../upload-stamps.md). It lost 581 to 912 of about 9,380 readings in the cases with paused nodes.
+[The kernel's other means](../upload-stamps.md#other-ways-to-date-the-bytes) were then measured. Only a raw socket dates each segment. It needs a privilege, and a flood defeats it.
 
 **Why the fix stays.** The old bug was worse. It needed only the stall, and lost on-time readings for good: 1,322 in one pause of 7 s. This one also needs a gateway that does not mark what is late, and then counts a true, signed reading
 once, with an answer that matches the list. No reading is lost, no total is wrong, and the deadline does not move. One operator with a slow clock can already do the same.
