@@ -20,11 +20,9 @@ pub fn run(input: &[u8]) {
             assert_eq!(report.stub().offset(), report.dealing().offset());
         }
         1 => {
-            let Ok(upload) = Upload::decode(&Bytes::copy_from_slice(bytes)) else { return };
-            assert_eq!(
-                Upload::split(&bytes[..bytes.len() - 8 * upload.tickets.len()]).count(),
-                upload.reports.len()
-            );
+            let whole = Upload::decode(&Bytes::copy_from_slice(bytes));
+            let Some(upload) = whole.ok().or_else(|| Upload::decode_start(bytes)) else { return };
+            assert_eq!(upload.tickets.len(), upload.reports.len());
             let mut stage = Stage::new(&FOUR);
             stage.submit(Operator(1), upload);
             (0..3).for_each(|_| stage.step());

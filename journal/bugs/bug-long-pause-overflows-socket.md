@@ -23,7 +23,7 @@ The second holds back an upload's last byte itself, so that it depends on no buf
 
 **Attack.** The argument was read, and holds. Beside two liars, three paused nodes are enough. A stranger's flood fills a socket in a pause of any useful length.
 
-**Closed as a limit.** An unsaved reading is owed a place only if three honest nodes had it by the cutoff, or, with no liar, one faultless node, while at most 0.5% of the meters die mid-send. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `every_datagram_that_comes_during_a_pause_is_read_after_it` became `what_a_pause_overflows_is_counted_as_dropped`. The upload that is cut short [is open](bug-upload-cut-short.md).
+**Closed as a limit.** An unsaved reading is owed a place only if three honest nodes had it by the cutoff, or, with no liar, one faultless node, while at most 0.5% of the meters die mid-send. [The limits](../../docs/limits.md) say what to do. Nothing in the product changed. What was expected to fail now passes, and pins the edge: `every_datagram_that_comes_during_a_pause_is_read_after_it` became `what_a_pause_overflows_is_counted_as_dropped`. The upload that is cut short [has its own entry](bug-upload-cut-short.md).
 
 **Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix, which has not been tried. `repeats_that_come_during_a_pause_crowd_out_no_first_copy` demands every first copy, and is expected to fail.
 

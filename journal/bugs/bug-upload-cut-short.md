@@ -1,14 +1,25 @@
-# An upload that a pause cuts short is late as a whole
+# The frame in which an upload is cut has not arrived
 
-**Open.** If nodes stand still across a cutoff with part of a gateway's upload in their sockets, even the reports that are whole in that part are late. Restart nodes one at a time, after the totals.
+**A limit.** If only a part of an upload reaches a node by the cutoff, its whole reports count, but for those in a record of TLS or a frame of HTTP/2 that is not whole. Each has 16 KB at most, or some 45 reports, on each connection. Upgrade gateways, since an upload of format 3 is still late as a whole.
 
-**How it showed.** The promise check paused all seven nodes. One report was whole on every machine, and was told `late`.
+**How it showed.** The promise check paused all seven nodes, and their sockets filled. One report was whole on every machine, and was told `late`. A slow link cuts uploads too, with no pause.
 
-**Cause.** All of an upload's tickets come after all its reports, so a cut among the reports leaves none that can be admitted.
+**Cause.** All of an upload's tickets came after all its reports, and a node looked at a body only once it was whole. So a cut cost up to four uploads of 1,024 reports on each connection.
 
-**Not fixed.** It needs a new format of uploads, with each ticket beside its report. That would save part of one upload, and nothing that [stayed in the gateway](bug-long-pause-overflows-socket.md).
+**Fixed but for that edge.** Format 4 has the tickets first. When an unfinished upload crosses its cutoff, or breaks off before it, the node admits the reports that are whole, under [the mark from before](bug-paused-uploads.md). If the rest comes, they are repeats, and get their verdicts.
+The mark `late` now lies in the part that is for one operator, so a gateway no longer copies an upload to change it.
 
-It was weighed again when [repeats got their own sockets](bug-long-pause-overflows-socket.md), and nothing was built. The format alone would change nothing: a node reads a body whole before it looks at it, and dates it by its last byte. It would have to admit each piece under that piece's own mark, and gateways would have to learn which format a node takes.
-To admit the reports whose tickets came would pass the test, which cuts only the last byte, and save almost nothing in a real cut. To admit ticketless reports by their signatures needs no new format, but gives a gateway seconds of the cores at the cutoff.
+| other option | why not |
+|---|---|
+| Each ticket beside its report | A gateway would keep seven copies of the reports, where it has one. |
+| Admit the reports whose tickets came, in format 3 | It passes a test that cuts the last byte, and saves almost nothing in a real cut. |
+| Admit reports without tickets, by their signatures | A gateway would get seconds of the cores at the cutoff. |
+| Admit at every mark | Each upload that crosses one would be hashed twice, in the burst. |
 
-**Test.** `test_the_whole_reports_of_an_upload_that_a_pause_cuts_short_count` is expected to fail.
+**Upheld as a limit** by an independent review. Part of a record cannot be authenticated, as part of a datagram cannot. What [stays in the gateway](bug-long-pause-overflows-socket.md) has not reached the machine.
+
+**Tests.** `test_the_whole_reports_of_an_upload_that_a_pause_cuts_short_count` was expected to fail, and passes now that its client writes format 4. `the_whole_reports_before_a_cut_are_admitted_when_their_upload_crosses_the_cutoff` cuts in the middle. `the_start_of_a_body_has_the_mark_from_before_it_came_even_if_its_sender_has_hung_up` pins the edge.
+
+The lab's hacked gateway trickles uploads across the cutoff, and none of their reports may count. Their first ones would now be on time, so each upload's first report now trickles until a second after the cutoff. An internal review checked both changes. It refused our first, which fell silent meanwhile, and would have passed a node that waits while bytes keep coming.
+
+**Cost.** Nodes must be upgraded before gateways, as ever. A node that stood still takes the start of an unmarked upload for on time, [as it does a whole one](bug-unmarked-late-upload.md).

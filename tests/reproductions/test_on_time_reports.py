@@ -1,6 +1,6 @@
 """A report that reached the machines on time counts, whatever the nodes were doing."""
 
-from known_issues import known_issue, reproduce
+from known_issues import reproduce
 
 
 def test_reports_that_lie_in_the_sockets_of_starting_nodes_count_and_late_ones_do_not():
@@ -11,7 +11,6 @@ def test_reports_that_lie_in_the_sockets_of_paused_nodes_count_and_late_ones_do_
     reproduce("on_time_reports.py", "pause")
 
 
-@known_issue("upload-cut-short")
 def test_the_whole_reports_of_an_upload_that_a_pause_cuts_short_count():
     reproduce("on_time_reports.py", "cut")
 

@@ -22,11 +22,14 @@ pub const TIME_HEADER: &str = "gridsum-time-ms";
 pub const TAGS_HEADER: &str = "gridsum-tags";
 /// It has no more than so many.
 pub const TAGGED_REPORTS_MAX: usize = 1024;
+/// The first byte of an upload. After [`wire::VERSION`] instead, the tickets come last.
+const FORMAT: u8 = 4;
 const HEADER_BYTES: usize = 12;
 
-/// `version || interval || late: bool || count: u16`, each report behind its length as a `u16`, then their tickets.
+/// `format || interval || late: bool || count: u16`, the tickets, then each report behind its length as a `u16`.
 ///
-/// Only the tickets differ between operators. They come last, so a sender keeps one copy of the rest.
+/// The reports are the same for all operators, so a sender keeps one copy of them. They come last, so that each can be admitted
+/// once it has arrived, whatever becomes of the rest.
 #[derive(Clone, Debug)]
 pub struct Upload {
     /// The interval of every report in it.
@@ -46,18 +49,23 @@ impl Upload {
         late: bool,
         reports: impl ExactSizeIterator<Item = (&'a [u8], Ticket)> + Clone,
     ) -> Bytes {
-        let start = Self::encode_reports(interval, late, reports.clone().map(|(report, _)| report));
-        [start, Self::encode_tickets(reports.map(|(_, ticket)| ticket))].concat().into()
+        let head = Self::encode_head(interval, late, reports.clone().map(|(_, ticket)| ticket));
+        [head, Self::encode_reports(reports.map(|(report, _)| report))].concat().into()
     }
 
-    /// Writes the part that is the same for all operators.
-    pub fn encode_reports<'a>(
+    /// Writes the part that is for one operator.
+    pub fn encode_head(
         interval: Interval,
         late: bool,
-        reports: impl ExactSizeIterator<Item = &'a [u8]>,
+        tickets: impl ExactSizeIterator<Item = Ticket>,
     ) -> Bytes {
-        let mut bytes = wire::encode_versioned(&(interval, late, reports.len() as u16));
-        bytes.reserve(reports.len() * (2 + REPORT_BYTES_MAX));
+        let header = wire::encode(&(FORMAT, interval, late, tickets.len() as u16));
+        header.into_iter().chain(tickets.flat_map(|ticket| ticket.0)).collect()
+    }
+
+    /// Writes the rest.
+    pub fn encode_reports<'a>(reports: impl ExactSizeIterator<Item = &'a [u8]>) -> Bytes {
+        let mut bytes = Vec::with_capacity(reports.len() * (2 + REPORT_BYTES_MAX));
         for report in reports {
             bytes.extend_from_slice(&(report.len() as u16).to_le_bytes());
             bytes.extend_from_slice(report);
@@ -65,39 +73,51 @@ impl Upload {
         bytes.into()
     }
 
-    /// Writes the rest.
-    pub fn encode_tickets(tickets: impl Iterator<Item = Ticket>) -> Bytes {
-        tickets.flat_map(|ticket| ticket.0).collect()
-    }
-
     /// The reports in what [`Self::encode_reports`] wrote, as bytes.
-    pub fn split(upload: &[u8]) -> impl Iterator<Item = &[u8]> {
-        let mut rest = upload.get(HEADER_BYTES..).unwrap_or_default();
-        std::iter::from_fn(move || take_report(&mut rest))
+    pub fn split(mut reports: &[u8]) -> impl Iterator<Item = &[u8]> {
+        std::iter::from_fn(move || take_report(&mut reports))
     }
 
     /// Reads an upload, and computes the id of each report.
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
-        let mut rest = wire::after_version(bytes)?;
-        let (interval, late, count): (_, _, u16) = wire::take(&mut rest)?;
-        if !(1..=UPLOAD_REPORTS_MAX).contains(&usize::from(count)) {
-            return Err(DecodeError::Malformed(format!(
-                "an upload holds 1 to {UPLOAD_REPORTS_MAX} reports, not {count}"
-            )));
-        }
-        let mut reports = Vec::new();
-        for position in 0..count {
-            let report = take_report(&mut rest).ok_or_else(|| {
-                DecodeError::Malformed(format!("report {position} of {count} is cut short"))
-            })?;
-            reports.push(bytes.slice_ref(report));
-        }
-        if rest.len() != reports.len() * size_of::<Ticket>() {
-            let found = rest.len();
-            return Err(DecodeError::Malformed(format!("{count} tickets of 8 bytes cannot fill {found}")));
-        }
-        let tickets = rest.as_chunks().0.iter().copied().map(Ticket).collect();
-        Ok(Self { interval, late, reports: Report::decode_all(reports), tickets })
+        let (interval, late, count, mut rest) = take_header(bytes)?;
+        let ticket_bytes = count * size_of::<Ticket>();
+        let tickets = match bytes[0] {
+            FORMAT => rest.split_off(..ticket_bytes),
+            _ => rest.len().checked_sub(ticket_bytes).and_then(|start| rest.split_off(start..)),
+        };
+        let reports = Vec::from_iter((0..count).map_while(|_| take_report(&mut rest)));
+        let Some(tickets) = tickets.filter(|_| reports.len() == count && rest.is_empty()) else {
+            return Err(DecodeError::Malformed(format!("it does not hold just {count} tickets and reports")));
+        };
+        let reports = Report::decode_all(reports.into_iter().map(|it| bytes.slice_ref(it)));
+        let tickets = tickets.as_chunks().0.iter().copied().map(Ticket).collect();
+        Ok(Self { interval, late, reports, tickets })
+    }
+
+    /// The interval of an upload that begins with these bytes.
+    pub fn interval_of(start: &[u8]) -> Option<Interval> {
+        take_header(start).ok().map(|(interval, ..)| interval)
+    }
+
+    /// The reports that are whole in the start of an upload, if any are and have their tickets.
+    pub fn decode_start(start: &[u8]) -> Option<Self> {
+        let (interval, late, count, mut rest) = take_header(start).ok().filter(|_| start[0] == FORMAT)?;
+        let tickets = rest.split_off(..count * size_of::<Ticket>())?.as_chunks().0;
+        let whole = Vec::from_iter(Self::split(rest).zip(tickets.iter().copied().map(Ticket)));
+        Self::decode(&Self::encode(interval, late, whole.into_iter())).ok()
+    }
+}
+
+/// The interval, the mark `late`, the count, and what follows.
+fn take_header(bytes: &[u8]) -> Result<(Interval, bool, usize, &[u8]), DecodeError> {
+    let mut rest = bytes.strip_prefix(&[FORMAT]).map_or_else(|| wire::after_version(bytes), Ok)?;
+    let (interval, late, count): (_, _, u16) = wire::take(&mut rest)?;
+    match count.into() {
+        count @ 1..=UPLOAD_REPORTS_MAX => Ok((interval, late, count, rest)),
+        _ => Err(DecodeError::Malformed(format!(
+            "an upload holds 1 to {UPLOAD_REPORTS_MAX} reports, not {count}"
+        ))),
     }
 }
 

@@ -5,7 +5,9 @@
 use axum::body::Body;
 use axum::routing::post;
 use axum::{Extension, Router};
-use gridsum_http::{Application, Authority, Client, Limits, Marks, QuotaServer, Tls, TokenHash, TokenHolder};
+use gridsum_http::{
+    Application, Authority, Client, Limits, Mark, Marks, QuotaServer, Tls, TokenHash, TokenHolder,
+};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use std::collections::BTreeMap;
@@ -20,13 +22,17 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// More than a connection may send before it has shown a token, and less than any socket's buffer.
 const BODY_BYTES: usize = 10_000;
 
+type Channel<T> = (mpsc::UnboundedSender<T>, mpsc::UnboundedReceiver<T>);
+
 /// A server whose marks are numbers.
 struct Site {
     address: String,
     marks: Marks,
     unstarted: Option<QuotaServer>,
     /// The mark of each body that it has read.
-    bodies: (mpsc::UnboundedSender<u32>, mpsc::UnboundedReceiver<u32>),
+    bodies: Channel<u32>,
+    /// Each mark that an unfinished body has given up, and its length then.
+    starts: Channel<(u32, usize)>,
     /// The server's one thread waits here twice: as a stall begins, and for its end.
     stall: Arc<Barrier>,
 }
@@ -43,13 +49,23 @@ impl Site {
             QuotaServer::bind("127.0.0.1:0".parse().unwrap(), tls, &clients, Limits::default()).unwrap();
         let (address, marks) = (server.url().rsplit('/').next().unwrap().into(), server.marks());
         let stall = Arc::new(Barrier::new(2));
-        Self { address, marks, unstarted: Some(server), bodies: mpsc::unbounded_channel(), stall }
+        Self {
+            address,
+            marks,
+            unstarted: Some(server),
+            bodies: mpsc::unbounded_channel(),
+            starts: mpsc::unbounded_channel(),
+            stall,
+        }
     }
 
     fn start(&mut self) {
-        let bodies = self.bodies.0.clone();
+        let (bodies, starts) = (self.bodies.0.clone(), self.starts.0.clone());
         let take = async move |Extension(holder): Extension<TokenHolder>, body: Body| {
-            let (_, mark) = holder.receive_marked(body, BODY_BYTES).await?;
+            let passing = |start: &[u8], old: &Mark, _: Option<&Mark>| {
+                starts.send((*old.downcast_ref().unwrap(), start.len())).unwrap_or(())
+            };
+            let (_, mark) = holder.receive_marked(body, BODY_BYTES, passing).await?;
             bodies.send(*mark.unwrap().downcast_ref().unwrap()).unwrap();
             Ok::<_, gridsum_http::Refusal>(())
         };
@@ -179,6 +195,24 @@ async fn a_sender_that_holds_back_its_last_byte_keeps_no_mark() {
         until_dropped(&first).await;
         socket.write_all(last).await.unwrap();
         assert_eq!(site.next_body().await, 2);
+    }
+}
+
+/// Pins a limit: journal/bugs/bug-upload-cut-short.md. The frame of HTTP/2 in which the cut lies has not arrived.
+#[tokio::test]
+async fn the_start_of_a_body_has_the_mark_from_before_it_came_even_if_its_sender_has_hung_up() {
+    let mut by_http2 = upload_by_http2();
+    by_http2.truncate(by_http2.len() - BODY_BYTES - 9);
+    by_http2.extend([frame(0, 0, 1, &[0; 4_000]), frame(0, 1, 1, &[0; 6_000])].concat());
+    for ((upload, arrived), hangs_up) in
+        [(upload_by_http1(), 7_000), (by_http2, 4_000)].iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut site = Site::bind();
+        site.set(1);
+        let _socket = Some(site.send(&upload[..upload.len() - 3_000]).await).filter(|_| !hangs_up);
+        site.set(2);
+        site.start();
+        assert_eq!(timeout(PATIENCE, site.starts.1.recv()).await.unwrap(), Some((1, *arrived)));
     }
 }
 

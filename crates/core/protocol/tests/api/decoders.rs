@@ -48,6 +48,11 @@ fn a_malformed_report_costs_its_neighbours_nothing() {
         (upload.interval, upload.late, upload.reports, upload.tickets),
         (INTERVAL, true, vec![None, Some(report), None], tickets.into())
     );
+    let with_tickets_last = [&[wire::VERSION], &bytes[1..12], &bytes[36..], &bytes[12..36]].concat();
+    assert_eq!(
+        format!("{:?}", Upload::decode(&with_tickets_last.into())),
+        format!("{:?}", Upload::decode(&bytes))
+    );
     assert!((0..bytes.len()).all(|length| Upload::decode(&bytes.slice(..length)).is_err()));
     assert!(Upload::decode(&[&bytes[..], &[0]].concat().into()).is_err());
     for count in [0, 4097] {

@@ -52,30 +52,25 @@ pub(super) struct ActiveUpload {
     done: SetOnce<()>,
 }
 
-/// One request to one operator. Its body has two parts: the reports, which all operators' requests share, and this
-/// operator's tickets.
-type UploadRequest = (Attempt, [Bytes; 2]);
+/// One request to one operator: its tickets, and the reports, which all operators' requests share.
+type UploadRequest = (Attempt, (Vec<Ticket>, Bytes));
 
 impl ActiveUpload {
     fn new(shared: Arc<UploaderState>, batch: UploadBatch) -> (Self, Vec<(Operator, UploadRequest)>) {
         let UploadBatch { key, serial, parcels, replies } = batch;
         let names: Vec<_> = parcels.iter().map(|parcel| (parcel.meter(), parcel.id())).collect();
-        let tickets = |operator| Upload::encode_tickets(parcels.iter().map(|parcel| parcel.ticket(operator)));
+        let tickets = |operator| parcels.iter().map(|parcel| parcel.ticket(operator)).collect();
         let wants_tags = replies.iter().flatten().any(|reply| reply.tags().is_some());
         let open = Unfinished {
             tracker: Tracker::new(shared.committee.clone(), key.interval, &names),
-            reports: Upload::encode_reports(
-                key.interval,
-                key.late,
-                parcels.iter().map(|it| &it.report()[..]),
-            ),
+            reports: Upload::encode_reports(parcels.iter().map(|it| &it.report()[..])),
             tickets: shared.committee.threshold().operators().map(tickets).collect(),
             replies,
             takers: OperatorSet::default(),
             untried: key.targets,
             patient_until: Instant::now() + shared.config.relay_patience,
         };
-        let first = |operator| Some((operator, open.request(&key, operator)?));
+        let first = |operator| Some((operator, open.request(operator)?));
         let first_attempts = key.targets.iter().filter_map(first).collect();
         (
             Self { shared, key, serial, wants_tags, open: Mutex::new(Some(open)), done: SetOnce::new() },
@@ -96,7 +91,7 @@ impl ActiveUpload {
         let mut backoff = Backoff::default();
         let (mut next, mut turn) = (Some(first), None);
         while let Some((mut attempt, body)) = next {
-            let cost = request_cost(&body);
+            let cost = request_cost(std::slice::from_ref(&body.1));
             let asking = self.ask(operator, slice, &mut attempt, body, turn.take());
             let trouble = timeout(ATTEMPT_TIMEOUT, asking).await.unwrap_or(Err(LinkError::Timeout)).err();
             let has_answered = trouble.is_none();
@@ -117,7 +112,7 @@ impl ActiveUpload {
                     _ = self.done.wait() => return,
                 };
             }
-            next = self.update(|open| open.retry(&self.key, operator)).flatten();
+            next = self.update(|open| open.retry(operator)).flatten();
         }
     }
 
@@ -131,13 +126,13 @@ impl ActiveUpload {
         operator: Operator,
         slice: Slice,
         attempt: &mut Attempt,
-        body: [Bytes; 2],
+        (tickets, reports): (Vec<Ticket>, Bytes),
         turn: Option<SemaphorePermit<'_>>,
     ) -> Result<(), LinkError> {
         let route = &self.shared.routes[operator.index()];
         let Some(link) = route.worker(slice) else { return Ok(()) };
         let link = link.as_ref().map_err(Clone::clone)?;
-        let body = self.marked(link, body);
+        let body = [Upload::encode_head(self.key.interval, self.is_late(link), tickets.into_iter()), reports];
         let grace = self.shared.config.straggler_grace;
         let cost = request_cost(&body);
         let (mut response, tags) = {
@@ -184,21 +179,16 @@ impl ActiveUpload {
         });
     }
 
-    /// Marks a request as late or not, as of now. A node that stands still across its cutoff cannot tell when bytes came,
+    /// Whether a request is to be marked as late now. A node that stands still across its cutoff cannot tell when bytes came,
     /// and goes by this. So it is judged by that node's clock, as far as its responses have shown it.
-    fn marked(&self, link: &Link, [reports, tickets]: [Bytes; 2]) -> [Bytes; 2] {
+    fn is_late(&self, link: &Link) -> bool {
         let (cutoff, own) = (self.cutoff(), self.shared.earliest_now_ms());
-        let is_late = match link.clock.last_given() {
+        match link.clock.last_given() {
             // It has run since the cutoff, so it needs no mark. Without one, it can use a report that it would have to fetch.
             Some(given) if given > cutoff => self.key.late,
             Some(_) => link.clock.correct(own) > cutoff,
             None => self.key.late || own > cutoff,
-        };
-        if is_late == self.key.late {
-            return [reports, tickets];
         }
-        let each: Vec<_> = Upload::split(&reports).collect();
-        [Upload::encode_reports(self.key.interval, is_late, each.into_iter()), tickets]
     }
 
     /// Notes that an operator has received the whole upload, or that a request to it has failed. Once a quorum have it,
@@ -246,8 +236,8 @@ impl ActiveUpload {
 struct Unfinished {
     tracker: Tracker,
     reports: Bytes,
-    /// The encoded tickets for each operator, in order.
-    tickets: Vec<Bytes>,
+    /// The tickets for each operator, in order.
+    tickets: Vec<Vec<Ticket>>,
     replies: Vec<Option<Completion>>,
     /// The operators that have read the whole upload.
     takers: OperatorSet,
@@ -258,26 +248,24 @@ struct Unfinished {
 }
 
 impl Unfinished {
-    fn retry(&mut self, key: &BatchKey, operator: Operator) -> Option<UploadRequest> {
+    fn retry(&mut self, operator: Operator) -> Option<UploadRequest> {
         let overdue = Instant::now() >= self.patient_until;
         let abandoned =
             |position: usize| self.replies[position].as_ref().is_none_or(|reply| reply.is_abandoned(overdue));
         self.tracker.give_up(abandoned, now_ms());
-        self.request(key, operator)
+        self.request(operator)
     }
 
-    fn request(&self, key: &BatchKey, operator: Operator) -> Option<UploadRequest> {
+    fn request(&self, operator: Operator) -> Option<UploadRequest> {
         let attempt = self.tracker.attempt(operator)?;
         let tickets = &self.tickets[operator.index()];
         if attempt.groups().len() == self.replies.len().div_ceil(GROUP_REPORTS) {
-            return Some((attempt, [self.reports.clone(), tickets.clone()]));
+            return Some((attempt, (tickets.clone(), self.reports.clone())));
         }
-        let tickets = tickets.as_chunks().0.iter().copied().map(Ticket);
-        let reports: Vec<_> = Upload::split(&self.reports).zip(tickets).collect();
+        let reports: Vec<_> = tickets.iter().zip(Upload::split(&self.reports)).collect();
         let groups: Vec<_> = reports.chunks(GROUP_REPORTS).collect();
-        let wanted: Vec<_> = attempt.groups().flat_map(|index| groups[index]).copied().collect();
-        let reports =
-            Upload::encode_reports(key.interval, key.late, wanted.iter().map(|(report, _)| *report));
-        Some((attempt, [reports, Upload::encode_tickets(wanted.iter().map(|(_, ticket)| *ticket))]))
+        let (tickets, reports): (_, Vec<_>) =
+            attempt.groups().flat_map(|index| groups[index]).map(|&(it, report)| (*it, report)).unzip();
+        Some((attempt, (tickets, Upload::encode_reports(reports.into_iter()))))
     }
 }

@@ -1,8 +1,8 @@
 //! Who may call, and each one's fixed share.
 
-use super::Ruling;
 use super::holds::{Hold, Holds};
 use super::turns::Turns;
+use super::{Mark, Ruling};
 use crate::http2::SLOT_BYTES;
 use crate::request::REQUEST_BYTES;
 use crate::{Client, Counts, Refusal, TokenHash, token};
@@ -193,37 +193,52 @@ impl TokenHolder {
 
     /// Reads a body of at most `bytes_max`.
     pub async fn receive(&self, body: Body, bytes_max: usize) -> Result<Payload, Refusal> {
-        Ok(self.receive_marked(body, bytes_max).await?.0)
+        Ok(self.receive_marked(body, bytes_max, |_, _, _| {}).await?.0)
     }
 
     /// The same, with a mark that was set before the last byte reached the machine. See [`super::QuotaServer::marks`].
+    ///
+    /// Whenever an unfinished body gives up a mark, `passing` gets what has come, that mark, and the next unless it broke off.
     pub async fn receive_marked(
         &self,
         body: Body,
         bytes_max: usize,
-    ) -> Result<(Payload, Option<super::Mark>), Refusal> {
-        let (received, mark) =
-            self.mark.follow(tokio::time::timeout(self.patience, self.read(body, bytes_max))).await;
-        Ok((received.unwrap_or(Err(Refusal::TooSlow)).map_err(|refusal| self.counts.note(refusal))?, mark))
+        passing: impl Fn(&[u8], &Mark, Option<&Mark>),
+    ) -> Result<(Payload, Option<Mark>), Refusal> {
+        let bytes = Mutex::default();
+        let reading = tokio::time::timeout(self.patience, self.read(body, bytes_max, &bytes));
+        let (charge, mark) = self.mark.follow(reading, |old, new| passing(&bytes.lock(), old, new)).await;
+        let bytes = bytes.into_inner();
+        let _charge = charge.unwrap_or(Err(Refusal::TooSlow)).map_err(|refusal| {
+            mark.iter().for_each(|last| passing(&bytes, last, None));
+            self.counts.note(refusal)
+        })?;
+        Ok((Payload { bytes: bytes.into(), _charge }, mark))
     }
 
     /// The whole body is charged before its first byte, so that one which has begun can always finish.
-    async fn read(&self, body: Body, bytes_max: usize) -> Result<Payload, Refusal> {
+    async fn read(
+        &self,
+        body: Body,
+        bytes_max: usize,
+        bytes: &Mutex<Vec<u8>>,
+    ) -> Result<OwnedSemaphorePermit, Refusal> {
         let length = body.size_hint().exact().unwrap_or(bytes_max as u64);
         let length =
             usize::try_from(length).ok().filter(|length| *length <= bytes_max).ok_or(Refusal::TooLong)?;
         let mut charge = self.quota.charge(length + length / BYTES_PER_BYTE_RETAINED)?;
-        let (mut bytes, mut body) = (Vec::with_capacity(length), body.into_data_stream());
+        let mut body = body.into_data_stream();
+        bytes.lock().reserve_exact(length);
         while let Some(piece) = body.next().await {
-            let piece = piece.or(Err(Refusal::CutOff))?;
+            let (piece, mut bytes) = (piece.or(Err(Refusal::CutOff))?, bytes.lock());
             if bytes.len() + piece.len() > length {
                 return Err(Refusal::TooLong);
             }
             bytes.extend_from_slice(&piece);
         }
-        if let Some(retained) = charge.split(bytes.len() / BYTES_PER_BYTE_RETAINED) {
+        if let Some(retained) = charge.split(bytes.lock().len() / BYTES_PER_BYTE_RETAINED) {
             self.charge.lock().merge(retained);
         }
-        Ok(Payload { bytes: bytes.into(), _charge: charge })
+        Ok(charge)
     }
 }

@@ -355,7 +355,13 @@ impl RequestMark {
 
     /// Waits for a whole body, and returns it with its mark. `body` must take all that its connection has handed over
     /// whenever it is polled. The request holds no mark afterwards.
-    pub async fn follow<T>(&self, body: impl Future<Output = T>) -> (T, Option<Mark>) {
+    ///
+    /// `passing` is told of each mark that it gives up before then, and of the next.
+    pub async fn follow<T>(
+        &self,
+        body: impl Future<Output = T>,
+        passing: impl Fn(&Mark, Option<&Mark>),
+    ) -> (T, Option<Mark>) {
         let (mut mark, mut connection, mut body) =
             (self.mark.lock().take(), self.connection.clone(), pin!(body));
         loop {
@@ -363,7 +369,12 @@ impl RequestMark {
             let newest = connection.borrow_and_update().clone();
             match futures::poll!(tokio::task::coop::unconstrained(body.as_mut())) {
                 Poll::Ready(body) => return (body, mark),
-                Poll::Pending => mark = newest,
+                Poll::Pending => {}
+            }
+            if let Some(old) = std::mem::replace(&mut mark, newest)
+                && !mark.as_ref().is_some_and(|new| Arc::ptr_eq(&old, new))
+            {
+                passing(&old, mark.as_ref());
             }
             // The body has this task's waker, and the connection gets it too. Either ends the wait.
             let mut is_woken = false;

@@ -17,6 +17,7 @@ use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::Ticket;
 use gridsum_protocol::upload::{TAGGED_REPORTS_MAX, Upload};
 use std::sync::Arc;
+use tokio::sync::mpsc;
 
 impl<E: Runtime> Ingress<E> {
     /// Takes an upload whose last byte came at `arrived`. `party` identifies its sender.
@@ -33,17 +34,35 @@ impl<E: Runtime> Ingress<E> {
                 self.answer_from_lists(BackgroundWork::Upload(party), questions, &answers).await;
             }
             Err(notice) => {
-                for (report, ticket) in upload.reports.iter().zip(&upload.tickets) {
-                    if let Some(report) = report.as_ref().filter(|it| it.header().interval == upload.interval)
-                    {
-                        self.keep_uploaded(notice, report, *ticket, (&arrived, upload.late));
-                    }
-                }
+                self.keep_all(notice, &arrived, &upload);
                 let positions = 0..upload.reports.len() as u16;
                 let _ = answers.send(positions.map(|position| (position, Answer::Notice(notice))).collect());
             }
         }
         reply
+    }
+
+    /// Takes the whole reports in the start of an upload, if the rest cannot come in time. They get no answers.
+    ///
+    /// The start may have lain in its socket since `unread_since`. The rest comes after `rest_since`, or never.
+    pub fn upload_start(&self, start: &[u8], unread_since: &Stamp, rest_since: Option<&Stamp>) {
+        let is_cut = |interval: &Interval| {
+            let cutoff = self.membership.cutoff(*interval);
+            unread_since.time() <= cutoff && rest_since.is_none_or(|it| it.time() > cutoff)
+        };
+        let Some(upload) =
+            Upload::interval_of(start).filter(is_cut).and_then(|_| Upload::decode_start(start))
+        else {
+            return;
+        };
+        let arrived = self.stamp().backdated(Some(unread_since));
+        match self.route(upload.interval) {
+            Ok(Route::Round(admission)) => {
+                self.admit(&admission, &arrived, upload, mpsc::unbounded_channel().0)
+            }
+            Ok(Route::List) => {}
+            Err(notice) => self.keep_all(notice, &arrived, &upload),
+        }
     }
 
     /// Whether an upload for this interval would be taken at once.
@@ -117,6 +136,14 @@ impl<E: Runtime> Ingress<E> {
         at_once.extend(self.services.outbox.hook.arrivals(interval, &arrivals));
         let _ = answers.send(at_once);
         admission.submit(Submission { request, arrivals, answers: answers.into() });
+    }
+
+    fn keep_all(&self, notice: Notice, arrived: &Stamp, upload: &Upload) {
+        for (report, ticket) in upload.reports.iter().zip(&upload.tickets) {
+            if let Some(report) = report.as_ref().filter(|it| it.header().interval == upload.interval) {
+                self.keep_uploaded(notice, report, *ticket, (arrived, upload.late));
+            }
+        }
     }
 
     /// Has a report wait if it gets `Busy`. One that is marked `late` is dated by when it was read.

@@ -134,6 +134,25 @@ fn a_gateways_word_that_an_upload_is_late_counts_only_if_the_node_read_it_after_
     });
 }
 
+#[test]
+fn the_whole_reports_before_a_cut_are_admitted_when_their_upload_crosses_the_cutoff() {
+    play(async |rig| {
+        let Upload { reports, tickets, .. } = rig.upload(&[0, 1, 2, 3].map(|meter| rig.report(meter, OPEN)));
+        let reports = Vec::from_iter(reports.iter().flatten().map(|it| &it.bytes()[..]));
+        let bytes = Upload::encode(OPEN, false, reports.iter().copied().zip(tickets));
+        let (start, before) = (&bytes[..bytes.len() * 2 / 3], rig.ingress.stamp());
+        rig.wait(rig.admission.cutoff + 1 - rig.worker.now()).await;
+        let after = rig.ingress.stamp();
+        for (unread_since, rest_since, count) in
+            [(&before, &before, 0), (&after, &after, 0), (&before, &after, 2)]
+        {
+            rig.ingress.upload_start(start, unread_since, Some(rest_since));
+            assert_eq!(rig.arrivals().iter().filter(|it| it.on_time && it.report.is_some()).count(), count);
+        }
+        assert!(!rig.admits(2, false, &after).await, "it ended after the cutoff");
+    });
+}
+
 /// The node stands still from before the cutoff, and the upload is sent a second after it.
 #[test]
 #[should_panic(expected = "known issue: unmarked-late-upload")]
