@@ -18,7 +18,7 @@ The next address starts after 250 ms. The race includes the greeting, where ther
 An address that has taken the call has 2 s to itself. With 250 ms, every meter on a cellular link would have paid for two TLS handshakes.
 A greeting's error is not held back by a silent address for more than 2 s, since a gateway finds its wrong clock by the error of TLS.
 
-The race first had no memory. An internal review pointed out that a balancer which ends TLS itself, and then says nothing or 502, wins every time. So an address at which an upload or a meter's request fails, or is given up after 10 s with none answered yet, goes to the end of its name's list.
+The race first had no memory. An internal review pointed out that a balancer which ends TLS itself, and then says nothing or 502, wins every time. So an address at which an upload or a meter's request fails, or which [is found silent](#an-address-that-falls-silent-in-use), goes to the end of its name's list.
 `a_balancer_before_a_dead_server_wins_only_the_first_race` tests that.
 
 Two libraries take no stream:
@@ -29,6 +29,27 @@ Two libraries take no stream:
 For these, and for MQTT and the meter's TCP source, only TCP is raced. An address that takes the call and says nothing still holds them up.
 
 On a real committee, a gateway's upload address had three records: one dropped, one mute, and one an HTTP/1.1 proxy. The reading was saved in 2.8 s. With a dead first address it had not been in 55 s.
+
+## An address that falls silent in use
+
+HTTP/2's pings found a dead address in 20 to 25 s. HTTP/1.1 took 40 s for each of a link's four connections in turn, and [lost readings](bugs/bug-silent-proxy-holds-uploads.md). Neither found a proxy that lives before a server that does not.
+
+| option | |
+|---|---|
+| Shorter timeouts | A node that stands still would be hung up on, and under TLS nothing would reach its sockets after that. |
+| Race the greetings again | A proxy greets whether or not it has a server. |
+| Send the request to a second address too | A full link is silent as well, and would get every body twice. |
+| **After 4 s with no answer on a connection, ask a question without a body: of its address, and 2 s later of the others** | If another answers first, all of the link's connections leave. |
+
+This replaced the rule that held a request against its address if it was given up after 10 s.
+
+Our design repeated the waiting requests on the winner, and closed the old connection. An internal review found both wrong. A repeat would keep a `late` mark that was judged before the wait, so the request now fails up to its caller. The pool's own repeat had that fault too, and is now made only within 2 s.
+And a node with two addresses may win the race against itself as it wakes, so the old requests go on for 10 s. The review also pointed out that HAProxy and Envoy say 503 for a dead server. Any 5xx that is not in our JSON now counts against its address.
+
+We had let a connection stay if its own address answered, since a dead flow looks like a full link unless one reads `SIOCOUTQ`, which takes `unsafe` code. The review held that a NAT which forgets is the same fault.
+So a connection that has brought no byte for 8 s more is left too, if a fresh one is answered. That happens once in five minutes at most, or an upload that needs longer would never end.
+
+Readers still take up to 30 s to leave a dead address. They have other operators to ask.
 
 ## Listening
 

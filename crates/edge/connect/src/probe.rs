@@ -121,7 +121,7 @@ pub async fn as_sender(
 ) -> Result<HeaderMap, String> {
     let uri = health(url)?;
     let tls = (uri.scheme_str() == Some("https")).then(|| Arc::new(tls.clone()).into());
-    let dialer = Dialer { uri: uri.clone(), tls, counter: Arc::default() };
+    let dialer = Dialer::new(uri.clone(), tls, Arc::default());
     let ask = async {
         let connection =
             if let Some(it) = address { dialer.connect_to(&[it]).await } else { dialer.connect().await };

@@ -68,7 +68,7 @@ impl Link {
             _ => return Err(LinkError::Url(url.into())),
         };
         Ok(Self {
-            dialer: Arc::new(Dialer { uri, tls, counter }),
+            dialer: Arc::new(Dialer::new(uri, tls, counter)),
             token: access.authorization()?,
             connections: (0..connections.max(1)).map(|_| Mutex::default()).collect(),
             turn: AtomicUsize::new(0),

@@ -19,17 +19,18 @@ use tokio::time::{Instant, timeout};
 const SOCKETS_MAX: usize = 256;
 /// HTTP/2 is then tried again, since a server that hung up on it may only have been starting.
 const LIFE: Duration = Duration::from_secs(60);
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(2);
 const HEAD_BYTES_MAX: usize = 64 << 10;
 
 type Sender = SendRequest<Full<Bytes>>;
 
 pub(super) struct Pool {
-    dialer: Dialer,
+    pub dialer: Dialer,
     pub address: SocketAddr,
     /// One is ready once its last response has been read.
     senders: Mutex<Vec<Sender>>,
     places: Arc<Semaphore>,
-    opened: Instant,
+    pub opened: Instant,
 }
 
 impl Pool {
@@ -65,9 +66,11 @@ impl Pool {
             let open = dial::tcp_then(&address, |socket| self.dialer.open(socket, || {}));
             ask(handshake(timeout(CONNECT_TIMEOUT, open).await??.0).await?).await
         };
-        // The server may have closed an idle socket just now.
+        // The server may have closed an idle socket just now. After a longer wait the caller must judge anew what to send.
+        let began = Instant::now();
         let response = match OptionFuture::from(self.idle().map(&ask)).await {
             Some(Ok(response)) => response,
+            Some(Err(error)) if began.elapsed() > ROUND_TRIP_MAX => return Err(error),
             _ => ask_anew.await?,
         };
         Ok(response.map(|body| Body(Source::Http1 { body, _place })))

@@ -208,7 +208,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let uri = format!("http://{}", listener.local_addr()?).parse().expect("it is a URL");
         let counter = Arc::<ByteCounter>::default();
-        let connection = Dialer { uri, tls: None, counter: counter.clone() }.connect().await?;
+        let connection = Dialer::new(uri, None, counter.clone()).connect().await?;
         let (mut server, _) = listener.accept().await?;
         server.set_nodelay(true)?;
 
