@@ -8,7 +8,7 @@
 
 **Fix.** When TLS fails, or signed times contradict its clock by over five minutes, it asks for [a proven time](../time-for-certificates.md). From then on it checks certificates by that: those of nodes, of mirrors and of the office. A request for the time that fails in TLS now shows in its log and in `gridsum status --gateway`.
 
-**Tests.** `test_a_gateway_that_is_days_slow_reaches_operators_that_have_https` fails without the fix, and now has a fast gateway too. `a_quorum_sets_it_either_way_and_neither_replays_nor_four_operators_do` has the attacks.
+**Tests.** `test_a_gateway_that_is_days_slow_reaches_operators_that_have_https` fails without the fix, and now has a fast gateway too. `three_operators_set_it_either_way_and_neither_replays_nor_two_liars_do` has the attacks.
 The finder's run was played again, and all eight clocks had 16 of 16 readings saved.
 
-**Cost.** Such a gateway reaches nobody for its first second or two. While TLS fails with any operator, a gateway sends each a datagram every second at most. It still [needs five operators with `https`, and UDP](bug-wrong-gateway-clock-needs-five.md).
+**Cost.** Such a gateway reaches nobody for its first second or two. At first it [needed five operators with `https`, and UDP](bug-wrong-gateway-clock-needs-five.md).

@@ -1,13 +1,13 @@
-# A gateway whose clock is outside the certificates needs five operators to correct it
+# A gateway whose clock was outside the certificates needed five operators to correct it
 
-**Open.** A gateway whose clock is outside the operators' certificates still passes on no reading if only three or four of them have `https`, or if its datagrams cannot reach them. Its log and its status say that it cannot connect.
+**Fixed.** A gateway whose clock was outside the operators' certificates passed on no reading if only three or four of them had `https`, or if its datagrams could not reach them.
 
-**Found by** the author of the fix of [gateway-clock-fails-tls](bug-gateway-clock-fails-tls.md), of which it is what is left.
+**Found by** the author of the fix of [gateway-clock-fails-tls](bug-gateway-clock-fails-tls.md), of which it was what was left.
 
-**Cause.** The time for certificates comes by datagram, and [a quorum must confirm it over TLS](../time-for-certificates.md). An operator with `http` can confirm nothing, since anyone on the way can answer for it.
+**Cause.** The time for certificates came by datagram and had no nonce, so a quorum had to confirm it over TLS.
 
-**A fix to try.** Have nodes sign the time with a nonce of the asker's, and give that without a token. It changes the wire format, and lets strangers draw signatures. To take fewer than five without it would let two liars and one stolen old key choose the time.
+**Fix.** [Three operators sign it with the gateway's nonce](../time-for-certificates.md), on the port that takes uploads.
 
-**Meanwhile.** Give every operator `https`, and let gateways reach port 7100 by UDP, or have their clocks set before they start.
+**Tests.** `test_it_does_so_too_if_only_three_of_them_have` was expected to fail. `three_operators_set_it_either_way_and_neither_replays_nor_two_liars_do` has the attacks, and no UDP. `a_connection_draws_one_answer_that_needs_no_token` bounds what strangers get.
 
-**Test.** `test_it_does_so_too_if_only_three_of_them_have` is expected to fail.
+**Cost.** A stranger can draw one signature for each connection, of which a node takes 2,048 a second.

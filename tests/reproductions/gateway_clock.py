@@ -1,6 +1,6 @@
 """Whether a gateway whose clock is outside the dates of the operators' certificates passes on readings.
 
-All operators have `https`. With --mixed only three have, who are too few to prove the time, and with --control none.
+All operators have `https`. With --mixed only three have, and with --control none.
 """
 
 import sys

@@ -1,4 +1,4 @@
-from known_issues import known_issue, reproduce
+from known_issues import reproduce
 
 
 def test_no_report_leaves_a_meter_whose_clock_is_ahead():
@@ -9,7 +9,6 @@ def test_a_gateway_that_is_days_slow_reaches_operators_that_have_https():
     reproduce("gateway_clock.py")
 
 
-@known_issue("wrong-gateway-clock-needs-five")
 def test_it_does_so_too_if_only_three_of_them_have():
     reproduce("gateway_clock.py", "--mixed")
 

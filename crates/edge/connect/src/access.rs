@@ -1,9 +1,9 @@
 //! What it takes to be let in: whom to trust for TLS, and which token to show.
 
-use crate::certificate_clock::CheckedAt;
+use crate::certificate_clock;
 use crate::connection::CONNECT_TIMEOUT;
+use gridsum_protocol::Hash;
 use gridsum_protocol::committee::authority_hash;
-use gridsum_protocol::{Hash, UnixMs};
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -31,33 +31,16 @@ impl Access {
         self.client_with(self.operator_tls(authority)?)
     }
 
-    /// The same, but certificates must hold at this time instead of now. They may be long out of date, so it shows no token.
-    pub fn tokenless_client_at(
-        &self,
-        authority: Option<Hash>,
-        time_ms: UnixMs,
-    ) -> Result<reqwest::ClientBuilder, AccessError> {
-        let mut tls = self.operator_tls(authority)?;
-        tls.time_provider = Arc::new(CheckedAt::Time(time_ms));
-        self.anonymous().client_with(tls)
+    /// Starts an HTTP client that shows no token and takes any certificate, for answers that prove themselves.
+    pub fn unchecked_client() -> reqwest::ClientBuilder {
+        let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+        builder().tls_danger_accept_invalid_certs(true)
     }
 
-    /// It takes `http` and `https`, and follows no redirect: a liar could aim one anywhere.
-    ///
-    /// Nor does it decompress, even in a program whose other dependencies have turned that on.
     fn client_with(&self, tls: rustls::ClientConfig) -> Result<reqwest::ClientBuilder, AccessError> {
         let headers: HeaderMap =
             self.authorization()?.map(|value| (AUTHORIZATION, value)).into_iter().collect();
-        Ok(crate::any_address::install(reqwest::Client::builder())
-            .tls_backend_preconfigured(tls)
-            .default_headers(headers)
-            .redirect(reqwest::redirect::Policy::none())
-            .no_gzip()
-            .no_brotli()
-            .no_deflate()
-            .no_zstd()
-            .no_proxy()
-            .connect_timeout(CONNECT_TIMEOUT))
+        Ok(builder().tls_backend_preconfigured(tls).default_headers(headers))
     }
 
     /// The same, with no token: for a server that has no use for it, and must not learn it.
@@ -90,6 +73,20 @@ impl Access {
     }
 }
 
+/// It takes `http` and `https`, and follows no redirect: a liar could aim one anywhere.
+///
+/// Nor does it decompress, even in a program whose other dependencies have turned that on.
+fn builder() -> reqwest::ClientBuilder {
+    crate::any_address::install(reqwest::Client::builder())
+        .redirect(reqwest::redirect::Policy::none())
+        .no_gzip()
+        .no_brotli()
+        .no_deflate()
+        .no_zstd()
+        .no_proxy()
+        .connect_timeout(CONNECT_TIMEOUT)
+}
+
 /// The certificates in a file of PEM. Each is read by itself, so that what one operator put there spoils no other's.
 pub fn authorities_in(pem: &[u8]) -> Vec<CertificateDer<'static>> {
     // With its first dashes it could overlap another marker, and so take the dashes of the part before or after.
@@ -117,7 +114,7 @@ fn trusting(authorities: Vec<CertificateDer<'static>>) -> Result<rustls::ClientC
             .map_err(|error| AccessError::Client(error.to_string()))?
             .with_root_certificates(roots)
             .with_no_client_auth();
-    config.time_provider = Arc::new(CheckedAt::Now);
+    config.time_provider = Arc::new(certificate_clock::Provider);
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     Ok(config)
 }

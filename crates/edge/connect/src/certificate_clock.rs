@@ -12,10 +12,14 @@ use std::time::Duration;
 /// How far the time is ahead of the monotonic clock, once it has been set.
 static OFFSET_MS: Mutex<Option<i64>> = Mutex::new(None);
 
+/// How it is set. A connection that was opened under another setting may have taken a certificate that is out of date.
+pub(crate) fn offset_ms() -> Option<i64> {
+    *OFFSET_MS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 /// What it shows.
 pub fn now_ms() -> UnixMs {
-    let offset_ms = *OFFSET_MS.lock().unwrap_or_else(PoisonError::into_inner);
-    offset_ms.map_or_else(wall_ms, |it| monotonic_ms().saturating_add_signed(it))
+    offset_ms().map_or_else(wall_ms, |it| monotonic_ms().saturating_add_signed(it))
 }
 
 /// From now on it runs from this time, along the monotonic clock. Whoever chooses the time can revive expired certificates.
@@ -23,19 +27,12 @@ pub fn set(time_ms: UnixMs) {
     *OFFSET_MS.lock().unwrap_or_else(PoisonError::into_inner) = time_ms.checked_signed_diff(monotonic_ms());
 }
 
-/// Which time a connection goes by.
+/// What TLS asks for the time.
 #[derive(Debug)]
-pub(crate) enum CheckedAt {
-    Now,
-    Time(UnixMs),
-}
+pub(crate) struct Provider;
 
-impl TimeProvider for CheckedAt {
+impl TimeProvider for Provider {
     fn current_time(&self) -> Option<UnixTime> {
-        let time_ms = match self {
-            Self::Now => now_ms(),
-            Self::Time(time_ms) => *time_ms,
-        };
-        Some(UnixTime::since_unix_epoch(Duration::from_millis(time_ms)))
+        Some(UnixTime::since_unix_epoch(Duration::from_millis(now_ms())))
     }
 }

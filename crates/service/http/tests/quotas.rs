@@ -97,6 +97,26 @@ async fn only_a_token_that_may_upload_reaches_a_handler() {
     assert_eq!([it.status("north", 10).await, it.status("utility", 10).await], [200, 200]);
 }
 
+#[tokio::test]
+async fn a_connection_draws_one_answer_that_needs_no_token() {
+    let (drawn, is_utility) = (Arc::<AtomicUsize>::default(), Box::new(|_: &[u8]| false));
+    let count = drawn.clone();
+    let server =
+        bind(48).unwrap().with_open_answer(Box::new(move |_| Some(vec![count.fetch_add(1, Relaxed) as u8])));
+    let mut socket = TcpStream::connect(server.url().replace("http://", "")).await.unwrap();
+    tokio::spawn(
+        server.serve(
+            Application { router: Router::new(), name: "n".into(), is_utility },
+            std::future::pending(),
+        ),
+    );
+    // The first byte of their headers is the method.
+    let gets = unanswerable_requests(None, 50).into_iter().map(|byte| if byte == 0x83 { 0x82 } else { byte });
+    socket.write_all(&Vec::from_iter(gets)).await.unwrap();
+    let _ = timeout(PATIENCE, socket.read_to_end(&mut Vec::new())).await.unwrap();
+    assert_eq!(drawn.load(Relaxed), 1);
+}
+
 #[test]
 fn the_shares_must_fit_the_memory() {
     assert!(bind(47).err().unwrap().to_string().contains("limits.upload_memory_mib must be at least 48"));

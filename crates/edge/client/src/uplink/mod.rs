@@ -16,7 +16,6 @@ pub use gridsum_connect::probe;
 pub use office::OfficeLink;
 pub use route::{Transport, coap_url};
 pub use time_relay::TimeRelay;
-pub(crate) use time_relay::ask_time_by_datagram;
 
 use crate::access::Access;
 use crate::link::LinkError;

@@ -77,7 +77,7 @@ async fn fetch(committee: &Committee) -> Vec<SignedTime> {
     answers.filter_map(std::future::ready).take(committee.threshold().quorum()).collect().await
 }
 
-pub(crate) async fn ask_time_by_datagram(committee: &Committee, operator: Operator) -> Option<SignedTime> {
+async fn ask_time_by_datagram(committee: &Committee, operator: Operator) -> Option<SignedTime> {
     let (_, authority) = split(&committee.worker(operator, Slice::default())?.url).ok()?;
     let (mut port, token) = (UdpPort::open(authority), rand::random::<[u8; 8]>());
     port.send(coap::request(rand::random(), &token, Request::time(1, false)));

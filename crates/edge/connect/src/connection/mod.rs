@@ -10,7 +10,7 @@ mod traffic;
 
 pub use traffic::{ByteCounter, Traffic};
 
-use crate::dial;
+use crate::{certificate_clock, dial};
 use bytes::Bytes;
 use http::{Request, Response, Uri, header};
 use http_body_util::BodyExt;
@@ -96,7 +96,7 @@ impl Dialer {
     async fn greet(&self, socket: TcpStream, has_rivals: bool) -> io::Result<Connection> {
         let (http1, health) =
             (http1::Pool::new(self.clone(), socket.peer_addr()?), Arc::<http2::Health>::default());
-        let record = Arc::<Record>::default();
+        let (record, clock) = (Arc::<Record>::default(), certificate_clock::offset_ms());
         let listeners = (health.clone(), record.clone());
         let hear = move || {
             listeners.0.hear();
@@ -112,7 +112,7 @@ impl Dialer {
                     .map_err(io::Error::other)?,
             )
         };
-        Ok(Connection { http2, http1: Arc::new(http1), record, has_rivals })
+        Ok(Connection { http2, http1: Arc::new(http1), record, has_rivals, clock })
     }
 
     /// Also says whether the protocol is HTTP/2, if TLS has settled that.
@@ -147,6 +147,8 @@ pub struct Connection {
     record: Arc<Record>,
     /// Whether the name has other addresses.
     has_rivals: bool,
+    /// How the clock for certificates was set when it was opened.
+    clock: Option<i64>,
 }
 
 /// How a connection's address has served.
@@ -198,6 +200,7 @@ impl Connection {
         // HTTP/2 knows by itself whether it is still of use, unless another address may do better.
         http2.map_or(has_failed || self.http1.is_old(), |it| it.is_spent() || (has_failed && self.has_rivals))
             || self.is_deserted()
+            || self.clock != certificate_clock::offset_ms()
     }
 }
 

@@ -25,6 +25,7 @@ use crate::listener::{DRAIN, Listener, MAINTENANCE_PERIOD, raise_file_limit, sub
 use crate::{Client, Counts, Enrolment, Limits, Precedence, Refusal, Tls, TokenHash};
 use address_file::AddressFile;
 use axum::Router;
+use axum::http::Uri;
 use clients::Clients;
 use connection::Service;
 use marks::ListenerMark;
@@ -56,13 +57,14 @@ pub struct QuotaServer {
     marks: Marks,
     address_file: Option<PathBuf>,
     tokens_tag: String,
+    open_answer: OpenAnswer,
 }
 
 /// What a [`QuotaServer`] serves.
 pub struct Application {
     /// The routes. Each request carries a [`TokenHolder`] as an extension.
     pub router: Router,
-    /// The name that `GET /healthz` gives, which is the one request that needs no token.
+    /// The name that `GET /healthz` gives, which needs no token.
     pub name: String,
     /// Whether a token that is not in the settings is the utility's.
     pub is_utility: TokenCheck,
@@ -70,6 +72,8 @@ pub struct Application {
 
 /// Whether a token may upload, if that is known.
 type Ruling = Box<dyn Fn(TokenHash) -> Option<bool> + Send + Sync>;
+/// The body for a `GET` of this URL, if that needs no token and can be answered.
+type OpenAnswer = Box<dyn Fn(&Uri) -> Option<Vec<u8>> + Send + Sync>;
 type TokenCheck = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 impl QuotaServer {
@@ -100,6 +104,7 @@ impl QuotaServer {
             marks,
             address_file,
             tokens_tag,
+            open_answer: Box::new(|_| None),
         }
     }
 
@@ -116,6 +121,11 @@ impl QuotaServer {
     /// What `GET /healthz` says of its clients' tokens.
     pub fn with_tokens_tag(self, tokens_tag: String) -> Self {
         Self { tokens_tag, ..self }
+    }
+
+    /// What it gives without a token. Each answer ends its connection, so strangers draw no more than they may open.
+    pub fn with_open_answer(self, open_answer: OpenAnswer) -> Self {
+        Self { open_answer, ..self }
     }
 
     /// Lets this overrule the clients that it was bound with. Tokens that only this admits have one share together, of 32 MiB
@@ -173,13 +183,21 @@ impl QuotaServer {
         mut mark: ListenerMark,
         stopping: CancellationToken,
     ) -> io::Result<()> {
-        let Self { mut listener, clients, limits, address_file, tokens_tag, .. } = self;
+        let Self { mut listener, clients, limits, address_file, tokens_tag, open_answer, .. } = self;
         let (socket, counts) = (listener.take_socket()?, listener.counts.clone());
         let mut screen = Screen::new(raise_file_limit());
         let mut address_file = address_file.map(|path| AddressFile::restore(path, &clients, &mut screen));
         let screen = Mutex::new(screen);
-        let service =
-            Arc::new(Service { application, tokens_tag, clients, limits, screen, counts, stopping });
+        let service = Arc::new(Service {
+            application,
+            tokens_tag,
+            open_answer,
+            clients,
+            limits,
+            screen,
+            counts,
+            stopping,
+        });
         let (connections, mut maintenance) = (TaskTracker::new(), interval(MAINTENANCE_PERIOD));
         loop {
             mark.review(&socket);

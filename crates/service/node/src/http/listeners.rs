@@ -63,8 +63,11 @@ impl Listeners {
             let (name, node) = (node.name.clone(), node.clone());
             Application { router, name, is_utility: Box::new(move |token| is_utility(&node, token)) }
         };
+        let asked = node.clone();
+        let uploads =
+            self.uploads.with_open_answer(Box::new(move |url| super::ingress::open_time(&asked, url)));
         tokio::select! {
-            served = self.uploads.serve(application(super::router(node.clone())), stop) => served,
+            served = uploads.serve(application(super::router(node.clone())), stop) => served,
             served = self.admin.serve(application(admin::router(node.clone())), std::future::pending()) => served,
             never = calendars::exchange(node.clone()) => never,
             never = self.lead_tokens.run(&node.worker.tokens) => never,

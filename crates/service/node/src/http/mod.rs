@@ -17,7 +17,7 @@ use axum::routing::post;
 use gridsum_http::Problem;
 use std::sync::Arc;
 
-/// The routes of the listener for uploads. Each needs a token, and the server answers `/healthz` by itself.
+/// The routes of the listener for uploads. Each needs a token, and the server answers the few others by itself.
 fn router(node: Arc<Node>) -> Router {
     Router::new()
         .route("/v1/reports", post(ingress::upload))
