@@ -239,3 +239,4 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Attacking an overloaded committee](attacking-overload.md): a lost reading reproduced, and why the slowest receipts take 80 s beside liars.
 - [Attacking a home's privacy and the one total](attacking-homes-and-totals.md): old keys that a restore leaves behind, and which attack had which aim.
 - Attacks on [the anchor](attacking-the-anchor.md), [the office's journal](attacking-the-office-journal.md), [the steady pace](attacking-the-steady-pace.md) and [announced handovers](attacking-announced-handovers.md).
+- [The bad day](the-bad-day.md): the lab plays whole meters through its four events.

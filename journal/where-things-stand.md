@@ -18,7 +18,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 
 | must | state |
 |---|---|
-| The test of a wiped node passes 108 times of 108, with 36 at once. | **Missed: 107 of 108 on 5c04a172,** after 108 of 108 on 5caf2fd8. The test is unchanged, and [the failure](finds-without-tests.md#one-failure-of-the-wiped-nodes-test) looks like another cause. [Tails and whole votes](anchor-tails.md). |
+| The test of a wiped node passes 108 times of 108, with 36 at once. | **Missed: 107 of 108 on 5c04a172,** after 108 of 108 on 5caf2fd8. The test is unchanged, and [the failure](anchor-tails.md#one-failure-in-108) looks like another cause. [Tails and whole votes](anchor-tails.md). |
 | A reading is from its own interval, whatever the cutoff. | [New meters bound it on both sides](fresh-times.md). Old ones keep the fault at long cutoffs, and no cutoff is refused. [One case is open](bugs/bug-misdated-report-meets-stall.md), and the fix [caused another bug](bugs/bug-long-cutoff-needs-three.md). |
 | Each round checks its own roster, a renamed district keeps its totals, and a restore keeps allowances. | [Done](register-snapshots.md), if the registers [give both names](renaming-a-district.md). |
 | The seven faults of real networks. | [Fixed](real-networks.md). One more of their kind [is open](finds-without-tests.md). |

@@ -116,6 +116,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [late-first-start](bug-late-first-start.md): a committee that first starts late needs all seven.
 - [lost-conflict-hides-rivals](bug-lost-conflict-hides-rivals.md): a node that lost its file of reports did not seal beside hacked meters.
 - [lost-copy-stays-lost](bug-lost-copy-stays-lost.md): a moment without room made the next restart count as a reboot.
+- [lost-log-without-cell](bug-lost-log-without-cell.md): a log that was lost before its cell was first written could not be recovered.
 - [memory-snapshot](bug-memory-snapshot.md): a machine that is restored with its memory does not know it.
 - [mended-boot-confirms-next-jump](bug-mended-boot-confirms-next-jump.md): the wrong time of a boot confirmed a later jump.
 - [mended-clock-drops-readings](bug-mended-clock-drops-readings.md): a jump of the clocks for four seconds lost all readings for 15 minutes.
@@ -163,6 +164,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [slow-start](bug-slow-start.md): a start waits for the whole filesystem.
 - [spare-across-handover](bug-spare-across-handover.md): a handover hides that a spare has served.
 - [spare-waits-again](bug-spare-waits-again.md): a machine that its peers have noted waits to be noted again.
+- [stall-fills-tails](bug-stall-fills-tails.md): after a stall the anchor kept no tail of the live rounds.
 - [stuck-vote-on-a-change](bug-stuck-vote-on-a-change.md): an interval that is stuck in the vote on a change holds up later totals.
 - [three-restarts-stop-totals](bug-three-restarts-stop-totals.md): three sites that restarted in their first boot stopped all totals.
 - [trial-restore-needs-folder](bug-trial-restore-needs-folder.md): a trial restore failed if its folder's name ended in a dot.
@@ -197,8 +199,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [slowest-receipt](bug-slowest-receipt.md): after a backlog, two liars can hold a receipt up for a further minute.
 - [unmarked-late-upload](bug-unmarked-late-upload.md): a node that stood still counts a late upload that does not say so.
 - [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
+
+### Limits
+
 - [upload-cut-short](bug-upload-cut-short.md): an upload that a pause cuts short is late as a whole.
-- [wrong-gateway-clock-needs-five](bug-wrong-gateway-clock-needs-five.md): a gateway whose clock is outside the certificates needs five operators to correct it.
 
 ### Fixed
 
@@ -282,6 +286,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [waiting-reports-lost-at-restart](bug-waiting-reports-lost-at-restart.md): a node without its roster loses what waits when it restarts.
 - [waiting-uploads-fill-share](bug-waiting-uploads-fill-share.md): in a stall, uploads that only waited for answers filled a gateway's share, and nodes refused its new ones.
 - [wrong-class-told-late](bug-wrong-class-told-late.md): a meter of another class was told that it was late.
+- [wrong-gateway-clock-needs-five](bug-wrong-gateway-clock-needs-five.md): a gateway whose clock is outside the certificates needs five operators to correct it.
 - [wrong-key-told-late](bug-wrong-key-told-late.md): a meter with another signing key was told that it was late.
 
 ## A meter's samples
@@ -289,7 +294,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [unseen-outage](bug-unseen-outage.md): a meter that is not told of an outage still signs 0 Wh.
-- [untold-pace-shows-load](bug-untold-pace-shows-load.md): samples at each change show the load, unless the meter is told of them.
 
 ### Limits
 
@@ -301,6 +305,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [slow-sensors-lose-minutes](bug-slow-sensors-lose-minutes.md): slow sensors of Home Assistant lose readings of one minute.
 - [steps-found-late](bug-steps-found-late.md): a coarse register with an odd offset is found out only as its load changes.
 - [uncontradicted-sample](bug-uncontradicted-sample.md): a wrong sample is believed if a real home could have given it.
+- [untold-pace-shows-load](bug-untold-pace-shows-load.md): samples at each change show the load, unless the meter is told of them.
 
 ### Fixed
 
@@ -363,12 +368,12 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 - [long-cutoff-needs-three](bug-long-cutoff-needs-three.md): under a long cutoff, a meter that reaches only two operators is not counted.
 - [misdated-report-meets-stall](bug-misdated-report-meets-stall.md): a misdated report that leaves after its cutoff can count, beside a liar and a stall.
-- [sparse-readings-never-age](bug-sparse-readings-never-age.md): readings that are over a day apart outlast `--keep-days`.
 
 ### Limits
 
 - [restored-meter-signs-twice](bug-restored-meter-signs-twice.md): a meter that is restored across a boot can sign twice.
 - [slightly-early-reading](bug-slightly-early-reading.md): a reading can be shifted by a tenth of an interval.
+- [sparse-readings-never-age](bug-sparse-readings-never-age.md): readings that are over a day apart outlast `--keep-days`.
 - [submit-drops-next-reading](bug-submit-drops-next-reading.md): a script that never retries loses the reading after an outage too.
 
 ### Fixed
@@ -418,6 +423,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [slow-time-search-skips-gateway](bug-slow-time-search-skips-gateway.md): a slow search for the time passed over the only route.
 - [spent-copy-misread](bug-spent-copy-misread.md): a meter read another user's file as its copy of `spent`, and passed over its own.
 - [spent-runs](bug-spent-runs.md): two hours of false times silenced a meter for years.
+- [stack-overflows-after-handover](bug-stack-overflows-after-handover.md): the Cortex-M0's firmware could not boot once it had followed a handover.
 - [stale-submit-flips-class](bug-stale-submit-flips-class.md): a `submit` that outlived the next close turned a meter's class back.
 - [statements-outlast-household](bug-statements-outlast-household.md): the next household could read the last one's statements.
 - [steady-wrong-clock-prunes](bug-steady-wrong-clock-prunes.md): a clock that stayed a week ahead removed every receipt.
@@ -784,9 +790,12 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [clients-accept-unlike-input](bug-clients-accept-unlike-input.md): Python and the command do not take quite the same input.
-- [crowd-outnumbers-places](bug-crowd-outnumbers-places.md): a crowd of thousands closes readers that wait for a mirror.
 - [overdue-interval-holds-up-follow](bug-overdue-interval-holds-up-follow.md): an overdue interval holds up `gridsum totals --follow`.
 - [slowest-links-audit](bug-slowest-links-audit.md): on a link under 2 Mbit/s two liars can still outlast the stubs.
+
+### Limits
+
+- [crowd-outnumbers-places](bug-crowd-outnumbers-places.md): a crowd of thousands closes readers that wait for a mirror.
 
 ### Fixed
 
@@ -917,6 +926,8 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [renewal-with-same-times](bug-renewal-with-same-times.md): a renewed certificate was not taken up if its files' times were the same.
 - [servers-lack-ipv6](bug-servers-lack-ipv6.md): servers listened on IPv4 only, and the checks passed.
 - [silent-first-address](bug-silent-first-address.md): a name's silent first address was never passed over.
+- [silent-proxy-holds-uploads](bug-silent-proxy-holds-uploads.md): a proxy that fell silent while in use held a gateway's uploads.
+- [slow-gateway-keeps-expired-certificate](bug-slow-gateway-keeps-expired-certificate.md): a slow gateway kept a certificate that had expired.
 - [small-modem-misses-handover](bug-small-modem-misses-handover.md): a modem that passes 1,024 bytes worked until the first rotation, and then never.
 - [zone-name-fails-by-udp](bug-zone-name-fails-by-udp.md): a link-local gateway worked by HTTP, but not by UDP.
 

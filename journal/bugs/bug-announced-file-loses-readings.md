@@ -8,7 +8,7 @@
 
 **Done.** A ceremony writes the committee in charge as `for-meters.toml`, and says so. A refused meter on Linux names that file.
 
-**Tried on paper.** Servers could give the announcement in the handover's place. But an announcement does not say when the old committee ends, so the meter would deal to it for two notices more. Whoever has five retired keys, and is all that a new meter hears, could then open three notices of its readings, where it is now one.
-An independent review judged the loss the lesser harm. Before the announcement, nothing can prove which committee is in charge.
+**Tried.** Servers could give the announcement in the handover's place. But an announcement does not say when the old committee ends, so the meter would deal to it for two notices more. Whoever has five retired keys, and is all that a new meter hears, could then open three notices of its readings, where it is now one.
+[That was built](../../experiments/meter-attempts.patch): the expected failure passed, and with a notice of 12 the announcement alone opened 24 intervals to those keys. An independent review judged the loss the lesser harm. Before the announcement, nothing can prove which committee is in charge, so not even signatures of the new committee would close it.
 
 **Test.** `a_meter_whose_committee_is_only_announced_loses_no_reading` is expected to fail.

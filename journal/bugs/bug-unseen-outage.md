@@ -1,6 +1,6 @@
 # unseen-outage: a meter that is not told of an outage still signs 0 Wh
 
-**Open.** Whoever switches off 49 neighbours reads a home in the total, if their meters run on and are not told. Home Assistant, CSV and some telegrams never tell. Power the reader from the home's own supply, so that an outage stops it.
+**Open.** Whoever switches off 49 neighbours reads a home in the total, if their meters run on and are not told. Home Assistant and some telegrams never tell, and a script only with the line `outage`. Power the reader from the home's own supply, so that an outage stops it.
 
 **How it showed.** It is what is left of [switched-off](bug-switched-off.md). It also holds if every telegram that tells is kept from the meter. [A failure that is counted during a restart](bug-outage-during-restart.md) is now seen.
 
@@ -21,3 +21,14 @@ if that depends on the registers, whoever makes a gap learns the same, and if no
 **Judged again.** An independent reading [did not uphold this as a limit](../limits-judged-again.md#not-upheld), and names a fix to try. Its test now demands the right outcome, and is expected to fail.
 
 **Looked at again.** To take a silence of two minutes for an outage costs a reading at each slow restart of Home Assistant or a broker, and power for a moment every 119 s defeats it. It was not built.
+
+**Built, and measured.** [A gap of two minutes and of four times the source's pace](../../experiments/meter-attempts.patch) counted as an outage. The home uses 810 Wh, and its reader runs only while the power is on:
+
+| the power is on for | reading without the rule | with it |
+|---|--:|--:|
+| 20 s in 900 | 18 Wh | none |
+| 20 s in 300 | 54 Wh | none |
+| 10 s in 100 | 81 Wh | 81 Wh |
+
+So a tenth of the neighbours' load is left for cover, and not a fiftieth. It does nothing where the reader runs on, which is the case of the expected failure. And six of 353 tests of the meter failed, among them `a_missed_sample_every_hour_marks_only_its_two_intervals`. It was not kept.
+The other half of that review's fix was: a script can now write `outage`, which `a_script_can_tell_of_an_outage` tests. Home Assistant has no such input yet.
