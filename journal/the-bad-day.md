@@ -17,6 +17,8 @@ An honest meter on a shared link is now the library's own `Device`, with its fla
 
 The meter has two hooks for this, which firmware does not compile: `Storage::prepared` gives a report that was made beforehand, and `Meter::rehearse_time` says what a meter that has run for long knows of the time. After a handover it makes its own reports.
 
+A whole meter costs the fleet 330 µs and 7.7 KB more memory for a reading, where a bare one costs 220 µs (20,000 meters, a debug build, one run each on busy cores). So five million need several machines for the fleet.
+
 A scenario's files have no outage, so the fleet reads one from the rows (`cues.rs`):
 
 | rows | what the meter lives through |
@@ -26,7 +28,7 @@ A scenario's files have no outage, so the fleet reads one from the rows (`cues.r
 
 What a meter sends while it is cut off is in no figure. `sent_ms` is when a reading fell due, so one that waits for the time and misses its cutoff counts as lost.
 
-**What this still leaves out.** Samples, billing, and the seconds that a microcontroller takes for a report. All meters share one address. A meter on a wide link that waits through a stall keeps one exchange for each reading unless `--whole` is given, which is more load than a real one's.
+**What this still leaves out.** Samples, billing, and the making of a report: its seconds on a microcontroller, and whatever `Meter::report` would put in place of the scenario's reading. All meters share one address. A meter on a wide link that waits through a stall keeps one exchange for each reading unless `--whole` is given, which is more load than a real one's.
 
 ## The scenarios
 
