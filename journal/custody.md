@@ -103,7 +103,7 @@ Two things are worth trying first. A meter in custody that meets one silence sti
 
 ## Tests
 
-`a_report_is_tagged_while_nothing_is_verified_and_counts_after_every_node_is_killed` runs seven real nodes. `however_tags_are_timed_the_last_is_told_within_four_notes_and_the_receipt_still_fits` plays every timing for each size of committee.
+`a_report_is_tagged_while_nothing_is_verified_and_counts_after_every_node_is_killed` runs seven real nodes. `however_tags_are_timed_the_last_is_told_within_four_notes_unless_the_receipt_needs_its_room` plays every timing for each size of committee.
 The lab's liars withhold tags, send junk at once and after 0.95 and 1.3 s, and state no backlog or the longest. Their relays show some meters all the tags, and never a receipt.
 
 ## Two mismatches with the kernel's manual

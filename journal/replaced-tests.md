@@ -846,3 +846,9 @@ A reader who wrote none of them compared the tests and the promises.
 | `a_district_that_the_register_has_only_renamed_keeps_its_cover` | Its register has both names. With one, it demands the refusal. |
 | `rows_that_were_approved_and_adopted_take_nothing_of_the_allowance_after_a_restore` | It takes the step that a node takes once it has caught up. |
 | the expected failure of [lower-class-silences-meter](bugs/bug-lower-class-silences-meter.md) | A test of the limit replaces it. |
+
+## With room for the receipt
+
+| test | what became of it |
+|---|---|
+| `however_tags_are_timed_the_last_is_told_within_four_notes_and_the_receipt_still_fits` | It tried only the shortest receipt, and none after a notice, and so missed [that notes pushed receipts out](waits-in-custody.md). Its successor demands the receipt after every timing, and plays requests that want none too. It gives up the tags after the quorum's where the receipt needs their room. An internal review accepted that, and had it demand that no note is left out for any other reason. For ten operators it demands only the quorum's. |

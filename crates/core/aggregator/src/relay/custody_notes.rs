@@ -2,7 +2,9 @@
 //!
 //! A meter reads only [`NOTES_MAX`] notes, and a relay cannot tell a good tag from junk. So whatever liars send, and whenever,
 //! a note must be left for the last honest tag. There is one for each tag from the quorum's on, which makes `f + 1`, and one
-//! for `f + 1` tags if that is not too many. Each has only the tags that are new, so that together they leave room for the receipt.
+//! for `f + 1` tags if that is not too many. Each has only the tags that are new.
+//!
+//! But a quorum's tags include `f + 1` honest ones, which make a meter wait. So no later note may take its receipt's room.
 
 use super::group::NOTE_WAIT_MS;
 use super::message::GroupCustody;
@@ -56,8 +58,8 @@ impl CustodyNotes {
         mask(self.members.iter().map(|(_, told)| told.len() == self.threshold.size()))
     }
 
-    /// The notes that are to go now, of these members', each with its position.
-    pub fn take_due(&mut self, waiting: u32, now_ms: u64) -> Vec<(usize, CustodyNote)> {
+    /// The notes that are to go now, of these members'. Each comes with its position, and whether it must leave room for a receipt.
+    pub fn take_due(&mut self, waiting: u32, now_ms: u64) -> Vec<(usize, bool, CustodyNote)> {
         let (threshold, is_time) = (self.threshold, self.due_ms.is_some_and(|due_ms| due_ms <= now_ms));
         let has_early_note = self.is_overdue && threshold.witnesses() < NOTES_MAX.into();
         let (mut notes, mut is_any_left) = (Vec::new(), false);
@@ -73,11 +75,14 @@ impl CustodyNotes {
                 continue;
             }
             // With no receipt to fit, the quorum's note is whole, in case the one before was lost.
-            let is_whole = self.without_receipt >> position & 1 == 1 && told.len() < threshold.quorum();
+            let (wants_receipt, has_quorum) =
+                (self.without_receipt >> position & 1 == 0, told.len() >= threshold.quorum());
+            let is_whole = !wants_receipt && !has_quorum;
             let news = OperatorSet(tagged.0 & if is_whole { u16::MAX } else { !told.0 });
             *told = *tagged;
             let tags = &self.tags[position * threshold.size()..];
-            notes.push((position, CustodyNote::new(news, |operator| tags[operator.index()])));
+            let note = CustodyNote::new(news, |operator| tags[operator.index()]);
+            notes.push((position, wants_receipt && has_quorum, note));
         }
         self.due_ms = is_any_left.then(|| self.due_ms.unwrap_or(now_ms + NOTE_WAIT_MS));
         notes

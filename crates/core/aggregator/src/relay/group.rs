@@ -12,13 +12,15 @@ use gridsum_protocol::answer::{Group, Notice, Verdict};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{Response, Subject};
 use gridsum_protocol::note::Note;
-use gridsum_protocol::receipt::{JoinedAcks, Placement, Receipt, SignedVerdict};
+use gridsum_protocol::receipt::{JoinedAcks, Placement, Receipt, ShortReceipt, SignedVerdict};
 use gridsum_protocol::{MeterId, Operator, OperatorSet, ReportId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// How long a note waits for the other operators' tags once it has a quorum's. A relay cannot check tags, so some may be junk.
 pub(super) const NOTE_WAIT_MS: u64 = 250;
+/// What CoAP, the version and the kind add to a receipt that follows a note.
+const NOTIFICATION_BYTES: usize = 17;
 
 pub(super) struct RelayedGroup<A> {
     pub committee: Arc<Committee>,
@@ -211,8 +213,17 @@ impl<A: Copy> RelayedGroup<A> {
 
     /// Writes the notes of custody that are due. A member that wants no receipt waits on, since it may yet be rejected.
     pub fn send_custody(&mut self, now_ms: u64, responses: &mut Responses<A>) {
-        for (position, note) in self.custody.take_due(self.waiting, now_ms) {
-            responses.extend(self.questions[position].respond_for_now(&Response::Custody(note)));
+        let (threshold, count) = (self.committee.threshold(), usize::from(self.signed.count));
+        let longest = NOTIFICATION_BYTES + ShortReceipt::bytes_max(threshold, count.next_power_of_two());
+        // An ack for the whole group lists no members.
+        let shortest = longest - size_of::<u32>() * threshold.quorum();
+        for (position, is_optional, note) in self.custody.take_due(self.waiting, now_ms) {
+            let (before, mut after) = (self.questions[position], self.questions[position]);
+            let response = after.respond_for_now(&Response::Custody(note));
+            if !is_optional || after.caller.bytes_left() >= longest || before.caller.bytes_left() < shortest {
+                self.questions[position] = after;
+                responses.extend(response);
+            }
         }
         self.waiting &= !(self.noted() & self.custody.finished());
     }

@@ -346,25 +346,38 @@ fn a_meter_whose_note_is_overdue_is_told_once_who_holds_its_report() {
 
 /// Which of the tags are junk makes no difference to a relay, so every way to spread them over time is played.
 #[test]
-fn however_tags_are_timed_the_last_is_told_within_four_notes_and_the_receipt_still_fits() {
-    for town in [4, 7, 10].map(Town::new) {
+fn however_tags_are_timed_the_last_is_told_within_four_notes_unless_the_receipt_needs_its_room() {
+    for (town, wants_note) in
+        [4, 7, 10].into_iter().flat_map(|it| [false, true].map(|note| (Town::new(it), note)))
+    {
         let (size, quorum) = (town.keys.len() as u8, town.committee.threshold().quorum());
         for pauses in 0..1u32 << size {
-            let (relay, mut now_ms, mut sent) = (&mut town.relay_for_custody(false), 200, Vec::new());
+            let (relay, mut now_ms, mut sent) = (&mut town.relay_for_custody(wants_note), 200, Vec::new());
+            let is_told = |sent: &[usize], tags: u8| {
+                let (told, bytes) =
+                    (sent.iter().sum::<usize>(), sent.iter().map(|it| 19 + 7 * it.max(&1)).sum::<usize>());
+                // Seven operators' longest receipt has 361 bytes, and a note of two tags 33.
+                let lacks_room =
+                    !wants_note && (size == 10 || (size == 7 && bytes + 33 + 361 > PADDED_BYTES));
+                told >= if lacks_room { quorum } else { tags.into() }
+            };
             for operator in 1..=size {
                 now_ms += if pauses >> (operator - 1) & 1 == 1 { 1_000 } else { 0 };
                 sent.extend([town.tag(relay, &[], now_ms), town.tag(relay, &[operator; 2], now_ms)].concat());
                 if usize::from(operator) >= quorum && pauses >> operator & 1 == 1 {
                     sent.extend([900, 1_000].map(|ms| town.tag(relay, &[], now_ms + ms)).concat());
-                    assert_eq!(sent.iter().sum::<usize>(), usize::from(operator), "{pauses:b}");
+                    assert!(is_told(&sent, operator), "{sent:?} of {size}");
                 }
             }
             sent.extend(town.tag(relay, &[], now_ms + 1_000));
-            assert_eq!(sent.iter().sum::<usize>(), usize::from(size), "{pauses:b}");
+            assert!(is_told(&sent, size), "{sent:?} of {size}");
             assert!(sent.iter().filter(|&&tags| tags > 0).count() <= usize::from(NOTES_MAX), "{sent:?}");
-            if size == 7 && !sent.contains(&0) {
-                (1..=5).for_each(|operator| town.ack(relay, operator, operator, 0xffff));
-                assert_eq!(town.turn(relay, now_ms + 1_000).1, 16, "{sent:?}");
+            if size == 7 && !wants_note {
+                // Acks for a part of the group make the longest receipt. A notice and two long notes leave room only for the usual.
+                let members: u32 =
+                    if matches!(sent[..], [0, a, b] if a + b > 5 && a < 5) { 0xffff } else { 0b11 };
+                (1..=5).for_each(|operator| town.ack(relay, operator, operator, members));
+                assert_eq!(town.turn(relay, now_ms + 1_000).1, members.count_ones() as usize, "{sent:?}");
             }
         }
     }

@@ -22,7 +22,8 @@ const TURN_MS: u64 = 1_500;
 const PROBED_TURN_MS: u64 = 1_000;
 /// The turn of an operator that has answered, and can be expected to bring nothing more.
 pub(super) const HURRY_MS: u64 = 300;
-/// The shortest turn once `f + 1` operators say that the committee is behind. It grows to half of the time waited.
+/// The shortest turn once `f + 1` operators say that the committee is behind. It grows to half of the time waited, and to
+/// five eighths for a meter with no shared link, which pays for its recounts.
 const WITNESSED_TURN_MS_MIN: u64 = 5_000;
 /// The most that a turn takes of the time after the cutoff. That in which the totals come and two liars' take under a minute.
 const LATE_TURN_MS_MAX: u64 = 18_000;
@@ -131,7 +132,8 @@ impl Turns {
     /// The turn while `f + 1` operators say that no verdict is due before `ready`.
     pub fn witnessed_ms(&self, asked: UnixMs, ready: UnixMs) -> u64 {
         let (waited_ms, claimed_ms) = (asked.saturating_sub(self.times.began), ready.saturating_sub(asked));
-        (claimed_ms + claimed_ms / 8).max(waited_ms / 2).clamp(WITNESSED_TURN_MS_MIN, WAIT_MS_MAX)
+        let grown_ms = waited_ms / 2 + if self.times.link.is_none() { waited_ms / 8 } else { 0 };
+        (claimed_ms + claimed_ms / 8).max(grown_ms).clamp(WITNESSED_TURN_MS_MIN, WAIT_MS_MAX)
     }
 
     /// The longest turn of the last of so many operators that have been asked. The first `f` may all be faulty, so they share

@@ -63,6 +63,21 @@ fn one_datagram_brings_the_receipt_through_a_backlog_and_no_longer_one_draws_a_c
     }
 }
 
+/// A relay sends no more notes where the receipt needs their room, so junk can leave a meter with these.
+#[test]
+fn three_or_four_good_tags_draw_no_copy_while_there_is_time_to_probe_and_no_last_resort() {
+    let world = World::new(7);
+    for good in [3, 4] {
+        let log =
+            Link::GOOD.run(&mut world.relayed(CLOSE), CLOSE..END, |to, now, it| match now < CLOSE + 1_000 {
+                true => Some((now, note(&world, it, |it| (it.0 <= good).then_some(40)))),
+                false => Some((now, world.notice(to, it, Notice::Pending, 30_000))),
+            });
+        let early = log.sent.iter().filter(|it| it.has_report && it.at < CUTOFF - 3_000).count();
+        assert!(early == 1 && log.counts().0 <= 3 && log.sent[1].at > CLOSE + 20_000, "{good} good tags");
+    }
+}
+
 /// Both ways, with IPv4's and UDP's headers. `docs/meters.md` gives this figure.
 #[test]
 fn a_backlog_of_ten_seconds_adds_only_a_note_to_a_household_s_bytes() {
@@ -90,6 +105,22 @@ fn liars_that_show_good_tags_cost_seven_seconds_or_in_a_backlog_half_of_the_time
     }
 }
 
+/// The first relay shows the tags and keeps the receipt. The second answers after its turn, and the third lies too.
+#[test]
+fn an_answer_that_is_only_late_does_not_put_the_receipt_off_until_the_cutoff() {
+    let world = World::new(7);
+    let (order, ready, mut meter) = (order(&world), CLOSE + 20_000, world.relayed(CLOSE));
+    Link::GOOD.run(&mut meter, CLOSE..CLOSE + 35_000, |to, now, it| {
+        Some(match order.iter().position(|it| *it == to) {
+            Some(0) => (now, note(&world, it, |_| Some(2))),
+            Some(1) if now < ready => (now + 2_000, world.notice(to, it, Notice::Pending, 5_000)),
+            place if place == Some(2) || now < ready => (now, world.notice(to, it, Notice::Pending, 5_000)),
+            _ => (now, respond(it, &world.answer(Verdict::Saved, 16))),
+        })
+    });
+    assert_proves(&meter, &world, Verdict::Saved);
+}
+
 #[test]
 fn only_a_quorum_of_good_tags_ends_the_copies_and_no_number_of_them_is_saved() {
     let world = World::new(7);
@@ -100,6 +131,8 @@ fn only_a_quorum_of_good_tags_ends_the_copies_and_no_number_of_them_is_saved() {
             false => (now < CUTOFF).then(|| (now, world.notice(to, it, Notice::Missing, 0))),
         });
         assert_eq!((log.counts().0 == 1, meter.direct().outcome()), (good >= 5, None), "{good} good tags");
+        let is_mended = log.sent[1..].iter().any(|it| it.has_report && it.to.0 <= good);
+        assert!(is_mended || !(3..5).contains(&good), "{good} holders that have lost it");
     }
 }
 

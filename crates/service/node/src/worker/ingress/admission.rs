@@ -222,7 +222,7 @@ impl AdmissionQueue {
     pub fn note_progress(&self, progress: &Progress, now: MonotonicMs, cores: usize) {
         let mut pace = self.pace.lock();
         pace.note(now, progress.counters.admitted + progress.counters.fetched, progress.backlog as u64);
-        self.backlog_ms.store(pace.time_ms(progress.unanswered, cores), Relaxed);
+        self.backlog_ms.store(pace.time_ms(progress.unanswered, self.reported.len(), cores), Relaxed);
         self.has_list.store(progress.phase > Phase::Counting, Relaxed);
     }
 

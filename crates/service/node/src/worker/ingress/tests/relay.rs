@@ -138,7 +138,16 @@ fn only_the_meter_itself_can_ask_for_custody() {
 
 #[test]
 fn a_poll_for_custody_can_be_told_to_send_the_report_and_is_parked_in_a_backlog() {
-    play(async |mut rig| {
+    is_parked(false);
+}
+
+#[test]
+fn so_is_an_envelope_whose_report_is_not_new() {
+    is_parked(true);
+}
+
+fn is_parked(has_report: bool) {
+    play(async move |mut rig| {
         rig.fall_behind();
         rig.send(METER, &rig.for_custody(false, 1, 1), 1);
         assert!(rig.admission.take().0[0].answers.send(vec![(0, Answer::Notice(Notice::Missing))]));
@@ -146,7 +155,7 @@ fn a_poll_for_custody_can_be_told_to_send_the_report_and_is_parked_in_a_backlog(
         assert!(matches!(rig.responses(METER)[..], [Response::Notice { notice: Notice::Missing, .. }]));
 
         rig.send(STRANGER, &rig.copy(&rig.report(0, OPEN), 2), 1);
-        rig.send(METER, &rig.for_custody(false, 3, 3), 1);
+        rig.send(METER, &rig.for_custody(has_report, 3, 3), 1);
         rig.wait(5_000).await;
         assert_eq!(rig.forwarded(), 0);
         rig.admission.relayed.note_certified(0);
