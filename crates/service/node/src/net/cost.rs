@@ -18,7 +18,9 @@ impl Envelope {
             Self::Engine(..) => 300,
             Self::Archive(ArchiveMessage::Holdings { .. } | ArchiveMessage::ListPiece { .. }) => 100,
             Self::Archive(ArchiveMessage::WantTotals { .. } | ArchiveMessage::Totals(_)) => 1_000,
-            Self::Archive(ArchiveMessage::WantList { .. } | ArchiveMessage::WantFile(..)) => 5_000,
+            Self::Archive(
+                ArchiveMessage::WantList { .. } | ArchiveMessage::WantFile(..) | ArchiveMessage::WantEvidence(..),
+            ) => 5_000,
             Self::Archive(ArchiveMessage::FilePiece(_)) => 100,
             Self::Archive(
                 ArchiveMessage::WantTime(_) | ArchiveMessage::Time(..) | ArchiveMessage::SitsOut(_),

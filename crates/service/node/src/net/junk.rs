@@ -4,6 +4,7 @@ use super::{
     AmendmentMessage, ArchiveMessage, DropReason, ENGINE_MESSAGE_BYTES_MAX, Envelope, HOLDINGS_MAX,
     OPERATORS_MAX,
 };
+use crate::store::EVIDENCE_PER_INTERVAL_MAX;
 use gridsum_aggregator::message::{FETCH_REPORTS_MAX, Message, PIECE_DISTRICTS, RUN_BATCHES_MAX};
 
 impl Envelope {
@@ -19,6 +20,7 @@ impl Envelope {
             Self::Round(_, Message::Sums(_, sums)) => sums.shares.len() > PIECE_DISTRICTS,
             Self::Round(_, Message::Certificate(bytes)) => bytes.len() > ENGINE_MESSAGE_BYTES_MAX,
             Self::Archive(ArchiveMessage::Holdings { others, .. }) => others.len() > HOLDINGS_MAX,
+            Self::Archive(ArchiveMessage::WantEvidence(_, held)) => held.len() > EVIDENCE_PER_INTERVAL_MAX,
             Self::Archive(ArchiveMessage::Totals(piece)) => piece.signed.signatures.len() > OPERATORS_MAX,
             Self::Amendment(AmendmentMessage::Abstentions(it)) => it.signatures.len() > OPERATORS_MAX,
             _ => false,

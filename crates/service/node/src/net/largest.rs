@@ -178,6 +178,10 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         ArchiveMessage::FilePiece(piece) => {
             ArchiveMessage::FilePiece(FilePiece { bytes: vec![0; FILE_PIECE_BYTES as usize].into(), ..piece })
         }
+        ArchiveMessage::WantEvidence(interval, _) => {
+            let held = vec![(0, "two_readings".into()); crate::store::EVIDENCE_PER_INTERVAL_MAX];
+            ArchiveMessage::WantEvidence(interval, held)
+        }
         // So many tokens would need 128 GiB for their uploads.
         ArchiveMessage::Tokens(_) => ArchiveMessage::Tokens(vec![Hash::default(); 1 << 14]),
         fixed @ (ArchiveMessage::WantTotals { .. }

@@ -1,17 +1,17 @@
 //! Takes from peers the evidence that this worker lacks, as after a lost disk.
 //!
-//! After a start, and then daily, it goes through each peer's files. A proof is verified as an auditor would, so one peer's
-//! copy is enough. But a liar can make any number against itself, so each peer has a day's allowance.
+//! After a start, and then daily, it goes through each peer's files, and asks only for the proofs that it lacks. A proof
+//! is verified as an auditor would, so one peer's copy is enough. But a liar can make any number against itself, so each peer
+//! has a day's allowance.
 //!
 //! Honest peers' files differ, since each keeps its own sample of cheating meters. So the data folder notes which have been gone
-//! through, and each is fetched once. That note is lost or restored together with the evidence.
+//! through, and each is asked about once. That note is lost or restored together with the evidence.
 
 use super::Shared;
-use crate::net::{FILE_PIECE_BYTES, FilePiece, PublicFile};
+use crate::net::{FILE_PIECE_BYTES, PublicFile};
 use crate::runtime::Context;
 use crate::store::{EVIDENCE_PER_INTERVAL_MAX, merge_evidence};
 use crate::worker::neighbours;
-use borsh::BorshDeserialize;
 use commonware_runtime::Clock;
 use futures::future::join_all;
 use gridsum_files::Draft;
@@ -35,11 +35,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 /// Enough for evidence in every quarter of an hour for 14 years.
 const INDEX_BYTES_MAX: u64 = 4 << 20;
-/// Three liars' wrong sums and all other proofs of an interval take half of this.
-const FILE_BYTES_MAX: u64 = 1 << 20;
 /// How much of a peer's files may be checked in a day. A liar can leave as much by sending wrong sums in each interval.
 const ALLOWANCE_BYTES: u64 = 16 << 20;
-/// What a file counts for at least. If so much of its end is as in the worker's own, it is not fetched.
+/// What a file counts for at least.
 const PAGE_BYTES: u64 = 4 << 10;
 /// A check may read the whole roster. It is followed by a rest that is so many times as long.
 const REST: u32 = 4;
@@ -108,7 +106,7 @@ impl Recall<'_> {
         let settled = membership.configuration().settled;
         let finished = settled.saturating_sub(membership.committee_at(settled).terms().notice_intervals);
         loop {
-            if let Some((index, _)) = self.fetch::<Index>(peer, PublicFile::Index, INDEX_BYTES_MAX).await {
+            if let Some(index) = self.index(peer).await {
                 let mut is_complete = true;
                 for &interval in index.evidence.range(..self.end()).rev() {
                     if spent >= ALLOWANCE_BYTES {
@@ -159,21 +157,19 @@ impl Recall<'_> {
 
     /// Keeps what is new and true of a peer's file. Returns what that costs of its allowance, unless it must be tried again.
     async fn take(&self, peer: PublicKey, interval: Interval) -> Option<u64> {
-        let (Shared { node, folder, .. }, file) = (self.shared, PublicFile::Evidence(interval));
-        if node.worker.archive().evidence(interval).await.len() >= EVIDENCE_PER_INTERVAL_MAX {
+        let Shared { node, folder, .. } = self.shared;
+        let archive = node.worker.archive();
+        // If only one of its two copies is damaged, the other mends it.
+        let public = || folder.value::<Vec<_>>(Item::Evidence(interval)).unwrap_or_default();
+        let held = async || merge_evidence(&archive.evidence(interval).await, &public());
+        let before = held().await;
+        if before.len() >= EVIDENCE_PER_INTERVAL_MAX {
             return Some(0);
         }
-        if let Ok(own) = folder.path(Item::Evidence(interval)).metadata() {
-            let offset = own.len().saturating_sub(PAGE_BYTES);
-            if Some(self.piece(peer, file, offset).await?) == node.worker.files.read(file, offset) {
-                return Some(0);
-            }
-        }
-        let (offered, length) = self.fetch(peer, file, FILE_BYTES_MAX).await?;
-        let (_turn, archive) = (self.turn.lock().await, node.worker.archive());
-        // If only one of its two copies is damaged, the other mends it.
-        let public: Vec<_> = folder.value(Item::Evidence(interval)).unwrap_or_default();
-        let fresh = lacking(interval, &merge_evidence(&archive.evidence(interval).await, &public), offered);
+        let reply = node.worker.files.evidence(peer, (interval, &before), self.context.sleep(PATIENCE)).await?;
+        let (length, _turn) = (reply.bytes.len() as u64, self.turn.lock().await);
+        let offered = wire::decode(&reply.bytes).ok().filter(|_| length <= FILE_PIECE_BYTES)?;
+        let fresh = lacking(interval, &held().await, offered);
         if fresh.is_empty() {
             return Some(0);
         }
@@ -201,24 +197,16 @@ impl Recall<'_> {
         Some(proofs)
     }
 
-    /// The value in a peer's file, and that file's length.
-    async fn fetch<T: BorshDeserialize>(
-        &self,
-        peer: PublicKey,
-        file: PublicFile,
-        bytes_max: u64,
-    ) -> Option<(T, u64)> {
-        let first = self.piece(peer, file, 0).await.filter(|it| it.length <= bytes_max)?;
+    async fn index(&self, peer: PublicKey) -> Option<Index> {
+        let files = &self.shared.node.worker.files;
+        let piece = |offset| files.piece(peer, PublicFile::Index, offset, self.context.sleep(PATIENCE));
+        let first = piece(0).await.filter(|it| it.length <= INDEX_BYTES_MAX)?;
         let mut bytes = first.bytes.to_vec();
         for offset in (0..first.length).step_by(FILE_PIECE_BYTES as usize).skip(1) {
-            bytes.extend(self.piece(peer, file, offset).await?.bytes);
+            bytes.extend(piece(offset).await?.bytes);
         }
         let bytes = Some(bytes).filter(|it| it.len() as u64 == first.length)?;
-        Some((wire::decode_versioned(&blocks::decode(0, &bytes).ok()?).ok()?, first.length))
-    }
-
-    async fn piece(&self, peer: PublicKey, file: PublicFile, offset: u64) -> Option<FilePiece> {
-        self.shared.node.worker.files.piece(peer, file, offset, self.context.sleep(PATIENCE)).await
+        wire::decode_versioned(&blocks::decode(0, &bytes).ok()?).ok()
     }
 }
 

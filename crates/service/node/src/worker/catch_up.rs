@@ -166,6 +166,7 @@ impl<E: Runtime> CatchUp<E> {
             ArchiveMessage::WantTotals { .. }
             | ArchiveMessage::WantList { .. }
             | ArchiveMessage::WantFile(..)
+            | ArchiveMessage::WantEvidence(..)
             | ArchiveMessage::WantTime(_)
             | ArchiveMessage::Time(..)
             | ArchiveMessage::SitsOut(_)

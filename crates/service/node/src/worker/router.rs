@@ -102,6 +102,13 @@ impl<E: Runtime> Router<E> {
                 };
                 return self.serve(from, reply).await.ok_or(DropReason::Unanswerable);
             }
+            Envelope::Archive(ArchiveMessage::WantEvidence(interval, held)) => {
+                let files = self.files.clone();
+                let reply = async move {
+                    Some(Envelope::Archive(ArchiveMessage::FilePiece(files.read_evidence(interval, held)?)))
+                };
+                return self.serve(from, reply).await.ok_or(DropReason::Unanswerable);
+            }
             Envelope::Archive(ArchiveMessage::FilePiece(piece)) => {
                 return self.files.receive(from, piece).map(|()| 0);
             }

@@ -31,6 +31,7 @@ use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::totals::{Outcome, Publication, Refusal, SignedSummary, Statement, Summary};
 use gridsum_protocol::{Hash, Operator, ProposalDigest, ReportId, Threshold};
+use gridsum_public::{Folder, Item};
 use rand::SeedableRng;
 use std::sync::Arc;
 use std::time::Duration;
@@ -389,4 +390,18 @@ impl super::Router<Context> {
             version_mismatches: self.version_mismatches.clone(),
         }
     }
+}
+
+#[test]
+fn a_peer_is_sent_no_proof_of_an_offence_that_it_holds() {
+    Runner::default().start(async |context| {
+        let (peer, root) = (Prober::new(context).await, tempfile::tempdir().unwrap());
+        let (files, proofs) = (&peer.worker.files, [2, 3, 4].map(proof_against));
+        let folder = files.folder.get_or_init(|| Folder::at(root.path()));
+        std::fs::create_dir_all(folder.path(Item::Evidence(0)).parent().unwrap()).unwrap();
+        folder.write_value(Item::Evidence(0), &proofs.to_vec()).unwrap();
+        let held = vec![(2, proofs[0].kind().into()), (3, "fork".into())];
+        let sent = files.read_evidence(0, held).unwrap().bytes;
+        assert_eq!(gridsum_protocol::wire::decode::<Vec<Evidence>>(&sent).unwrap(), proofs[1..]);
+    });
 }
