@@ -1,6 +1,6 @@
 # long-pause-overflows-socket: datagrams that outgrow a paused node's socket are lost
 
-**Open.** If five nodes stand still until the cutoff, or three beside two faulty ones, their sockets can overflow, and readings that reached the machines on time are lost. Polls and repeats no longer cause that. Forged reports still can, as can the repeats of meters from before the mark below, or more first copies than some 50,000 for every four cores.
+**Open.** If five nodes stand still until the cutoff, or three beside two faulty ones, their sockets can overflow, and readings that reached the machines on time are lost. Polls and repeats no longer cause that. Forged reports still can, or more first copies than fit in a tenth of the machine's memory, or than 400,000 for every four cores.
 A node that is starting keeps 256 MiB more. The lost readings are told `late`. Restart nodes one at a time, and after the totals.
 
 **How it showed.** All seven nodes were paused for 30 s across a cutoff, with 10,000 meters that sent to each. Their repeats filled the sockets, and 2,421 of 27,630 readings that had reached the machines were left out.
@@ -35,3 +35,12 @@ A retry whose first copy was lost on the way is marked too, and so still shares 
 
 Other marks were weighed. A bit of the counter or of the token would send some older or stock clients' first copies to the wrong socket. An option costs three bytes, and lies at no fixed place. One socket for all repeats would let a single sender's flood take every probe's room, where it now takes an eighth.
 The price is a second buffer for each reader, which takes memory only when it fills, and 64 MiB more during a start.
+
+**The room now goes by the roster.** The sockets for first copies get 8 KiB for each meter, which holds six reports, so older meters' unmarked repeats fit too. `a_pause_loses_no_first_copy_of_a_large_roster_of_older_meters` sends 150,000, of which the fixed buffer kept a third.
+It takes `net.core.rmem_max` at 256 MiB, as in the sysctl file, or `CAP_NET_ADMIN`.
+
+The first design allowed a socket 2 GiB, and left the whole to `net.ipv4.udp_mem`. An internal review found two faults in that. A buffer is also a queue, so a flood that outruns the reader would have put off the end of admission by 8 s or more.
+And that limit is the machine's, so to reach it would stop every other socket. A socket now has at most 512 MiB, which a reader on a busy machine takes in about 3 s, at the 5 µs a datagram that a profile of polls showed. All have a tenth of the memory, or of the container's.
+So on 8 cores and 8 GB a paused node keeps some 600,000 first copies, and not 100,000.
+
+**What is left has no fix that we know.** In a pause only the kernel runs, and its filter has neither keys nor memory, so a forgery or a hacked meter's flood takes a first copy's room. The review upheld that argument. But the loss breaks P10's own words, so the bug stays open, with `nor_do_repeats_that_pass_for_first_copies` as its expected failure.
