@@ -11,8 +11,10 @@
 | option | why not |
 |---|---|
 | A mark for each peer, up to an interval. | A peer's index may be incomplete, as in [evidence-index-starts-empty](bug-evidence-index-starts-empty.md). |
-| Ask for a digest of each file's offences. | It is still a request for each interval of history at each start, and a new message. |
+| Ask for a digest of each file's offences, in place of the note. | It is still a request for each interval of history at each start. |
 
-**Test.** `a_file_that_was_gone_through_is_passed_over_after_a_start_unless_the_own_copy_or_the_note_is_lost`. It has the note alone.
+The note left the files since the last daily pass, which were fetched whole. A request now names the offences that the node holds, and the reply has only the other proofs. That replaced the comparison of the files' ends.
 
-**Cost.** Eight bytes for each peer and interval with evidence. A start still fetches each peer's index, and the files since the last daily pass, which may hold proofs that the node has. What a peer learns later about an old interval is not asked of that peer again.
+**Test.** `a_file_that_was_gone_through_is_passed_over_after_a_start_unless_the_own_copy_or_the_note_is_lost`. It has the note alone. `a_peer_is_sent_no_proof_of_an_offence_that_it_holds` has the reply, and `a_wiped_node_takes_evidence_back_from_its_peers` the exchange.
+
+**Cost.** Eight bytes for each peer and interval with evidence. A start still fetches each peer's index, and sends each peer up to 3 KB for each interval since the last daily pass. Peers are asked side by side, so several may send one proof that was lacking. What a peer learns later about an old interval is not asked of that peer again.
