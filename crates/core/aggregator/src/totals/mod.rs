@@ -130,9 +130,9 @@ impl Totals {
         }
     }
 
-    /// Drafts a little more of the list, if it is time to.
+    /// Drafts a little more of the list, if it is time to. A delayed round would do it over at every tick.
     pub fn extend_draft(&mut self, table: &mut Table, cx: &Context) {
-        if self.reconciliation.is_none() && cx.clock.is_near_cutoff(DRAFT_LEAD_MS) {
+        if self.reconciliation.is_none() && !cx.is_delayed() && cx.clock.is_near_cutoff(DRAFT_LEAD_MS) {
             self.draft.step(table, |table, key| table[key].is_certified(cx.threshold));
         }
     }

@@ -30,6 +30,8 @@ pub(crate) struct ReportFetcher {
     yields: Vec<Yield>,
     /// The replies whose checks are the round's own work, and not yet done: each one's request, and when it came.
     at_the_cores: Vec<(u32, Uptime)>,
+    /// Until then a delayed round leaves alone the debts of the peers that are held back.
+    next_recount: Uptime,
 }
 
 /// What one peer's replies have brought.
@@ -61,6 +63,7 @@ impl ReportFetcher {
             distrusted: OperatorSet::default(),
             congestion: CongestionDetector::default(),
             at_the_cores: Vec::new(),
+            next_recount: Uptime::default(),
             yields: vec![Yield::default(); threshold.size()],
         }
     }
@@ -176,8 +179,13 @@ impl ReportFetcher {
         table: &Table,
         cx: &Context,
     ) {
+        let is_due = !cx.is_delayed() || cx.now() >= self.next_recount;
+        if is_due {
+            self.next_recount = cx.now() + 2 * cx.tuning.retry_ms;
+        }
         let is_near_the_limit = |(peer, wanted): &(Operator, &mut WantedReports)| {
-            (usize::from(!state.held_back.contains(*peer))..DEBT_SHARE).contains(&(wanted.len() / debt_max))
+            let (is_held_back, limits) = (state.held_back.contains(*peer), wanted.len() / debt_max);
+            limits < DEBT_SHARE && if is_held_back { is_due } else { limits > 0 }
         };
         for (_, wanted) in cx.threshold.operators().zip(&mut self.wanted).filter(is_near_the_limit) {
             wanted.retain(|key| is_needed(key, state, table, cx.me));
