@@ -65,11 +65,20 @@ Oldest first is the same order in an overload, and cleared the stall's backlog s
 
 ### What was missed
 
+[Shedding](shedding.md) has since mended the first of these, and [the next section](#the-stall-again) has the others.
+
 - **An overload keeps its totals coming, but at 17 to 42% of what the core can check, and not 80%.** The order is right, and the checks get only a tenth of the core. Sockets and relaying outrank them, and waiting meters send 22 datagrams a reading. Receipts then take so long that each is asked for three to eight times, at seven signatures each. The lab's meters were also near the end of their own core.
   To stop relaying repeated questions in an overload changed nothing in one run, which was cut short. What is left to try is to shed repeats at the socket, before their tickets are checked. The simulator has no polls, so it does not show this.
 - **The live interval takes 15 to 20 s on real processes, and not 5.** On shared cores its checks yield to the other nodes' waiting rounds.
 - **The backlog clears in about twice the time of its work.** A delayed interval took 2.7 to 3.4 s once little else ran, so one and a half times twelve of those and 10 s would be 60 to 70 s.
 - **The promise check's `backlog-3` broke B15 in its one run,** with totals up to 71 s after a cutoff. Its size was a guess at half a core, and by the growing fleet below it is more than that core carried that day. It has not been changed, or run again. No run of `backlog-12` or `backlog-wiped` was finished.
+
+### The stall again
+
+With shedding, one run had the live interval 7.5 s after its cutoff, and the last total 65 s after the return. The checks still had only two fifths of the cores, and a profile showed where a tenth went.
+A round that was being certified slowly drew up its whole list again at every tick, and each round that was held back looked through its debts ten times a second. A delayed round now drafts nothing, and looks once a second.
+
+Reading the code showed one more fault. Once the live round's meters had sent, its checks kept the low priority until after its cutoff, while a backlog that was already on disk had the usual one, and so took nearly all of the cores. The backlog now yields for as long as the live round has many to check.
 
 ## What we got wrong
 

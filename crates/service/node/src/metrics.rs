@@ -41,7 +41,7 @@ pub(crate) enum DatagramFate {
     Replay,
     /// A question about an interval that has its list.
     Past,
-    /// These three got no answer, for want of room.
+    /// These three got no answer, for want of room or of cores.
     PollShed,
     ReplayShed,
     PastShed,

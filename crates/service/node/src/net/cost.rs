@@ -19,7 +19,9 @@ impl Envelope {
             Self::Archive(ArchiveMessage::Holdings { .. } | ArchiveMessage::ListPiece { .. }) => 100,
             Self::Archive(ArchiveMessage::WantTotals { .. } | ArchiveMessage::Totals(_)) => 1_000,
             Self::Archive(
-                ArchiveMessage::WantList { .. } | ArchiveMessage::WantFile(..) | ArchiveMessage::WantEvidence(..),
+                ArchiveMessage::WantList { .. }
+                | ArchiveMessage::WantFile(..)
+                | ArchiveMessage::WantEvidence(..),
             ) => 5_000,
             Self::Archive(ArchiveMessage::FilePiece(_)) => 100,
             Self::Archive(

@@ -166,7 +166,8 @@ impl Recall<'_> {
         if before.len() >= EVIDENCE_PER_INTERVAL_MAX {
             return Some(0);
         }
-        let reply = node.worker.files.evidence(peer, (interval, &before), self.context.sleep(PATIENCE)).await?;
+        let reply =
+            node.worker.files.evidence(peer, (interval, &before), self.context.sleep(PATIENCE)).await?;
         let (length, _turn) = (reply.bytes.len() as u64, self.turn.lock().await);
         let offered = wire::decode(&reply.bytes).ok().filter(|_| length <= FILE_PIECE_BYTES)?;
         let fresh = lacking(interval, &held().await, offered);

@@ -1,6 +1,8 @@
 //! Carries files of the public folder between a worker and its peers. The publisher checks them, and puts them in place.
 
-use crate::net::{ArchiveMessage, DropReason, Envelope, FILE_PIECE_BYTES, FilePiece, Offence, Outbox, PublicFile};
+use crate::net::{
+    ArchiveMessage, DropReason, Envelope, FILE_PIECE_BYTES, FilePiece, Offence, Outbox, PublicFile,
+};
 use crate::store::EVIDENCE_PER_INTERVAL_MAX;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::keys::PublicKey;

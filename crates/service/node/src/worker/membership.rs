@@ -86,6 +86,7 @@ impl Configuration {
 #[derive(Clone)]
 pub struct Membership {
     key: Arc<SigningKey>,
+    link_key: PublicKey,
     slice: Slice,
     /// The first committee's schedule. Openings and closes are the same in every epoch, but cutoffs are not: see
     /// [`Self::cutoff`].
@@ -161,6 +162,7 @@ impl Membership {
         let owners = MembershipSenders { configuration, peers, oldest_live, seats, approved, grounds };
         let membership = Self {
             key: Arc::new(key.clone()),
+            link_key: key.link_key(*slice).public(),
             slice: *slice,
             schedule: *first.schedule(),
             first_fingerprint: first.fingerprint(),
@@ -366,7 +368,7 @@ impl Membership {
 
     /// The public key by which its peers know this worker, in every epoch.
     pub fn link_key(&self) -> PublicKey {
-        self.key.link_key(self.slice()).public()
+        self.link_key
     }
 
     /// That of its operator's lead worker, unless it is the lead.

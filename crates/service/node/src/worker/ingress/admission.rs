@@ -41,6 +41,8 @@ pub(crate) struct AdmissionQueue {
     pub seat: Arc<Seat>,
     pub cutoff: UnixMs,
     pub relayed: Arc<RelayMarks>,
+    /// Whether the round shares the cores with another's backlog, as the scheduler says.
+    pub is_crowded: AtomicBool,
     /// How many of the files of reports that waited for it the round has been given.
     pub files_given: AtomicU16,
     /// For each slot: 0 until a report has come, 1 if only late ones have, and 2 once one has come on time.
@@ -113,6 +115,7 @@ impl AdmissionQueue {
             pace: Mutex::default(),
             backlog_ms: 0.into(),
             has_list: false.into(),
+            is_crowded: false.into(),
         }
     }
 
@@ -234,6 +237,17 @@ impl AdmissionQueue {
     /// Whether a meter's report is waiting in a backlog, so that no operator could answer a question about it yet.
     pub fn is_in_backlog(&self, slot: Slot) -> bool {
         self.backlog_ms() >= BEHIND_MS && !self.has_list() && !self.relayed.is_certified(slot)
+    }
+
+    /// Whether a request that no reading depends on is to be dropped unanswered, and counts it if so.
+    ///
+    /// In an overload the meters of all unpublished intervals ask, and to answer or relay that would leave the checks no time.
+    /// Such a meter slows down as for an operator that is away, and is served once its report is certified. No allowance comes
+    /// into it, so a stranger can use none up.
+    pub fn sheds(&self, slot: Slot, on_time: bool) -> bool {
+        let sheds = self.is_crowded.load(Relaxed) && self.is_in_backlog(slot);
+        self.late_arrivals.fetch_add((sheds && !on_time).into(), Relaxed);
+        sheds
     }
 
     /// How many arrivals have come after the cutoff so far.

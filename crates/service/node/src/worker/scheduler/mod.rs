@@ -68,6 +68,11 @@ impl Scheduler {
         }
     }
 
+    /// As [`Ranking::is_crowded`].
+    pub fn is_crowded(&self, interval: Interval) -> bool {
+        self.state.lock().ranking.is_crowded(interval)
+    }
+
     /// Forgets a round that has ended.
     pub fn forget(&self, interval: Interval) {
         self.state.lock().ranking.remove(interval);

@@ -27,7 +27,7 @@ pub(in crate::worker) struct Demand {
     pub is_late: bool,
     pub is_published: bool,
     pub meters: u64,
-    /// How many reports meters have brought, and whether any have just come.
+    /// How many reports meters have brought, and whether many reports or questions have just come.
     pub admitted: u64,
     pub is_receiving: bool,
     /// Many reports wait to be checked.
@@ -109,11 +109,25 @@ impl Ranking {
         self.rounds.iter().filter(move |(it, (class, _))| (*class, **it) < rank).map(|(_, (_, it))| it)
     }
 
-    /// Jobs yield to no other program once totals are overdue, unless meters are sending for a round that ranks before theirs.
+    /// Whether a round is *crowded*: its cutoff has passed and another is busy, or it waits for a busy one whose cutoff has.
+    /// That takes an overload or a stall.
+    pub fn is_crowded(&self, interval: Interval) -> bool {
+        let is_busy = |it: &Demand| (it.has_bulk || it.has_honest_supplier) && !it.is_published;
+        match self.rounds.get(&interval).is_some_and(|(_, it)| self.now > it.cutoff) {
+            true => self.rounds.iter().any(|(other, (_, it))| *other != interval && is_busy(it)),
+            false => self.ahead_of(interval).any(|it| is_busy(it) && self.now > it.cutoff),
+        }
+    }
+
+    /// Jobs yield to no other program once totals are overdue, unless a better round that is not needs the cores. In a crowded
+    /// round they also yield while any round has much to answer, since meters whose answers are slow ask every operator in turn.
     pub fn priority(&self, interval: Interval) -> Priority {
         let is_overdue = |it: &Demand| self.now >= it.cutoff.saturating_add(OVERDUE_MS);
         let is_awaited = self.rounds.get(&interval).is_some_and(|(_, it)| is_overdue(it) && !it.is_published);
-        let must_yield = || self.ahead_of(interval).any(|it| it.is_receiving && !is_overdue(it));
+        let must_yield = || {
+            self.ahead_of(interval).any(|it| (it.is_receiving || it.has_bulk) && !is_overdue(it))
+                || self.is_crowded(interval) && self.rounds.values().any(|(_, it)| it.is_receiving)
+        };
         if is_awaited && !must_yield() { Priority::Usual } else { Priority::Low }
     }
 }

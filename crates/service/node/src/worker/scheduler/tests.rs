@@ -73,6 +73,22 @@ fn a_round_that_opens_late_goes_before_the_backlog_and_after_one_that_opened_in_
 }
 
 #[test]
+fn in_an_overload_rounds_are_crowded_and_the_oldest_yields_to_the_meters_of_a_later_one() {
+    let state = |now, has_bulk| {
+        let mut ranking = Ranking::default();
+        for (now, interval) in [(0, 0), (0, 1), (now, 0), (now, 1)] {
+            let cutoff = MINUTE * (interval + 1) + interval * 30_000;
+            let it = Demand { cutoff, has_bulk, is_receiving: interval == 1, ..demand(0) };
+            ranking.note(now, interval, it, Duration::from_millis(450));
+        }
+        ([0, 1].map(|it| ranking.is_crowded(it)), ranking.priority(0))
+    };
+    assert_eq!(state(MINUTE, true), ([false; 2], Priority::Low));
+    assert_eq!(state(MINUTE + 2_000, false), ([false; 2], Priority::Usual));
+    assert_eq!(state(MINUTE + 2_000, true), ([true; 2], Priority::Low));
+}
+
+#[test]
 fn a_round_is_held_back_from_a_better_ones_suppliers_and_from_all_while_that_waits_for_cores() {
     let (scheduler, now) = (Scheduler::new(Cores::inline()), demand(9).cutoff);
     let [all, suppliers] = [1..8, 6..8].map(|peers| peers.map(Operator).collect());
@@ -105,6 +121,16 @@ async fn work_that_overdue_totals_wait_for_yields_to_no_other_program() {
         scheduler.note(now, 1, Demand { is_receiving, ..demand(1) }, OperatorSet::default());
         assert_eq!(scheduler.run(bulk(0), move |_| niceness()).await, expected);
     }
+}
+
+/// A job of the usual priority would take its core.
+#[test]
+fn a_backlog_yields_to_the_live_rounds_checks_after_its_meters_have_sent() {
+    let mut ranking = Ranking::default();
+    (0..2).for_each(|it| {
+        ranking.note(demand(1).cutoff, it, Demand { has_bulk: true, ..demand(it) }, Duration::ZERO)
+    });
+    assert_eq!(ranking.priority(0), Priority::Low);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use super::{OPEN, PAST, Rig, play};
 use crate::net::{DropReason, Envelope};
+use crate::worker::ingress::{AnswerSink, Submission};
 use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, GroupSignature, RelayMessage};
 use gridsum_aggregator::{Phase, Progress, Relaying};
 use gridsum_meter::exchange::Relayed;
@@ -56,9 +57,13 @@ impl Rig {
 
     /// Gives the round a backlog of ten seconds.
     fn fall_behind(&self) {
+        self.fall_behind_in(Phase::Collecting);
+    }
+
+    fn fall_behind_in(&self, phase: Phase) {
         let progress = Progress {
             is_restrained: false,
-            phase: Phase::Collecting,
+            phase,
             waiting_for: Default::default(),
             may_force: false,
             is_forced: false,
@@ -162,6 +167,45 @@ fn is_parked(has_report: bool) {
         rig.wait(1_900).await;
         assert_eq!(rig.forwarded(), 1);
         assert!(matches!(rig.responses(METER)[..], [Response::Notice { notice: Notice::Pending, .. }]));
+    });
+}
+
+#[test]
+fn a_crowded_round_sheds_only_what_can_neither_count_nor_be_answered_and_a_flood_uses_nothing_up() {
+    play(async |mut rig| {
+        rig.fall_behind();
+        rig.admission.is_crowded.store(true, std::sync::atomic::Ordering::Relaxed);
+        let (report, late) = (rig.report(0, OPEN), rig.admission.cutoff + 1);
+        rig.send(METER, &rig.for_custody(true, 1, 1), 1);
+        rig.send(METER, &rig.poll(&report, 2), 1);
+        rig.wait(HOLD_MS).await;
+        assert_eq!((rig.forwarded(), rig.responses(METER).len()), (1, 2), "a report and a probe are served");
+        rig.admission.take();
+
+        rig.send(METER, &rig.for_custody(false, 3, 3), 1);
+        for datagram in [rig.for_custody(false, 4, 4), rig.relay(OPEN, 4), rig.poll(&report, 4)] {
+            rig.send_at(late, STRANGER, &datagram, 10_000);
+        }
+        rig.admission.relayed.note_certified(0);
+        rig.wait(2_000).await;
+        assert_eq!((rig.responses(METER), rig.responses(STRANGER)), (vec![], vec![]));
+        assert!(rig.arrivals().is_empty());
+
+        rig.send_at(late, METER, &rig.for_custody(false, 4, 4), 1);
+        rig.wait(200).await;
+        assert!(matches!(rig.submissions()[..], [Submission { answers: AnswerSink::Forward(..), .. }]));
+
+        let mut asks = |phase, counter| {
+            rig.fall_behind_in(phase);
+            rig.admission.take();
+            rig.send_at(late, METER, &rig.copy(&rig.report(1, OPEN), counter), 1);
+            rig.arrivals().len()
+        };
+        assert_eq!(
+            [asks(Phase::Judging, 1), asks(Phase::Done, 2)],
+            [0, 1],
+            "a late meter is told from the list"
+        );
     });
 }
 
