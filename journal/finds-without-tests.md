@@ -1,11 +1,5 @@
 # Finds that have no test yet
 
-Each of these bugs still needs its own entry and its expected failure.
-
-| bug | how it showed | cause, and a fix to try |
-|---|---|---|
-| overload-starves-checks | [The scheduler's entry](scheduling-rounds.md#what-was-missed) has the runs. | Shed repeats at the socket, before their tickets are checked. |
-
 These are leads, and were not shown twice:
 
 - With two hung operators and an overdue interval, an auditor takes 20 to 30 s for each interval.

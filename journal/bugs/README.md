@@ -53,6 +53,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [long-lane-spoils-proposals](bug-long-lane-spoils-proposals.md): in an overlap, one liar's long lane made honest proposals malformed.
 - [misread-lanes](bug-misread-lanes.md): meters with two reports kept a far operator from following the lanes.
 - [outage-memory](bug-outage-memory.md): a round for each interval of an outage.
+- [overload-starves-checks](bug-overload-starves-checks.md): in a lasting overload, meters' questions took the cores from the checks.
 - [padded-replies](bug-padded-replies.md): a liar's replies could hold four times the memory that was reckoned.
 - [reset-taken-for-death](bug-reset-taken-for-death.md): a live peer whose connection was cut was not waited for.
 - [route-grows-long](bug-route-grows-long.md): an operator that had once been near was never taken to be far.
@@ -185,7 +186,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [burst-at-cut-off-gateway](bug-burst-at-cut-off-gateway.md): a burst can lose readings at a gateway that gets no tags.
-- [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md): five overtaking copies still give two lying relays second turns.
 - [deferral-is-checked-once](bug-deferral-is-checked-once.md): a meter checks a deferral without tags only once.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md): a stranger can put off the end of admission at a node that lacks pads.
 - [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
@@ -196,7 +196,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [presumed-link-delays-receipts](bug-presumed-link-delays-receipts.md): a presumed link delays receipts.
 - [rest-outlasts-promise](bug-rest-outlasts-promise.md): on a lossy mesh the last receipts are late.
 - [slow-lossy-mesh-in-split](bug-slow-lossy-mesh-in-split.md): a slow and lossy mesh can lose a reading in a partition.
-- [slowest-receipt](bug-slowest-receipt.md): after a backlog, two liars can hold a receipt up for a further minute.
 - [unmarked-late-upload](bug-unmarked-late-upload.md): a node that stood still counts a late upload that does not say so.
 - [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 
@@ -214,6 +213,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [closed-readers-evict-uploads](bug-closed-readers-evict-uploads.md): readers that had been closed still crowded uploads out.
 - [common-token-to-former-url](bug-common-token-to-former-url.md): the common token still goes to a URL that its operator has given up.
 - [copied-note-says-wait](bug-copied-note-says-wait.md): a copy of a note passed for an honest operator's word.
+- [copies-pass-for-a-stall](bug-copies-pass-for-a-stall.md): five overtaking copies still give two lying relays second turns.
 - [copy-gives-liars-second-turns](bug-copy-gives-liars-second-turns.md): one overtaking copy let two lying relays delay a receipt twice.
 - [cut-off-gateway-dies-with-parcels](bug-cut-off-gateway-dies-with-parcels.md): a gateway that reaches no operator, and then dies, loses the parcels that it has deferred.
 - [deep-queue-after-outage](bug-deep-queue-after-outage.md): a full mesh with a deep queue lost readings if all its meters sent at once.
@@ -267,6 +267,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [second-route-never-starts](bug-second-route-never-starts.md): a silent gateway cost every reading where the cutoff is long.
 - [slow-gateway-refuses-all](bug-slow-gateway-refuses-all.md): a gateway that started with a slow clock refused every reading.
 - [slow-rejection](bug-slow-rejection.md): two lying relays kept a meter from its answer for over a minute.
+- [slowest-receipt](bug-slowest-receipt.md): after a backlog, two liars can hold a receipt up for a further minute.
 - [split-committee-overfills-mesh](bug-split-committee-overfills-mesh.md): a partition beside two faulty operators can cost a full link readings.
 - [stale-sockets](bug-stale-sockets.md): a meter with a new address never reported again.
 - [stale-tokens-lose-a-slice](bug-stale-tokens-lose-a-slice.md): a worker with an old copy of the tokens refuses its slice's uploads.
