@@ -99,7 +99,7 @@ Two things are worth trying first. A meter in custody that meets one silence sti
 - **The time.** The third latest `second`, added to the opening, has passed. It must go through the floor's clamp for retired epochs. It stops at 255, and is stated when the forward arrives, so it must never count as fresh.
 - **Handovers.** Two liars can always set either bit. So three set bits may start a search, and three clear ones of five must be enough to skip the routine question. One of those three is honest but may lag, so keep a rare question.
 - A receipt that is ready within a second comes with no note. A meter that wants the time or the news asks with request 12, or an unpadded 7.
-- Shared links still go without, and thin ones ask for `saved(i)`. The nodes serve request 12 with custody, but only tests have sent it, and gateways bring no tags.
+- Shared links [go without](copies-on-a-mesh.md#custody-gains-nothing-where-meters-take-notes), and thin ones ask for `saved(i)`. The nodes serve request 12 with custody, but only tests have sent it, and gateways bring no tags.
 
 ## Tests
 

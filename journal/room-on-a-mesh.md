@@ -1,6 +1,6 @@
 # A mesh is planned with room for a partition
 
-**Current.**
+**Current,** but meters that take no notes [now spare their link too](copies-on-a-mesh.md), which mended the two bugs of slow meshes and late cutoffs below.
 
 **Problem.** With 900 bytes a meter in the window, [a partition beside two liars](bugs/bug-split-committee-overfills-mesh.md) cost readings, even after meters had [stopped sending in vain](second-copies.md). How much room is enough?
 

@@ -1,6 +1,6 @@
 # A thin link's spare room goes to second copies
 
-**Current.**
+**Current,** with [later changes](copies-on-a-mesh.md) to rules 3 and 5.
 
 **Problem.** [In a partition beside two liars](bugs/bug-split-committee-overfills-mesh.md), four meters in seven cannot tell whether an honest operator has their report. A second copy for each comes to about 880 bytes a meter, of the link's 1,031.
 Meters used only 795, since their long turns left the link idle at first, and the last 25 s were kept for first copies.

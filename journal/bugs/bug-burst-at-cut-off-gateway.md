@@ -1,9 +1,13 @@
-# A burst can lose readings at a gateway that gets no tags
+# A burst lost readings at a gateway that got no tags
 
-**Open.** If a mesh's meters all send at once while their gateway gets no word from the operators until after the cutoff, and the link is only just thin, about 2% of the parcels never reach the gateway in time. Their meters are told `late`.
+**Fixed.** If a mesh's meters all sent at once while their gateway got no word from the operators until after the cutoff, and the link was only just thin, about 2% of the parcels never reached the gateway in time.
 
 **Found by** the model of the gateway's pacing. Of 400 meters that sent within 8 s, 6 or 7 were lost on 59 kbit/s on each of three seeds, and none on 30, 35 or 40.
 
-**Cause.** It was not traced. The wider link may look idle to the gateway, which then invites polls in place of deferring.
+**Cause.** By reading, the link looks idle to the gateway, which says to wait and does not defer. Each meter then asks again after half of the time left, with a poll that has room for a receipt. Those polls fill the link just before the cutoff, when the last parcels are sent again.
 
-**Test.** `nor_after_a_burst_on_a_link_that_is_only_just_thin` is expected to fail.
+**Fix.** On a thin link and before the cutoff, a meter that was told to wait asks with a probe of 76 bytes. It polls once the gateway says that the receipt is ready.
+
+**Cost.** One more round trip for a receipt whose first sending was lost.
+
+**Test.** `nor_after_a_burst_on_a_link_that_is_only_just_thin`, which was expected to fail.

@@ -1,15 +1,13 @@
-# The next report displaces the poll for the last one's receipt
+# The next report displaced the poll for the last one's receipt
 
-**Open.** On a thin link whose cutoff is so near the next close that the receipts do not fit between them, receipts can come several intervals late. The readings count.
+**Fixed.** On a thin link whose cutoff was so near the next close that the receipts did not fit between them, receipts came several intervals late. The readings counted.
 
 **Found by** an independent test of the clients, with 60 meters that were told of 100 on 100 kbit/s, intervals of 30 s and a cutoff of 22 s. Some had no outcome 224 s after a cutoff, where 91 s are promised. Meters that were told of no link had none late. By arithmetic, five-minute intervals with a cutoff of 240 s are the same.
 
-Through relays, a timetable that `gridsum mesh` now gives is not affected: its meters put off their receipts only where those fit.
+**Cause.** A thin link always put its receipts off until after the cutoff. The next report then took the exchange's place before its poll, and stayed in flight until its own.
 
-**Cause.** `SharedLink::receipt_time` spreads the polls with no regard to the next close. `Device::replace_transmission` then drops that exchange for the new report, and an old reading is taken up again only while none is in flight. Each new report stays in flight until its own poll.
+**Fix.** Such a cutoff leaves room before it, so those meters take no notes, and ask for their receipts at once. They still [spare the link](../copies-on-a-mesh.md#what-was-kept). A link with under 1,800 bytes a meter before the cutoff and under 2,200 after it has room for neither, and `gridsum mesh` refuses it.
 
-**Not fixed.** Two cures were weighed, and neither was built. To squeeze the polls in before the next close would overfill the link. To keep the old exchange beside the new one puts its polls among the next interval's first copies, for which the plan has no room, so it could turn late receipts into lost readings.
+**Tried.** To squeeze the polls in before the next close cut the slowest from 6,463 s to 1,083, where 850 are promised. A poll that is dropped then waits a whole interval.
 
-**A fix to try.** Let a report that has its note give way to an old reading, and count those polls in the plan's window.
-
-**Test.** `receipts_come_in_time_though_the_cutoff_is_near_the_next_close` is expected to fail.
+**Test.** `receipts_come_in_time_though_the_cutoff_is_near_the_next_close`, which was expected to fail.

@@ -12,7 +12,7 @@ use crate::exchange::SharedLink;
 use gridsum_protocol::UnixMs;
 
 /// Two faulty relays hold a report up for less.
-const SLOW_MS: u64 = 10_000;
+const SLOW_MS: u64 = 8_000;
 /// A link is presumed for this long, and at random for up to as long again, so that its meters do not all stop together.
 const PRESUMED_MS: u32 = 1 << 27;
 /// So long before the cutoff, a report that is not yet held gets every try. Its path may only be losing datagrams.

@@ -14,13 +14,15 @@ const NOTED_READING_BYTES: u32 = 514;
 /// What each further turn adds to the average, since only some meters need it.
 const TURN_BYTES: u32 = 50;
 /// With room for so many, a link's queue drains even if every meter's turns are shorter than it.
-const SPARE_TURNS_MAX: u32 = 16;
+pub(super) const SPARE_TURNS_MAX: u32 = 16;
 /// The most eighths of the time left by which a later turn is stretched.
 const STRETCH_EIGHTHS_MAX: u32 = 6;
 /// What a meter needs that waits for its receipt in the window.
 const RECEIPTED_READING_BYTES: u32 = 1_800;
 /// An envelope and its note beside two faulty relays, on a link that can idle for a fifth of the time.
 const RESPREAD_READING_BYTES: u32 = 900;
+/// What a reading needs in a partition beside two liars, where only a third relay is surely honest.
+const SPLIT_READING_BYTES: u32 = 2_600;
 /// A reading, with the requests for the time and for a handover that follow a start when no answer is quick.
 const STARTING_READING_BYTES: u32 = 8_000;
 /// A poll and its receipt, with a quarter to spare.
@@ -74,13 +76,15 @@ impl SharedLink {
         self.time_ms(STARTING_READING_BYTES) > sending_ms(schedule)
     }
 
-    /// Whether meters that use relays take notes, and fetch their receipts later. On a tight link, the copies of meters that take
-    /// none crowd out readings in a partition. But so do receipts that are put off, unless the quiet time has room for them.
+    /// Whether meters that use relays take notes, and fetch their receipts later. Receipts that are put off crowd out a
+    /// handover, and then readings, unless the quiet time has room for both. A thin link puts them off all the same, if that time
+    /// has room for two tries, or the time to the cutoff has none.
     #[inline(never)]
     pub(crate) fn takes_notes(self, schedule: &Schedule) -> bool {
-        self.is_thin(schedule)
+        let quiet_bytes = if self.is_thin(schedule) { 2 * RECEIPT_BYTES } else { QUIET_BYTES };
+        self.needs_notes(schedule)
             || (self.is_tight(schedule)
-                && self.time_ms(QUIET_BYTES) + schedule.cutoff_ms <= schedule.interval_ms)
+                && self.time_ms(quiet_bytes) + schedule.cutoff_ms <= schedule.interval_ms)
     }
 
     /// How much of each interval its meters use to fetch a handover.
@@ -95,11 +99,7 @@ impl SharedLink {
 
     /// What it adds to a meter's wait for its answer: the time to the cutoff, and three tries after it.
     pub(crate) fn patience_ms(self, schedule: &Schedule) -> u64 {
-        (3 * self.receipts_ms()).saturating_add(if self.takes_notes(schedule) {
-            schedule.cutoff_ms
-        } else {
-            0
-        })
+        (3 * self.receipts_ms()).saturating_add(if self.is_tight(schedule) { schedule.cutoff_ms } else { 0 })
     }
 
     /// The longest that an envelope can queue behind the other meters' first.
@@ -110,6 +110,17 @@ impl SharedLink {
     /// How long it takes to carry so many bytes for each meter, and a random part of a further copy.
     pub(super) fn further_copy_ms(self, spent_bytes: u32, jitter_seed: u32) -> u64 {
         self.time_ms(spent_bytes.saturating_add(jitter(NOTED_READING_BYTES.into(), jitter_seed) as u32))
+    }
+
+    /// Whether the time to the cutoff has room for a partition beside two liars, as `gridsum mesh` plans.
+    #[inline(never)]
+    pub(super) fn has_room_for_split(self, schedule: &Schedule) -> bool {
+        self.time_ms(SPLIT_READING_BYTES) <= schedule.cutoff_ms
+    }
+
+    /// How long it takes to carry every reading beside two faulty relays.
+    pub(super) fn readings_ms(self) -> u64 {
+        self.time_ms(RESPREAD_READING_BYTES)
     }
 
     /// How many further requests a meter can afford before the cutoff. With none, a second copy could only take the place of
@@ -124,7 +135,7 @@ impl SharedLink {
     /// They may all have sent together, as after an outage. If they have not, their second tries join later meters' first.
     /// So it is over half of the time for the very first to send, and soon falls to nothing.
     pub(super) fn respread_ms(self, schedule: &Schedule, left_ms: u64) -> u64 {
-        let pays = self.takes_notes(schedule) && self.time_ms(RESPREAD_READING_BYTES) <= schedule.cutoff_ms;
+        let pays = self.is_tight(schedule) && self.readings_ms() <= schedule.cutoff_ms;
         let passed_ms = schedule.cutoff_ms.saturating_sub(left_ms);
         if pays {
             (4 * (schedule.cutoff_ms / 40 * 7).saturating_sub(passed_ms)).min(left_ms / 16 * 9)

@@ -1,5 +1,6 @@
 //! How long each turn of a [`super::Relayed`] exchange lasts. `journal/thin-links.md` has the runs behind the numbers.
 
+use super::link::{SPARE_TURNS_MAX, SharedLink};
 use super::timer::{ExchangeTimes, WAIT_MS_MAX, jitter};
 use gridsum_protocol::datagram::HOLD_MS;
 use gridsum_protocol::schedule::Schedule;
@@ -37,6 +38,8 @@ const DOUBTFUL_EIGHTHS: u64 = 6;
 const SHORT_QUEUE_MS: u32 = 2_000;
 /// The time left is shared among at most so many turns that wait for a link's queue.
 const QUEUED_TURNS_MAX: u32 = 6;
+/// On a thin link, copies take the place of probes in the last stretch before the cutoff.
+const PRESSED_MS: u64 = 25_000;
 /// The last resort begins between this long and twice this long before the cutoff, unless that is over half of the meter's time.
 const LAST_RESORT_MS: u64 = 4_000;
 /// The network may take the last so long. The last resort begins no later, and all but `f` of its copies leave by then.
@@ -78,16 +81,31 @@ impl Turns {
         self.round_trip_ms.is_some_and(|it| it < SHORT_QUEUE_MS)
     }
 
-    /// For meters that use relays, that is any link on which they take notes.
+    /// For meters that use relays, that is any tight link, since needless copies would crowd out its readings in a partition.
     pub fn is_link_thin(&self) -> bool {
+        self.times.link.is_some_and(|link| link.is_tight(&self.schedule))
+    }
+
+    /// Whether the timetable was lengthened for a mesh, of which the meter may not have been told.
+    pub fn may_be_on_mesh(&self) -> bool {
+        SharedLink::fullest(&self.schedule).needs_notes(&self.schedule)
+    }
+
+    pub fn takes_notes(&self) -> bool {
         self.times.link.is_some_and(|link| link.takes_notes(&self.schedule))
     }
 
     /// The turn of an operator that is silent, as the last of so many in a row.
-    pub fn silent_ms(&self, asked: UnixMs, is_first: bool, silences: u8) -> u64 {
+    pub fn silent_ms(&self, asked: UnixMs, is_first: bool, is_unheard: bool, silences: u8) -> u64 {
+        let is_early = self.is_link_thin() && asked <= self.times.cutoff;
         let timeout_ms = match usize::from(silences).checked_sub(self.threshold.witnesses()) {
-            // Only probes follow, and longer waits would leave them all to the last seconds.
-            Some(_) if self.is_link_thin() && asked <= self.times.cutoff => BACKOFF_MS,
+            // Longer waits would leave all tries to the last seconds.
+            Some(_) if is_early && is_unheard && self.is_last_stretch(asked) => FIRST_TIMEOUT_MS,
+            Some(_) if is_early => BACKOFF_MS,
+            // After the cutoff, a few losses beside dead operators are no outage.
+            Some(more) if self.is_link_thin() && !self.timed.is_empty() && more < self.threshold.quorum() => {
+                BACKOFF_MS
+            }
             Some(doublings) => BACKOFF_MS << doublings.min(8),
             None if is_first => FIRST_TIMEOUT_MS,
             None => TIMEOUT_MS + 2 * self.round_trip_ms(asked),
@@ -189,9 +207,32 @@ impl Turns {
         self.last_resort_ms(now, requests).unwrap_or(TURN_MS).min(turn_ms + self.round_trip_ms(now))
     }
 
-    /// When a report that only liars may be holding is sent once more, if the link has had no room. First copies are across by then.
-    pub fn last_chance(&self) -> UnixMs {
-        self.times.cutoff.saturating_sub(LAST_COPY_MS + jitter(TRANSIT_MS, self.seed(3)))
+    /// When a report that only liars may be holding is sent again, if its meter has used up its share of the link.
+    ///
+    /// The last chance comes when first copies are across. A link with room for a split also has one after half of the time left,
+    /// since a burst spends much of a share on copies that are dropped.
+    pub fn next_chance(&self, asked: UnixMs) -> Option<UnixMs> {
+        let (left_ms, link) = (self.left_ms(asked), self.roomy_link());
+        if link.is_some_and(|it| it.readings_ms() < left_ms) {
+            return Some(asked + left_ms / 2);
+        }
+        let last_ms = (LAST_COPY_MS << u8::from(link.is_some())) + jitter(TRANSIT_MS, self.seed(3));
+        (last_ms < left_ms).then(|| self.times.cutoff - last_ms)
+    }
+
+    /// Whether a meter that has heard of no holder sends its report without asking, after so many silences in a row. A probe and the
+    /// copy that it draws must get across three times, and a bare copy once.
+    pub fn is_pressed(&self, now: UnixMs, silences: u8) -> bool {
+        (silences > 1 && self.left_ms(now) < 2 * PRESSED_MS) || (silences > 0 && self.is_last_stretch(now))
+    }
+
+    /// Whether the cutoff is near, and the link has room for that meter to hurry.
+    fn is_last_stretch(&self, now: UnixMs) -> bool {
+        self.left_ms(now) < PRESSED_MS && self.roomy_link().is_some()
+    }
+
+    fn roomy_link(&self) -> Option<SharedLink> {
+        self.times.link.filter(|it| it.has_room_for_split(&self.schedule))
     }
 
     /// Whether the answer to a probe would leave time for a copy. A long round trip counts only where the link has room for that
@@ -199,6 +240,14 @@ impl Turns {
     pub fn has_time_to_probe(&self, now: UnixMs, spent_bytes: u32) -> bool {
         let seen_ms = self.round_trip_ms.filter(|_| self.has_room_after(spent_bytes, true)).unwrap_or(0);
         self.left_ms(now) >= (2 * seen_ms).clamp(TRANSIT_MS as u32, 2 * TRANSIT_MS as u32).into()
+    }
+
+    /// When the last resort begins for a meter that has heard of no holder. Where a thin link has room for it, that is before other
+    /// meters' last chances fill the link.
+    pub fn unheard_last_resort(&self) -> UnixMs {
+        let is_early = self.is_link_thin()
+            && self.times.link.is_some_and(|it| it.spare_turns(&self.schedule) == SPARE_TURNS_MAX);
+        self.last_resort.min(self.times.cutoff.saturating_sub(if is_early { 2 * TRANSIT_MS } else { 0 }))
     }
 
     /// How many turns the last resort has.

@@ -43,6 +43,8 @@ pub struct ViaGateway {
     is_deferred: bool,
     /// Whether it was one that is still to be checked.
     is_doubted: bool,
+    /// Whether the last notice said to wait at all.
+    is_told_to_wait: bool,
     /// How many polls in a row have had no answer.
     silent_polls: u8,
     /// What each operator's tag must be.
@@ -70,6 +72,7 @@ impl ViaGateway {
             notice: None,
             is_deferred: false,
             is_doubted: false,
+            is_told_to_wait: false,
             silent_polls: 0,
             outcome: None,
         }
@@ -87,6 +90,8 @@ impl ViaGateway {
         self.poll_timeout().filter(|due| *due <= now)?;
         let (link, left_ms) = (self.thin_link(), self.times.cutoff.checked_sub(now));
         self.is_doubted &= left_ms.is_some();
+        // Polls have room for a receipt, and would fill a thin link before the cutoff. If one is ready, a probe's answer says so.
+        let is_early = link.and(left_ms).is_some() && self.is_told_to_wait;
         let is_probe = (self.is_doubted || link.and(self.timer.request(self.timer.counter as u16)).is_some())
             && !self.hints_at_refusal()
             && left_ms.is_none_or(|it| it > PROBE_LEFT_MS_MIN);
@@ -95,6 +100,9 @@ impl ViaGateway {
             self.timer.due = self.timer.due.max(now.saturating_add(self.thin_timeout_ms(link, left_ms)));
         }
         let payload = match self.notice {
+            Some(Notice::Pending) if is_early && !self.is_doubted => {
+                Request::parcel_probe(&self.parcel.digest())
+            }
             // A poll is longer than the parcel, which draws the receipt too, and some paths drop it for that.
             Some(Notice::Pending) if !self.is_doubted && self.silent_polls == SILENT_POLLS_MAX => {
                 self.silent_polls = 0;
@@ -158,7 +166,7 @@ impl ViaGateway {
                 if !self.is_deferred {
                     self.timer.ask_again_in_time(now, &self.times);
                 }
-                (self.notice, self.silent_polls) = (Some(notice), 0);
+                (self.notice, self.silent_polls, self.is_told_to_wait) = (Some(notice), 0, wait_ms > 0);
                 true
             }
             Some((_, response)) => {

@@ -339,14 +339,13 @@ fn nor_does_one_that_has_that_room_by_a_late_cutoff() {
 
 /// The promise is 60 s from the totals, and three times what the link needs for 1,300 bytes a meter.
 #[test]
-#[should_panic(expected = "known issue: next-report-drops-receipt")]
 fn receipts_come_in_time_though_the_cutoff_is_near_the_next_close() {
     let link = SharedLink { kbit_s: 4, meters: 100 };
     let Outcome { lost, slowest_ms, .. } =
         play(Case { link, timetable_ms: (180_000, 710_000), dead: 0, hands_over: false, last: 12, ..TENTH });
     assert!(lost.is_empty(), "{lost:?}");
     let promised_ms = 70_000 + 3 * link.time_ms(1_300);
-    assert!(slowest_ms <= promised_ms, "known issue: next-report-drops-receipt, {slowest_ms} ms");
+    assert!(slowest_ms <= promised_ms, "{slowest_ms} ms");
 }
 
 /// Each start asks for handovers. The link is too empty to be thin, and its queue has made all operators look silent.

@@ -1,7 +1,7 @@
 //! One meter on a thin link, and relays that lie to it.
 
 use crate::network::{Link, Log};
-use crate::servers::{CLOSE, CUTOFF, World, respond, respond_at_length};
+use crate::servers::{CLOSE, CUTOFF, World, respond_at_length};
 use gridsum_meter::exchange::{Relayed, SharedLink};
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::Response;
@@ -30,7 +30,8 @@ fn only_a_note_with_a_quorum_of_good_tags_stops_a_meter() {
         let threshold = world.committee.threshold();
         for good in 0..=threshold.size() {
             let (mut meter, note) = (meter(&world), note(&world, good));
-            let log = Link::GOOD.run(&mut meter, CLOSE..CUTOFF, |_, now, it| Some((now, respond(it, &note))));
+            let log = Link::GOOD
+                .run(&mut meter, CLOSE..CUTOFF, |_, now, it| Some((now, respond_at_length(it, &note))));
             match good < threshold.quorum() {
                 true => assert!(
                     log.sent.len() > threshold.witnesses() && log.counts().0 > 1,
@@ -57,7 +58,7 @@ fn a_relay_has_four_guesses_for_each_request_and_uses_up_none_of_the_next_relay_
     }
     let now = meter.poll_timeout().unwrap();
     let (_, request) = meter.poll_transmit(now).unwrap();
-    assert!(meter.handle(now, &respond(&request, &note(&world, 7))) && meter.direct().is_safe());
+    assert!(meter.handle(now, &respond_at_length(&request, &note(&world, 7))) && meter.direct().is_safe());
 }
 
 #[test]
@@ -91,8 +92,9 @@ fn only_good_tags_of_three_holders_quieten_a_meter_in_a_stall() {
             tags.set(operator, key.held_tag(&id));
         }
         let holders = Response::Holders(tags);
-        let log = Link::GOOD
-            .run(&mut meter(&world), CLOSE..CUTOFF, |_, now, it| Some((now, respond(it, &holders))));
+        let log = Link::GOOD.run(&mut meter(&world), CLOSE..CUTOFF, |_, now, it| {
+            Some((now, respond_at_length(it, &holders)))
+        });
         assert_eq!(log.sent.len() == 1, good >= 3, "{good} tags draw {:?}", log.counts());
     }
 }

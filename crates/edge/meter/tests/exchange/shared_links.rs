@@ -99,25 +99,21 @@ fn nor_of_twelve_seconds_halfway_to_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: mesh-of-older-plan")]
 fn a_cutoff_of_110_s_loses_none_of_a_burst_on_150_kbit_s() {
     let mesh =
         Mesh { burst_ms: 8_000, fault: Fault::Lure, ack_ms: 1_200, end_ms: 110_000, ..Mesh::COLLECTOR };
     let world = World::on_timetable(110_000, 96_000);
     for seed in 0..60 {
-        assert_eq!(Mesh { seed, ..mesh }.run(&world).counted, mesh.meters, "known issue: mesh-of-older-plan");
+        assert_eq!(Mesh { seed, ..mesh }.run(&world).counted, mesh.meters, "seed {seed}");
     }
 }
 
+/// Pins a limit: journal/bugs/bug-overfull-mesh.md. Each meter has 472 bytes left, and an envelope with its note takes 514.
 #[test]
-#[should_panic(expected = "known issue: mesh-of-older-plan")]
-fn nor_of_twelve_seconds_halfway_to_it_on_150_kbit_s() {
+fn but_150_kbit_s_lose_up_to_two_fifths_of_those_twelve_seconds() {
     let mesh = Mesh { first_ms: 59_583, burst_ms: 12_000, end_ms: 110_000, ..Mesh::COLLECTOR };
-    assert_eq!(
-        mesh.run(&World::on_timetable(110_000, 96_000)).counted,
-        mesh.meters,
-        "known issue: mesh-of-older-plan"
-    );
+    let counted = mesh.run(&World::on_timetable(110_000, 96_000)).counted;
+    assert!((1_200..2_000).contains(&counted), "{counted}");
 }
 
 #[test]

@@ -39,7 +39,6 @@ fn lost_as_planned(mesh: Mesh) -> Vec<u32> {
 
 #[test]
 fn a_partition_costs_a_mesh_no_reading() {
-    // The last is too empty to be thin, so its meters take no notes.
     for meters in [2_000, 1_300, 1_000] {
         for (fault, sides) in
             [(Fault::None, THREE_CUT_OFF), (Fault::Dead, ONE_CUT_OFF), (Fault::None, ALL_APART)]
@@ -123,7 +122,6 @@ fn a_planned_link_loses_nothing_in_any_split_whenever_its_meters_send_and_howeve
 
 /// That is what the ceremony offers to a link that cannot be widened. Its meters take no notes.
 #[test]
-#[should_panic(expected = "known issue: mesh-with-little-quiet-time")]
 fn nor_does_the_old_density_with_the_later_cutoff_that_it_now_needs() {
     let (fault, sides) = (Fault::Swallow, THREE_CUT_OFF);
     let mesh =
@@ -131,7 +129,7 @@ fn nor_does_the_old_density_with_the_later_cutoff_that_it_now_needs() {
     let plan = mesh.plan(Sending::AtOnce);
     let world = World::on_timetable(plan.cutoff_ms(), plan.window_ms());
     let lost = lost(Mesh { stall_ms: plan.cutoff_ms() + 40_000, ..mesh }, world);
-    assert_eq!(lost, [0; 4], "known issue: mesh-with-little-quiet-time");
+    assert_eq!(lost, [0; 4]);
 }
 
 #[test]
@@ -146,6 +144,15 @@ fn nor_with_its_old_cutoff_if_five_operators_are_all_apart() {
     assert_eq!(lost_on_a_mesh(2_000, Fault::Dead, ALL_APART), [0; 4], "known issue: mesh-of-older-plan");
 }
 
+/// Pins a limit: journal/bugs/bug-overfull-mesh.md. Each meter has 1,031 bytes, and three envelopes take 1,278.
+#[test]
+fn beside_two_liars_that_pose_as_cut_off_that_split_costs_under_a_fifth() {
+    for fault in [Fault::Swallow, Fault::FeignCut] {
+        let lost = lost_on_a_mesh(2_000, fault, ALL_APART);
+        assert!(lost.iter().all(|it| (56..400).contains(it)), "{lost:?} beside {fault:?}");
+    }
+}
+
 /// Meters that took no notes there filled it just before the cutoff.
 #[test]
 fn nor_does_a_link_with_more_room_than_was_planned() {
@@ -157,12 +164,11 @@ fn nor_does_a_link_with_more_room_than_was_planned() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: slow-lossy-mesh-in-split")]
 fn nor_one_that_is_both_slow_and_lossy() {
     let (fault, sides) = (Fault::Swallow, ALL_APART);
     let mesh =
         Mesh { meters: 692, delay_ms: 1_500, queue_ms: 30_000, loss: 0.05, fault, sides, ..Mesh::COLLECTOR };
-    assert_eq!(lost_as_planned(mesh), [0; 4], "known issue: slow-lossy-mesh-in-split");
+    assert_eq!(lost_as_planned(mesh), [0; 4]);
 }
 
 /// The cap is the sizing table's, of 100,000 datagrams a second for five million meters.
@@ -201,11 +207,10 @@ fn a_mesh_that_is_owed_two_intervals_receipts_has_them_in_the_time_promised() {
 
 /// The promise is 60 s, and three times what the link needs for 1,300 bytes a meter.
 #[test]
-#[should_panic(expected = "known issue: rest-outlasts-promise")]
 fn so_has_one_that_loses_a_tenth_of_its_datagrams() {
     let mesh = Mesh { meters: 1_200, burst_ms: 58_000, fault: Fault::Dead, loss: 0.1, ..Mesh::COLLECTOR };
     for it in on_seeds(0..4, mesh, &[World::on_timetable(72_000, 58_000)]) {
-        assert!(it.unanswered == 0 && it.quiet_ms < 74_000 + 310_000, "known issue: rest-outlasts-promise");
+        assert!(it.unanswered == 0 && it.quiet_ms < 74_000 + 310_000, "{it:?}");
     }
 }
 

@@ -205,11 +205,10 @@ fn nor_on_links_with_more_room() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: burst-at-cut-off-gateway")]
 fn nor_after_a_burst_on_a_link_that_is_only_just_thin() {
     let trial = Trial { meters: 400, kbit_s: 59, window_ms: 8_000, is_planned: true, ..USUAL };
     let lost = Trial { answer_ms: 120_000, tags_ms: 900_000, ..trial }.play().lost;
-    assert_eq!(lost, 0, "known issue: burst-at-cut-off-gateway");
+    assert_eq!(lost, 0);
 }
 
 #[test]
