@@ -49,6 +49,8 @@ And a node with two addresses may win the race against itself as it wakes, so th
 We had let a connection stay if its own address answered, since a dead flow looks like a full link unless one reads `SIOCOUTQ`, which takes `unsafe` code. The review held that a NAT which forgets is the same fault.
 So a connection that has brought no byte for 8 s more is left too, if a fresh one is answered. That happens once in five minutes at most, or an upload that needs longer would never end.
 
+Our first commit treated a meter's parcel alike, though a gateway holds that until it has the receipt. The review read that in a stall every meter on HTTP would open connections and repeat itself. Such a request now draws one question, after 10 s, and only if the name has another address.
+
 Readers still take up to 30 s to leave a dead address. They have other operators to ask.
 
 ## Listening

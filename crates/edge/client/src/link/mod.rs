@@ -77,6 +77,12 @@ impl Link {
         })
     }
 
+    /// For a server that may hold a request for long before it begins to answer.
+    pub fn held(mut self) -> Self {
+        Arc::make_mut(&mut self.dialer).is_held = true;
+        self
+    }
+
     /// Posts a body that is in pieces, and returns once the server has begun a successful response.
     pub async fn post(&self, body: &[Bytes]) -> Result<Response, LinkError> {
         Ok(self.post_for_tags(body, false).await?.0)

@@ -56,7 +56,11 @@ async fn promptly(call: impl Future<Output = Result<HttpReply, String>>) -> Resu
 }
 
 async fn relay(url: &str, access: &Access, parcel: Bytes) -> Result<HttpReply, String> {
-    match post(&format!("{url}{RELAY_PATH}"), access, parcel).await.map(|it| wire::decode_versioned(&it)) {
+    let link = Link::new(&format!("{url}{RELAY_PATH}"), access, 1, Arc::default());
+    match async { link?.held().fetch(parcel, RESPONSE_BYTES_MAX).await }
+        .await
+        .map(|it| wire::decode_versioned(&it))
+    {
         Ok(Ok(receipt)) => Ok(HttpReply::Response(Response::Receipt(receipt))),
         Ok(Err(error)) => Ok(HttpReply::Refused(format!("its receipt is {error}"))),
         Err(LinkError::Status(StatusCode::UNPROCESSABLE_ENTITY, reason)) => Ok(HttpReply::Refused(reason)),
@@ -117,4 +121,23 @@ async fn billing(url: &str, access: &Access, request: billing::Request) -> Resul
 
 async fn post(url: &str, access: &Access, body: Bytes) -> Result<Vec<u8>, LinkError> {
     Link::new(url, access, 1, Arc::default())?.fetch(body, RESPONSE_BYTES_MAX).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::io::AsyncWriteExt;
+
+    /// The proxy refuses HTTP/2, and then holds the parcel. Its clock runs only from then on.
+    #[tokio::test]
+    async fn a_parcel_that_waits_for_its_receipt_draws_no_further_connection() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let call = tokio::spawn(async move { relay(&url, &Access::default(), Bytes::new()).await.is_ok() });
+        listener.accept().await.unwrap().0.write_all(b"HTTP/1.1 505").await.unwrap();
+        let (held, _) = listener.accept().await.unwrap();
+        held.peek(&mut [0]).await.unwrap();
+        tokio::time::pause();
+        assert!(timeout(Duration::from_secs(100), listener.accept()).await.is_err() && !call.is_finished());
+    }
 }

@@ -21,14 +21,17 @@ const HEAD_START: Duration = Duration::from_secs(2);
 const LAST_CHANCE: Duration = Duration::from_secs(8);
 /// A link that is very full looks the same, so it is made to repeat its requests no more often than this.
 const REPEAT_PAUSE: Duration = Duration::from_secs(300);
+/// A request that its server may hold draws one question at most, and this late, since a whole fleet waits in an overload.
+const HELD_STALL: Duration = Duration::from_secs(10);
 
 impl Connection {
     /// Runs beside a request, and ends if its address is deserted.
     pub(super) async fn desertion(&self, request: &Request<()>) {
         let doubt = async {
-            for round in 0.. {
+            let (stall, rounds) = if self.http1.dialer.is_held { (HELD_STALL, 1) } else { (STALL, u32::MAX) };
+            for round in 0..rounds {
                 let answers = self.record.answers.load(Relaxed);
-                sleep(STALL * (1 << round.min(4))).await;
+                sleep(stall * (1 << round.min(4))).await;
                 if self.record.answers.load(Relaxed) == answers && !self.record.is_doubted.swap(true, Relaxed)
                 {
                     // The next caller needs the outcome, even if this one gives up.
@@ -38,7 +41,7 @@ impl Connection {
         };
         tokio::select! {
             _ = self.record.deserted.wait() => {}
-            () = doubt => {}
+            () = doubt.then(|()| std::future::pending()) => {}
         }
     }
 
@@ -58,6 +61,8 @@ impl Connection {
         let is_unanswered = || record.answers.load(Relaxed) == answers;
         if is_outdone && is_unanswered() {
             dial::demote(own[0]);
+        } else if dialer.is_held {
+            return;
         } else {
             sleep(LAST_CHANCE).await;
             let is_dead = || is_unanswered() && record.heard.load(Relaxed) == heard;

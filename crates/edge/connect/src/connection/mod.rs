@@ -53,6 +53,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub struct Dialer {
     /// Its host is the name that a certificate must have.
     pub uri: Uri,
+    /// Whether its server may hold a request for long before it begins to answer.
+    pub is_held: bool,
     tls: Option<TlsConnector>,
     counter: Arc<ByteCounter>,
     /// The address that one of its connections has last found silent, and when.
@@ -62,7 +64,7 @@ pub struct Dialer {
 impl Dialer {
     /// `tls` is for an https URL. `counter` counts the bytes of all its connections.
     pub fn new(uri: Uri, tls: Option<TlsConnector>, counter: Arc<ByteCounter>) -> Self {
-        Self { uri, tls, counter, deserted: Arc::default() }
+        Self { uri, is_held: false, tls, counter, deserted: Arc::default() }
     }
 
     /// Connects to whichever of the host's addresses answers.
