@@ -8,7 +8,7 @@
 
 **Fix.** Checks alone cannot cure it: if the gateway dies 10 s before the cutoff, no mesh can carry all parcels again. So a gateway for a mesh writes each parcel that has lacked three tags for half a second to a file beside `--handovers`, which the package's unit gives, and uploads those when it starts. It writes nothing while it is well.
 
-**What is left.** A file is no help against a forger, or to a gateway that has none or loses it. [That is open](bug-deferral-is-checked-once.md), and keeps the old test.
+**What is left.** A file is no help against a forger, or to a gateway that has none or loses it. [That is a limit](bug-deferral-is-checked-once.md).
 
 **Tests.** `the_parcels_of_a_gateway_that_reaches_no_operator_outlive_its_deaths` and `a_gateway_that_cannot_write_its_parcels_still_serves`.
 

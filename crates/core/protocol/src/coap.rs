@@ -237,6 +237,11 @@ impl Caller {
         self.observes
     }
 
+    /// Whether a deferral is to have the operators' tags. A meter whose link has no room for them asks without confirmation.
+    pub fn wants_tags(&self) -> bool {
+        self.confirmable
+    }
+
     /// How many bytes it may still be sent.
     pub fn bytes_left(&self) -> usize {
         self.request_bytes.into()

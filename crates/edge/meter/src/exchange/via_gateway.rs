@@ -4,7 +4,9 @@
 //! meter's other routes start when they would have, so a liar gains nothing that dropping the parcel would not give it.
 //!
 //! Anyone can forge a deferral, and a gateway can die with the parcel. So unless `f + 1` operators' tags come with it, the meter
-//! first checks it with a probe, to which the gateway's `missing` counts even if a forger has answered sooner.
+//! checks it with probes, as far as the link has room. To those the gateway's `missing` counts even if a forger has answered sooner.
+//!
+//! A link is *full* if it has room for every parcel, but not for its tags. Its meters do without those and without checks, and use all the time to the cutoff.
 
 use super::timer::{ExchangeTimes, Timer, jitter, jitter_seed};
 use super::{SharedLink, Token};
@@ -15,6 +17,7 @@ use gridsum_protocol::datagram::{DEFERRAL_MS_MIN, Request, Response};
 use gridsum_protocol::note::UploadTag;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Shared, UnixMs, coap};
 
@@ -23,8 +26,20 @@ const SERVER: usize = 0;
 
 /// A deferral is believed until the link has had time after the cutoff to carry this much for each meter.
 const DEFERRED_BYTES_MAX: u32 = 1_300;
-/// A parcel and its deferral, with the headers of UDP and IPv4.
+/// With the headers of UDP and IPv4.
+const PARCEL_BYTES: u32 = 444;
+/// A parcel and its deferral.
 const DEFERRED_READING_BYTES: u32 = 512;
+/// With what losses add.
+const TAGGED_READING_BYTES: u32 = 580;
+/// A parcel, its deferral without tags, and one check.
+const CHECKED_READING_BYTES: u32 = 606;
+/// A further probe and its answer, with a third to spare.
+const PROBE_BYTES: u32 = 160;
+/// First copies on a full link end this long before the cutoff.
+const FULL_MARGIN_MS: u64 = 2_500;
+/// There, a request and its answer may each have a queue to pass.
+const FULL_TIMEOUT_MS: u64 = 6_000;
 /// With less than this left to the cutoff, there is no time to ask whether the parcel has come before sending it again.
 const PROBE_LEFT_MS_MIN: u64 = 4_000;
 /// A deferral without tags is checked after this long at most.
@@ -47,6 +62,7 @@ pub struct ViaGateway {
     is_told_to_wait: bool,
     /// How many polls in a row have had no answer.
     silent_polls: u8,
+    probes: u8,
     /// What each operator's tag must be.
     tags: Vec<UploadTag>,
     outcome: Option<(Verdict, Receipt)>,
@@ -74,6 +90,7 @@ impl ViaGateway {
             is_doubted: false,
             is_told_to_wait: false,
             silent_polls: 0,
+            probes: 0,
             outcome: None,
         }
     }
@@ -81,6 +98,16 @@ impl ViaGateway {
     /// Tells it of the link that the meter shares, if any. This must come before anything is sent.
     pub fn on_link(mut self, link: Option<SharedLink>) -> Self {
         self.times.link = link;
+        if let Some(link) = link.filter(|_| self.is_full()) {
+            // The first quarter of the window stays as it is, so that a queue forms and the link never idles.
+            let &Schedule { window_ms, cutoff_ms, .. } = self.committee.schedule();
+            let span_ms = link.time_ms(DEFERRED_READING_BYTES).min(cutoff_ms.saturating_sub(FULL_MARGIN_MS));
+            let into_ms = self.times.began.saturating_add(cutoff_ms).saturating_sub(self.times.cutoff);
+            if (window_ms / 4..window_ms).contains(&into_ms) {
+                self.timer.due += (into_ms - window_ms / 4) * span_ms.saturating_sub(window_ms)
+                    / (window_ms - window_ms / 4);
+            }
+        }
         self
     }
 
@@ -95,6 +122,7 @@ impl ViaGateway {
         let is_probe = (self.is_doubted || link.and(self.timer.request(self.timer.counter as u16)).is_some())
             && !self.hints_at_refusal()
             && left_ms.is_none_or(|it| it > PROBE_LEFT_MS_MIN);
+        self.probes = self.probes.saturating_add(is_probe.into());
         self.timer.sent(now, &self.times, jitter_seed(&self.parcel.id(), SERVER));
         if let Some(link) = link {
             self.timer.due = self.timer.due.max(now.saturating_add(self.thin_timeout_ms(link, left_ms)));
@@ -115,7 +143,9 @@ impl ViaGateway {
             _ if is_probe => Request::parcel_probe(&self.parcel.digest()),
             _ => Request::parcel(&self.parcel),
         };
-        Some(coap::observe(self.timer.counter as u16, &self.token, payload))
+        let request = coap::observe(self.timer.counter as u16, &self.token, payload);
+        // That tells the gateway to leave the tags out.
+        Some(if self.is_full() { coap::non_confirmable(request) } else { request })
     }
 
     /// When the next datagram is due, or `None` if there is an outcome.
@@ -152,7 +182,9 @@ impl ViaGateway {
                     );
                 }
                 let link = link.filter(|_| is_deferral);
-                let is_believed = self.is_doubted || now > self.times.cutoff || self.is_vouched_for(datagram);
+                let last_check =
+                    self.times.cutoff.saturating_sub(if self.is_doubted { 2 * PROBE_LEFT_MS_MIN } else { 0 });
+                let is_believed = now > last_check || !self.may_check() || self.is_vouched_for(datagram);
                 (self.is_deferred, self.is_doubted) =
                     (link.is_some() && is_believed, link.is_some() && !is_believed);
                 if self.is_doubted {
@@ -203,10 +235,27 @@ impl ViaGateway {
     fn thin_timeout_ms(&self, link: SharedLink, left_ms: Option<u64>) -> u64 {
         let (span_ms, cutoff_ms) =
             (left_ms.unwrap_or(link.time_ms(DEFERRED_BYTES_MAX)), self.committee.schedule().cutoff_ms);
-        let is_overloaded = left_ms.is_some() && link.time_ms(DEFERRED_READING_BYTES) > cutoff_ms;
-        let used_ms = if is_overloaded { span_ms.min(cutoff_ms / 8) } else { span_ms };
+        let is_overloaded = left_ms.is_some() && !self.has_room(DEFERRED_READING_BYTES);
         let seed = jitter_seed(&self.parcel.id(), SERVER + 1) ^ self.timer.counter;
+        if left_ms.is_some() && self.is_full() && !is_overloaded {
+            return FULL_TIMEOUT_MS + jitter(span_ms / 3, seed);
+        }
+        let used_ms = if is_overloaded { span_ms.min(cutoff_ms / 8) } else { span_ms };
         span_ms - used_ms + used_ms / 8 + jitter(used_ms / 8 * 5, seed)
+    }
+
+    /// Whether the link can carry so much for each meter by the cutoff.
+    fn has_room(&self, bytes: u32) -> bool {
+        self.times.link.is_none_or(|link| link.time_ms(bytes) <= self.committee.schedule().cutoff_ms)
+    }
+
+    fn may_check(&self) -> bool {
+        self.has_room(CHECKED_READING_BYTES + u32::from(self.probes) * PROBE_BYTES)
+            || (self.probes == 0 && !self.is_full())
+    }
+
+    fn is_full(&self) -> bool {
+        self.has_room(PARCEL_BYTES) && !self.has_room(TAGGED_READING_BYTES)
     }
 
     fn thin_link(&self) -> Option<SharedLink> {

@@ -182,6 +182,19 @@ fn only_the_tags_of_an_honest_operator_spare_a_deferral_its_check() {
     }
 }
 
+/// Pins a limit: journal/bugs/bug-deferral-is-checked-once.md
+#[test]
+fn but_on_a_link_that_has_room_for_parcels_and_not_for_tags_none_is_checked() {
+    let world = World::new(7);
+    // A meter has 577 and 585 bytes by the cutoff.
+    for (kbit_s, checks) in [(77, 0), (78, 1)] {
+        let mut meter = world.via_gateway(CLOSE).on_link(Some(SharedLink { kbit_s, meters: 1_000 }));
+        let log =
+            Link::GOOD.run(&mut meter, CLOSE..CUTOFF, |_, now, it| Some((now, deferral(&world, it, 150, 0))));
+        assert_eq!(log.counts(), (1, checks));
+    }
+}
+
 #[test]
 fn a_deferral_is_believed_only_on_a_thin_link_and_for_as_long_as_that_can_need() {
     let world = World::new(7);
@@ -247,14 +260,16 @@ fn even_if_a_forger_answers_every_request_first() {
     }
 }
 
+/// Pins a limit: journal/bugs/bug-deferral-is-checked-once.md
 #[test]
-#[should_panic(expected = "known issue: deferral-is-checked-once")]
-fn or_if_a_gateway_that_reaches_no_operator_restarts_after_the_check() {
+fn a_gateway_that_forgets_a_parcel_after_the_first_check_loses_it_only_on_a_link_with_no_room_for_another() {
     let world = World::new(7);
-    let (mut meter, mut restarted) = (world.via_gateway(CLOSE).on_link(MESH), Servers::new(&world, 0));
-    Link::GOOD.run(&mut meter, CLOSE..20 * END, |to, now, it| match now < CLOSE + 30_000 {
-        true => Some((now, respond_at_length(it, &Response::deferral(150)))),
-        false => restarted.serve(to, now, it),
-    });
-    assert_eq!(verdict(&meter), Some(Verdict::Saved), "known issue: deferral-is-checked-once");
+    for (link, is_saved) in [(MESH, false), (Some(SharedLink { kbit_s: 250, meters: 2_000 }), true)] {
+        let (mut meter, mut restarted) = (world.via_gateway(CLOSE).on_link(link), Servers::new(&world, 0));
+        Link::GOOD.run(&mut meter, CLOSE..20 * END, |to, now, it| match now < CLOSE + 30_000 {
+            true => Some((now, respond_at_length(it, &Response::deferral(150)))),
+            false => restarted.serve(to, now, it),
+        });
+        assert_eq!(verdict(&meter), Some(if is_saved { Verdict::Saved } else { Verdict::Late }));
+    }
 }

@@ -116,6 +116,7 @@ impl RequestTable {
         if let Some(pacer) = requester.pacer(&mut self.pacers) {
             pacer.note_parcel(arrived, cutoff());
         }
+        let tags = tags.filter(|_| requester.caller.wants_tags());
         self.waiting.insert(digest, Waiter { requester, arrived, told_to_wait: false, tags });
         self.holds.push_back((arrived + HOLD, digest));
     }
@@ -170,7 +171,8 @@ impl RequestTable {
             };
             let (pacer, tags) =
                 (waiter.requester.pacer(&mut self.pacers).filter(|it| it.is_busy(now)), waiter.tags());
-            if pacer.is_some() && tags.is_empty() && now < waiter.arrived + TAGS_HOLD {
+            if pacer.is_some() && waiter.tags.is_some() && tags.is_empty() && now < waiter.arrived + TAGS_HOLD
+            {
                 self.holds.push_back((now + HOLD, digest));
                 continue;
             }

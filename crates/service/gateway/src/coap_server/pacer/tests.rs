@@ -29,6 +29,11 @@ struct Trial {
     meters: u32,
     kbit_s: u32,
     queue_ms: u64,
+    /// The share of datagrams that are lost once they have taken the link, and how long the others then travel.
+    loss: f64,
+    delay_ms: u64,
+    /// Until then the gateway reaches no operator, and then it forgets all that it has.
+    forgets_ms: u64,
     window_ms: u64,
     /// How long the operators take for their verdicts, and for their tags.
     answer_ms: u64,
@@ -43,6 +48,9 @@ const USUAL: Trial = Trial {
     meters: 2_000,
     kbit_s: 100,
     queue_ms: 2_000,
+    loss: 0.0,
+    delay_ms: 0,
+    forgets_ms: 0,
     window_ms: 96_000,
     answer_ms: 300,
     tags_ms: 100,
@@ -77,11 +85,11 @@ impl Trial {
         let mut meters = Vec::from_iter((0..self.meters).map(|number| {
             let (parcel, at) =
                 (dealer.parcel(0, number.into()).unwrap(), CLOSE_MS + rng.random_range(0..self.window_ms));
-            timers.push(Reverse((at, number as usize)));
-            Some(
+            let meter =
                 ViaGateway::new(committee.clone(), parcel, dealer.ticket_keys(), number.to_le_bytes(), at)
-                    .on_link(link),
-            )
+                    .on_link(link);
+            timers.push(Reverse((meter.poll_timeout().unwrap(), number as usize)));
+            Some(meter)
         }));
         let (start, peer) = (Instant::now(), Peer::from(SocketAddr::from(([10, 0, 0, 1], 1))));
         let meshes =
@@ -93,6 +101,12 @@ impl Trial {
 
         for ms in 0..1_000_000 {
             let (now, mut sent) = (start + Duration::from_millis(ms), Vec::new());
+            if ms == self.forgets_ms {
+                (table, on_time) = (RequestTable::new(100_000, &meshes, now), HashSet::new());
+            }
+            if ms <= self.forgets_ms {
+                (tagging, deciding) = Default::default();
+            }
             while let Some((_, is_up, datagram)) = crossing.pop_front_if(|it| it.0 <= ms * 1000) {
                 if !is_up {
                     let number =
@@ -163,7 +177,9 @@ impl Trial {
                     let length = datagram.len() + HEADER_BYTES;
                     free_us = free_us.max(ms * 1000) + length as u64 * 8000 / u64::from(self.kbit_s);
                     bytes += length;
-                    crossing.push_back((free_us, is_up, datagram));
+                    if self.loss == 0.0 || !rng.random_bool(self.loss) {
+                        crossing.push_back((free_us + self.delay_ms * 1000, is_up, datagram));
+                    }
                 }
             }
         }
@@ -209,6 +225,28 @@ fn nor_after_a_burst_on_a_link_that_is_only_just_thin() {
     let trial = Trial { meters: 400, kbit_s: 59, window_ms: 8_000, is_planned: true, ..USUAL };
     let lost = Trial { answer_ms: 120_000, tags_ms: 900_000, ..trial }.play().lost;
     assert_eq!(lost, 0);
+}
+
+/// The link is planned for meters that spread their sends.
+#[test]
+fn checks_give_way_to_first_copies_after_a_burst_on_a_link_that_has_no_room_for_both() {
+    let trial = Trial { meters: 1_000, kbit_s: 50, window_ms: 8_000, is_planned: true, ..USUAL };
+    assert!(Trial { answer_ms: 120_000, tags_ms: 900_000, ..trial }.play().lost < 40);
+}
+
+#[test]
+fn a_gateway_that_forgets_its_parcels_gets_them_again_if_the_link_has_room() {
+    for (kbit_s, forgets_ms) in [(30, 30_000), (59, 60_000)] {
+        assert_eq!(Trial { meters: 400, kbit_s, forgets_ms, is_planned: true, ..USUAL }.play().lost, 0);
+    }
+}
+
+/// That is 37.5 kbit/s for each 1,000 meters.
+#[test]
+fn a_lossy_cell_with_room_for_little_but_parcels_loses_under_one_in_200_on_average() {
+    let cell = Trial { meters: 1_040, kbit_s: 39, loss: 0.02, delay_ms: 300, is_planned: true, ..USUAL };
+    let lost: u32 = (0..10).map(|seed| Trial { seed, ..cell }.play().lost).sum();
+    assert!(lost * 200 <= 10 * cell.meters, "{lost}");
 }
 
 #[test]
