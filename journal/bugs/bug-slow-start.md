@@ -9,7 +9,7 @@
 **Fix.** `crates/service/node/src/store_path.rs`. The library is given its folder as `/dev/fd/N/store`. That descriptor first stands for an empty folder in memory: in `RUNTIME_DIRECTORY` if that is set, and otherwise in `/dev/shm`.
 Before anything is read, the node syncs what an earlier process can have left unsynced, on many threads at once, and then points the descriptor at the data folder. Those are every folder, every file of a log or of the votes,
 and the newest files of the other folders, which are written and synced one at a time. No link stays behind that a cleaner could remove. With no folder in memory, the node warns and starts as before.
-The library's lock on its folder then guards nothing, but the node holds its own on the data folder.
+The library's lock on its folder then guards nothing, so [that descriptor holds the node's own](../commonware-contracts.md).
 
 **Test.** `test_a_start_does_not_wait_for_the_rest_of_the_filesystem`, which fails without the fix, and `a_start_syncs_every_folder_every_log_and_the_newest_of_the_other_files`. Run again, all 39,800 readings were saved. No real power cut was played.
 

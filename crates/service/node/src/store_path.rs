@@ -4,6 +4,9 @@
 //! unsynced is acted on and then lost in a power cut. That takes as long as other programs' unwritten data does, and
 //! no socket is read meanwhile. So the library starts on an empty folder in memory, which it knows only by a file
 //! descriptor. The node syncs its own files, and then points that descriptor at the data folder.
+//!
+//! The library's lock stays behind on the empty folder. So the descriptor becomes the very one that has the node's lock, and
+//! nothing can reach `store/` by this path unless that is held.
 
 use crate::data_dir;
 use std::fs::{self, File};
@@ -16,8 +19,8 @@ use std::path::{Path, PathBuf};
 const STORE: &str = "store";
 /// The folders whose files are appended to, any of which may have been in mid-write.
 const LOGS: [&str; 3] = ["ledger-", "spool-", "votes-"];
-/// In any other folder one file is written and synced before the next, so only the newest can be unsynced. More are
-/// synced, since a file's time is coarse. What those files hold proves itself, and is fetched again if it is lost.
+/// In any other folder one file is made, written and synced before the next, so only the newest can be unsynced. More are
+/// synced, in case one was removed meanwhile.
 const NEWEST_FILES: usize = 4;
 /// A start waits for about one sync, unless there are more files than this.
 const THREADS_MAX: usize = 64;
@@ -49,12 +52,12 @@ impl StorePath {
     }
 
     /// Call this once the library has started, and before anything is read through it. `record` is the participation
-    /// record, which a killed process may have left unsynced too.
-    pub fn complete(&mut self, record: &Path) -> io::Result<()> {
+    /// record, which a killed process may have left unsynced too. `claim` is the locked data folder.
+    pub fn complete(&mut self, claim: &File, record: &Path) -> io::Result<()> {
         let Some((descriptor, stand_in)) = &mut self.detour else { return Ok(()) };
         let _ = fs::remove_dir_all(stand_in);
         sync_all(&maybe_unsynced(&self.data_dir, record)?)?;
-        Ok(rustix::io::dup2(File::open(&self.data_dir)?, descriptor)?)
+        Ok(rustix::io::dup2(claim, descriptor)?)
     }
 }
 
@@ -85,12 +88,11 @@ fn maybe_unsynced(data_dir: &Path, record: &Path) -> io::Result<Vec<PathBuf>> {
         let mut files = data_dir::list(&folder)?;
         let name = folder.file_name().unwrap_or_default().to_string_lossy();
         if !LOGS.iter().any(|log| name.starts_with(log)) {
-            // Names rise with the intervals, so they find the newest after the clock has been set back.
-            files.sort();
-            let by_name = files.pop();
-            files.sort_by_cached_key(|file| file.metadata().and_then(|it| it.modified()).ok());
-            files.drain(..files.len().saturating_sub(NEWEST_FILES));
-            files.extend(by_name);
+            let written = |path: &PathBuf| path.metadata().and_then(|it| it.modified()).ok();
+            files.sort_by_cached_key(written);
+            // A file that was just made is as new as its folder, even if the clock has been set back since the others.
+            let older = files.partition_point(|file| written(file) < written(&folder));
+            files.drain(..older.min(files.len().saturating_sub(NEWEST_FILES)));
         }
         paths.extend(files);
         paths.push(folder);
@@ -129,11 +131,13 @@ mod tests {
         let mut store = StorePath::new(data_dir.path());
         let (path, stand_in) = (store.path(), store.detour.as_ref().unwrap().1.clone());
         assert_ne!(identity(path.clone()), identity(data_dir.path().join(STORE)));
-        store.complete(&data_dir.path().join("record")).unwrap();
+        store.complete(&data_dir::claim(data_dir.path()).unwrap(), &data_dir.path().join("record")).unwrap();
+        assert!(File::open(data_dir.path()).unwrap().try_lock().is_err(), "the path has outlived the lock");
         assert_eq!(identity(path), identity(data_dir.path().join(STORE)));
         assert!(!stand_in.exists());
     }
 
+    /// The clock was set back, and then file 9 was fetched from a peer.
     #[test]
     fn a_start_syncs_every_folder_every_log_and_the_newest_of_the_other_files() {
         let data_dir = tempfile::tempdir().unwrap();
@@ -144,11 +148,13 @@ mod tests {
             let written = UNIX_EPOCH + Duration::from_secs(100 - file);
             File::create(path(folder, file)).unwrap().set_modified(written).unwrap();
         }
+        let changed = UNIX_EPOCH + Duration::from_secs(100 - 9);
+        File::open(path("totals", 9).parent().unwrap()).unwrap().set_modified(changed).unwrap();
         let record = tempfile::NamedTempFile::new().unwrap();
         let synced = maybe_unsynced(data_dir.path(), record.path()).unwrap();
         assert!(synced.contains(&record.path().into()));
         let files = |folder| Vec::from_iter((0..20).filter(|file| synced.contains(&path(folder, *file))));
-        assert_eq!(files("totals"), [0, 1, 2, 3, 19]);
+        assert_eq!(files("totals"), Vec::from_iter(0..=9));
         assert!(folders[1..].iter().all(|log| files(log).len() == 20));
         assert!(folders.iter().all(|folder| synced.contains(&data_dir.path().join(STORE).join(folder))));
     }

@@ -71,7 +71,7 @@ fn parts(identity: WorkerIdentity, transport: Arc<dyn Transport>) -> Parts {
     }
 }
 
-struct NoLinks;
+pub(crate) struct NoLinks;
 
 impl Transport for NoLinks {
     fn send(&self, _: &[PublicKey], _: Bytes, _: bool) {}
