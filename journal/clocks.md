@@ -60,6 +60,20 @@ so the more intervals a wrong clock would sign away, the longer it must last.
 
 The note lapses after 15 minutes of uptime. Otherwise a stopped committee on machines that had stood still would start by the time of last week.
 
+## Four boots
+
+[Four machines that booted](bugs/bug-boots-follow-jump.md) during a jump still ended their lanes by it, and four ended lanes end admission for all.
+
+| option | verdict |
+|---|---|
+| Give the time up while three peers offer another. | Totals would wait until the clocks were mended. And a round ends admission in its first tick, before any peer is heard. |
+| Go back to the third earliest offer. | It would make the stamps right too. But a heartbeat is dated when it is read, so after a pause three old ones would set a right clock back, and late reports would count. An internal review found that. |
+| **End admission only once four peers' clocks show the cutoff.** | **Taken.** It only delays, so it needs no tolerance, and an old heartbeat is harmless. Stamps stay the node's own. Four honest peers bear the time out within a heartbeat, and then the rule is idle. |
+
+Peers that are not heard show no time. At first that held for every start, and 21 tests of a lone worker failed. It now holds once the record has seen a boot, which every real one has.
+
+The first test on real nodes only restarted two processes of four without their time, seconds after their first start, and one interval never closed. By the fast clock it had been open at that start, so both only followed their peers. But a first start does not count as a boot, so each waited for the other's seal. That takes more than `f` faults, and a clock that is ahead by more than the node's whole life. It was left, and the test now boots them.
+
 ## The gateway
 
 A gateway has no peers to ask, and needs none: nothing that it does is final, except to say that a report is late. That was a second loss in the same accident, since every parcel that came during the jump was sent on as late.

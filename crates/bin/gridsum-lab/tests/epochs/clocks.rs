@@ -69,6 +69,23 @@ fn a_jump_of_all_clocks_is_ignored_though_all_nodes_restart_during_it() {
     assert_a_reading_is_saved(&it);
 }
 
+/// Two of four are `2f`. The readings reach the two others on time.
+#[test]
+fn machines_that_boot_during_a_jump_of_all_clocks_end_no_interval_early() {
+    let mut it = start();
+    await_kept_times(&it);
+    assert_a_reading_is_saved(&it);
+    FOUR.into_iter().for_each(|operator| set_clock(&it, operator, 30_000));
+    for operator in [1, 2] {
+        it.kill_node((operator, 0));
+        std::fs::remove_dir_all(it.path(&format!("run/{operator}"))).unwrap();
+        start_node(&mut it, operator);
+    }
+    it.publication(it.next_interval() + 1);
+    assert_nothing_early(&it);
+    assert_a_reading_is_saved(&it);
+}
+
 fn assert_nothing_early(it: &Deployment) {
     let published = FOUR.map(|operator| status(it, operator).unwrap().next);
     assert!(published.iter().all(|next| *next <= it.next_interval()), "{published:?}");

@@ -102,6 +102,13 @@ impl<E: Runtime> WorkerClock<E> {
         has_first_interval_come().then(|| self.trust.write().end_probation()).is_some()
     }
 
+    /// See [`Trust::limit_ms`]. Once a machine has booted, the peers that it does not hear may be the ones that saw a jump.
+    pub fn limit_ms(&self, record: &Participation) -> UnixMs {
+        let now = self.monotonic_ms();
+        let limit_ms = self.trust.read().limit_ms(now);
+        limit_ms.unwrap_or_else(|| if record.assured_for_ms(now).is_some() { 0 } else { UnixMs::MAX })
+    }
+
     /// See [`Trust::may_be_unset`].
     pub fn may_be_unset(&self, first_opening_ms: UnixMs) -> bool {
         self.trust.read().may_be_unset(self.monotonic_ms(), first_opening_ms)

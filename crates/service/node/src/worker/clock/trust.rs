@@ -16,6 +16,8 @@
 //! `2f` peers that agree and offer no other, or as a jump would be. The next process **inherits** the offered time. If its
 //! wall clock has left that, it has jumped, and rounds open by the inherited time once `f + 1` peers offer the same.
 //!
+//! Until then its lane does not end before `2f` peers' clocks show the cutoff too, since `2f` ended lanes end admission for all.
+//!
 //! A jump from before the first interval may be the correction of clocks that were never set, and must then be followed at once.
 //! So it is followed **on probation**: until meters or totals bear it out, or for [`HOLD_MS`], it ends no admission.
 //!
@@ -89,6 +91,8 @@ pub(super) struct Trust {
     seconded: Option<ClockReading>,
     /// The time that was kept when peers last bore it out to this process.
     witnessed: Option<ClockReading>,
+    /// The latest time that the clocks of `2f` peers have reached, if so many are heard.
+    reached: Option<ClockReading>,
     /// The time that was offered when the first of the recent jumps was believed.
     former: Option<ClockReading>,
     /// Whether that is from before the first interval, which nothing but clocks has since shown to have come.
@@ -127,6 +131,11 @@ impl Trust {
             && self.trusted_ms(now).is_none_or(|ms| ms.saturating_add(SET_LEAD_MS) < first_opening_ms)
     }
 
+    /// The latest time at which a cutoff may be taken to have passed, if enough peers are heard. `f` of them cannot hold it back.
+    pub fn limit_ms(&self, now: MonotonicMs) -> Option<UnixMs> {
+        self.offered_ms(now).map(|_| UnixMs::MAX).or(self.reached.map(|reached| reached.carried_to(now)))
+    }
+
     /// Whether the trusted time rests only on a recent jump from before the first interval.
     pub fn is_on_probation(&self) -> bool {
         self.former.is_some() && self.is_former_early
@@ -146,7 +155,9 @@ impl Trust {
     ///
     /// A signed time never expires, so those of operators whose clocks were wrong in different years would add up.
     pub fn vouched_ms(&self, now: ClockReading) -> UnixMs {
+        let lead_ms = self.limit_ms(now.monotonic_ms).map(|limit_ms| self.time(now).saturating_sub(limit_ms));
         match self.trusted.or(self.inherited) {
+            Some(_) if lead_ms > Some(CLOCK_STEP_MS_MAX) => 0,
             Some(_) => self.time(now),
             None => self.seconded.map_or(0, |seconded| seconded.carried_to(now.monotonic_ms)),
         }
@@ -175,12 +186,15 @@ impl Trust {
             false => HOLD_MS,
             true => (evidence.outage_ms.saturating_sub(OUTAGE_MS_FREE) / OUTAGE_PER_HOLD).min(HOLD_MS),
         };
-        let (mut confirming, mut contradicting) = (0, 0);
+        let (mut confirming, mut contradicting, mut times) = (0, 0, Vec::new());
         for &(peer, monotonic_ms) in &evidence.peers {
+            times.push(ClockReading { wall_ms: peer.trusted_ms.unwrap_or(peer.wall_ms), monotonic_ms });
             let agrees = |wall_ms| now.agrees_with(ClockReading { wall_ms, monotonic_ms });
             confirming += usize::from(peer.trusted_ms.is_some_and(agrees));
             contradicting += usize::from(!agrees(peer.wall_ms));
         }
+        times.sort_unstable_by_key(|time| time.carried_to(now.monotonic_ms));
+        self.reached = times.len().checked_sub(evidence.quorum - 1).and_then(|at| times.get(at).copied());
         let is_confirmed = !self.believes(now) && confirming >= evidence.witnesses;
         let has_held = held_ms >= hold_ms && (hold_ms == 0 || contradicting < evidence.witnesses);
         // With an empty disk, a worker believes a clock that is far behind, since nothing contradicts it. So while the

@@ -280,10 +280,26 @@ fn a_jump_that_passed_for_a_correction_ends_as_soon_as_the_clocks_are_mended() {
     assert_eq!(worker.run(0, 1), Some(0));
 }
 
-#[test]
-#[should_panic(expected = "known issue: boots-follow-jump")]
-fn a_machine_that_boots_does_not_go_by_a_jump_that_three_peers_ignore() {
-    let peers = [vec![(60_000, None); 3], vec![(60_000, Some(0)); 3]].concat();
+/// How far ahead of the true time a machine that boots a minute ahead would end admission, and the time that it signs.
+fn after_a_boot(peers: Vec<(i64, Option<i64>)>) -> [i64; 2] {
     let mut booted = Worker { peers, ..Worker::default() };
-    assert_ne!(booted.run(60_000, 10), Some(60_000), "known issue: boots-follow-jump");
+    booted.run(60_000, 10);
+    let now = ClockReading { wall_ms: TRUE_MS + 70_000, monotonic_ms: 10_000 };
+    [now.wall_ms.min(booted.trust.limit_ms(10_000).unwrap()), booted.trust.vouched_ms(now)]
+        .map(|ms| ms as i64 - (TRUE_MS + 10_000) as i64)
+}
+
+#[test]
+fn a_machine_that_boots_does_not_go_by_a_jump_that_three_peers_ignore() {
+    let (alike, never) = (vec![(60_000, None); 3], -((TRUE_MS + 10_000) as i64));
+    let liars = vec![(60_000, None), (60_000, Some(60_000)), (i64::MAX, Some(DAY))];
+    for (others, steady) in [(&alike, (60_000, Some(0))), (&alike, (0, None)), (&liars, (60_000, Some(0)))] {
+        assert_eq!(after_a_boot([others.clone(), vec![steady; 3]].concat()), [0, never]);
+    }
+}
+
+/// Pins a limit: journal/bugs/bug-boots-follow-jump.md. Five right clocks beside two liars look just the same.
+#[test]
+fn five_machines_that_boot_with_one_time_go_by_it_whatever_the_other_two_offer() {
+    assert_eq!(after_a_boot([vec![(60_000, None); 4], vec![(60_000, Some(0)); 2]].concat()), [60_000; 2]);
 }

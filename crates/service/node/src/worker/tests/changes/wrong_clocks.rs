@@ -73,6 +73,23 @@ fn a_quick_restart_in_a_jump_is_no_boot_if_peers_bear_the_time_out() {
     assert_eq!([counts_as_boot(1..2, 0), counts_as_boot(1..3, 6_000)], [true; 2]);
 }
 
+/// One peer has booted with the same clock. Then another is heard, whose clock is a minute behind theirs.
+#[test]
+fn after_a_boot_admission_ends_only_when_the_clocks_of_two_peers_show_the_cutoff() {
+    Runner::default().start(async |context| {
+        let (mut it, ..) = blank_machine(context, OPENING_MS + 30_000).await;
+        let limit_ms = |it: &Scene| it.worker.services.clock.limit_ms(&it.worker.services.participation);
+        let cutoff = it.committee.schedule().cutoff(0);
+        for second in 0..100 {
+            let now = it.worker.now();
+            it.hears_time(1..2, now).await;
+            it.hears_time(2..2 + usize::from(second >= 40), now - 60_000).await;
+            assert!(limit_ms(&it) <= it.worker.now() - 60_000, "{second}");
+        }
+        assert!(limit_ms(&it) > cutoff);
+    });
+}
+
 /// A worker with no record and no first anchor, whose wall clock shows this time.
 async fn blank_machine(context: Context, time: UnixMs) -> (Scene, Participation, Arc<Offset>) {
     let (mut all, record) = (rehearsal(1), Participation::default().rebooted(0));
