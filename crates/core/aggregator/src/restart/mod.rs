@@ -205,6 +205,11 @@ impl Restart {
             || !self.has_caught_up && self.past.is_cleared && self.past.standing != Standing::InDoubt
     }
 
+    /// Whether the batch after this head is to come from the anchor, since peers may have another branch from here on.
+    pub fn is_owed_after(&self, author: Operator, head: Head) -> bool {
+        self.owed.as_ref().is_some_and(|owed| owed.extends(author, head))
+    }
+
     /// Whether it may send statuses. One that may yet find that it has run elsewhere must not pass for a reliable witness.
     pub fn may_bear_witness(&self) -> bool {
         self.past.is_cleared || self.has_booted()

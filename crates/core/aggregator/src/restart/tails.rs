@@ -100,6 +100,10 @@ impl Owed {
         cx.threshold.operators().find_map(|author| self.tails.remove(&(author, lanes.lane(author).head())))
     }
 
+    pub fn extends(&self, author: Operator, head: Head) -> bool {
+        self.tails.contains_key(&(author, head))
+    }
+
     pub fn is_followed(&self, lanes: &Lanes, cx: &Context) -> bool {
         cx.threshold.operators().zip(&self.heads).all(|(author, head)| lanes.lane(author).contains(head))
     }

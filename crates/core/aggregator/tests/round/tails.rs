@@ -10,12 +10,17 @@ use gridsum_protocol::lane::{Batch, Body};
 
 /// Operator 1 loses its disk, and is given its heads and these batches. Then all links work.
 fn recover(bench: &mut Bench, tails: Vec<Batch>) {
+    recover_with(bench, tails, |_| {});
+}
+
+fn recover_with(bench: &mut Bench, tails: Vec<Batch>, meanwhile: impl FnOnce(&mut Bench)) {
     let heads = bench.node(1).round.as_ref().expect("it is up").heads();
     bench.in_flight.clear();
     bench.node(1).spool.clear();
     restore(bench, 1, 0);
     bench.tell(1, Event::Recover(heads, tails));
     vouch_for(bench, 1);
+    meanwhile(bench);
     bench.link = |_, _, _| true;
     bench.run_until(CUTOFF_MS + 3_000);
 }
@@ -101,22 +106,41 @@ fn no_batch_is_followed_that_does_not_lead_to_an_anchored_head() {
     assert_eq!(bench.progress(2).lane_entries[0], 50);
 }
 
-/// Liar 6 forks its lane after its passes, and falls silent. Only operator 1 has followed the first branch.
-#[test]
-#[should_panic(expected = "known issue: fork-blocks-recovery")]
-fn a_lost_log_is_recovered_though_peers_follow_another_branch_of_a_lane() {
+/// Liar 6 forks its lane after its passes. Operators 1 to `last` follow the first branch, and it may offer 1 the other again.
+fn recovers_from_a_fork(last: u8, insists: bool) -> bool {
     let mut bench = Bench::new(&[51]);
     bench.node(7).round = None;
     bench.send_own_numbers(0..50);
     bench.run_until(2_000);
     let (liar, head) = (bench.node(6).seat.clone(), bench.node(6).round.take().expect("it is up").heads()[5]);
-    for (body, followers) in [(Body::End, 1..=1), (Body::Booted, 2..=5)] {
-        let batch = Batch::sign(&liar.scope(0), Operator(6), head, body, &liar.secrets.signing).0;
-        followers
-            .for_each(|to| bench.tell(to, Event::Message(liar.me, Message::Batches(vec![batch.clone()]))));
+    let sign = |body| Batch::sign(&liar.scope(0), Operator(6), head, body, &liar.secrets.signing).0;
+    for (body, followers) in [(Body::End, 1..=last), (Body::Booted, last + 1..=5)] {
+        let message = Message::Batches(vec![sign(body)]);
+        followers.for_each(|to| bench.tell(to, Event::Message(liar.me, message.clone())));
+    }
+    if insists {
+        bench.run_until(2_500);
     }
     let tails = bench.node(1).tails.clone();
-    assert!(tails.iter().any(|batch| batch.author == Operator(6)));
-    recover(&mut bench, tails);
-    assert!(bench.node(1).has_recovered, "known issue: fork-blocks-recovery");
+    assert_eq!(tails.iter().any(|batch| batch.author == Operator(6)), !insists);
+    recover_with(&mut bench, tails, |bench| {
+        let own = bench.node(6).ledger.iter().filter_map(|record| match record {
+            Record::Followed(batch) if batch.author == Operator(6) => Some(batch.clone()),
+            _ => None,
+        });
+        let offer = Message::Batches(own.chain([sign(Body::Booted)]).collect());
+        insists.then(|| bench.tell(1, Event::Message(liar.me, offer)));
+    });
+    bench.node(1).has_recovered
+}
+
+#[test]
+fn a_lost_log_is_recovered_though_peers_follow_another_branch_of_a_lane() {
+    assert!(recovers_from_a_fork(1, false));
+}
+
+#[test]
+#[should_panic(expected = "known issue: fork-blocks-recovery")]
+fn so_is_one_whose_branch_its_peers_have_though_the_liar_offers_it_another() {
+    assert!(recovers_from_a_fork(5, true), "known issue: fork-blocks-recovery");
 }
