@@ -1,6 +1,6 @@
 # Annexes: two needless refusals, and one more batch
 
-**Current,** but for renamed districts, whose sparing [was undone](#why-it-was-undone). [The protocol](../docs/protocol.md#cover) has the rules.
+**Current,** but that the sparing of renamed districts [was undone](#why-it-was-undone), and that the meters are now [named in further batches](bugs/bug-full-annex-refuses-district.md). [The protocol](../docs/protocol.md#cover) has the rules.
 
 A refusal is final. Two harmless things caused one: [a renamed district](bugs/bug-renaming-refuses-totals.md), and [leads that could not reach their workers](bugs/bug-unnamed-disowned-refuse-district.md). In both, the lead knew more than its lane could say.
 

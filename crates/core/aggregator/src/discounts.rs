@@ -38,11 +38,13 @@ pub(crate) fn declaration(
     let first = Declaration::new(counts.collect(), slots.clone(), roster.meters().len());
     let rest = first.bitmap.is_empty().then(|| Names::of(slots, roster.meters().len()));
 
-    let meters = named.iter().flat_map(|(index, _, meters)| meters.iter().map(|meter| (*index, *meter)));
-    let annex = Annex::new(meters.filter(|(_, meter)| is_afar(*meter)), &first);
-    let first =
-        if annex == Annex::default() { Body::Disowned(first) } else { Body::Annexed(first, annex.into()) };
-    [first].into_iter().chain(rest.into_iter().flatten().map(Body::Named)).collect()
+    // A lane has room for every enrolled meter. A stale register may disown more.
+    let afar = Vec::from_iter(named.iter().flat_map(|(index, district, meters)| {
+        let afar = meters.iter().filter(|meter| is_afar(**meter));
+        afar.take(district.count.enrolled as usize).map(move |meter| (*index, *meter))
+    }));
+    let names = rest.into_iter().flatten().map(Body::Named);
+    [Body::Disowned(first)].into_iter().chain(names).chain(Body::afar(&afar)).collect()
 }
 
 /// What the lead workers whose seals are decided have said.
@@ -54,7 +56,7 @@ struct Sealer {
     counts: Vec<u32>,
     /// The district of each meter of the leads' slice that it disowns, and that is silent.
     silent: Vec<u32>,
-    /// See [`Annex::meters`].
+    /// See [`Body::Afar`].
     afar: Vec<(u32, MeterId)>,
     /// See [`Annex::renamed`].
     renamed: BTreeSet<u32>,
@@ -71,13 +73,14 @@ impl Declared {
             let bitmap = bitmap(seal, lanes, roster, 0).unwrap_or_default();
             let silent = slots_in(&bitmap, roster).filter(|slot| !is_listed(*slot, table));
             let silent = silent.map(|slot| roster.district_of(slot) as u32).collect();
-            let Annex { renamed, meters } = first.annex().cloned().unwrap_or_default();
+            let Annex { renamed, mut meters } = first.annex().cloned().unwrap_or_default();
+            meters.extend(own_branch(seal, lanes).flat_map(KnownBatch::afar));
             Some(Sealer { counts, silent, afar: meters, renamed: set_slots(&renamed).collect() })
         };
         Self(proposal.seals.iter().filter_map(of_sealer).collect())
     }
 
-    /// Without an annex, silent meters stay in the counts. So a decision that an earlier program made keeps its ruling.
+    /// Unless a lead names meters afar, silent meters stay in the counts. So a decision that an earlier program made keeps its ruling.
     pub fn has_annex(&self) -> bool {
         self.0.iter().any(|sealer| !sealer.afar.is_empty() || !sealer.renamed.is_empty())
     }

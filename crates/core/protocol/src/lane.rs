@@ -18,6 +18,9 @@ const ANNEXED_BYTES_MAX: usize = 3 << 19;
 /// So many bytes of [`Names`] count as one entry. So a liar's branch is no larger with them than with reports.
 const NAMES_BYTES_PER_ENTRY: usize = 8;
 
+/// So many meters of [`Body::Afar`] count as one entry, for the same reason.
+const AFAR_PER_ENTRY: usize = 3;
+
 /// A meter's position among the meters of its slice, in roster order. In an overlap, the former rows have the slots after those.
 pub type Slot = u32;
 
@@ -86,12 +89,17 @@ impl Batch {
 
     /// The rules that a batch must keep on any branch. They bound how much a liar can make others store.
     pub fn is_well_formed(&self, threshold: Threshold, meters: usize) -> bool {
-        self.is_well_formed_for(threshold, meters, meters)
+        self.is_well_formed_for(threshold, meters, meters, 0)
     }
 
-    /// The same where there may be more slots than meters, as in an overlap.
-    pub fn is_well_formed_for(&self, threshold: Threshold, meters: usize, slots: usize) -> bool {
+    /// The same where there may be more slots than meters, as in an overlap, and a lane may name so many meters `afar`.
+    pub fn is_well_formed_for(&self, threshold: Threshold, meters: usize, slots: usize, afar: usize) -> bool {
         let entries = self.body.entries();
+        let end = self.previous.entries as usize + entries;
+        // Only in a large slice does a lane have both a declaration and names.
+        let names = meters / (8 * NAMES_BYTES_PER_ENTRY)
+            + usize::from(meters > NAMED_SLOTS_MAX)
+            + afar.div_ceil(AFAR_PER_ENTRY);
         let body = match &self.body {
             Body::Attested { passes, fails } => are_distinct(passes, slots) && are_distinct(fails, slots),
             Body::End | Body::Booted => true,
@@ -105,11 +113,10 @@ impl Batch {
                     && annex.meters.len() <= Annex::room_beside(declaration)
             }
             Body::Named(names) => !names.bitmap.is_empty() && names.end() <= meters.div_ceil(8),
+            Body::Afar(_) => afar > 0 && end <= 1 + names,
         };
         // For each slot one pass, and one fail or one loss. Then the disowned meters, a boot, the end and the seal.
-        // Only in a large slice does a lane have both a declaration and names.
-        let names = meters / (8 * NAMES_BYTES_PER_ENTRY) + usize::from(meters > NAMED_SLOTS_MAX);
-        let fits = self.previous.entries as usize + entries <= 2 * slots + 4 + names;
+        let fits = end <= 2 * slots + 4 + names;
         // Every batch has an entry. So the count of batches cannot saturate either.
         let is_counted = self.previous.batches <= self.previous.entries;
         body && fits && is_counted && threshold.has(self.author) && (1..=BATCH_ENTRIES_MAX).contains(&entries)
@@ -161,11 +168,19 @@ pub enum Body {
     Booted,
     /// Which meters are disowned, where the lane's first batch does not say. It counts if the author's seal reaches it.
     Named(Names),
-    /// In the place of [`Body::Disowned`], from a lead worker that has more to say.
+    /// What earlier programs wrote in the place of [`Body::Disowned`] and [`Body::Afar`]. Their rounds must keep their ruling.
     Annexed(Declaration, Box<Annex>),
+    /// A lead worker's disowned meters of the other slices, each with the district in whose count it is. They follow its
+    /// declaration and its names, and count if its seal reaches them.
+    Afar(Vec<(u32, MeterId)>),
 }
 
 impl Body {
+    /// The batches that name these meters of other slices.
+    pub fn afar(meters: &[(u32, MeterId)]) -> impl Iterator<Item = Self> {
+        meters.chunks(BATCH_ENTRIES_MAX * AFAR_PER_ENTRY).map(|piece| Self::Afar(piece.into()))
+    }
+
     /// How much this adds to [`Head::entries`].
     pub fn entries(&self) -> usize {
         match self {
@@ -173,6 +188,7 @@ impl Body {
             Self::End | Self::Seal(_) | Self::Disowned(_) | Self::Annexed(..) | Self::Booted => 1,
             Self::Lost(slots) => slots.len(),
             Self::Named(names) => (names.bitmap.len() / NAMES_BYTES_PER_ENTRY).max(1),
+            Self::Afar(meters) => meters.len().div_ceil(AFAR_PER_ENTRY),
         }
     }
 
@@ -225,13 +241,12 @@ impl Declaration {
     }
 }
 
-/// What a lead worker adds to its [`Declaration`]. They are one batch, so that no torn log keeps one without the other.
+/// What a lead worker of an earlier program added to its [`Declaration`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Annex {
-    /// A bit for each district, lowest first, set if it is to give the pool no cover. Only earlier programs set any, for a
-    /// district that their register had under another name. Their decided rounds must keep their ruling.
+    /// A bit for each district, lowest first, set if it is to give the pool no cover.
     pub renamed: Vec<u8>,
-    /// Disowned meters of the other slices, each with the district in whose count it is.
+    /// As in [`Body::Afar`].
     pub meters: Vec<(u32, MeterId)>,
 }
 

@@ -262,6 +262,7 @@ fn step(batch: &Batch) -> Cue {
         | Body::Lost(_)
         | Body::Disowned(_)
         | Body::Annexed(..)
+        | Body::Afar(_)
         | Body::Booted
         | Body::Named(_) => Cue::Pass,
         Body::End => Cue::End,

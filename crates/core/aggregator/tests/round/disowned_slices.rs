@@ -4,7 +4,7 @@ use crate::bench::{Bench, CUTOFF_MS};
 use gridsum_aggregator::message::{DISOWNED_METERS_MAX, DisownedPiece, Message};
 use gridsum_aggregator::{Event, Misbehaviour, Peer, Phase, Record};
 use gridsum_protocol::Operator;
-use gridsum_protocol::lane::{Annex, Batch, Body, Declaration};
+use gridsum_protocol::lane::{Annex, Batch, Body, Declaration, Head};
 use gridsum_protocol::totals::Statement;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -29,13 +29,12 @@ impl Workers {
         Self::of(&[200])
     }
 
-    /// These districts must have 200 meters in all.
     fn of(districts: &[usize]) -> Self {
         let [mut leads, mut seconds] = [0, 1].map(|slice| Bench::of_slice(districts, slice, 2));
         for bench in [&mut leads, &mut seconds] {
             (bench.node(6).round, bench.node(7).round) = (None, None);
         }
-        let meters = (0..200).filter(|&meter| leads.committee.slice_of(meter) == 1).collect();
+        let meters = (0..leads.meters.len() as u64).filter(|&it| leads.committee.slice_of(it) == 1).collect();
         Self { leads, seconds, meters, cut: &[], lost: Vec::new() }
     }
 
@@ -375,7 +374,6 @@ fn a_lead_that_has_missed_the_silent_meters_asks_for_them_or_is_sent_them_again(
 
 /// Other meters have taken all the room in the leads' lanes.
 #[test]
-#[should_panic(expected = "known issue: full-annex-refuses-district")]
 fn nor_do_silent_meters_cost_a_total_there_if_the_registers_disown_more_than_a_lead_can_name() {
     let is_barred = |others: u64| {
         let mut workers = Workers { cut: &UP, ..Workers::of(&[1, 199]) };
@@ -398,7 +396,45 @@ fn nor_do_silent_meters_cost_a_total_there_if_the_registers_disown_more_than_a_l
         workers.leads.finish().statements[1].is_barred()
     };
     assert!(!is_barred(250_000));
-    assert!(!is_barred(280_000), "known issue: full-annex-refuses-district");
+    assert!(!is_barred(280_000));
+}
+
+/// The second district's meters are in the last of each lead's batches.
+#[test]
+#[ignore = "by hand: making so many meters' pads takes minutes"]
+fn nor_if_the_leads_name_them_in_several_batches_and_the_listed_ones_are_still_no_cover() {
+    let others = 440_000;
+    let mut workers = Workers { cut: &UP, ..Workers::of(&[others as usize, 200, 200]) };
+    let [first, second] =
+        [others, others + 200].map(|start| workers.meters.partition_point(|it| *it < start));
+    let some = |start: usize| workers.meters[start..start + 40].iter().copied().collect();
+    let disowned = [("D0", (0..others).collect()), ("D1", some(first)), ("D2", some(second))];
+    let disowned = Arc::new(disowned.map(|(name, meters)| (name.to_owned(), meters)).into());
+    for operator in UP {
+        workers.leads.node(operator).round.as_mut().expect("it is up").set_disowned(Arc::clone(&disowned));
+    }
+    workers.send(first + 30..first + 90);
+    workers.send(second + 30..second + 89);
+    workers.run_until(CUTOFF_MS + 500);
+    // The leads must ask for the second piece of the silent meters.
+    workers.cut = &[];
+    workers.run_until(CUTOFF_MS + 6_000);
+    let is_afar = |it: &&Record| matches!(it, Record::Followed(Batch { body: Body::Afar(_), .. }));
+    assert!(workers.leads.node(1).ledger.iter().filter(is_afar).count() > UP.len());
+    let statements = workers.leads.finish().statements;
+    assert_eq!((statements[1].wh(), statements[2].is_barred()), (Some(60), true));
+}
+
+#[test]
+fn a_lane_names_no_more_meters_of_other_slices_than_are_enrolled_and_only_at_its_start() {
+    let seat = Bench::new(&[1]).node(1).seat.clone();
+    let fits = |(before, named, enrolled): (u32, usize, usize)| {
+        let (head, body) =
+            (Head { batches: 1, entries: before, ..Head::default() }, Body::Afar(vec![(0, 0); named]));
+        let (batch, _) = Batch::sign(&seat.scope(0), seat.me.operator, head, body, &seat.secrets.signing);
+        batch.is_well_formed_for(seat.threshold(), 50, 50, enrolled)
+    };
+    assert_eq!([(1, 99, 99), (1, 100, 99), (2, 99, 99), (1, 1, 0)].map(fits), [true, false, false, false]);
 }
 
 #[test]

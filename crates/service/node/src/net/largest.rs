@@ -151,6 +151,7 @@ fn largest_body(kind: Body) -> Vec<Body> {
             Body::Annexed(declaration(), annex.into())
         }
         Body::Named(_) => return Names::of(std::iter::empty(), NAMED_SLOTS_MAX).map(Body::Named).collect(),
+        Body::Afar(_) => return Body::afar(&vec![(0, 0); 1 << 15]).collect(),
         Body::Lost(_) => Body::Lost(vec![0; BATCH_ENTRIES_MAX]),
     }]
 }

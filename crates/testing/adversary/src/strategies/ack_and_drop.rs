@@ -25,6 +25,7 @@ impl Attack for AckAndDrop {
             | Body::Lost(_)
             | Body::Disowned(_)
             | Body::Annexed(..)
+            | Body::Afar(_)
             | Body::Booted
             | Body::Named(_) => Vec::new(),
             Body::End => vec![Body::End],

@@ -32,9 +32,12 @@ impl Attack for Censor {
                 vec![Body::Attested { passes, fails }]
             }
             Body::End => vec![Body::End],
-            Body::Lost(_) | Body::Disowned(_) | Body::Annexed(..) | Body::Booted | Body::Named(_) => {
-                Vec::new()
-            }
+            Body::Lost(_)
+            | Body::Disowned(_)
+            | Body::Annexed(..)
+            | Body::Afar(_)
+            | Body::Booted
+            | Body::Named(_) => Vec::new(),
             Body::Seal(_) => vec![Body::Seal(plot.empty_heads())],
         }
     }

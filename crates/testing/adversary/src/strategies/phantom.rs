@@ -65,9 +65,12 @@ impl Attack for Phantom {
                 vec![Body::Attested { passes: passes.iter().map(claim).collect(), fails }]
             }
             Body::End => vec![Body::End],
-            Body::Lost(_) | Body::Disowned(_) | Body::Annexed(..) | Body::Booted | Body::Named(_) => {
-                Vec::new()
-            }
+            Body::Lost(_)
+            | Body::Disowned(_)
+            | Body::Annexed(..)
+            | Body::Afar(_)
+            | Body::Booted
+            | Body::Named(_) => Vec::new(),
             Body::Seal(_) => vec![Body::Seal(self.heads(plot, interval))],
         }
     }

@@ -99,9 +99,10 @@ impl Batch {
                 Body::Attested { passes: names(passes, seat), fails: names(fails, seat) }
             }
             // To the model it is a batch that says nothing of any report.
-            lane::Body::Disowned(_) | lane::Body::Annexed(..) | lane::Body::Named(_) => {
-                Body::Attested { passes: Vec::new(), fails: Vec::new() }
-            }
+            lane::Body::Disowned(_)
+            | lane::Body::Annexed(..)
+            | lane::Body::Afar(_)
+            | lane::Body::Named(_) => Body::Attested { passes: Vec::new(), fails: Vec::new() },
             lane::Body::End => Body::End,
             lane::Body::Booted => Body::Booted,
             lane::Body::Lost(slots) => {

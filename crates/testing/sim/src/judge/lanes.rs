@@ -55,6 +55,7 @@ fn attests_twice(branch: &[&Batch]) -> bool {
         | Body::Lost(_)
         | Body::Disowned(_)
         | Body::Annexed(..)
+        | Body::Afar(_)
         | Body::Booted
         | Body::Named(_) => false,
     })

@@ -144,6 +144,8 @@ pub(crate) struct Located {
 pub(crate) struct Table {
     meters: usize,
     slots: usize,
+    /// How many meters of other slices a lane may name.
+    afar: usize,
     /// By slot, the same meter's other slot, or else the slot itself. Empty outside an overlap.
     twins: Vec<Slot>,
     /// By slot, each meter's first candidate. The columns are empty until they are needed, so that past intervals in which
@@ -168,6 +170,7 @@ impl Table {
         Self {
             meters,
             slots: meters,
+            afar: 0,
             twins,
             firsts,
             first_ids,
@@ -184,7 +187,10 @@ impl Table {
         let (meters, slots) = (seat.roster.meters().len(), seat.slots());
         let mut twins = Vec::from_iter(0..if slots > meters { slots as Slot } else { 0 });
         (meters..slots).for_each(|former| twins.swap(former, seat.enrolled(former as Slot) as usize));
-        Self { slots, twins, ..Self::new(meters) }
+        let is_lead = seat.me.slice == 0 && seat.committee.slices() > 1;
+        let afar =
+            seat.roster.districts().iter().filter(|_| is_lead).map(|it| it.count.enrolled as usize).sum();
+        Self { slots, afar, twins, ..Self::new(meters) }
     }
 
     pub fn meters(&self) -> usize {
@@ -209,7 +215,11 @@ impl Table {
 
     /// Whether a batch is well formed for a round with these slots.
     pub fn fits(&self, batch: &Batch, threshold: Threshold) -> bool {
-        batch.is_well_formed_for(threshold, self.meters, self.slots)
+        batch.is_well_formed_for(threshold, self.meters, self.slots, self.afar)
+    }
+
+    pub fn afar(&self) -> usize {
+        self.afar
     }
 
     /// How many reports have been stored.

@@ -83,6 +83,7 @@ impl Checking {
             ids,
             meters,
             slots,
+            afar: table.afar(),
         })
     }
 
@@ -100,6 +101,7 @@ pub(crate) struct BatchChecks {
     ids: FirstIds,
     meters: usize,
     slots: usize,
+    afar: usize,
 }
 
 impl BatchChecks {
@@ -115,7 +117,7 @@ impl BatchChecks {
                 .filter(|it| it.gaps.is_empty())?
                 .batch;
             if (batch.author, batch.previous) != (self.author, head)
-                || !batch.is_well_formed_for(committee.threshold(), self.meters, self.slots)
+                || !batch.is_well_formed_for(committee.threshold(), self.meters, self.slots, self.afar)
             {
                 return None;
             }
