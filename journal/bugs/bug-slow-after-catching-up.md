@@ -8,7 +8,7 @@
 
 **Tried.** The old rule kept the 10 s by letting peers' returns hold the timeout down. Liars used that to miss the deadline itself, which is worse, so the 10 s was given up.
 
-**Test.** `totals_come_within_ten_seconds_of_a_needed_operator_catching_up`, which is expected to fail.
+**Test.** `totals_come_within_ten_seconds_of_a_needed_operator_catching_up`, which is expected to fail. Its liars forked their seals, and so were caught and skipped. It then showed the bug only late among its 35 cases, and in none once [a cheat's view ended a little differently](../commonware-contracts.md): the worst took 9 to 10 s. So each case is now also played with an operator that falls behind as its lane ends, which leaves the liars uncaught. Five of those take over 10 s, and two over 14.
 
 **Cost.** None.
 
