@@ -63,6 +63,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [One root across an upgrade](one-root-across-an-upgrade.md).
 - [Clocks](clocks.md): one monotonic runtime, and when to believe a jump.
 - [A limit on open rounds](round-limit.md), whatever the notice.
+- [Two contracts of Commonware](commonware-contracts.md) that the node bent.
 
 ## Rosters, registers and handovers
 
@@ -130,6 +131,8 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Presumed links: any meter may be on a full one](presumed-links.md).
 - [Stays: how `submit` follows a handover on a tight link](stays.md).
 - [The time by which a gateway checks certificates](time-for-certificates.md).
+- [Copies on a mesh](copies-on-a-mesh.md): who gets the last room, and why custody lost there.
+- [Full cells](full-cells.md): a cell with room for little but parcels.
 
 ## Speed
 

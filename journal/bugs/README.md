@@ -75,7 +75,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [blackout-and-restore](bug-blackout-and-restore.md): a power cut beside a restored machine waits for a person.
-- [boots-follow-jump](bug-boots-follow-jump.md): four machines that boot during a jump of the clocks drop readings.
 - [clock-breaks-anchor](bug-clock-breaks-anchor.md): a clock that is wrong for seconds ends an anchor's word.
 - [forgetful-anchor-waits](bug-forgetful-anchor-waits.md): a node waits if its anchor has restarted too.
 - [fork-blocks-recovery](bug-fork-blocks-recovery.md): a liar's fork can keep a node with a lost disk from recovering.
@@ -83,6 +82,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Limits
 
+- [boots-follow-jump](bug-boots-follow-jump.md): four machines that boot during a jump of the clocks drop readings.
 - [restored-before-shelved](bug-restored-before-shelved.md): an anchor gives back only what is on its shelf.
 
 ### Fixed
@@ -185,27 +185,24 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
-- [burst-at-cut-off-gateway](bug-burst-at-cut-off-gateway.md): a burst can lose readings at a gateway that gets no tags.
-- [deferral-is-checked-once](bug-deferral-is-checked-once.md): a meter checks a deferral without tags only once.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md): a stranger can put off the end of admission at a node that lacks pads.
 - [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md): datagrams that outgrow a paused node's socket are lost.
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
-- [mesh-with-little-quiet-time](bug-mesh-with-little-quiet-time.md): a mesh with short intervals or a late cutoff can still lose readings in a partition.
-- [next-report-drops-receipt](bug-next-report-drops-receipt.md): the next report displaces the poll for the last one's receipt.
 - [presumed-link-delays-receipts](bug-presumed-link-delays-receipts.md): a presumed link delays receipts.
-- [rest-outlasts-promise](bug-rest-outlasts-promise.md): on a lossy mesh the last receipts are late.
-- [slow-lossy-mesh-in-split](bug-slow-lossy-mesh-in-split.md): a slow and lossy mesh can lose a reading in a partition.
 - [unmarked-late-upload](bug-unmarked-late-upload.md): a node that stood still counts a late upload that does not say so.
 - [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 
 ### Limits
 
+- [deferral-is-checked-once](bug-deferral-is-checked-once.md): a meter checks a deferral without tags only once.
+- [overfull-mesh](bug-overfull-mesh.md): a mesh without room for three copies loses readings to two liars in a full split.
 - [upload-cut-short](bug-upload-cut-short.md): an upload that a pause cuts short is late as a whole.
 
 ### Fixed
 
 - [announcement-blinds-gateway](bug-announcement-blinds-gateway.md): after an announcement, a gateway said "no trouble" while operators refused its uploads.
+- [burst-at-cut-off-gateway](bug-burst-at-cut-off-gateway.md): a burst can lose readings at a gateway that gets no tags.
 - [burst-needs-wider-link](bug-burst-needs-wider-link.md): a mesh whose meters all send at once needs a wider link.
 - [busy-delays-receipt](bug-busy-delays-receipt.md): after a long stall, `busy` kept a meter from its receipt for over a minute.
 - [busy-neighbour-delays-receipts](bug-busy-neighbour-delays-receipts.md): other programs on a node's cores delay the receipts after a stall.
@@ -247,7 +244,9 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [list-open-by-udp](bug-list-open-by-udp.md): a stranger learnt who had reported, though readers needed tokens.
 - [long-busy-delays-receipt](bug-long-busy-delays-receipt.md): overloaded nodes keep a direct meter from its receipt for over a minute.
 - [mesh-stays-full](bug-mesh-stays-full.md): a mesh that was owed two intervals' receipts stayed full for ten minutes.
+- [mesh-with-little-quiet-time](bug-mesh-with-little-quiet-time.md): a mesh with short intervals or a late cutoff can still lose readings in a partition.
 - [meter-drops-datagram](bug-meter-drops-datagram.md): after a stall a meter dropped its own report before it left.
+- [next-report-drops-receipt](bug-next-report-drops-receipt.md): the next report displaces the poll for the last one's receipt.
 - [no-rejection-after-handover](bug-no-rejection-after-handover.md): with private lists, a reading from before a handover gets no rejection.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
 - [old-device-takes-place](bug-old-device-takes-place.md): a report that waits under old terms keeps out one under the new.
@@ -264,8 +263,10 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
 - [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
 - [replaced-report-not-repeated](bug-replaced-report-not-repeated.md): where the cutoff is longer than an interval, a lost datagram could cost a reading.
+- [rest-outlasts-promise](bug-rest-outlasts-promise.md): on a lossy mesh the last receipts are late.
 - [second-route-never-starts](bug-second-route-never-starts.md): a silent gateway cost every reading where the cutoff is long.
 - [slow-gateway-refuses-all](bug-slow-gateway-refuses-all.md): a gateway that started with a slow clock refused every reading.
+- [slow-lossy-mesh-in-split](bug-slow-lossy-mesh-in-split.md): a slow and lossy mesh can lose a reading in a partition.
 - [slow-rejection](bug-slow-rejection.md): two lying relays kept a meter from its answer for over a minute.
 - [slowest-receipt](bug-slowest-receipt.md): after a backlog, two liars can hold a receipt up for a further minute.
 - [split-committee-overfills-mesh](bug-split-committee-overfills-mesh.md): a partition beside two faulty operators can cost a full link readings.
@@ -442,10 +443,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ## Rosters and registers
 
-### Open
-
-- [full-annex-refuses-district](bug-full-annex-refuses-district.md): a lead can name only so many of other slices' disowned meters.
-
 ### Limits
 
 - [false-register-refuses-district](bug-false-register-refuses-district.md): a false register can cost a district its total.
@@ -478,6 +475,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [first-round-outruns-register](bug-first-round-outruns-register.md): at a first start, depot meters gave cover while their mass waited.
 - [former-row-gives-cover](bug-former-row-gives-cover.md): a disowned meter counted as cover under its former row.
 - [former-row-takes-place](bug-former-row-takes-place.md): liars choose the replaced device's reading.
+- [full-annex-refuses-district](bug-full-annex-refuses-district.md): a lead can name only so many of other slices' disowned meters.
 - [hung-first-register-stops-totals](bug-hung-first-register-stops-totals.md): nodes that waited for a hung register did not say so.
 - [late-lane-forgets-discount](bug-late-lane-forgets-discount.md): a node that was down while a removal took effect counted the removed meters as cover.
 - [late-put-off-swap-voids-display](bug-late-put-off-swap-voids-display.md): a swap that was put off until a period's last hours made the displays useless.

@@ -1,6 +1,6 @@
 # A mesh without room for three copies loses readings to two liars in a full split
 
-**A limit** of wire format 4 through relays. If two liars take reports and pose as cut off, the five honest operators are all apart until the cutoff, and a link has under 1,278 bytes for each meter by then, readings are lost. With 2,000 meters on 150 kbit/s that is 15 to 18%. The meters are told `late`. Put a gateway at the collector, or [plan the mesh](../../docs/meshes.md#fit-a-mesh).
+**A limit.** It is one of wire format 4 through relays. If two liars take reports and pose as cut off, the five honest operators are all apart until the cutoff, and a link has under 1,278 bytes for each meter by then, readings are lost. With 2,000 meters on 150 kbit/s that is 15 to 18%. The meters are told `late`. Put a gateway at the collector, or [plan the mesh](../../docs/meshes.md#fit-a-mesh).
 
 **Why.** Those liars look exactly like two honest operators, so only three copies of 426 bytes are sure of an honest one. That link has 1,031 bytes, so at best 58% of its meters send two copies, and one in 21 of those picks both liars. **Only that 2.8% is forced.** The rest is the price of answers, and of asking three operators by half of the time.
 
