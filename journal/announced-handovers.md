@@ -113,7 +113,7 @@ They need no new file. Each handover is signed by the committee before it, and i
 every node and gateway, with no token. They also serve it [in datagrams](../docs/wire-format.md#requests-and-responses), for meters without HTTP.
 
 - `gridsum-meter run` asks one source at a time, in turn, `f + 2` times in each period of notice and once more for each gateway: every 45 minutes in production, with none.
-  So it reaches an honest operator before a handover takes effect. It keeps what it learns in the file `epochs`. A meter
+  So, unless five tags of custody have just shown that there is none, it reaches an honest operator before a handover takes effect. It keeps what it learns in the file `epochs`. A meter
   that is taken by surprise is refused, finds the handover, and sends the same reading to the new committee.
 - Meters and gateways follow an announcement in the same way. If a stall then hides the handover, a meter that has no answer after a third of its time deals the same reading
   to the announced committee too. Both keep their report, and the one in charge counts it. [The journal](announced-handovers.md) says why.

@@ -1,6 +1,6 @@
 # Presumed links: any meter may be on a full one
 
-**Current.**
+**Partly replaced.** The signs and the notes stand. [One budget](one-sender.md) now paces the time, handovers and old readings.
 
 **Problem.** Meters that were not told of their link [filled it for good](bugs/bug-untold-meters-fill-link.md). So did those that were, after an outage that hid a handover.
 

@@ -1,6 +1,6 @@
 # A meter whose UDP is blocked follows a handover too slowly
 
-**Open.** Under a cutoff that is shorter than the default, a meter that has a gateway, cannot reach the operators and has missed a rotation loses the readings of the next 30 to 50 s. `--no-direct` spares it that.
+**Fixed.** Under a cutoff that is shorter than the default, a running meter that had a gateway, could not reach the operators and had missed a rotation lost the readings of the next 30 to 50 s.
 
 **At first** it was so at any cutoff. A meter that had a gateway, could not reach the operators and had missed a rotation took 78 s to follow it in firmware, and one to two minutes with `gridsum-meter` if the gateway too was reached only by HTTP. It lost the readings whose cutoffs passed meanwhile.
 
@@ -30,5 +30,7 @@ We had guessed that the question should turn to HTTP sooner. An internal review 
 
 `so_does_one_that_reaches_its_gateway_only_after_twenty_seconds` and the firmware's `test_so_it_is_where_only_the_gateway_can_be_reached` test these.
 
-**What is left.** The 30 s in which operators may contradict the gateway stay, after up to 20 s before HTTP. `and_one_whose_cutoff_is_short` is expected to fail.
-A fix to try: a running meter whose routine questions have found every operator silent for hours has had its wait already.
+**Third fix.** [The gateway and the operators are asked side by side](../one-sender.md#the-search-for-a-handover). After two searches in a row in which a gateway answered and no operator did, the 30 s in which operators may contradict the gateway shrink to 2.
+Any operator's answer or tag ends that. `and_one_whose_cutoff_is_short` was expected to fail, and passes unchanged.
+
+**What is left.** A meter that has just started, as `submit` always has, knows nothing of earlier silences. It still gives the operators 30 s, which is the price of [that defence](bug-rival-handover-on-the-only-route.md). `--no-direct` spares it that.

@@ -1,13 +1,13 @@
 # liars-first-turns: a meter that has little time to spare for catching up loses it to the liars' first turns
 
-**Open.** If a meter has slept through so many rotations that catching up takes most of the time to its first cutoff, two liars can make that one reading late. Twelve rotations and a round trip of 500 ms are enough. Its energy is still billed. Give a meter that has been in store a recent committee file.
+**Fixed.** If a meter had slept through so many rotations that catching up took most of the time to its first cutoff, two liars could make that one reading late. Twelve rotations and a round trip of 500 ms were enough.
 
 **How it showed.** It is what is left of [slow-servers-keep-their-turns](bug-slow-servers-keep-their-turns.md), and breaks DG5 of [the list of promises](../../tests/promises/LIST.md) for such a meter.
 Of 130 random starts beside two liars, with round trips of 150 to 450 ms and up to two gateways, 34 took over 58 s. None did without liars.
 
 **Cause.** A meter asks one source at a time, and learns that one is slow only by giving it a turn of up to 10 s.
 
-**Fix.** Only the time to spare has grown. Once `f + 1` operators in a row have each served a handover within 6 s, a meter asks the next source for the first piece at once, without the short question. That saves one round trip in four.
+**First fix.** Only the time to spare has grown. Once `f + 1` operators in a row have each served a handover within 6 s, a meter asks the next source for the first piece at once, without the short question. That saves one round trip in four.
 The same 12,000 random starts were played before and after, with liars, dead sources, outages, slow and narrow links, and rivals. In the 2,005 beside liars, late readings fell from 490 to 428.
 In all, 204 starts had fewer late readings and 4 had more, each of those with a tenth of its datagrams lost. No more meters were stuck, or taken by a rival.
 
@@ -24,10 +24,13 @@ Fetching from several sources at once was not built. It takes a buffer of up to 
 Asking one source for all of its later pieces at once was built, in [this patch](../../experiments/pieces-side-by-side.patch), and left out. It keeps the turns and the wait for rivals, and passes the tests of handovers.
 Twelve rotations behind, a meter was then on time up to a round trip of 700 ms without liars, for 500 before. Beside two liars it was 450 ms for 400, so the expected failure stayed. And a gateway or a node that is short of room serves only one piece at a time.
 
-**Test.** `two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare`, at 350 ms, fails without the fix. `nor_one_whose_link_is_slower_still`, at 500 ms, is expected to fail.
+**Test.** `two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare`, at 350 ms, fails without the fix. `nor_one_whose_link_is_slower_still`, at 500 ms, was expected to fail.
 `quick_rivals_do_not_keep_a_meter_from_the_short_question` guards the narrow links.
 
 **Cost.** After a rotation, one question for the next handover is a kilobyte long.
 
 **Attack.** Someone else played it in [the attack on near-denial-strands-meter](bug-near-denial-strands-meter.md), with paths that were narrow to some operators or to all. Liars served true handovers quickly, and then dribbled the next or offered its rival.
 On production's timetable, 522 starts on such paths had 203 late readings for 204, and rivals took 21 of 493 meters both times. Nothing was found.
+
+**Second fix.** [A handover is fetched once](../one-sender.md#the-search-for-a-handover), and the questions go side by side. That takes 6 round trips for each rotation, where it took 9 to 12. Turns go to whoever has cost the least.
+The expected failure passes unchanged. Each liar can still have one turn of up to 10 s, which is the 20 s that are promised, so a meter with less than that to spare can be late.

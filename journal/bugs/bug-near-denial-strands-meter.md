@@ -11,7 +11,7 @@ Unless a handover was on offer or under way, one denial in a round ended the sea
 The earlier test of denials had liars that were as slow as the others.
 
 **Fix.** The first rule was mended first. A meter asks on while a source is silent and the denials could all be lies, until the longest timeout has been tried. Of the 19 meters, one stayed stuck.
-The second rule now holds only while a reading is in a hurry (`device/handover_refusals.rs`). From a cutoff to the next close, a refusal shortens the timeouts only if it is the first since the close. So they grow in between, and the next reading's refusal still makes them short.
+The second rule now holds only while a reading is in a hurry. From a cutoff to the next close, a refusal shortens the timeouts only if it is the first since the close. So they grow in between, and the next reading's refusal still makes them short.
 A timetable may leave under ten minutes for that, or the meter's clock may be before its first close. Refusals that keep coming are then heeded for 15 minutes, and passed over for the next 15.
 
 **Tried.** Keeping the timeouts through a refusal, once an earlier round has had a denial, freed every meter. But a liar that denies during an outage and dribbles after it then made 18 of 120 readings late on a good link, where none had been.
@@ -52,3 +52,5 @@ Clocks were up to 450 s off, round trips took up to 44 s, and there were up to t
 Of 7,115 meters beside no rival, 119 were stuck before, and none after. Their late readings fell from 38,010 to 11,675, and on good or narrow links from 1,053 to 1,041. Their questions took 111 KB for 160. Nothing spun or panicked.
 Some 50 starts had more late readings than before, most of them on slow links. Rivals took 1,713 of 4,085 meters, where they had taken 1,716. One was taken that had not been. Its link failed within 3 s of its start, which left it only liars to hear.
 Restarts, steps of the clock and real servers were not played.
+
+**Since then** [a search that asks its sources side by side](../one-sender.md#the-search-for-a-handover) has replaced this fix, and passes the same tests.

@@ -6,7 +6,7 @@
 
 **Cause.** The sources that had just served a handover in a row were asked first for the next, however long they took.
 
-**Fix.** While it catches up, a meter times each source's turn (`device/handover_times.rs`). Once `f + 1` sources in a row have served a handover, the next round begins where `f + 1` operators have been quickest.
+**Fix.** While it catches up, a meter times each source's turn. Once `f + 1` sources in a row have served a handover, the next round begins where `f + 1` operators have been quickest.
 A turn that brings nothing, a rival or a committee file that does not verify counts in full. A source that has not been asked is taken to need twice as long as the quickest, so there is no fixed limit to keep under.
 After a gateway's word, after a shorter streak, or where a turn may last over 20 s, the old rule holds.
 
@@ -34,3 +34,5 @@ Each liar still has a first turn, which is open as [liars-first-turns](bug-liars
 
 A third attack tried the limit with twelve round trips from 0.1 to 20 s, none to two liars beside a lying gateway, and 14 starts each. In each of the 36 cases as many meters were taken as with no ranking at all.
 One liar was enough at 8 and 10 s, for 5 starts of 14. Late readings were not counted.
+
+**Since then** [a search that asks its sources side by side](../one-sender.md#the-search-for-a-handover) has replaced this fix, and passes the same tests.

@@ -320,6 +320,13 @@ GridsumStatus gridsum_sample(struct GridsumMeter *meter,
 GridsumStatus gridsum_interrupt(struct GridsumMeter *meter,
                                 uint64_t now_ms);
 
+// Declares that the tick counter gains at most `ppm` millionths on the true time, where 31,250 are otherwise allowed for.
+//
+// With a crystal, give 1,000: the meter then asks for the time 30 times less often. Call it after each `gridsum_open`.
+// Readings are safe from a clock that others set only if this is true, at any temperature and voltage.
+GridsumStatus gridsum_declare_drift(struct GridsumMeter *meter,
+                                    uint32_t ppm);
+
 // Instead of samples, takes the net energy of the interval that closes at `close_ms`. Export is negative.
 //
 // Posting the same reading again changes nothing. A time at which no interval closes gives `GRIDSUM_STATUS_ARGUMENT`.

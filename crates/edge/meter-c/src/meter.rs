@@ -147,6 +147,18 @@ pub extern "C" fn gridsum_interrupt(meter: Option<&mut GridsumMeter>, now_ms: u6
     status(|| Ok(enter(meter)?.device.meter().interrupt(now_ms)?))
 }
 
+/// Declares that the tick counter gains at most `ppm` millionths on the true time, where 31,250 are otherwise allowed for.
+///
+/// With a crystal, give 1,000: the meter then asks for the time 30 times less often. Call it after each `gridsum_open`.
+/// Readings are safe from a clock that others set only if this is true, at any temperature and voltage.
+#[unsafe(no_mangle)]
+pub extern "C" fn gridsum_declare_drift(meter: Option<&mut GridsumMeter>, ppm: u32) -> GridsumStatus {
+    status(|| {
+        enter(meter)?.device.meter().declare_drift(ppm);
+        Ok(())
+    })
+}
+
 /// Instead of samples, takes the net energy of the interval that closes at `close_ms`. Export is negative.
 ///
 /// Posting the same reading again changes nothing. A time at which no interval closes gives `GRIDSUM_STATUS_ARGUMENT`.

@@ -4,18 +4,25 @@ use crate::clock_history::Word;
 use crate::outbox::{Moment, OutboxEntry, ReadingState};
 use crate::recorder::IntervalRecorder;
 use crate::time_ceiling::TimeCeiling;
-use crate::time_floor::TimeFloor;
+use crate::time_floor::{TimeFloor, signed_time_lasts_ms};
 use crate::{Meter, Sample, Storage};
 use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, Shared, UnixMs};
 
+/// No smaller drift is believed than the time divided by this.
+const DRIFT_PARTS_MAX: u32 = 1_024;
+
 /// What a meter knows of the time. Only the floor and the ceiling outlast the process, and only in a folder.
 #[derive(Default)]
 pub(crate) struct Dating {
     pub floor: Option<TimeFloor>,
     pub ceiling: Option<TimeCeiling>,
+    /// The best word of the last day as it was heard, and the part of the time by which the uptime is declared to drift at most.
+    /// They only date readings. All else goes by the floor, so a false declaration releases no withdrawn reading.
+    pub word: Option<TimeFloor>,
+    pub drift_parts: u64,
     /// The latest uptime that the meter has been told, and the clock then. One that was reckoned from the clock could be made
     /// to lie ahead.
     pub told: Option<(u64, UnixMs)>,
@@ -30,6 +37,16 @@ pub(crate) struct Dating {
 }
 
 impl<S: Storage> Meter<S> {
+    /// Declares that the uptime gains at most so many millionths on the true time, as a crystal's does. A signed time then
+    /// dates readings for up to 32 times as long. If that is false, whoever also sets the clock can have them signed early.
+    pub fn declare_drift(&mut self, ppm: u32) {
+        self.dating.drift_parts = (1_000_000 / ppm.max(1)).min(DRIFT_PARTS_MAX).into();
+    }
+
+    fn declared_floor(&self, uptime_ms: u64) -> Option<TimeFloor> {
+        self.dating.word?.declared_at(uptime_ms, self.dating.drift_parts)
+    }
+
     /// The committee whose word on the time is asked for.
     pub(crate) fn timekeepers(&self, now: UnixMs) -> &Shared<Committee> {
         self.committee_at(self.schedule().last_opened(now).unwrap_or(0))
@@ -41,9 +58,20 @@ impl<S: Storage> Meter<S> {
         if committee.terms().epoch != self.epoch() {
             floor.time_ms = floor.time_ms.min(self.schedule().close(self.epochs.from));
         }
+        if self.declared_floor(floor.uptime_ms).is_none_or(|known| floor.time_ms > known.time_ms) {
+            self.dating.word = Some(floor);
+        }
         let known_ms = self.dating.floor.map(|known| known.at(floor.uptime_ms));
         self.dating.floor = Some(TimeFloor { time_ms: floor.time_ms.max(known_ms.unwrap_or(0)), ..floor });
         known_ms.is_some_and(|known_ms| floor.time_ms > known_ms)
+    }
+
+    /// Keeps of the old committee's word on the time only what it would still be believed in, after a handover from it.
+    pub(crate) fn retire_times(&mut self) {
+        let (last, end_ms) = (self.epochs.from, self.schedule().close(self.epochs.from));
+        self.dating.floor.take_if(|it| it.time_ms >= end_ms);
+        self.dating.word.take_if(|it| it.time_ms >= end_ms);
+        self.dating.ceiling.iter_mut().for_each(|it| it.last = it.last.min(last));
     }
 
     /// Notes the clock and the uptime of a sample, or of a reading that is posted.
@@ -205,9 +233,17 @@ impl<S: Storage> Meter<S> {
     }
 
     /// When to begin to ask for the time, if the next reading would otherwise have to wait for it.
-    pub(crate) fn time_wanted_from(&self, now: UnixMs) -> Option<UnixMs> {
+    ///
+    /// On a tight link, meters that have booted together must not go on asking together. So each renews its time in its own
+    /// turn of the intervals that one lasts for, and leaves the moment to its budget.
+    pub(crate) fn time_wanted_from(&self, now: UnixMs, is_link_tight: bool) -> Option<UnixMs> {
         let (next, asking_ms) = self.time_to_ask(now);
-        let is_dated = self.is_dated(next, self.uptime_at_close(next)?, true);
+        let lasts = (signed_time_lasts_ms(self.schedule()) / self.schedule().interval_ms.max(1)).max(1);
+        // A division would take a time that depends on the secret.
+        let is_turn = is_link_tight && next % lasts == (lasts * u64::from(self.phase() as u16)) >> u16::BITS;
+        let last = next.saturating_add(if is_turn { lasts - 1 } else { 0 });
+        let is_dated = self.is_dated(last, self.uptime_at_close(last)?, true);
+        let asking_ms = if is_link_tight { 0 } else { asking_ms };
         let is_in_doubt = self.dating.was_misdated && !self.dating.is_fresh;
         (!is_dated || is_in_doubt || self.doubts_format(now)).then_some(asking_ms)
     }
@@ -228,6 +264,7 @@ impl<S: Storage> Meter<S> {
 
     fn is_dated(&self, interval: Interval, uptime_ms: u64, is_expected: bool) -> bool {
         let Dating { floor, ceiling, .. } = &self.dating;
+        let floor = &self.declared_floor(uptime_ms).filter(|it| it.is_above(*floor)).or(*floor);
         self.is_dated_by((floor, ceiling), self.committee_at(interval), interval, uptime_ms, is_expected)
     }
 

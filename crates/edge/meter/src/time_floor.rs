@@ -8,6 +8,8 @@ use crate::last_reading::DRIFT_PARTS;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 
+const DECLARED_MS_MAX: u64 = 86_400_000;
+
 /// A time that had come by an uptime.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct TimeFloor {
@@ -18,8 +20,19 @@ pub(crate) struct TimeFloor {
 impl TimeFloor {
     /// The time that had come by another uptime of this boot, however its counter drifts.
     pub fn at(self, uptime_ms: u64) -> UnixMs {
+        self.carried(uptime_ms, DRIFT_PARTS)
+    }
+
+    /// The same by a counter that is declared to drift less, for a day at most. A false declaration's error cannot then grow.
+    #[inline(never)]
+    pub fn declared_at(self, uptime_ms: u64, drift_parts: u64) -> Option<Self> {
+        let is_near = uptime_ms.wrapping_sub(self.uptime_ms).cast_signed().unsigned_abs() <= DECLARED_MS_MAX;
+        is_near.then(|| Self { time_ms: self.carried(uptime_ms, drift_parts.max(DRIFT_PARTS)), uptime_ms })
+    }
+
+    fn carried(self, uptime_ms: u64, drift_parts: u64) -> UnixMs {
         let passed_ms = uptime_ms.wrapping_sub(self.uptime_ms).cast_signed();
-        self.time_ms.saturating_add_signed(passed_ms).saturating_sub(passed_ms.unsigned_abs() / DRIFT_PARTS)
+        self.time_ms.saturating_add_signed(passed_ms).saturating_sub(passed_ms.unsigned_abs() / drift_parts)
     }
 
     /// Whether it shows more than another does.

@@ -24,6 +24,8 @@ pub(super) struct BillingClient {
     /// When the next routine session is due. It is `None` until the first call after a boot.
     next_routine: Option<UnixMs>,
     open: Option<OpenSession>,
+    /// Whether its driver waits for this session, so that it need not wait for the budget.
+    pub is_hasty: bool,
     /// How the last session ended, until the device's driver fetches that.
     pub outcome: Option<BillingOutcome>,
 }
@@ -50,7 +52,7 @@ struct OpenSession {
 
 impl BillingClient {
     pub fn start(&mut self) {
-        self.next_routine = Some(0);
+        (self.next_routine, self.is_hasty) = (Some(0), true);
     }
 
     pub fn is_busy(&self) -> bool {
@@ -62,23 +64,27 @@ impl BillingClient {
     }
 
     /// Starts a session again by the same route, if it holds part of a calendar. Firmware has no memory for that while
-    /// it decodes a handover.
-    pub fn make_room(&mut self) {
+    /// it decodes a handover. Returns whether it does.
+    pub fn make_room(&mut self) -> bool {
         let is_fetching =
             |it: &mut OpenSession| matches!(it.session.request(), Some(billing::Request::Piece { .. }));
-        if self.open.take_if(is_fetching).is_some() {
+        let was_fetching = self.open.take_if(is_fetching).is_some();
+        if was_fetching {
             (self.turns_left, self.turn) = (self.turns_left + 1, self.turn.wrapping_sub(1));
         }
+        was_fetching
     }
 
-    pub fn poll_timeout(&self) -> Option<UnixMs> {
+    /// When it has something to do, if no request may leave before `opens`.
+    pub fn poll_timeout(&self, opens: UnixMs) -> Option<UnixMs> {
         let idle = if self.turns_left > 0 { Some(0) } else { self.next_routine };
-        self.open.as_ref().map(|open| open.due).or(idle)
+        self.open.as_ref().map(|open| open.due.max(opens)).or(idle)
     }
 
     pub fn poll_transmit(
         &mut self,
         now: UnixMs,
+        may_send: bool,
         meter: &mut Meter<impl Storage>,
         network: &Network,
         tokens: &mut TokenGenerator,
@@ -104,7 +110,10 @@ impl BillingClient {
                 statements: 0,
             });
         }
-        let Some(open) = self.open.as_mut().filter(|open| open.due <= now) else { return Ok(None) };
+        self.is_hasty &= self.is_busy();
+        let Some(open) = self.open.as_mut().filter(|open| may_send && open.due <= now) else {
+            return Ok(None);
+        };
         if open.tries == TRIES_MAX / 2 {
             open.session.ask_for_less(meter)?;
         }

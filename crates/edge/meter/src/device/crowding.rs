@@ -3,8 +3,7 @@
 //! A meter cannot tell a full link from an outage or a bad path. So after any trouble that faulty operators do not explain, one
 //! that was told of no link presumes the fullest that the timetable allows. That ends the trouble too, so it goes on for days.
 //!
-//! Old readings then fetch their receipts one by one, in the quiet time. New ones take notes, but only by a timetable whose
-//! fullest link could not carry their receipts before the cutoff.
+//! Its readings then take notes, but only by a timetable whose fullest link could not carry their receipts before the cutoff.
 
 use super::{Device, SendPolicy};
 use crate::Storage;
@@ -17,14 +16,10 @@ const SLOW_MS: u64 = 8_000;
 const PRESUMED_MS: u32 = 1 << 27;
 /// So long before the cutoff, a report that is not yet held gets every try. Its path may only be losing datagrams.
 const LAST_TRIES_MS: u64 = 8_000;
-/// Four times what an old reading's receipt takes.
-const OLD_READING_BYTES: u32 = 3_600;
 
 #[derive(Default)]
 pub(super) struct Crowding {
     presumed_until: UnixMs,
-    /// No reading that is past its cutoff is taken up before this time.
-    pub old_readings_from: UnixMs,
 }
 
 impl<S: Storage> Device<S> {
@@ -35,9 +30,7 @@ impl<S: Storage> Device<S> {
         let is_at_risk = unheld.is_some_and(|it| it.cutoff() <= now + LAST_TRIES_MS);
         let is_slow = unheld.is_some_and(|it| it.began() + SLOW_MS <= now);
         if self.crowding.presumed_until <= now
-            && (is_slow
-                || self.handover_poller.has_failed_widely(self.network.sources(self.meter.newest()))
-                || self.time_poller.is_protracted)
+            && (is_slow || self.handover_poller.has_failed_widely() || self.time_poller.is_protracted)
         {
             let random = u32::from_le_bytes(self.tokens.draw());
             self.crowding.presumed_until = now + u64::from(PRESUMED_MS + random % PRESUMED_MS);
@@ -45,14 +38,7 @@ impl<S: Storage> Device<S> {
         let link = self.link_to_spare();
         if let Some(it) = self.transmission.as_mut().filter(|_| self.network.link.is_none()) {
             let (is_old, schedule) = (it.began() > it.cutoff(), self.meter.schedule());
-            it.presume(link.filter(|link| is_old || (!is_at_risk && link.needs_notes(schedule))));
-        }
-    }
-
-    /// Puts off the next reading that is past its cutoff, since one has just been taken up.
-    pub(super) fn rest_old_readings(&mut self) {
-        if let Some(link) = self.link_to_spare() {
-            self.crowding.old_readings_from = self.now + link.time_ms(OLD_READING_BYTES);
+            it.presume(link.filter(|link| !is_old && !is_at_risk && link.needs_notes(schedule)));
         }
     }
 

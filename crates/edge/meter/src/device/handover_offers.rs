@@ -2,27 +2,22 @@
 //!
 //! Whoever holds retired keys can sign a handover too, to a committee of its own. So one that verifies is only an *offer*.
 
+use super::network::Sources;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::{Hash, UnixMs};
 
 /// How long a meter looks for `f + 1` operators. The others may have left, and it would never be counted again.
 const WITNESSES_WAIT_MS: u64 = 86_400_000;
-/// And for how many rounds at least, since a clock that is set after a boot can jump by years.
-const WITNESSES_WAIT_ROUNDS: u8 = 32;
-
-/// Counts the turns. The sources have theirs in a fixed order, with the gateways first.
-pub(super) type Turn = usize;
+/// And in how many searches at least, since a clock that is set after a boot can jump by years.
+const WITNESSES_WAIT_SEARCHES: u8 = 32;
 
 /// The offers of a successor to one epoch.
 #[derive(Default)]
 pub(super) struct HandoverOffers {
-    epoch: u32,
-    /// Each source's last offer, by the digest of the summary that adopts it. The latest is last.
-    offers: Vec<(Turn, Hash)>,
+    /// Each source's last offer, by the digest of the summary that adopts it.
+    offers: Vec<(usize, Hash)>,
     wait: Option<WitnessWait>,
-    /// The turn after which the wait's next round began.
-    round_from: Turn,
 }
 
 /// How long one offer has been made, and no other. It is stored, since a program may never run for a whole day.
@@ -30,57 +25,24 @@ pub(super) struct HandoverOffers {
 pub(crate) struct WitnessWait {
     summary: Hash,
     since_ms: UnixMs,
-    /// How often every source has had its turn since, up to [`WITNESSES_WAIT_ROUNDS`].
-    rounds: u8,
-}
-
-/// Whom a meter can ask.
-#[derive(Clone, Copy)]
-pub(super) struct Sources {
-    pub all: usize,
-    pub gateways: usize,
-    /// `f + 1`.
-    pub witnesses: usize,
-}
-
-impl Sources {
-    /// Whether a turn is an operator's.
-    pub fn is_operator(self, turn: Turn) -> bool {
-        turn.checked_rem(self.all) >= Some(self.gateways)
-    }
-}
-
-/// What an offer calls for.
-pub(super) enum Next {
-    Follow,
-    AskEveryone,
-    Wait,
+    /// How many searches have brought it since, up to [`WITNESSES_WAIT_SEARCHES`].
+    searches: u8,
 }
 
 impl HandoverOffers {
     /// Goes on with the wait of an earlier run.
-    pub fn resume(epoch: u32, wait: Option<WitnessWait>) -> Self {
-        Self { epoch, wait, ..Self::default() }
+    pub fn resume(wait: Option<WitnessWait>) -> Self {
+        Self { wait, offers: Vec::new() }
     }
 
-    /// What is to be stored. Most offers are followed within a round, and need no write.
+    /// What is to be stored. Most offers are followed in the first search, and need no write.
     pub fn wait(&self) -> Option<WitnessWait> {
-        self.wait.filter(|it| it.rounds > 0)
+        self.wait.filter(|it| it.searches > 0)
     }
 
-    /// Notes that a turn begins.
-    pub fn begin(&mut self, turn: Turn, sources: Sources) {
-        let is_round = !self.is_empty() && turn.wrapping_sub(self.round_from) >= sources.all;
-        if let Some(wait) = self.wait.as_mut().filter(|it| is_round && it.rounds < WITNESSES_WAIT_ROUNDS) {
-            (wait.rounds, self.round_from) = (wait.rounds + 1, turn);
-        }
-    }
-
-    /// Forgets the offers, unless they are for the successor to this epoch.
-    pub fn keep_to(&mut self, epoch: u32) {
-        if epoch != self.epoch {
-            *self = Self { epoch, ..Self::default() };
-        }
+    /// Notes that a search which brought an offer has ended.
+    pub fn count_search(&mut self) {
+        self.wait.iter_mut().for_each(|it| it.searches += u8::from(it.searches < WITNESSES_WAIT_SEARCHES));
     }
 
     pub fn put_back(&mut self, back_ms: u64) {
@@ -91,72 +53,28 @@ impl HandoverOffers {
         self.offers.is_empty()
     }
 
-    /// Whether this is the turn of an operator that has made its offer, and would gain nothing by making it again.
-    pub fn is_needless(&self, now: UnixMs, turn: Turn, sources: Sources) -> bool {
-        !self.may_stand_alone(now, turn, sources)
-            && self.offers.iter().any(|(other, _)| other % sources.all == turn % sources.all)
-    }
-
-    /// Notes an offer. It is followed once `f + 1` operators have made it.
-    ///
-    /// A meter may hear only gateways, which have asked as many themselves. So a gateway's word is enough if nobody has
-    /// offered a rival. Only leaked keys can make one, so this is no veto. After a day, so is one operator's word.
-    /// Such a source must make its offer before and after the others' turns, since the link may have been down earlier.
-    pub fn note(&mut self, now: UnixMs, turn: Turn, summary: Hash, sources: Sources) -> Next {
-        let is_first = self.is_empty();
-        let is_repeated = self.offers.iter().any(|(other, _)| other.wrapping_add(sources.all) == turn);
-        self.offers.retain(|(other, _)| other % sources.all != turn % sources.all);
+    /// Notes an offer, and returns whether `f + 1` operators have made it.
+    pub fn note(&mut self, now: UnixMs, source: usize, summary: Hash, sources: Sources) -> bool {
+        self.offers.retain(|(other, _)| *other != source);
         self.offers.reserve_exact(1);
-        self.offers.push((turn, summary));
-        if self.wait.take_if(|it| it.summary != summary).is_some() || is_first {
-            self.round_from = turn;
-        }
-        let wait = self.wait.get_or_insert(WitnessWait { summary, since_ms: now, rounds: 0 });
+        self.offers.push((source, summary));
+        self.wait.take_if(|it| it.summary != summary);
+        let wait = self.wait.get_or_insert(WitnessWait { summary, since_ms: now, searches: 0 });
         // An earlier run's clock may have been ahead.
         wait.since_ms = wait.since_ms.min(now);
-        let alike = || self.offers.iter().filter(|(_, other)| *other == summary);
-        let is_enough = self.may_stand_alone(now, turn, sources) && alike().count() == self.offers.len();
-        if self.is_witnessed(summary, sources)
-            || (is_enough && (is_repeated || self.offers.len() == sources.all))
-        {
-            Next::Follow
-        } else if is_first || is_enough {
-            Next::AskEveryone
-        } else {
-            Next::Wait
-        }
+        let witnesses = self.offers.iter().filter(|it| it.0 >= sources.gateways && it.1 == summary);
+        witnesses.count() >= sources.witnesses
     }
 
-    /// Whether `f + 1` operators have made this offer.
-    pub fn is_witnessed(&self, summary: Hash, sources: Sources) -> bool {
-        let alike = self.offers.iter().filter(|(_, other)| *other == summary);
-        alike.filter(|(other, _)| other % sources.all >= sources.gateways).count() >= sources.witnesses
-    }
-
-    /// Whether there is any offer of a successor to this epoch.
-    pub fn are_for(&self, epoch: u32) -> bool {
-        self.epoch == epoch && !self.is_empty()
-    }
-
-    /// How many turns in a row have brought the last offer, up to this one.
-    pub fn streak(&self, turn: Turn) -> usize {
-        let last = self.offers.last().map(|(_, summary)| *summary);
-        let is_in_row = |(back, (other, summary)): &(usize, &(Turn, Hash))| {
-            other.wrapping_add(*back) == turn && Some(*summary) == last
-        };
-        self.offers.iter().rev().enumerate().take_while(is_in_row).count()
-    }
-
-    /// The turns that brought a rival to the last offer.
-    pub fn rival_turns(&self) -> impl Iterator<Item = Turn> {
-        let last = self.offers.last().map(|(_, summary)| summary);
-        self.offers.iter().filter(move |(_, summary)| Some(summary) != last).map(|(turn, _)| *turn)
-    }
-
-    fn may_stand_alone(&self, now: UnixMs, turn: Turn, sources: Sources) -> bool {
-        let is_over = |wait: &WitnessWait| {
-            now.saturating_sub(wait.since_ms) >= WITNESSES_WAIT_MS && wait.rounds >= WITNESSES_WAIT_ROUNDS
-        };
-        turn % sources.all < sources.gateways || self.wait.as_ref().is_some_and(is_over)
+    /// Whether this source's word is enough, once all others have had their chance to offer a rival.
+    ///
+    /// A meter may hear only gateways, which have asked `f + 1` operators themselves. After a day, one operator's word is as
+    /// good. Only leaked keys can make a rival, so this gives nobody a veto.
+    pub fn may_stand_alone(&self, now: UnixMs, source: usize, sources: Sources) -> bool {
+        self.wait.is_some_and(|it| {
+            let is_over = now.saturating_sub(it.since_ms) >= WITNESSES_WAIT_MS
+                && it.searches >= WITNESSES_WAIT_SEARCHES;
+            (source < sources.gateways || is_over) && self.offers.iter().all(|offer| offer.1 == it.summary)
+        })
     }
 }

@@ -13,7 +13,7 @@ use gridsum_protocol::{Interval, UnixMs};
 /// Firmware keeps running, and has no flash to spare.
 pub(super) const STAYS: bool = cfg!(feature = "std");
 /// Twice what a search carries, so that searches take half of the link.
-const SEARCH_BYTES: u32 = 48_000;
+const SEARCH_BYTES: u32 = 20_000;
 /// Each meter stays at least so often within a handover's notice.
 const STAYS_MIN: u64 = 2;
 /// No search begins in the last of so many parts of the quiet time, which two dead operators' turns can take.
@@ -43,29 +43,35 @@ impl<S: Storage> Device<S> {
         let (first, end) = (now.max(quiet_from + receipts_ms.min(quiet_ms / 2)), quiet_from + quiet_ms);
         let spread_ms = (end - quiet_ms / QUIET_PARTS).saturating_sub(first).min(searches_ms);
         let random = u64::from(u32::from_le_bytes(self.tokens.draw()));
-        self.handover_poller.search_in_one_go(first + random % (spread_ms + 1));
+        if self.handover_poller.stay_moment.is_none() {
+            self.handover_poller.stay_moment = Some(first + random % (spread_ms + 1));
+            self.handover_poller.hurry();
+        }
         Some(end)
     }
 
     /// Whether a [stay](Self::stay) may still bring a handover.
     pub fn is_staying(&self) -> bool {
-        self.handover_poller.may_find_more(&self.meter, &self.network)
+        self.handover_poller.is_busy()
     }
 
-    /// Whether haste has failed to save the reading. The stay then begins at once, since no outcome may come for minutes.
-    pub(super) fn leaves_search_to_stay(&mut self) -> bool {
+    /// Begins the stay once haste has failed to save the reading, since no outcome may come for minutes.
+    pub(super) fn begin_stay_after_failure(&mut self) {
         let missed = self.transmission.as_ref().filter(|it| (it.began()..self.now).contains(&it.cutoff()));
-        match missed.map(|it| it.interval()).filter(|_| STAYS && self.policy != SendPolicy::Agenda) {
-            Some(interval) if self.link_to_stay_on(self.meter.schedule()).is_some() => {
-                self.stay(self.now, interval);
-                true
-            }
-            _ => false,
+        let doubted = missed
+            .filter(|it| self.awaits_stay() && it.is_doubted_by(it.committee().threshold().witnesses()));
+        if let Some(interval) = doubted.map(|it| it.interval()) {
+            self.stay(self.now, interval);
         }
     }
 
+    /// Whether all but haste is left to a stay.
+    pub(super) fn awaits_stay(&self) -> bool {
+        STAYS && self.policy != SendPolicy::Agenda && self.link_to_stay_on(self.meter.schedule()).is_some()
+    }
+
     /// The link and the length of its quiet time, if it is one on which runs stay.
-    pub(super) fn link_to_stay_on(&self, schedule: &Schedule) -> Option<(SharedLink, u64)> {
+    fn link_to_stay_on(&self, schedule: &Schedule) -> Option<(SharedLink, u64)> {
         self.network.link.filter(|it| it.is_tight(schedule)).zip(quiet_ms(schedule))
     }
 }

@@ -1,6 +1,5 @@
 //! Where a device's datagrams go.
 
-use super::handover_offers::Sources;
 use crate::exchange::{SharedLink, Token, quiet_ms};
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -30,6 +29,15 @@ pub struct Network {
     pub handover_bytes_max: usize,
 }
 
+/// Whom a meter can ask for a handover. They are numbered with the gateways first.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sources {
+    pub all: usize,
+    pub gateways: usize,
+    /// `f + 1`.
+    pub witnesses: usize,
+}
+
 impl Network {
     pub(super) fn routes(&self) -> usize {
         self.gateways.len() + usize::from(self.direct)
@@ -40,7 +48,7 @@ impl Network {
         self.link.is_some_and(|link| link.is_tight(schedule))
     }
 
-    /// The link on which requests for the time, for handovers and for old receipts must leave room, if any.
+    /// The link on which a live reading and its requests for the time must leave room, if any.
     ///
     /// A tight one is always spared, and any other unless `is_eager`. A meter that was told of none may be on the fullest.
     #[inline(never)]

@@ -4,13 +4,13 @@
 //! A stall can hide a handover for longer than its notice. Both committees then keep their report waiting, and only the
 //! one that turns out to be in charge answers. Without a stall the meter hears of the handover first, and sends none.
 
+use super::budget::Opens;
 use super::network::{Network, Reception, TokenGenerator, Transmit};
 use super::time_poller::TimePoller;
 use super::transmission::Transmission;
 use super::{Device, STORAGE_RETRY_MS};
 use crate::{Error, Meter, Storage};
 use alloc::vec::Vec;
-use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::{Interval, UnixMs};
 
 /// The first report has the time that was left to it, divided by this number, to itself.
@@ -45,9 +45,9 @@ impl Standby {
     }
 
     /// Asks for the announced committee's time, if a reading lacks it or the next one would.
-    fn ask_for_time(
+    pub fn ask_for_time(
         &mut self,
-        now: UnixMs,
+        (now, opens): (UnixMs, Opens),
         meter: &Meter<impl Storage>,
         network: &Network,
         tokens: &mut TokenGenerator,
@@ -59,20 +59,19 @@ impl Standby {
             self.time_poller.rest();
             return None;
         }
-        self.time_poller.poll_transmit(now, deadline, meter, network, tokens)
+        self.time_poller.poll_transmit(now, (deadline, opens), meter, network, tokens)
     }
 }
 
 impl<S: Storage> Device<S> {
-    /// The next datagram for the announced committee that is due.
+    /// The next datagram of a second report that is due.
     pub(super) fn poll_standby(&mut self, now: UnixMs) -> Option<Transmit> {
         let Self { standby, meter, network, tokens, .. } = self;
         // Receipts are fetched in the usual way, once the meter knows who was in charge.
         standby
             .transmissions
             .retain(|it| open_until(now, meter, it.interval()).is_some() && !it.has_failed(now, network));
-        let report = standby.transmissions.iter_mut().find_map(|it| it.poll_transmit(now, network, tokens));
-        report.or_else(|| standby.ask_for_time(now, meter, network, tokens))
+        standby.transmissions.iter_mut().find_map(|it| it.poll_transmit(now, network, tokens))
     }
 
     /// Makes a second report if one is due, and returns whether it has.
@@ -121,22 +120,11 @@ impl<S: Storage> Device<S> {
         Ok(reception)
     }
 
-    /// Follows an announcement that a source has just served, if enough have.
-    pub(super) fn handle_announcement(&mut self, now: UnixMs, announcement: Handover) -> Result<(), Error> {
-        if !self.handover_poller.confirms_announcement(now, &announcement, &self.meter, &self.network) {
-            return Ok(());
-        }
-        // If the committee file does not verify its source lied, and the others will be asked in their turn.
-        self.meter
-            .announce(announcement)
-            .or_else(|error| if error == Error::Committee { Ok(()) } else { Err(error) })
-    }
-
-    pub(super) fn standby_timeout(&self) -> UnixMs {
+    pub(super) fn standby_timeout(&self, opens: Opens) -> UnixMs {
         let Standby { transmissions, time_poller, .. } = &self.standby;
-        let sending = transmissions.iter().map(|it| it.poll_timeout(&self.network).min(it.cutoff()));
+        let sending = transmissions.iter().map(|it| it.poll_timeout(&self.network, 0).min(it.cutoff()));
         let time = match time_poller.is_busy() {
-            true => Some(time_poller.poll_timeout()),
+            true => Some(time_poller.poll_timeout(opens)),
             false => self.meter.successors_time_wanted_from(self.now),
         };
         sending.chain(time).chain(self.second_reports().map(|(_, due)| due)).min().unwrap_or(UnixMs::MAX)

@@ -1,14 +1,13 @@
 //! Asks the gateways, the operators and the office for signed times, until the meter has what it needs.
 //!
-//! The requests are short, and a meter that gets its receipts promptly makes none. But on a shared link all meters may, so each
-//! asks no more sources at once than could be enough, and the rest at a pace that the link carries for every meter.
+//! A meter that gets its receipts promptly hardly ever asks. Otherwise it asks ahead of need, from its [budget](super::budget).
 //!
-//! Only for a reading that waits are all asked at once, so that no liar or dead server costs any time. Not even then if the
-//! link is tight, or if an earlier search has failed, since such requests may be what keeps it full.
+//! One request is enough, since an operator adds its peers' times. For a reading that waits, that leaves at once, and a silent
+//! source is passed over in a moment. But on a tight link or in an outage, the rest are asked at a pace that the link carries.
 
+use super::budget::Opens;
 use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
-use super::padding::Padding;
-use crate::exchange::{SharedLink, Token};
+use crate::exchange::{SharedLink, Token, jitter};
 use crate::time_ceiling::TimeCeiling;
 use crate::time_floor::TimeFloor;
 use crate::{Meter, Storage};
@@ -46,12 +45,17 @@ pub(super) struct TimePoller {
     next_source: UnixMs,
     next_round: UnixMs,
     /// The cutoff that it was last hurrying for.
-    deadline: Option<UnixMs>,
+    pub deadline: Option<UnixMs>,
     /// Whether a search has needed a second round while no reading was in a hurry. Only success ends that.
     pub is_protracted: bool,
     /// Whether `f + 1` operators have been heard in this search.
     has_witnesses: bool,
-    padding: Padding,
+    /// Whether the last request was padded, and whether an answer has followed such a one, as under a flood.
+    padding: (bool, bool),
+    /// Whether an operator has sent only its own time, so that room for more would be wasted.
+    comes_singly: bool,
+    /// How many more requests of this search may borrow from the budget.
+    credit: usize,
     /// Whether a time that does not verify has come in this round, and whether [`Self::take_doubt`] has said so.
     doubt: (bool, bool),
     /// The epoch whose operators are asked, and the best that each has said in this search.
@@ -86,12 +90,7 @@ impl TimePoller {
 
     /// Whether the first round is over, and has not brought enough. Call it before [`Self::poll_transmit`].
     pub fn has_first_round_failed(&self, now: UnixMs) -> bool {
-        self.rounds == 1 && self.next_round <= now
-    }
-
-    /// Whether a time that does not verify has come in this round.
-    pub fn is_in_doubt(&self) -> bool {
-        self.doubt.0
+        self.rounds == 1 && self.sources_left == 0 && self.next_round <= now
     }
 
     /// Whether a server has sent a time under keys that the meter does not know, as all do after a handover that it has
@@ -101,15 +100,22 @@ impl TimePoller {
         is_urgent && self.doubt.0 && !core::mem::replace(&mut self.doubt.1, true)
     }
 
-    pub fn poll_timeout(&self) -> UnixMs {
-        if self.sources_left > 0 { self.next_source } else { self.next_round }
+    /// When it has something to do. Its first tries may borrow, since the next reading would otherwise ask in the window.
+    pub fn poll_timeout(&self, opens: Opens) -> UnixMs {
+        match (self.sources_left, self.deadline) {
+            (0, _) => self.next_round,
+            (_, Some(_)) => self.next_source,
+            (_, None) if self.credit > 0 => opens.on_credit,
+            (_, None) => opens.paid,
+        }
     }
 
     /// The next request that is due. `deadline` is the cutoff of a reading that waits for the time, and can still count.
+    /// Without one, nothing is sent before the budget `opens`.
     pub fn poll_transmit(
         &mut self,
         now: UnixMs,
-        deadline: Option<UnixMs>,
+        (deadline, opens): (Option<UnixMs>, Opens),
         meter: &Meter<impl Storage>,
         network: &Network,
         tokens: &mut TokenGenerator,
@@ -120,9 +126,9 @@ impl TimePoller {
         if is_new {
             // A handover that has come through shows that the link works.
             self.is_protracted &= self.heard.0 == epoch;
-            self.has_witnesses = false;
+            (self.has_witnesses, self.padding, self.comes_singly) = Default::default();
             (self.token, self.heard) = (Some(tokens.draw()), (epoch, vec![None; threshold.size()]));
-            self.nonce = None;
+            (self.nonce, self.credit) = (None, network.sources(committee).all.max(2));
         }
         if (core::mem::replace(&mut self.deadline, deadline) != deadline && deadline.is_some()) || is_new {
             (self.rounds, self.sources_left, self.next_round) = (0, 0, now);
@@ -134,13 +140,9 @@ impl TimePoller {
         let sources = relay_count + if network.direct { threshold.size() } else { 0 };
         let longest_ms = deadline.map_or(committee.schedule().interval_ms, |it| it.saturating_sub(now)) / 4;
         if self.sources_left == 0 && self.next_round <= now {
-            let timeout_ms =
-                (TIMEOUT_MS << self.rounds.min(DOUBLINGS_MAX)).min(longest_ms).max(TIMEOUT_MS_MIN);
-            self.next_round =
-                now + timeout_ms + u64::from(u32::from_le_bytes(tokens.draw())) % (timeout_ms / 2);
             self.rounds = self.rounds.checked_add(1).unwrap_or(DOUBLINGS_MAX);
             (self.sources_left, self.doubt) = (sources, (false, false));
-            self.renew_nonce(now, meter, tokens);
+            self.end_round_after(now, longest_ms, tokens);
             self.next_source = if self.is_protracted { self.next_source.min(now + longest_ms) } else { 0 };
         }
         self.is_protracted |= self.rounds > 1 && deadline.is_none();
@@ -148,43 +150,56 @@ impl TimePoller {
         let is_patient =
             self.is_protracted && (network.link.is_some() || network.gateways.is_empty() || !network.direct);
         let spared_link = network.link_to_spare(committee.schedule(), deadline.is_some() && !is_patient);
-        while self.sources_left > 0 && self.next_source <= now {
+        while self.sources_left > 0 && self.poll_timeout(opens) <= now {
+            if self.sources_left == sources {
+                self.renew_nonce(now, meter, tokens);
+            }
             let index = sources - self.sources_left;
             self.sources_left -= 1;
             let (to, count, is_heard) = match index.checked_sub(relay_count) {
                 None => (relays.clone().nth(index).cloned(), threshold.witnesses(), false),
                 Some(index) => {
                     // A fleet must not ask only the first operators.
-                    let first = if spared_link.is_some() { self.token?[0].into() } else { 0 };
-                    let index = (first + index) % threshold.size();
+                    let index = (usize::from(self.token?[0]) + index) % threshold.size();
                     let to =
                         Address::of(committee, Operator(index as u8 + 1), committee.slice_of(meter.id()));
-                    (to, 1, matches!(self.heard.1.get(index), Some(Some(_))))
+                    let is_alone = self.comes_singly || self.nonce.is_some();
+                    (
+                        to,
+                        if is_alone { 1 } else { threshold.witnesses() },
+                        matches!(self.heard.1.get(index), Some(Some(_))),
+                    )
                 }
             };
             if let Some(to) = to {
-                let mut is_padded = self.rounds > SHORT_ROUNDS && self.rounds % 2 == 1;
-                if let Some(link) = spared_link {
-                    // Operators fill the room with their peers' times, which helps if too few can be reached.
-                    is_padded = match is_heard {
-                        true => self.rounds == 2 && !self.has_witnesses,
-                        false => {
-                            self.is_protracted
-                                && (deadline.is_none() || network.link.is_none())
-                                && self.padding.take(now, network, committee)
-                        }
-                    };
-                    let is_enough = self.lacks_uptime || index + count >= threshold.witnesses();
-                    if self.rounds > 1 || self.is_protracted || is_enough {
-                        let pause_ms = self.pause_ms(link, network.link.is_some(), longest_ms);
-                        (self.next_source, self.next_round) = (now + pause_ms, self.next_round + pause_ms);
+                let is_padded = match spared_link {
+                    None => self.rounds > SHORT_ROUNDS && self.rounds % 2 == 1,
+                    // The nodes of earlier versions add their peers' times only then.
+                    Some(_) if is_heard => self.rounds == 2 && !self.has_witnesses,
+                    Some(_) if deadline.is_none() => {
+                        self.rounds > SHORT_ROUNDS && (index + usize::from(self.rounds)) % 2 == 1
                     }
-                }
+                    Some(_) => self.is_protracted && network.link.is_none() && index % 4 == 3,
+                };
+                self.padding.0 = is_padded || (self.padding.1 && !is_heard);
+                let (is_padded, is_first) = (self.padding.0, self.rounds == 1 && !self.is_protracted);
+                let is_enough = self.lacks_uptime || index + count >= threshold.witnesses();
+                let is_link_up = network.link.is_none() && self.heard.1.iter().any(Option::is_some);
+                let moment_ms = (longest_ms / 2).clamp(TIMEOUT_MS_MIN, TIMEOUT_MS);
+                self.next_source = match spared_link {
+                    _ if deadline.is_none() || (is_first && !is_enough) => 0,
+                    Some(_) if is_link_up => now + moment_ms,
+                    Some(link) => now + self.pause_ms(link, network.link.is_some(), longest_ms),
+                    None if is_first && longest_ms >= TIMEOUT_MS => now + moment_ms,
+                    None => 0,
+                };
+                self.end_round_after(self.next_source.max(now), longest_ms, tokens);
+                self.credit = self.credit.saturating_sub(1);
                 // A gateway gives the announced committee's times after the others, if the request has room for both.
                 let is_office = (network.gateways.len()..relay_count).contains(&index);
                 let payload = match self.nonce.as_ref().filter(|_| !is_office) {
                     Some(it) => {
-                        let room = if count > 1 { GATEWAY_ROOM } else { OPERATOR_ROOM }
+                        let room = if index < relay_count { GATEWAY_ROOM } else { OPERATOR_ROOM }
                             [usize::from(self.rounds % 2)];
                         Request::fresh_time(
                             Challenge { epoch, nonce: it.bytes },
@@ -197,13 +212,21 @@ impl TimePoller {
                     None if self.lacks_uptime && !is_office && self.rounds <= SHORT_ROUNDS => {
                         Request::handover(Wanted { epoch: epoch.saturating_add(1), offset: 0, bytes: 0 })
                     }
-                    None => Request::time(count, is_padded || (self.of_successor && count > 1)),
+                    None => Request::time(count, is_padded || (self.of_successor && index < relay_count)),
                 };
                 let message_id = u32::from_le_bytes(tokens.draw()) as u16;
                 return Some(Transmit { to, datagram: coap::request(message_id, &self.token?, payload) });
             }
         }
         None
+    }
+
+    /// Sets the end of the round, in case a request at this time is its last.
+    #[inline(never)]
+    fn end_round_after(&mut self, time: UnixMs, longest_ms: u64, tokens: &mut TokenGenerator) {
+        let timeout_ms =
+            (TIMEOUT_MS << (self.rounds - 1).min(DOUBLINGS_MAX)).min(longest_ms).max(TIMEOUT_MS_MIN);
+        self.next_round = time + timeout_ms + jitter(timeout_ms / 2, u32::from_le_bytes(tokens.draw()));
     }
 
     /// Draws a nonce if the meter needs fresh times, unless answers to the last would still be of use.
@@ -231,13 +254,11 @@ impl TimePoller {
 
     /// The time to the next request on a link that is spared. `longest_ms` is a quarter of what the search has left.
     fn pause_ms(&self, link: SharedLink, is_known: bool, longest_ms: u64) -> u64 {
-        let (bytes, most_ms) = match (self.deadline, self.is_protracted) {
-            (None, false) => (EXCHANGE_BYTES, longest_ms / 8),
-            (None, true) => (2 * EXCHANGE_BYTES, longest_ms / 4),
-            (Some(_), false) => (EXCHANGE_BYTES, longest_ms / 2),
-            (Some(_), true) if is_known => (EXCHANGE_BYTES / 2, u64::MAX),
+        let (bytes, most_ms) = match self.is_protracted {
+            false => (EXCHANGE_BYTES, longest_ms / 2),
+            true if is_known => (EXCHANGE_BYTES / 2, u64::MAX),
             // The link may be the meter's own, and come back just before the cutoff.
-            (Some(_), true) => (EXCHANGE_BYTES, longest_ms + longest_ms / 2),
+            true => (EXCHANGE_BYTES, longest_ms + longest_ms / 2),
         };
         link.time_ms(bytes).min(most_ms).max(TIMEOUT_MS_MIN)
     }
@@ -276,6 +297,7 @@ impl TimePoller {
         let is_doubted = self.deadline.is_some() || (self.nonce.is_some() && times.is_empty());
         let mut reception = if is_doubted { Reception::Doubted } else { Reception::Believed };
         let witnesses = committee.threshold().witnesses();
+        self.comes_singly |= times.len() == 1;
         let skipped = if self.of_successor { times.len().saturating_sub(witnesses) } else { 0 };
         for signed in times[skipped..].iter().take(witnesses) {
             let Some(signer) = signed.verify_with(&committee, root.as_ref()) else {
@@ -290,9 +312,8 @@ impl TimePoller {
             {
                 *lowest = signed.time_ms.min(*lowest);
             }
-            if known.is_none() && (self.rounds > 1 || self.is_protracted) {
-                self.next_source = 0;
-                self.padding = Padding::default();
+            if known.is_none() {
+                (self.next_source, self.padding.1) = (0, self.padding.0);
             }
             *known = Some(TimeFloor { time_ms: signed.time_ms, uptime_ms })
                 .filter(|it| it.is_above(*known))

@@ -10,6 +10,7 @@ use alloc::boxed::Box;
 use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
+use gridsum_protocol::custody::Outlook;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::ticket::TicketKey;
@@ -173,6 +174,11 @@ impl Transmission {
         self.relayed.as_ref().is_some_and(|(_, it)| it.direct().holders().len() >= witnesses)
     }
 
+    /// What operators have said beside their custody, each once.
+    pub fn outlooks(&self) -> &[Outlook] {
+        self.relayed.as_ref().map_or(&[], |(_, it)| &it.direct().outlooks)
+    }
+
     /// Only the operators can refuse a report. What a gateway says may be a lie, or forged.
     pub fn is_refused(&self) -> bool {
         self.relayed.as_ref().is_some_and(|(_, exchange)| exchange.poll_timeout().is_none())
@@ -182,8 +188,10 @@ impl Transmission {
         self.is_refused() || self.next_step(network).is_none() || now >= self.deadline(network)
     }
 
-    pub fn poll_timeout(&self, network: &Network) -> UnixMs {
+    /// When it has something to do, if no datagram may leave before `opens`.
+    pub fn poll_timeout(&self, network: &Network, opens: UnixMs) -> UnixMs {
         self.next_step(network)
+            .map(|due| due.max(opens))
             .filter(|_| !self.is_refused())
             .unwrap_or(self.began)
             .min(self.deadline(network))

@@ -31,7 +31,7 @@ const RECEIPT_BYTES: u32 = 1_100;
 /// short notice.
 const QUIET_BYTES: u32 = 20_000;
 /// The quiet time begins this long after the cutoff, when the totals are out, and ends this long before the next close.
-const QUIET_MARGIN_MS: u64 = 5_000;
+pub(crate) const QUIET_MARGIN_MS: u64 = 5_000;
 
 /// What an installer knows of a meter's link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,8 +15,9 @@ mod via_gateway;
 
 pub use direct::Direct;
 pub use link::SharedLink;
-pub(crate) use link::quiet_ms;
+pub(crate) use link::{QUIET_MARGIN_MS, quiet_ms};
 pub use relayed::Relayed;
+pub(crate) use timer::jitter;
 pub use timer::{counter_at, head_start_ms};
 pub use via_gateway::ViaGateway;
 

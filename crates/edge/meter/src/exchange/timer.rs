@@ -167,7 +167,7 @@ impl Timer {
 
 /// A pseudorandom time from 0 up to `most`.
 #[inline(never)]
-pub(super) fn jitter(most: u64, jitter_seed: u32) -> u64 {
+pub(crate) fn jitter(most: u64, jitter_seed: u32) -> u64 {
     (most.min(u32::MAX.into()) * u64::from(jitter_seed.wrapping_mul(0x9e37_79b9))) >> u32::BITS
 }
 

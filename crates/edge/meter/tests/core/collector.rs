@@ -73,18 +73,18 @@ enum Step {
     Response(Vec<u8>),
 }
 
-struct Home {
-    device: Device<Flash>,
-    flash: Flash,
+pub struct Home {
+    pub device: Device<Flash>,
+    pub flash: Flash,
     is_off: bool,
     stays_until: Option<UnixMs>,
-    secret: [u8; 32],
+    pub secret: [u8; 32],
     dealers: BTreeMap<u32, Dealer>,
-    counted: BTreeSet<Interval>,
-    alarm: UnixMs,
+    pub counted: BTreeSet<Interval>,
+    pub alarm: UnixMs,
 }
 
-fn config(secret: [u8; 32]) -> Config {
+pub fn config(secret: [u8; 32]) -> Config {
     Config::new(7, Class::Household, MeterSecret::from_bytes(secret))
 }
 
@@ -100,7 +100,7 @@ fn boot(
 }
 
 impl Home {
-    fn new(world: &World, link: Option<SharedLink>, rng: &mut StdRng) -> Self {
+    pub fn new(world: &World, link: Option<SharedLink>, rng: &mut StdRng) -> Self {
         let (secret, mut flash) = (rng.random(), Flash::default());
         Meter::format(&mut flash, &config(secret), None).unwrap();
         let device = boot(world, &flash, secret, link, rng);
@@ -117,7 +117,7 @@ impl Home {
     }
 
     /// What an honest operator says to it.
-    fn answer(&mut self, world: &World, port: u16, now: UnixMs, request: &Request) -> Response {
+    pub fn answer(&mut self, world: &World, port: u16, now: UnixMs, request: &Request) -> Response {
         let (subject, counter, report, wants_note) = match request {
             Request::Relay(it) => (it.subject, it.credential.counter, it.report.as_ref(), it.wants_note),
             Request::Report(it, report) => (report.into(), it.counter, Some(report), false),

@@ -535,7 +535,6 @@ fn a_lost_outbox_does_not_end_that_doubt() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: presumed-link-delays-receipts")]
 fn after_a_stall_an_untold_meter_has_all_its_receipts_within_a_minute() {
     let mut life = Life::new(ROUTES[0]);
     life.run(close(6) + 400_000, |it| is_for_time(&it).then_some((0, it.honest)));
@@ -546,7 +545,7 @@ fn after_a_stall_an_untold_meter_has_all_its_receipts_within_a_minute() {
         honest(it)
     });
     assert!(answered.len() >= 4, "{answered:?}");
-    assert!(answered[3] - answered[0] <= 60_000, "known issue: presumed-link-delays-receipts");
+    assert!(answered[3] - answered[0] <= 60_000, "{answered:?}");
 }
 
 /// A firewall keeps it from the operators.

@@ -340,6 +340,22 @@ fn a_near_gateway_does_not_outrun_operators_on_a_slow_link() {
     assert_eq!([2_500, 5_000, 7_000].map(is_outrun_by_a_rival), [false; 3]);
 }
 
+/// The short questions are answered at once, and only the pieces are slow.
+#[test]
+fn nor_does_it_on_a_narrow_link() {
+    for piece_ms in [7_000, 15_000] {
+        let (mut link, mut rival) = (behind_with_both_routes(1), beside_a_rival(&[11], &[]));
+        link.device.send_only(20);
+        link.device.meter().post(link.now, 20, 420).unwrap();
+        link.run(close(24), &mut |port, request, response| match request {
+            _ if port == 11 => rival(port, request, response),
+            Request::Handover(wanted) if wanted.bytes > 0 => Some((piece_ms, response)),
+            _ => Some((50, response)),
+        });
+        assert_eq!(link.device.meter().committee_at(24).terms().epoch, 1, "{piece_ms} ms");
+    }
+}
+
 /// For one round, they cannot be told from operators that are gone.
 ///
 /// Pins a limit: journal/bugs/bug-rival-handover-on-the-only-route.md.
@@ -545,10 +561,9 @@ fn two_slow_liars_do_not_make_a_meter_late_that_has_little_time_to_spare() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: liars-first-turns")]
 fn nor_one_whose_link_is_slower_still() {
     assert!(is_on_time_beside(500, 500));
-    assert!(is_on_time_beside(1_900, 500), "known issue: liars-first-turns");
+    assert!(is_on_time_beside(1_900, 500));
 }
 
 /// The gateway and two liars are near, and serve their rival at once. A piece from the others takes seven seconds.
@@ -731,13 +746,15 @@ fn on_a_slow_link_sources_that_have_failed_do_not_pass_for_the_quickest() {
     assert_eq!(starts_taken_at_the_third_handover(&[1], 20_000), [0u8; 0]);
 }
 
-/// The liars' quick answers keep the timeouts short, so that for one round no honest operator is heard.
-///
-/// Pins a limit: journal/bugs/bug-rival-handover-on-the-only-route.md.
 #[test]
-fn such_a_gateway_and_two_near_liars_outrun_operators_only_on_a_slow_link() {
-    assert!(starts_taken_at_the_third_handover(&[1, 2], 1_000).is_empty());
-    assert!(!starts_taken_at_the_third_handover(&[1, 2], 7_000).is_empty());
+fn nor_do_such_a_gateway_and_two_near_liars_outrun_operators_there() {
+    for round_trip_ms in [1_000, 7_000, 40_000] {
+        assert_eq!(
+            starts_taken_at_the_third_handover(&[1, 2], round_trip_ms),
+            [0u8; 0],
+            "{round_trip_ms} ms"
+        );
+    }
 }
 
 /// Whether a meter that has missed a rotation follows it within four hours. It takes its readings by its clock.

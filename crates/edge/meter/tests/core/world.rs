@@ -14,6 +14,7 @@ use gridsum_protocol::keys::Endorsement;
 use gridsum_protocol::receipt::{JoinedAcks, Receipt};
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
+use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::signed_time::{Challenge, Nonces, SignedTime};
 use gridsum_protocol::totals::{SignedSummary, Summary};
 use gridsum_protocol::{Hash, Interval, Operator, Threshold, UnixMs};
@@ -54,7 +55,16 @@ impl World {
     /// Interval `k` starts at `k * interval_ms`.
     pub fn with_interval(interval_ms: u64) -> Self {
         let mut first = rehearsal(0);
-        first.terms.schedule = gridsum_protocol::schedule::Schedule::new(interval_ms, interval_ms, 20_000);
+        first.terms.schedule = Schedule::new(interval_ms, interval_ms, 20_000);
+        Self::from_first(first)
+    }
+
+    /// Interval `k` closes at `k * interval_ms`.
+    #[allow(dead_code, reason = "only the core's tests use it")]
+    pub fn with_timetable((interval_ms, window_ms, cutoff_ms): (u64, u64, u64), notice: Interval) -> Self {
+        let mut first = rehearsal(0);
+        first.terms.schedule = Schedule { first_close_ms: 0, interval_ms, cutoff_ms, window_ms };
+        first.terms.notice_intervals = notice;
         Self::from_first(first)
     }
 
@@ -115,7 +125,7 @@ impl World {
         let (old, mut next) = (self.epochs.last().unwrap(), rehearsal(self.epochs.len() as u64));
         let (epoch, committee) = (old.terms.epoch, old.terms.fingerprint());
         (next.terms.epoch, next.terms.previous) = (epoch + 1, committee);
-        next.terms.schedule = old.terms.schedule;
+        (next.terms.schedule, next.terms.notice_intervals) = (old.terms.schedule, old.terms.notice_intervals);
         (next.terms.utility, next.utility) = (old.terms.utility, old.utility.clone());
         let (place, file) = (Place { sequence: 0, previous: committee }, next.sign().unwrap().file().clone());
         let amendment = amend(place, file.clone());
@@ -138,7 +148,8 @@ impl World {
 
     /// What an operator or a gateway says of the time.
     pub fn times(&self, server: u16, true_ms: UnixMs) -> Response {
-        let epoch = self.committee_chain.committee_at(true_ms / INTERVAL_MS).terms().epoch;
+        let interval = self.trusted().schedule().last_closed(true_ms).unwrap_or(0);
+        let epoch = self.committee_chain.committee_at(interval).terms().epoch;
         let signers = if server <= 7 { server..=server } else { 5..=7 };
         Response::Times(signers.map(|operator| self.signed_time(epoch, operator, true_ms)).collect())
     }

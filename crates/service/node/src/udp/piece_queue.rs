@@ -26,7 +26,7 @@ impl PieceQueue {
         let sender = sender(&request.from);
         let is_whole = match request.wanted {
             Public::Piece(wanted) => wanted.bytes == PIECE_BYTES_MAX,
-            Public::Time { is_whole } | Public::FreshTime { is_whole, .. } => is_whole,
+            Public::Time { is_whole, .. } | Public::FreshTime { is_whole, .. } => is_whole,
         };
         let is_first = !self.senders.contains_key(&sender);
         let quarters = 1 + usize::from(is_first) + 2 * usize::from(is_whole);

@@ -26,20 +26,24 @@ impl<E: Runtime> Worker<E> {
         let mut fresh = self.ingress.fresh_times(&nonces).map(Response::FreshTimes);
         let answers = requests.iter().filter_map(|it| match *it {
             Public::Piece(wanted) => Some(self.membership.piece(wanted)),
-            Public::Time { is_whole } => Some(Response::Times(self.signed_times(is_whole))),
+            Public::Time { room_bytes, .. } => {
+                Some(Response::Times(self.signed_times(room_bytes / SignedTime::BYTES)))
+            }
             Public::FreshTime { .. } => fresh.next(),
         });
         answers.collect()
     }
 
-    /// The answer to a meter's request for the time: this operator's own, and the latest of `f` others if the request
-    /// `is_whole`, and so has room for them.
-    pub fn signed_times(&self, is_whole: bool) -> Vec<SignedTime> {
+    /// The answer to a meter's request for the time: this operator's own, and the latest of `f` others as far as the request has
+    /// `room` for times.
+    pub fn signed_times(&self, room: usize) -> Vec<SignedTime> {
         let mut times = vec![self.ingress.signed_time()];
-        if is_whole {
+        if room > 1 {
             let (now, mut chosen) = (self.services.monotonic_ms(), self.peer_times.0.lock());
             chosen.take_if(|(since, _)| now.abs_diff(*since) >= CHOICE_MS);
-            times.extend(&chosen.get_or_insert_with(|| (now, self.choose_peer_times(now))).1);
+            times.extend(
+                chosen.get_or_insert_with(|| (now, self.choose_peer_times(now))).1.iter().take(room - 1),
+            );
         }
         times
     }

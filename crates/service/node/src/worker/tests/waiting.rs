@@ -1081,8 +1081,8 @@ fn a_worker_passes_on_enough_of_its_peers_times_for_a_meter_that_hears_nobody_el
             }
             site.wait(1_000).await;
             let own = site.worker.ingress.signed_time();
-            assert_eq!(site.worker.signed_times(true), [own, true_time]);
-            assert_eq!(site.worker.signed_times(false), [own]);
+            assert_eq!(site.worker.signed_times(3), [own, true_time]);
+            assert_eq!(site.worker.signed_times(1), [own]);
         }
     });
 }

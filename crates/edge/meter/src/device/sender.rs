@@ -1,0 +1,217 @@
+//! Decides which of a device's activities may use the link. Every datagram leaves through here.
+//!
+//! | what | when |
+//! |---|---|
+//! | the live reading and its receipt | when its exchange says |
+//! | the time or a handover that such a reading waits for, and the search after a boot | at once |
+//! | the next reading's time, handovers, statements and old receipts, in this order | when the [budget](super::budget) allows |
+
+use super::budget::{Opens, Share};
+use super::transmission::Transmission;
+use super::{Device, STORAGE_RETRY_MS, SendPolicy, Transmit, is_in_time};
+use crate::exchange::jitter;
+use crate::{Error, Storage};
+use gridsum_protocol::{Interval, UnixMs};
+
+/// A reading that is held up for longer than this leaves in the first half of the time that is then left, less the margin.
+const HELD_UP_MS: u64 = 1_000;
+const NEW_MOMENT_MARGIN_MS: u64 = 6_000;
+
+impl<S: Storage> Device<S> {
+    /// When to call [`Self::poll_transmit`] next. It may be in the past.
+    pub fn poll_timeout(&self) -> UnixMs {
+        let opens = self.opens();
+        let transmission = self.transmission.as_ref().map(|it| {
+            it.poll_timeout(&self.network, if self.is_old(it.interval()) { opens.paid } else { 0 })
+        });
+        let replaced = self.replaced.iter().map(|it| it.poll_timeout(&self.network, 0).min(it.cutoff()));
+        // What lacks the time needs a call when it falls due, and then no more until the time comes or patience ends.
+        let is_noted = |interval, due| {
+            due <= self.now
+                && self.undated.is_some_and(|(it, _)| interval <= it)
+                && self.meter.lacks_time(interval)
+        };
+        let time = match self.time_poller.is_busy() {
+            true => Some(self.time_poller.poll_timeout(self.time_opens(opens))),
+            false => self.time_wanted_from(),
+        };
+        let handover = match self.may_need_handover() && !self.handover_poller.is_urgent {
+            true => 0,
+            false => self.handover_poller.poll_timeout(self.handover_opens(opens).unwrap_or(0)),
+        };
+        self.candidates()
+            .filter(|&(interval, due)| !is_noted(interval, due))
+            .map(|(interval, due)| due.max(self.opens_for(interval)))
+            .chain(self.undated.map(|(_, since)| since.saturating_add(self.network.patience_ms)))
+            .chain(time)
+            .chain(transmission)
+            .chain(replaced)
+            .chain(self.meter.sample_deadline)
+            .chain(self.billing_client.poll_timeout(if self.billing_client.is_hasty {
+                0
+            } else {
+                opens.paid
+            }))
+            .fold(handover.min(self.standby_timeout(self.time_opens(opens))), UnixMs::min)
+    }
+
+    /// The next datagram that may leave. It makes a report instead, if one is due.
+    pub(super) fn next_datagram(&mut self, now: UnixMs) -> Result<Option<Transmit>, Error> {
+        let opens = self.opens();
+        if let Some(request) = self.ask_for_time(now, self.time_opens(opens)) {
+            // For a reading that waits, the answer shows a missed handover as well.
+            self.handover_poller.is_eager &= self.time_poller.deadline.is_none();
+            return Ok(Some(self.pay_unless(self.time_poller.deadline.is_some(), request)));
+        }
+        let time_opens = self.time_opens(opens);
+        let Self { standby, meter, network, tokens, .. } = self;
+        if let Some(request) = standby.ask_for_time((now, time_opens), meter, network, tokens) {
+            return Ok(Some(self.pay_unless(self.standby.time_poller.deadline.is_some(), request)));
+        }
+        self.begin_stay_after_failure();
+        self.handover_poller.set_urgent(self.may_need_handover());
+        let handover_opens = self.handover_opens(opens);
+        let pace = (handover_opens.is_none_or(|it| it <= now), handover_opens.is_none());
+        if let Some(request) =
+            self.handover_poller.poll_transmit(now, pace, &self.meter, &self.network, &mut self.tokens)
+        {
+            return Ok(Some(self.pay_unless(handover_opens.is_none(), request)));
+        }
+        // Where the cutoff is longer than an interval, a report that can still count leaves before the next replaces it.
+        for transmission in self.replaced.iter_mut().chain(&mut self.transmission) {
+            if is_in_time(&self.meter, now, transmission.interval())
+                && let Some(transmit) = transmission.poll_transmit(now, &self.network, &mut self.tokens)
+            {
+                return Ok(Some(transmit));
+            }
+        }
+        if let Some(transmit) = self.poll_standby(now) {
+            return Ok(Some(transmit));
+        }
+        self.draw_new_moment(now);
+        if self.make_second_report(now)? || self.make_report(now)? {
+            self.making_ms = None;
+            return Ok(None);
+        }
+        let (is_open, is_hasty) = (opens.paid <= now, self.billing_client.is_hasty);
+        let Self { billing_client, meter, network, tokens, .. } = self;
+        if meter.bills()
+            && let Some(request) =
+                billing_client.poll_transmit(now, is_open || is_hasty, meter, network, tokens)?
+        {
+            return Ok(Some(self.pay_unless(is_hasty, request)));
+        }
+        let is_old = self.transmission.as_ref().is_some_and(|it| self.is_old(it.interval()));
+        let transmission = self.transmission.as_mut().filter(|_| is_open || !is_old);
+        let request = transmission.and_then(|it| it.poll_transmit(now, &self.network, &mut self.tokens));
+        Ok(request.map(|it| self.pay_unless(!is_old, it)))
+    }
+
+    /// When to begin to ask for the time, if the next reading would otherwise have to wait for it.
+    pub(super) fn time_wanted_from(&self) -> Option<UnixMs> {
+        self.meter.time_wanted_from(self.now, self.network.is_tight(self.meter.schedule()))
+    }
+
+    /// No report is made for this reading before this time, even if it is due.
+    #[inline(never)]
+    pub(super) fn earliest(&self, interval: Interval) -> UnixMs {
+        self.storage_retry.max(if interval == self.new_moment.0 { self.new_moment.1 } else { 0 })
+    }
+
+    /// When the budget lets this reading's first request leave. One that lacks the time needs that first.
+    #[inline(never)]
+    pub(super) fn opens_for(&self, interval: Interval) -> UnixMs {
+        if self.is_old(interval) && !self.meter.lacks_time(interval) { self.opens().paid } else { 0 }
+    }
+
+    /// Makes the report that is due, and returns whether there was one.
+    fn make_report(&mut self, now: UnixMs) -> Result<bool, Error> {
+        let Some(interval) = self.next_reading(now) else { return Ok(false) };
+        let is_repeat = self.is_repeat(interval);
+        if !is_repeat {
+            self.replace_transmission(now);
+        }
+        if self.policy != SendPolicy::Agenda {
+            self.policy = SendPolicy::Nothing;
+        }
+        let is_in_time = is_in_time(&self.meter, now, interval);
+        let posted = self.meter.report(interval).inspect_err(|error| match error {
+            Error::Storage if is_in_time => self.storage_retry = now + STORAGE_RETRY_MS,
+            _ => self.meter.defer(now, interval),
+        })?;
+        let transmission = Transmission::new(self.meter.committee_at(interval).clone(), posted, now);
+        match is_repeat {
+            true => self.keep_replaced(transmission),
+            false => self.transmission = Some(transmission),
+        }
+        self.standby.note_report(interval, now, &self.network);
+        Ok(true)
+    }
+
+    /// What holds one meter up past its moment, such as a power cut, lets all of its neighbours go at the same time.
+    fn draw_new_moment(&mut self, now: UnixMs) {
+        if let Some(interval) = self.held_up.take_if(|it| !self.meter.lacks_time(*it))
+            && self.meter.turn(interval) + HELD_UP_MS < now
+        {
+            let schedule = self.meter.committee_at(interval).schedule();
+            let most_ms =
+                (schedule.cutoff(interval).saturating_sub(now) / 2).saturating_sub(NEW_MOMENT_MARGIN_MS);
+            let random = u32::from_le_bytes(self.tokens.draw());
+            self.new_moment = (interval, now + jitter(most_ms.min(schedule.window_ms), random));
+        }
+    }
+
+    /// Whether a reading can no longer count, a newer interval has closed, and no driver waits for its answer.
+    #[inline(never)]
+    fn is_old(&self, interval: Interval) -> bool {
+        self.policy == SendPolicy::Agenda
+            && !is_in_time(&self.meter, self.now, interval)
+            && self.meter.schedule().close(interval.saturating_add(1)) <= self.now
+    }
+
+    fn may_need_handover(&self) -> bool {
+        self.now < self.handover_needed_by
+    }
+
+    /// If the time does not come at the first tries, a missed handover may be the cause. So the search for one goes first.
+    fn time_opens(&self, opens: Opens) -> Opens {
+        Opens {
+            paid: if self.handover_poller.is_busy() && !self.awaits_stay() {
+                UnixMs::MAX
+            } else {
+                opens.paid
+            },
+            ..opens
+        }
+    }
+
+    /// When the search for a handover may send, or `None` if it is in haste.
+    #[inline(never)]
+    fn handover_opens(&self, opens: Opens) -> Option<UnixMs> {
+        let is_tight = self.network.is_tight(self.meter.schedule());
+        match self.policy {
+            _ if self.handover_poller.is_hasty(is_tight, self.meter.newest().threshold().witnesses()) => None,
+            SendPolicy::Agenda => Some(opens.paid),
+            // Its driver ends with the reading, and would cut the search short.
+            _ if self.awaits_stay() => Some(UnixMs::MAX),
+            _ => is_tight.then_some(opens.paid),
+        }
+    }
+
+    #[inline(never)]
+    fn opens(&self) -> Opens {
+        self.budget.opens(self.now, &self.share())
+    }
+
+    #[inline(never)]
+    fn pay_unless(&mut self, is_exempt: bool, request: Transmit) -> Transmit {
+        if !is_exempt {
+            self.budget.pay(self.now, &self.share(), &request.datagram);
+        }
+        request
+    }
+
+    fn share(&self) -> Share {
+        Share::new(self.meter.schedule(), &self.network)
+    }
+}

@@ -1,0 +1,56 @@
+# One sender, and one budget
+
+**Current.** [The manual](../docs/meters.md#when-a-meter-sends) has the waits in one table.
+
+**Problem.** A meter's requests for the time, for handovers, for old receipts and for statements each had timers of their own, and nobody was in charge of the sum. With cc2582cd, half a fleet that returned with its older readings lost 1.7% of that interval's. On a cell of 37.5 kbit/s, the time and questions took three quarters of the link, and each interval lost more than the last.
+
+**Choice.** Every datagram leaves through `device/sender.rs`. The live reading never waits, nor does the time or the handover that it needs. All else leaves in the quiet time, one request at a time, and pays from `device/budget.rs`. [The review of the first design](../experiments/bounded-exchange/review.md) drew this up.
+
+## The budget
+
+A request pays for itself and for an answer of its own length, since no answer is longer. The account is kept on a clock that runs only in the quiet time. These parts depart from the review, and an internal review of the code upheld them.
+
+| the review said | built | why |
+|---|---|---|
+| The last receipt waits behind handovers. | The newest interval's exchange is never held. The budget leaves room for it. | A piece is three intervals' budget on a cell, and receipts are promised sooner. |
+| 70% of the link | That, or what a gateway's receipts leave of 90%. Through relays, the quiet time begins after the receipts. | At a flat 70%, receipts came after their meters had moved on. Each then cost 900 bytes more as an old reading. |
+| Silence halves the share. | A meter that knows of no link gets 1.5 times the price back for an answer within a second. | The fullest link buys one old receipt in 43 s, and the promise is all in 60. A queue or a loss of a third ends the refunds. |
+| One order for all. | The first tries for the next reading's time may borrow. Later ones wait behind a search for a handover. | Without credit, meters asked in the window. With strict priority, a time that could never verify starved the handover that would have mended it. |
+| A returning meter takes only a note. | It draws a new moment, and asks for its receipt. | The note was not needed on 5,000 bytes a meter, and it delays the receipt. |
+| | The search after a boot does not wait, unless the link is known to be tight. | A meter that is twelve rotations behind has no time to lose. It asks three operators, and not seven. |
+
+## Traffic that went
+
+| | before | now |
+|---|---|---|
+| the time, through relays | 3 to 7 requests | One. An operator adds its peers' times whenever they fit. |
+| the time, in a backlog | asked for | The third latest second in the tags of custody raises the floor. |
+| the time, with `gridsum_declare_drift` | every third interval | every hundredth |
+| the time, after a handover | asked for again | It is kept, as far as the old keys would still be believed. |
+| the routine question | every 45 minutes | not while five tags have no news |
+| a handover, through relays | 23 kB | about 9 |
+
+**Set bits start nothing.** The design had three of them start a search. But then a whole fleet learns of a handover in one interval, and tags come only in a backlog. So news only lets the routine question go ahead, at the meter's own phase.
+
+**A declared drift only dates readings.** It is carried from one word of the operators, for a day at most. The floor that releases withdrawn readings keeps its 32nd, so a false declaration's error cannot grow. Linux declares none, since whoever sets its clock can slew its uptime too.
+
+## The search for a handover
+
+Ten files had patched one search that gave each source a turn in a fixed order. It now asks its short questions side by side, and an answer counts however late it comes. That removed the estimate of the round trip, the roll call, the spells of refusals, the rests and the rule for padding.
+
+- **One fetch.** Honest sources have the same bytes up to the adoption, which comes last and signs the rest. So each further witness serves the last 604 bytes, and the meter verifies the splice. Digests would have saved another 2 kB, but needed a new request, which the nodes of cc2582cd lack.
+- **Turns** go to the source that has cost the least, with waits counted by their square. A slow liar gets about one.
+- **A gateway stands alone** once silent operators have been asked four times in 30 s, each that said yes has had a turn with the longest timeouts, and it has made its offer again.
+- **Haste ends** when three turns have run out on a tight link, or nine on any other. Without that, meters that all needed a hidden handover filled each window with pieces, and 19 of 80 still lost readings 14 intervals later.
+
+## What went wrong
+
+| | found by |
+|---|---|
+| A meter adopted a handover 7 s before a close, dropped its floor, and lost that reading. Hence the floor is now kept. | `nor_does_one_that_has_that_room_by_a_late_cutoff` |
+| A round of requests for the time that only waited for the budget passed for one that had failed. It began one search after another, and those starved it for ten intervals. | `a_thin_link_loses_no_reading_to_a_handover…` |
+| The first three requests for the time in each window were padded, in case of a flood. When a backhaul returned, 46 to 84% of the readings were lost. Now every fourth is. | `bad_day.rs` |
+| On a narrow link, operators that had said yes ran out of their short turns, and a gateway's rival was followed. | an internal review; now `nor_does_it_on_a_narrow_link` |
+| Refunds would have sped meters up in the window, where a timetable has no quiet time. | an internal review |
+
+One test changed, and an internal review checked it. It had pinned that a gateway with retired keys and two near liars win at a round trip of 7 s. They no longer do, so it asserts that. Two other pins of [that limit](bugs/bug-rival-handover-on-the-only-route.md) stand.
