@@ -189,7 +189,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md): datagrams that outgrow a paused node's socket are lost.
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
-- [presumed-link-delays-receipts](bug-presumed-link-delays-receipts.md): a presumed link delays receipts.
 - [unmarked-late-upload](bug-unmarked-late-upload.md): a node that stood still counts a late upload that does not say so.
 - [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 
@@ -259,6 +258,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-tokens-are-lost](bug-piped-tokens-are-lost.md): a gateway lost the tokens that came through a pipe.
 - [plain-gateway-drops-parcel-file](bug-plain-gateway-drops-parcel-file.md): a gateway without a mesh's settings dropped the parcels that it had taken over.
+- [presumed-link-delays-receipts](bug-presumed-link-delays-receipts.md): a presumed link delays receipts.
 - [private-lists-give-no-rejection](bug-private-lists-give-no-rejection.md): with private lists, a change of any row took the late rejection from every meter.
 - [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
 - [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
@@ -536,8 +536,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [announced-file-loses-readings](bug-announced-file-loses-readings.md): a meter that is given a ceremony's new committee file too soon loses its readings.
-- [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
-- [liars-first-turns](bug-liars-first-turns.md): a meter that has little time to spare for catching up loses it to the liars' first turns.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md): one newcomer can keep its handover waiting.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md): six operators cannot renew the keys without the seventh.
 
@@ -547,6 +545,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
+- [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
 - [card-stops-gateways](bug-card-stops-gateways.md): one character in a card stopped every gateway.
 - [ceremony-forgets-options](bug-ceremony-forgets-options.md): the ceremony is given a certificate and a register, and tells the node of neither.
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
@@ -569,6 +568,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [late-first-reading-never-answered](bug-late-first-reading-never-answered.md): a new meter's reading from before its committee took over gets no answer.
 - [leaver-outlasts-its-secrets](bug-leaver-outlasts-its-secrets.md): an operator that had left was still a peer once the old secrets were gone.
 - [liar-spoils-next-authority](bug-liar-spoils-next-authority.md): a liar's part of the file of authorities could hide its neighbour's.
+- [liars-first-turns](bug-liars-first-turns.md): a meter that has little time to spare for catching up loses it to the liars' first turns.
 - [liars-slow-catching-up](bug-liars-slow-catching-up.md): two liars made a meter late that had slept through many rotations.
 - [missed-handover-keeps-old-cutoff](bug-missed-handover-keeps-old-cutoff.md): nodes that missed a longer cutoff dropped reports.
 - [mixed-authorities](bug-mixed-authorities.md): the file of authorities cut off public certificates.
