@@ -48,7 +48,7 @@ A wrong guess: that a second question from one relay could get its notice beside
 
 ## The meter
 
-A meter that knows of no shared link asks for custody. Its turns are not replaced: **each tag stands for its operator's answer to a probe.** One that states 2 s or more says to wait 3 s and one and a half times that, and three such make the meter wait, as three notices did.
+A meter that knows of no shared link asks for custody. Its turns are not replaced: **each tag stands for its operator's answer to a probe.** One that states 2 s or more says to wait 8 s and one and a half times that, and three such make the meter wait, as three notices did.
 With five tags it sends no copy or probe, and its polls are parked. Under three, nothing changes, so the probes and the last resort that the review demanded are the old ones. Three operators are asked by half of the time whatever tags say, since a liar can show good tags and keep the receipt (M2). That costs two polls once a backlog passes some 16 s.
 
 **The padding nearly sank it.** Without room for the notes, they push the receipt out, and every meter in a backlog must poll. But padding fills a slow link that meters know nothing of. `meters_that_know_nothing_of_a_slow_and_lossy_link_do_not_fill_it` allows 1,400 envelopes for 1,000 readings, and none was lost in any row:
@@ -90,8 +90,7 @@ A release build is not overloaded by the same meters, and there **the gain has a
 | | new | new | 2.27 | 19, 54, 81 | 144 |
 | | new | new, again | 1.91 | 14, 32, 77 | 122 |
 
-The cause of the slower receipts was not found. The new liars are worse than the old: a meter that is shown five tags and no receipt waits out the stated backlog, and timed junk beside a notice or a cut group still pushes the receipt out.
-Two things are worth trying first. A meter in custody that meets one silence still gives way until the cutoff. And each of its parked polls is forwarded, even if another relay has sent the receipt.
+[The causes of the slower receipts](waits-in-custody.md) were found later. That entry has the present rules and figures, and the padding on fresh seeds.
 
 ## For whoever writes the meter's single sender
 
