@@ -30,6 +30,9 @@ One note replaces a notice and a list of holders, which saves some 80 bytes on a
 | 5. There, a meter without a holder sends a copy every 3.5 s in the last 25 s, and last chances leave a second sooner. With 1,314 bytes a meter, its last resort begins 6 s or more before the cutoff. | a round trip of 3 s and 5% loss, eight splits of 692 meters | 0.8 | 0 on 48 seeds |
 | 6. A thin link takes notes only if the quiet time has room for the receipts, or the time to the cutoff has none. | [a cutoff near the next close](bugs/bug-next-report-drops-receipt.md) | receipts hours late | in time |
 
+Rule 1 has a price. A short probe asks about any report of the meter, so while two devices share a number, one's report can pass for the other's. That was already so in partitions and on wide links.
+
+On links that are too full for any rule, from 60 to 110 kbit/s, rule 2 loses no more than probes do, and up to a seventh less.
 Rule 2 in the first half of the time lost 19 of a burst behind a deep queue, where silence is only the queue.
 The second part of rule 5 was added after `nor_does_any_split_with_room_for_three_copies` had lost one reading on one of its seeds. That case lost one in 24 seeds before this work, one in 96 with the other rules, and none in 96 with it, which is too few to tell them apart.
 

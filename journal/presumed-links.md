@@ -26,7 +26,7 @@ The timetable says how full a link can be: 900 bytes a meter in the window. A me
 | a search for a handover that a routine question began | in the quiet time, with rests |
 | any other search | at once, but in that way once 24 pieces are missing. A late piece counts as come, which tells a slow link from a full one. On a link that is known to be tight, only an urgent search hurries. |
 
-Reports need a sign, since notes make receipts late. The signs are a report that three operators do not hold after 10 s, a search for the time that needs a second round, and more failed turns for a handover than liars explain.
+Reports need a sign, since notes make receipts late. The signs are a report that three operators do not hold after 8 s, a search for the time that needs a second round, and more failed turns for a handover than liars explain.
 For the next 37 to 75 hours the meter *presumes* the link:
 
 - Old readings fetch their receipts one by one, in a quarter of it.

@@ -8,6 +8,8 @@
 
 **Fix.** On a thin link and before the cutoff, a meter that was told to wait asks with a probe of 76 bytes. It polls once the gateway says that the receipt is ready.
 
+An internal review found that those probes never gave way to the parcel, as two silent polls do. They now count as polls.
+
 **Cost.** One more round trip for a receipt whose first sending was lost.
 
-**Test.** `nor_after_a_burst_on_a_link_that_is_only_just_thin`, which was expected to fail.
+**Test.** `nor_after_a_burst_on_a_link_that_is_only_just_thin`, which was expected to fail, and `a_gateway_that_says_to_wait_and_then_falls_silent_gets_the_parcel_again_on_a_thin_link`.

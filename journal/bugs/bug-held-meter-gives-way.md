@@ -6,6 +6,15 @@
 
 **Cause.** With three holders and no acks, a report counts as held in a stall. Its meter then asks further operators only if its link has room, and 2,000 meters on 150 kbit/s have none.
 
-**Not fixed.** Two more requests from every held meter [would overfill that link](bug-held-meter-asks-no-other-relay.md) in a real stall, and so cost readings. [The planned link](../room-on-a-mesh.md) has that room.
+**Tried.** A held meter asks a third operator whether or not its link has room, with a short probe. The narrower forms pass the test below, but each turns this delay into lost readings. These are the means of 2,000 on 150 kbit/s, on four seeds:
+
+| who asks a third | a stall, two feign | three cut off, two dead | three cut off, two swallow |
+|---|--:|--:|--:|
+| none, as now | 0 | 0 | 0 |
+| every held meter | 69 | 76 | 333 |
+| one that has asked two | 0 | 16 | 87 |
+| one that has heard two | 0 | 14 | 87 |
+
+[The planned link](../room-on-a-mesh.md) has room for it.
 
 **Tests.** `and_two_that_show_three_holders` passes on the planned link. `also_on_a_link_of_the_older_plan` is expected to fail.

@@ -16,6 +16,8 @@
 | and all tries only in the last 4 s, which a bad path needs sooner | 1 |
 | instead, those that send in the last 50 s always take notes | 17 |
 
+With [the single sender](../one-sender.md), eight fleets lost 12 in all.
+
 **Cost.** By such a timetable, a meter on a wide link must poll for a receipt that a backlog has delayed.
 
 **Not built.** To presume the link from the start would make every other meter of such a deployment wait minutes for each receipt.

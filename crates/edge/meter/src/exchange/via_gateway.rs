@@ -128,9 +128,6 @@ impl ViaGateway {
             self.timer.due = self.timer.due.max(now.saturating_add(self.thin_timeout_ms(link, left_ms)));
         }
         let payload = match self.notice {
-            Some(Notice::Pending) if is_early && !self.is_doubted => {
-                Request::parcel_probe(&self.parcel.digest())
-            }
             // A poll is longer than the parcel, which draws the receipt too, and some paths drop it for that.
             Some(Notice::Pending) if !self.is_doubted && self.silent_polls == SILENT_POLLS_MAX => {
                 self.silent_polls = 0;
@@ -138,7 +135,10 @@ impl ViaGateway {
             }
             Some(Notice::Pending) if !self.is_doubted => {
                 self.silent_polls += 1;
-                Request::parcel_poll(&self.parcel.digest(), self.committee.threshold())
+                match is_early {
+                    true => Request::parcel_probe(&self.parcel.digest()),
+                    false => Request::parcel_poll(&self.parcel.digest(), self.committee.threshold()),
+                }
             }
             _ if is_probe => Request::parcel_probe(&self.parcel.digest()),
             _ => Request::parcel(&self.parcel),

@@ -235,6 +235,15 @@ fn a_parcel_that_the_gateway_lacks_is_sent_again_despite_a_deferral() {
 }
 
 #[test]
+fn a_gateway_that_says_to_wait_and_then_falls_silent_gets_the_parcel_again_on_a_thin_link() {
+    let world = World::new(7);
+    let mut meter = world.via_gateway(CLOSE).on_link(Some(SharedLink { kbit_s: 150, meters: 1_000 }));
+    let first = meter.poll_transmit(CLOSE).unwrap();
+    meter.handle(CLOSE, &hint(&first, Notice::Pending, 4_000));
+    assert!(Link::GOOD.run(&mut meter, CLOSE..CUTOFF, |_, _, _| None).counts().0 > 0);
+}
+
+#[test]
 fn a_receipt_that_was_not_ready_is_fetched_over_a_path_that_drops_polls_for_their_length() {
     let world = World::new(7);
     let (mut meter, mut gateway, mut dropped) = (world.via_gateway(CLOSE), Servers::new(&world, 3_000), 0);
