@@ -6,7 +6,7 @@
 
 **Cause.** After a boot a node has only its wall clock, and believes one that fits its disk. Four lanes that end early end admission for all.
 
-**Fix, for four.** Until its time is borne out, a node takes a cutoff to have passed only once four peers' clocks show so too. Four that are alike are only three peers to each other. It signs no time for meters while those are over 10 s behind. [The entry on clocks](../clocks.md#four-boots) has the options.
+**Fix, for four.** Until its time is borne out, a node takes a cutoff to have passed only once four peers' clocks show so too. Four that are alike are only three peers to each other. Once it has heard four, it signs no time for meters while they are over 10 s behind. Until then it signs its own, as before, since meters need a time from as few as three. [The entry on clocks](../clocks.md#four-boots) has the options.
 
 Seven real nodes had 60 real meters, intervals of 20 s and a cutoff of 15 s. Four booted with their clocks 60 s ahead, and stayed so. Each program ran once.
 
@@ -15,7 +15,7 @@ Seven real nodes had 60 real meters, intervals of 20 s and a cutoff of 15 s. Fou
 | cc2582cd | 0 of 120 | 0 of 60 | signed empty before the close |
 | now | 120 of 120 | 60 of 60 | 0.2 to 0.3 s after the true cutoff |
 
-The four still stamp reports by their own clocks. So a reading counts only if it reaches one of the other three, as all did here. Four clocks that are behind admit late readings, [as any slow clock does](../../docs/threat-model.md#being-counted-and-on-time).
+The four still stamp reports by their own clocks. So a reading is sure to count only if it reaches one of the other three, as all did here. One that reaches only the four is rejected as late, though it was on time. Four clocks that are behind admit late readings, [as any slow clock does](../../docs/threat-model.md#being-counted-and-on-time).
 
 **Why five are a limit.** They see the same as five with right clocks beside two liars, and must serve. An internal review upheld that.
 

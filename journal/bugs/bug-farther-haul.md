@@ -17,7 +17,7 @@ The simulator does not model TCP's window. At these distances a real connection 
 
 By argument, two seconds are at risk from about 29,000 meters in a slice. Beyond that, [shuttle](bug-shuttle.md) can pad its forks until each takes three round trips again. That was not run.
 
-**Cause.** Liars choose how much a needed operator must fetch before the totals: up to four branches, of 72 bytes for each meter of the slice. Every holder sends a copy, which fills a narrow link. Hoarded reports must be fetched first.
+**Cause.** Liars choose how much a needed operator must fetch before the totals: up to four branches, of 72 bytes for each meter of the slice, and at a lead of several workers [12 more for each of the fleet](bug-full-annex-refuses-district.md). Every holder sends a copy, which fills a narrow link. Hoarded reports must be fetched first.
 
 **Tried.** [Racing](bug-graft.md) every holder, and then overlapping its laps. [Keeping hidden branches from being decided](../heavy-seals.md) mended nothing, and was taken out.
 

@@ -20,6 +20,6 @@ Only the mark of a renamed district had needed the single batch, and nobody sets
 | Room only as far as three lanes' counts go | A register that differs could then stall an honest lane. |
 | **Further batches** | Chosen, at the cost below. |
 
-**Tests.** `nor_do_silent_meters_cost_a_total_there_if_the_registers_disown_more_than_a_lead_can_name` was the expected failure. Its meters are not enrolled, and so are no longer named at all. `nor_if_the_leads_name_them_in_several_batches_and_the_listed_ones_are_still_no_cover`, which is run by hand, has 440,000 that are.
+**Tests.** `nor_do_silent_meters_cost_a_total_there_if_the_registers_disown_more_than_a_lead_can_name` was the expected failure. Its meters are not enrolled, and so are no longer named at all. `nor_if_the_leads_name_them_in_several_batches_and_the_listed_ones_are_still_no_cover`, which is run by hand, has 440,000 that are, and passed. Its leads must ask for a second piece of the silent meters, so there the totals wait until the partition ends.
 
-**Cost.** With several workers, a liar can make leads fetch 12 more bytes for each meter of the fleet in a branch, beside 72 for each of the slice. That is a third more with two workers, and two thirds with four. It is never more than one worker would bear for that fleet, and it was not timed. The peer protocol is 13.
+**Cost.** With several workers, a liar can make leads fetch 12 more bytes for each meter of the fleet in a branch, beside 72 for each of the slice. That is a third more with two workers, two thirds with four, and 3.7 times as much with sixteen. It is never more than one worker would bear for that fleet, but it adds to [what a far operator must fetch](bug-farther-haul.md), and was not timed. The peer protocol is 13.
