@@ -40,7 +40,8 @@ A deferral of 36 bytes, with no payload, would add half to the slack. It was not
 | finding | what became of it |
 |---|---|
 | Tags should stay wherever they cost no reading. | At 563 bytes a meter they lost 0.4%, against 0.02%, and at 591 none. So the bound is 580, and not 606. |
-| The stretch spends the margin for meters' clocks. | If all are 3 s behind, 2.4% are lost, and at 10 s 8.9%. Without these changes it is 12% and 15%. |
+| The stretch spends the margin for meters' clocks. | If all are 3 s behind, 2.4% are lost, and at 10 s 8.9%. Without these changes it is 12% and 15%. A meter that is behind, and sends last, is late even if the link is emptier than it was told. |
+| A meter is told 37 kbit/s for 37.5, took that link for overloaded, and put its retries off. The lab lost 4%. | The short timeouts now hold wherever a parcel and a deferral without tags fit. |
 | A forged deferral is believed. | It is part of [a limit](bugs/bug-deferral-is-checked-once.md). |
 | A second route may start before the stretched parcel. | Nothing. A second route fills such a link whenever it starts, and the manual says to have none. |
 

@@ -51,7 +51,7 @@ So a connection that has brought no byte for 8 s more is left too, if a fresh on
 
 Our first commit treated a meter's parcel alike, though a gateway holds that until it has the receipt. The review read that in a stall every meter on HTTP would open connections and repeat itself. Such a request now draws one question, after 10 s, and only if the name has another address.
 
-Readers still take up to 30 s to leave a dead address. They have other operators to ask.
+The question is a `GET`, so a proxy that refuses that by itself passes for one with a server. Readers still take up to 30 s to leave a dead address. They have other operators to ask.
 
 ## Listening
 

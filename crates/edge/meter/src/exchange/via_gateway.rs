@@ -30,7 +30,9 @@ const DEFERRED_BYTES_MAX: u32 = 1_300;
 const PARCEL_BYTES: u32 = 444;
 /// A parcel and its deferral.
 const DEFERRED_READING_BYTES: u32 = 512;
-/// With what losses add.
+/// The same without tags.
+const BARE_READING_BYTES: u32 = 487;
+/// With tags, and what losses add.
 const TAGGED_READING_BYTES: u32 = 580;
 /// A parcel, its deferral without tags, and one check.
 const CHECKED_READING_BYTES: u32 = 606;
@@ -237,7 +239,7 @@ impl ViaGateway {
             (left_ms.unwrap_or(link.time_ms(DEFERRED_BYTES_MAX)), self.committee.schedule().cutoff_ms);
         let is_overloaded = left_ms.is_some() && !self.has_room(DEFERRED_READING_BYTES);
         let seed = jitter_seed(&self.parcel.id(), SERVER + 1) ^ self.timer.counter;
-        if left_ms.is_some() && self.is_full() && !is_overloaded {
+        if left_ms.is_some() && self.is_full() && self.has_room(BARE_READING_BYTES) {
             return FULL_TIMEOUT_MS + jitter(span_ms / 3, seed);
         }
         let used_ms = if is_overloaded { span_ms.min(cutoff_ms / 8) } else { span_ms };

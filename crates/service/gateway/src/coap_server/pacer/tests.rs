@@ -28,6 +28,8 @@ const CUTOFF_MS: u64 = 110_000;
 struct Trial {
     meters: u32,
     kbit_s: u32,
+    /// By how much the meters' setting is rounded down.
+    untold_kbit_s: u32,
     queue_ms: u64,
     /// The share of datagrams that are lost once they have taken the link, and how long the others then travel.
     loss: f64,
@@ -47,6 +49,7 @@ struct Trial {
 const USUAL: Trial = Trial {
     meters: 2_000,
     kbit_s: 100,
+    untold_kbit_s: 0,
     queue_ms: 2_000,
     loss: 0.0,
     delay_ms: 0,
@@ -80,8 +83,10 @@ impl Trial {
         }
         let committee = Arc::new(rehearsal.sign().unwrap());
         let dealer = Dealer::alone(1, Class::Household, MeterSecret::random(rng), &committee).unwrap();
-        let (link, mut timers) =
-            (Some(SharedLink { kbit_s: self.kbit_s, meters: self.meters }), BinaryHeap::new());
+        let (link, mut timers) = (
+            Some(SharedLink { kbit_s: self.kbit_s - self.untold_kbit_s, meters: self.meters }),
+            BinaryHeap::new(),
+        );
         let mut meters = Vec::from_iter((0..self.meters).map(|number| {
             let (parcel, at) =
                 (dealer.parcel(0, number.into()).unwrap(), CLOSE_MS + rng.random_range(0..self.window_ms));
@@ -245,8 +250,10 @@ fn a_gateway_that_forgets_its_parcels_gets_them_again_if_the_link_has_room() {
 #[test]
 fn a_lossy_cell_with_room_for_little_but_parcels_loses_under_one_in_200_on_average() {
     let cell = Trial { meters: 1_040, kbit_s: 39, loss: 0.02, delay_ms: 300, is_planned: true, ..USUAL };
-    let lost: u32 = (0..10).map(|seed| Trial { seed, ..cell }.play().lost).sum();
-    assert!(lost * 200 <= 10 * cell.meters, "{lost}");
+    for untold_kbit_s in [0, 1] {
+        let lost: u32 = (0..10).map(|seed| Trial { seed, untold_kbit_s, ..cell }.play().lost).sum();
+        assert!(lost * 200 <= 10 * cell.meters, "{lost}");
+    }
 }
 
 #[test]
