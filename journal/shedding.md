@@ -17,7 +17,7 @@ Seven nodes share one core, and get 60,000 readings every 16 s. A calm interval 
 A round is *crowded* while it competes with another's backlog: its cutoff has passed and another round has many reports to check or fetch, or it waits behind such a round whose cutoff has passed. A calm day has none.
 
 1. **A crowded round drops questions about reports that are still in its backlog,** if they came after the cutoff, or are the polls of a meter in custody. They get no notice, and are not parked. Reports and probes that are on time are served as ever.
-2. **Its checks yield while any round has much to answer,** which is 512 arrivals a second that were not dropped. Only a certified report's poll is relayed, so if other programs starve the checks, those arrivals end and the checks get their priority back.
+2. **Its checks yield while any round has much to answer,** which is 512 new reports or relayed questions a second. Only a certified report's poll is relayed, so if other programs starve the checks, those questions end and the checks get their priority back.
 
 A meter takes the silence for an operator that is away. It slows to a turn every 18 s, and the first turn after its certificate brings the receipt. Operators are its last route, so silence starts no other.
 There is no allowance, so a stranger has none to use up, and a dropped datagram spends neither the meter's counter nor its rate limit.
@@ -55,9 +55,9 @@ With intervals of 30 s, eight took 231 core-seconds at cc2582cd, and 252 with ru
 - **Nor is a burst all that checks must yield to.** In that run the receipts of certified reports took over 2.5 s, so each was asked for four to six times.
 - A node worked out its own link key, with a multiplication on the curve, for each forward and each answer. That was 3% of the core.
 
-An internal review read the design. It found that one report a second would have kept the checks at their low priority, hence the 512.
+An internal review read the design. It found that one report a second would have kept the checks at their low priority, hence the 512. A second read the code, which then counted uploads too. A gateway repeats those for as long as the checks take, so beside busy programs they would have stayed starved.
 
 ## What is left
 
 Where meters send without a break, or a liar keeps forwarding, a crowded round's checks stay at the low priority, and busy programs on the same cores can then hold them up.
-Dropped polls are still read, which took a tenth of the core with five intervals waiting. Only the meters can end that.
+Dropped polls are still read, which took a tenth of the core with five intervals waiting. Only the meters can end that. Uploads are not shed, and no overload was played through gateways.

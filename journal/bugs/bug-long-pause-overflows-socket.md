@@ -44,3 +44,6 @@ And that limit is the machine's, so to reach it would stop every other socket. A
 So on 8 cores and 8 GB a paused node keeps some 600,000 first copies, and not 100,000.
 
 **What is left has no fix that we know.** In a pause only the kernel runs, and its filter has neither keys nor memory, so a forgery or a hacked meter's flood takes a first copy's room. The review upheld that argument. But the loss breaks P10's own words, so the bug stays open, with `nor_do_repeats_that_pass_for_first_copies` as its expected failure.
+
+**The price of the room.** A flood that outruns a reader now puts up to 3 s before each first copy and the end of admission, where it put 0.4 s. It takes more datagrams than the link of the sizing table carries. To shrink the buffer while the reader is behind would drop first copies just after a pause.
+The tenth is each process's, so two large workers on one machine can reach `net.ipv4.udp_mem` together.

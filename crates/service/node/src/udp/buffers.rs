@@ -18,17 +18,24 @@ pub(super) async fn run(context: Context, firsts: Vec<Socket>, meters: impl Fn()
     let mut system = System::new();
     system.refresh_memory();
     let memory_bytes = system.cgroup_limits().map_or(system.total_memory(), |it| it.total_memory);
+    let mut has_warned = false;
     loop {
-        fit(&firsts, meters(), memory_bytes as usize);
+        if !fit(&firsts, meters(), memory_bytes as usize) && !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(
+                "the UDP sockets cannot keep every meter's report through a pause: run `sysctl -w net.core.rmem_max={}`",
+                SOCKET_BYTES_MAX / 2
+            );
+        }
         context.sleep(PERIOD).await;
     }
 }
 
-/// No buffer shrinks. The kernel doubles what it is asked for.
-pub(super) fn fit(firsts: &[Socket], meters: usize, memory_bytes: usize) {
+/// Returns whether the kernel granted enough. It doubles what it is asked for. No buffer shrinks.
+pub(super) fn fit(firsts: &[Socket], meters: usize, memory_bytes: usize) -> bool {
     let all = (meters * BYTES_PER_METER).min(memory_bytes / MEMORY_PARTS);
     let asked = (all / firsts.len()).min(SOCKET_BYTES_MAX) / 2;
     for socket in firsts.iter().filter(|it| it.receive_buffer_bytes() < asked) {
         let _ = socket.set_receive_buffer_bytes(asked);
     }
+    firsts.iter().all(|it| it.receive_buffer_bytes() >= asked)
 }

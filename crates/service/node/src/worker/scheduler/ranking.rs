@@ -27,7 +27,7 @@ pub(in crate::worker) struct Demand {
     pub is_late: bool,
     pub is_published: bool,
     pub meters: u64,
-    /// How many reports meters have brought, and whether many reports or questions have just come.
+    /// How many reports meters have brought, and whether many new ones, or relayed questions, have just come.
     pub admitted: u64,
     pub is_receiving: bool,
     /// Many reports wait to be checked.
