@@ -59,6 +59,13 @@ impl TimeFloor {
     }
 }
 
+/// The greatest value that so many operators' own reach. `value` gives each one's, by an index, if it has one.
+#[inline(never)]
+pub(crate) fn vouched(value: &dyn Fn(usize) -> Option<u64>, witnesses: usize) -> Option<u64> {
+    let values = || (0..u16::BITS as usize).filter_map(value);
+    values().filter(|&it| values().filter(|&other| other >= it).count() >= witnesses).max()
+}
+
 /// For how long the operators' signed times date a meter's readings, if no receipt tells it more.
 pub fn signed_time_lasts_ms(schedule: &Schedule) -> u64 {
     schedule.slack_ms().saturating_mul(DRIFT_PARTS)

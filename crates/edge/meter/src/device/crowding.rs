@@ -5,7 +5,7 @@
 //!
 //! Its readings then take notes, but only by a timetable whose fullest link could not carry their receipts before the cutoff.
 
-use super::{Device, SendPolicy};
+use super::Device;
 use crate::Storage;
 use crate::exchange::SharedLink;
 use gridsum_protocol::UnixMs;
@@ -43,7 +43,7 @@ impl<S: Storage> Device<S> {
     }
 
     fn link_to_spare(&self) -> Option<SharedLink> {
-        let is_presumed = self.policy == SendPolicy::Agenda && self.now < self.crowding.presumed_until;
+        let is_presumed = self.policy.is_agenda() && self.now < self.crowding.presumed_until;
         self.network.link_to_spare(self.meter.schedule(), !is_presumed)
     }
 }

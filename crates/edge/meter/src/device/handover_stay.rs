@@ -4,7 +4,7 @@
 //! one run in every few *stays* after its answer, and asks whether there is a handover. If there is, it waits for a random
 //! moment of the quiet time, and then makes the whole search without a rest.
 
-use super::{Device, SendPolicy};
+use super::Device;
 use crate::Storage;
 use crate::exchange::{SharedLink, quiet_ms};
 use gridsum_protocol::schedule::Schedule;
@@ -67,7 +67,7 @@ impl<S: Storage> Device<S> {
 
     /// Whether all but haste is left to a stay.
     pub(super) fn awaits_stay(&self) -> bool {
-        STAYS && self.policy != SendPolicy::Agenda && self.link_to_stay_on(self.meter.schedule()).is_some()
+        !self.policy.is_agenda() && self.link_to_stay_on(self.meter.schedule()).is_some()
     }
 
     /// The link and the length of its quiet time, if it is one on which runs stay.

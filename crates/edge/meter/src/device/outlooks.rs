@@ -3,7 +3,7 @@
 use super::handover_poller::HandoverPoller;
 use super::network::Network;
 use super::transmission::Transmission;
-use crate::time_floor::TimeFloor;
+use crate::time_floor::{TimeFloor, vouched};
 use crate::{Meter, Storage};
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::custody::Outlook;
@@ -17,12 +17,11 @@ pub(super) fn heed(
 ) {
     let (committee, outlooks) = (transmission.committee(), transmission.outlooks());
     let threshold = committee.threshold();
-    let seconds = || outlooks.iter().map(|it| it.second);
-    let is_vouched = |&second: &u8| seconds().filter(|&it| it >= second).count() >= threshold.witnesses();
-    let Some(second) = seconds().filter(is_vouched).max() else { return };
+    let seconds = |index: usize| Some(u64::from(outlooks.get(index)?.second));
+    let Some(second) = vouched(&seconds, threshold.witnesses()) else { return };
     // The tags may be old, so this never shows that a clock is ahead.
     let time_ms =
-        committee.schedule().opening(transmission.interval()).saturating_add(1_000 * u64::from(second));
+        committee.schedule().opening(transmission.interval()).saturating_add(1_000 * second);
     meter.raise_floor(committee, TimeFloor { time_ms, uptime_ms });
     let has_news = |it: &Outlook| it.is_handed_over || (it.is_announced && meter.announced().is_none());
     // Tags are for a report in time, so they are no older than its interval.

@@ -17,42 +17,54 @@ use gridsum_protocol::{Interval, UnixMs};
 const HELD_UP_MS: u64 = 1_000;
 const NEW_MOMENT_MARGIN_MS: u64 = 6_000;
 
+/// The earliest of some times. Comparing two takes a Cortex-M0 more flash than a call does.
+struct Earliest(UnixMs);
+
+impl Earliest {
+    #[inline(never)]
+    fn note(&mut self, time: UnixMs) {
+        self.0 = self.0.min(time);
+    }
+
+    #[inline(never)]
+    fn note_any(&mut self, time: Option<UnixMs>) {
+        self.note(time.unwrap_or(UnixMs::MAX));
+    }
+}
+
 impl<S: Storage> Device<S> {
     /// When to call [`Self::poll_transmit`] next. It may be in the past.
     pub fn poll_timeout(&self) -> UnixMs {
-        let opens = self.opens();
-        let transmission = self.transmission.as_ref().map(|it| {
-            it.poll_timeout(&self.network, if self.is_old(it.interval()) { opens.paid } else { 0 })
-        });
-        let replaced = self.replaced.iter().map(|it| it.poll_timeout(&self.network, 0).min(it.cutoff()));
-        // What lacks the time needs a call when it falls due, and then no more until the time comes or patience ends.
-        let is_noted = |interval, due| {
-            due <= self.now
+        let (opens, mut next) = (self.opens(), Earliest(UnixMs::MAX));
+        if let Some(it) = &self.transmission {
+            next.note(it.poll_timeout(&self.network, if self.is_old(it.interval()) { opens.paid } else { 0 }));
+        }
+        for it in self.replaced.iter().chain(&self.standby.transmissions) {
+            next.note(it.poll_timeout(&self.network, 0));
+            next.note(it.cutoff());
+        }
+        self.for_each_candidate(&mut |interval, due| {
+            // What lacks the time needs a call when it falls due, and then no more until the time comes or patience ends.
+            let is_noted = due <= self.now
                 && self.undated.is_some_and(|(it, _)| interval <= it)
-                && self.meter.lacks_time(interval)
-        };
-        let time = match self.time_poller.is_busy() {
-            true => Some(self.time_poller.poll_timeout(self.time_opens(opens))),
-            false => self.time_wanted_from(),
-        };
-        let handover = match self.may_need_handover() && !self.handover_poller.is_urgent {
+                && self.meter.lacks_time(interval);
+            if !is_noted {
+                next.note(due.max(self.opens_for(interval)));
+            }
+        });
+        self.second_reports().for_each(|(_, due)| next.note(due));
+        next.note_any(self.undated.map(|(_, since)| since.saturating_add(self.network.patience_ms)));
+        let time_opens = self.time_opens(opens);
+        next.note_any(self.time_poller.poll_timeout(time_opens).or_else(|| self.time_wanted_from()));
+        let successors_time = self.standby.time_poller.poll_timeout(time_opens);
+        next.note_any(successors_time.or_else(|| self.meter.successors_time_wanted_from(self.now)));
+        next.note_any(self.meter.sample_deadline);
+        next.note_any(self.billing_client.poll_timeout(if self.billing_client.is_hasty { 0 } else { opens.paid }));
+        next.note(match self.may_need_handover() && !self.handover_poller.is_urgent {
             true => 0,
             false => self.handover_poller.poll_timeout(self.handover_opens(opens).unwrap_or(0)),
-        };
-        self.candidates()
-            .filter(|&(interval, due)| !is_noted(interval, due))
-            .map(|(interval, due)| due.max(self.opens_for(interval)))
-            .chain(self.undated.map(|(_, since)| since.saturating_add(self.network.patience_ms)))
-            .chain(time)
-            .chain(transmission)
-            .chain(replaced)
-            .chain(self.meter.sample_deadline)
-            .chain(self.billing_client.poll_timeout(if self.billing_client.is_hasty {
-                0
-            } else {
-                opens.paid
-            }))
-            .fold(handover.min(self.standby_timeout(self.time_opens(opens))), UnixMs::min)
+        });
+        next.0
     }
 
     /// The next datagram that may leave. It makes a report instead, if one is due.
@@ -112,12 +124,6 @@ impl<S: Storage> Device<S> {
         self.meter.time_wanted_from(self.now, self.network.is_tight(self.meter.schedule()))
     }
 
-    /// No report is made for this reading before this time, even if it is due.
-    #[inline(never)]
-    pub(super) fn earliest(&self, interval: Interval) -> UnixMs {
-        self.storage_retry.max(if interval == self.new_moment.0 { self.new_moment.1 } else { 0 })
-    }
-
     /// When the budget lets this reading's first request leave. One that lacks the time needs that first.
     #[inline(never)]
     pub(super) fn opens_for(&self, interval: Interval) -> UnixMs {
@@ -131,7 +137,7 @@ impl<S: Storage> Device<S> {
         if !is_repeat {
             self.replace_transmission(now);
         }
-        if self.policy != SendPolicy::Agenda {
+        if !self.policy.is_agenda() {
             self.policy = SendPolicy::Nothing;
         }
         let is_in_time = is_in_time(&self.meter, now, interval);
@@ -164,7 +170,7 @@ impl<S: Storage> Device<S> {
     /// Whether a reading can no longer count, a newer interval has closed, and no driver waits for its answer.
     #[inline(never)]
     fn is_old(&self, interval: Interval) -> bool {
-        self.policy == SendPolicy::Agenda
+        self.policy.is_agenda()
             && !is_in_time(&self.meter, self.now, interval)
             && self.meter.schedule().close(interval.saturating_add(1)) <= self.now
     }
@@ -174,6 +180,7 @@ impl<S: Storage> Device<S> {
     }
 
     /// If the time does not come at the first tries, a missed handover may be the cause. So the search for one goes first.
+    #[inline(never)]
     fn time_opens(&self, opens: Opens) -> Opens {
         Opens {
             paid: if self.handover_poller.is_busy() && !self.awaits_stay() {
@@ -191,7 +198,7 @@ impl<S: Storage> Device<S> {
         let is_tight = self.network.is_tight(self.meter.schedule());
         match self.policy {
             _ if self.handover_poller.is_hasty(is_tight, self.meter.newest().threshold().witnesses()) => None,
-            SendPolicy::Agenda => Some(opens.paid),
+            it if it.is_agenda() => Some(opens.paid),
             // Its driver ends with the reading, and would cut the search short.
             _ if self.awaits_stay() => Some(UnixMs::MAX),
             _ => is_tight.then_some(opens.paid),

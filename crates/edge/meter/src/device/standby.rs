@@ -120,16 +120,6 @@ impl<S: Storage> Device<S> {
         Ok(reception)
     }
 
-    pub(super) fn standby_timeout(&self, opens: Opens) -> UnixMs {
-        let Standby { transmissions, time_poller, .. } = &self.standby;
-        let sending = transmissions.iter().map(|it| it.poll_timeout(&self.network, 0).min(it.cutoff()));
-        let time = match time_poller.is_busy() {
-            true => Some(time_poller.poll_timeout(opens)),
-            false => self.meter.successors_time_wanted_from(self.now),
-        };
-        sending.chain(time).chain(self.second_reports().map(|(_, due)| due)).min().unwrap_or(UnixMs::MAX)
-    }
-
     /// The readings that need a second report, each with the time at which that is due.
     pub(super) fn second_reports(&self) -> impl Iterator<Item = (Interval, UnixMs)> {
         self.standby.first_reports.iter().filter_map(|&(interval, made)| {

@@ -9,7 +9,7 @@ use super::budget::Opens;
 use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
 use crate::exchange::{SharedLink, Token, jitter};
 use crate::time_ceiling::TimeCeiling;
-use crate::time_floor::TimeFloor;
+use crate::time_floor::{TimeFloor, vouched};
 use crate::{Meter, Storage};
 use alloc::vec;
 use alloc::vec::Vec;
@@ -100,8 +100,15 @@ impl TimePoller {
         is_urgent && self.doubt.0 && !core::mem::replace(&mut self.doubt.1, true)
     }
 
-    /// When it has something to do. Its first tries may borrow, since the next reading would otherwise ask in the window.
-    pub fn poll_timeout(&self, opens: Opens) -> UnixMs {
+    /// When it has something to do, if it is searching.
+    #[inline(never)]
+    pub fn poll_timeout(&self, opens: Opens) -> Option<UnixMs> {
+        self.is_busy().then(|| self.due(opens))
+    }
+
+    /// Its first tries may borrow, since the next reading would otherwise ask in the window.
+    #[inline(never)]
+    fn due(&self, opens: Opens) -> UnixMs {
         match (self.sources_left, self.deadline) {
             (0, _) => self.next_round,
             (_, Some(_)) => self.next_source,
@@ -134,9 +141,8 @@ impl TimePoller {
             (self.rounds, self.sources_left, self.next_round) = (0, 0, now);
         }
         // A meter that reaches only the office needs the time for its bills.
-        let office = network.office.iter().filter(|_| meter.bills());
-        let relays = network.gateways.iter().chain(office);
-        let relay_count = relays.clone().count();
+        let office = network.office.as_ref().filter(|_| meter.bills());
+        let relay_count = network.gateways.len() + usize::from(office.is_some());
         let sources = relay_count + if network.direct { threshold.size() } else { 0 };
         let longest_ms = deadline.map_or(committee.schedule().interval_ms, |it| it.saturating_sub(now)) / 4;
         if self.sources_left == 0 && self.next_round <= now {
@@ -150,14 +156,14 @@ impl TimePoller {
         let is_patient =
             self.is_protracted && (network.link.is_some() || network.gateways.is_empty() || !network.direct);
         let spared_link = network.link_to_spare(committee.schedule(), deadline.is_some() && !is_patient);
-        while self.sources_left > 0 && self.poll_timeout(opens) <= now {
+        while self.sources_left > 0 && self.due(opens) <= now {
             if self.sources_left == sources {
                 self.renew_nonce(now, meter, tokens);
             }
             let index = sources - self.sources_left;
             self.sources_left -= 1;
             let (to, count, is_heard) = match index.checked_sub(relay_count) {
-                None => (relays.clone().nth(index).cloned(), threshold.witnesses(), false),
+                None => (network.gateways.get(index).or(office).cloned(), threshold.witnesses(), false),
                 Some(index) => {
                     // A fleet must not ask only the first operators.
                     let index = (usize::from(self.token?[0]) + index) % threshold.size();
@@ -319,9 +325,7 @@ impl TimePoller {
                 .filter(|it| it.is_above(*known))
                 .or(*known);
         }
-        let times = || heard.iter().flatten().map(|floor| floor.at(uptime_ms));
-        let is_vouched = |&time_ms: &UnixMs| times().filter(|&other| other >= time_ms).count() >= witnesses;
-        if let Some(time_ms) = times().filter(is_vouched).max() {
+        if let Some(time_ms) = vouched(&|index| Some(heard.get(index)?.as_ref()?.at(uptime_ms)), witnesses) {
             let floor = TimeFloor { time_ms, uptime_ms };
             (self.is_protracted, self.has_witnesses) = (false, true);
             if self.of_successor {
@@ -362,7 +366,7 @@ impl Nonce {
 
     /// The earliest time that so many operators' own do not exceed.
     fn vouched_ms(&self, witnesses: usize) -> Option<UnixMs> {
-        let times = || self.times_ms.iter().copied().filter(|&it| it < UnixMs::MAX);
-        times().filter(|&time_ms| times().filter(|&other| other <= time_ms).count() >= witnesses).min()
+        let backwards = |index: usize| self.times_ms.get(index).map(|it| !it).filter(|&it| it > 0);
+        vouched(&backwards, witnesses).map(|it| !it)
     }
 }
