@@ -92,13 +92,10 @@ A release build is not overloaded by the same meters, and there **the gain has a
 
 [The causes of the slower receipts](waits-in-custody.md) were found later. That entry has the present rules and figures, and the padding on fresh seeds.
 
-## For whoever writes the meter's single sender
+## The time and news in the tags
 
-- `coap::observe_custody` writes the request, and `CustodyTag::verify` gives an `Outlook`. A new counter draws all the tags again.
-- **The time.** The third latest `second`, added to the opening, has passed. It must go through the floor's clamp for retired epochs. It stops at 255, and is stated when the forward arrives, so it must never count as fresh.
-- **Handovers.** Two liars can always set either bit. So three set bits may start a search, and three clear ones of five must be enough to skip the routine question. One of those three is honest but may lag, so keep a rare question.
-- A receipt that is ready within a second comes with no note. A meter that wants the time or the news asks with request 12, or an unpadded 7.
-- Shared links [go without](copies-on-a-mesh.md#custody-gains-nothing-where-meters-take-notes), and thin ones ask for `saved(i)`. The nodes serve request 12 with custody, but only tests have sent it, and gateways bring no tags.
+[The sender](one-sender.md#traffic-that-went) reads both. A second stops at 255, and is stated when the forward arrives, so it never counts as fresh. Two liars can always set either bit.
+A receipt that is ready within a second comes with no note, shared links go without custody, and gateways bring no tags.
 
 ## Tests
 

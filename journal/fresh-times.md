@@ -48,7 +48,7 @@ The doubling had a cause that the design had missed. A nonce must be tied to an 
 | A board with constant entropy repeats its nonce. | The secret, the uptime and the import register go into it too. |
 | An outage finds the ceiling half spent. | Renewing it sooner was the first version above. So an outage of over an hour can lose readings that a cutoff of hours would have taken. Before, that took 48 to 96 minutes. |
 | A late report can count beside one liar and a stall. | [Open](bugs/bug-misdated-report-meets-stall.md). |
-| Peers' times have no nonce. | [Open](bugs/bug-long-cutoff-needs-three.md). |
+| Peers' times have no nonce. | [Fixed](bugs/bug-long-cutoff-needs-three.md). |
 
 ## Reference
 
@@ -62,4 +62,4 @@ A cutoff is long if it is over both the lesser of 120 s and half an interval, an
 
 A node signs 4,096 nonces a second alone, and beyond that up to 64 together. A request has room for the lone answer in odd rounds, and for the shared one in even rounds. A gateway gathers up to 4,096 for 100 ms, and keeps half of those places for requests that are padded in full. Up to 256 more whose answers must fit a small modem share signatures by 64s. Readings whose caller vouches for them, and recordings, need no ceiling.
 
-**A head-end must poll about every 45 minutes,** since both bounds allow the uptime to drift by a 32nd. Four hours would need a declared drift, carried from one signed time for a day at most, and never into `is_past`.
+**A head-end must poll about every 45 minutes,** since both bounds allow the uptime to drift by a 32nd. [A declared drift](one-sender.md#traffic-that-went) lengthens only the floor's life.

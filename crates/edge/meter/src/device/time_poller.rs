@@ -54,6 +54,8 @@ pub(super) struct TimePoller {
     padding: (bool, bool),
     /// Whether an operator has sent only its own time, so that room for more would be wasted.
     comes_singly: bool,
+    /// Whether the source that was asked last is to be asked again.
+    is_repeating: bool,
     /// How many more requests of this search may borrow from the budget.
     credit: usize,
     /// Whether a time that does not verify has come in this round, and whether [`Self::take_doubt`] has said so.
@@ -112,8 +114,8 @@ impl TimePoller {
         match (self.sources_left, self.deadline) {
             (0, _) => self.next_round,
             (_, Some(_)) => self.next_source,
-            (_, None) if self.credit > 0 => opens.on_credit,
-            (_, None) => opens.paid,
+            (_, None) if self.credit > 0 => opens.on_credit.max(self.next_source),
+            (_, None) => opens.paid.max(self.next_source),
         }
     }
 
@@ -199,6 +201,12 @@ impl TimePoller {
                     None if is_first && longest_ms >= TIMEOUT_MS => now + moment_ms,
                     None => 0,
                 };
+                // An operator passes a padded nonce on to its peers, and has their times when it is asked again.
+                let lacks_peers = self.nonce.is_some() && is_heard && self.rounds > 1 && !self.has_witnesses;
+                self.is_repeating = lacks_peers && !self.is_repeating;
+                if self.is_repeating {
+                    (self.sources_left, self.next_source) = (self.sources_left + 1, now + TIMEOUT_MS_MIN);
+                }
                 self.end_round_after(self.next_source.max(now), longest_ms, tokens);
                 self.credit = self.credit.saturating_sub(1);
                 // A gateway gives the announced committee's times after the others, if the request has room for both.
@@ -211,7 +219,7 @@ impl TimePoller {
                             Challenge { epoch, nonce: it.bytes },
                             count,
                             room,
-                            is_padded && !is_heard,
+                            lacks_peers || (is_padded && !is_heard),
                         )
                     }
                     // No question is shorter.

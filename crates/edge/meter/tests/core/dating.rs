@@ -907,13 +907,20 @@ fn a_long_cutoff_costs_one_request_in_three_intervals_and_an_ordinary_one_none()
     }
 }
 
+/// They pass a padded nonce on to their peers, and have those times a second later.
 #[test]
-#[should_panic(expected = "known issue: long-cutoff-needs-three")]
 fn under_a_long_cutoff_a_meter_that_reaches_only_two_operators_is_counted_too() {
-    let mut life = life_with_cutoff(ROUTES[0], 300_000);
-    life.run(close(2) + 300_000, |it| if it.port > 2 { None } else { honest(it) });
+    let (mut life, mut passed_on) = (life_with_cutoff(ROUTES[0], 300_000), BTreeMap::new());
+    life.run(close(2) + 300_000, |it| match it.request {
+        _ if it.port > 2 => None,
+        Request::FreshTime { challenge, is_whole: true } => {
+            let since = *passed_on.entry((it.port, challenge.nonce)).or_insert(it.true_ms);
+            Some((0, if since < it.true_ms { it.world.fresh_times(GATEWAY, challenge, since) } else { it.honest }))
+        }
+        _ => honest(it),
+    });
     assert_eq!(life.device.meter().reading(2), Some(900));
-    assert!(life.left.contains_key(&2), "known issue: long-cutoff-needs-three");
+    assert!(life.left.contains_key(&2));
 }
 
 /// While a stall puts off the decision, one liar could have such a report counted.

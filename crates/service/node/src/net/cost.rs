@@ -28,6 +28,7 @@ impl Envelope {
                 ArchiveMessage::WantTime(_) | ArchiveMessage::Time(..) | ArchiveMessage::SitsOut(_),
             ) => 100,
             Self::Archive(ArchiveMessage::Lives(_) | ArchiveMessage::Tokens(_)) => 300,
+            Self::Archive(ArchiveMessage::WantFreshTime(_) | ArchiveMessage::FreshTime(..)) => 300,
             Self::Amendment(AmendmentMessage::Waiting(waiting)) => {
                 let certified = waiting.certificates.iter().map(|certificate| certificate.backings.len());
                 500 + 60 * (waiting.backings.len() + certified.sum::<usize>()) as u64

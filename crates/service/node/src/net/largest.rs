@@ -190,6 +190,8 @@ fn largest_of_archive(kind: ArchiveMessage) -> Vec<ArchiveMessage> {
         | ArchiveMessage::WantTime(_)
         | ArchiveMessage::Time(..)
         | ArchiveMessage::SitsOut(_)
+        | ArchiveMessage::WantFreshTime(_)
+        | ArchiveMessage::FreshTime(..)
         | ArchiveMessage::WantList { .. }
         | ArchiveMessage::Lives(_)) => fixed,
     }]

@@ -170,6 +170,8 @@ impl<E: Runtime> CatchUp<E> {
             | ArchiveMessage::WantTime(_)
             | ArchiveMessage::Time(..)
             | ArchiveMessage::SitsOut(_)
+            | ArchiveMessage::WantFreshTime(_)
+            | ArchiveMessage::FreshTime(..)
             | ArchiveMessage::FilePiece(_)
             | ArchiveMessage::Tokens(_)
             | ArchiveMessage::Lives(_) => {

@@ -4,6 +4,7 @@ use super::Public;
 use super::Worker;
 use super::clock::MonotonicMs;
 use crate::Runtime;
+use crate::net::{ArchiveMessage, Envelope};
 use gridsum_protocol::datagram::Response;
 use gridsum_protocol::signed_time::SignedTime;
 use parking_lot::Mutex;
@@ -24,12 +25,25 @@ impl<E: Runtime> Worker<E> {
             _ => None,
         }));
         let mut fresh = self.ingress.fresh_times(&nonces).map(Response::FreshTimes);
+        let padded = Vec::from_iter(requests.iter().filter_map(|it| match it {
+            Public::FreshTime { nonce, is_whole: true } => Some(*nonce),
+            _ => None,
+        }));
+        let (peer_nonces, now) = (&self.router.peer_nonces, self.services.monotonic_ms());
+        if let Some(root) = peer_nonces.gather(now, &padded, |root| self.ingress.fresh_time(root)) {
+            let question = Envelope::Archive(ArchiveMessage::WantFreshTime(root));
+            self.services.outbox.send(self.membership.peer_keys(), &question);
+        }
         let answers = requests.iter().filter_map(|it| match *it {
             Public::Piece(wanted) => Some(self.membership.piece(wanted)),
             Public::Time { room_bytes, .. } => {
                 Some(Response::Times(self.signed_times(room_bytes / SignedTime::BYTES)))
             }
-            Public::FreshTime { .. } => fresh.next(),
+            Public::FreshTime { nonce, is_whole } => {
+                let faults = || self.router.timekeepers().threshold().faults();
+                let with_peers = is_whole.then(|| peer_nonces.answer(&nonce, faults())).flatten();
+                with_peers.map(Response::FreshTimes).or(fresh.next())
+            }
         });
         answers.collect()
     }

@@ -44,6 +44,7 @@ pub struct Router<E: Runtime> {
     pub(super) to_calendars: mpsc::Sender<(PublicKey, Bytes)>,
     pub(super) files: Arc<FileLink>,
     pub(super) tokens: Arc<TokenLink>,
+    pub(super) peer_nonces: super::peer_nonces::PeerNonces,
     /// The amendments that wait to be adopted.
     pub(super) on_offer: watch::Receiver<Amendments>,
     pub(super) version_mismatches: watch::Sender<BTreeMap<PublicKey, VersionMismatch>>,
@@ -54,6 +55,11 @@ pub struct Router<E: Runtime> {
 type Routed = Result<usize, DropReason>;
 
 impl<E: Runtime> Router<E> {
+    /// The committee whose word on the time meters need.
+    pub(super) fn timekeepers(&self) -> Arc<gridsum_protocol::committee::Committee> {
+        self.membership.committee_at(self.membership.last_opened(self.services.clock.now()).unwrap_or(0))
+    }
+
     /// Routes one message. If the queue that it is for is full, this waits. Waiting peers are served in order, so one
     /// that floods a queue cannot keep the others out.
     pub(crate) async fn receive(&self, from: PublicKey, envelope: Envelope) -> Routed {
@@ -129,6 +135,17 @@ impl<E: Runtime> Router<E> {
             }
             Envelope::Archive(ArchiveMessage::Time(nonce, time)) => {
                 self.services.anchor.poll.note(from, nonce, time);
+                true
+            }
+            Envelope::Archive(ArchiveMessage::WantFreshTime(root)) => {
+                if let Some(time) = self.ingress.fresh_time(&root) {
+                    self.services.outbox.send([from], &Envelope::Archive(ArchiveMessage::FreshTime(root, time)));
+                }
+                true
+            }
+            Envelope::Archive(ArchiveMessage::FreshTime(root, time)) => {
+                let signer = time.verify_with(&self.timekeepers(), Some(&root));
+                signer.into_iter().for_each(|it| self.peer_nonces.note(&root, it, time));
                 true
             }
             Envelope::Amendment(AmendmentMessage::Want(digest)) => {

@@ -1054,6 +1054,35 @@ fn reports_that_the_known_terms_refuse_outlast_a_restart_and_count_under_the_tru
     });
 }
 
+/// Operator 2's time is far ahead, and operator 3's is on another root.
+#[test]
+fn a_worker_has_its_peers_sign_a_padded_nonce_for_a_meter_that_hears_nobody_else() {
+    Runner::default().start(async |context| {
+        let site = Site::new(context, Arc::new(Unmeasured)).await;
+        let mut inbox = Inbox::new(site.context.child("inbox"), site.worker.router.clone());
+        site.wait(5_000).await;
+        use gridsum_protocol::datagram::Response;
+        use gridsum_protocol::signed_time::{Nonces, ShortTime};
+        let (committee, all, nonce) = (&site.seat.committee, rehearsal().0, Hash([7; 32]));
+        let signers = |is_whole| match &site.worker.answer_public(&[crate::worker::Public::FreshTime { nonce, is_whole }])[..] {
+            [Response::FreshTimes(fresh)] => {
+                let verify = |it: &ShortTime| it.expand(committee).verify_with(committee, fresh.root(&nonce).as_ref());
+                Vec::from_iter(fresh.times.iter().map(|it| verify(it).unwrap().0))
+            }
+            _ => panic!("it is no answer"),
+        };
+        assert_eq!(signers(true), [1]);
+        let (root, now_ms) = (Nonces::new([&nonce]).root(), site.worker.now());
+        for (index, time_ms, signed) in [(1, u64::MAX, root), (2, now_ms, nonce), (3, now_ms + 50, root)] {
+            let time = SignedTime::sign_with(committee, &all.operators[index].signing, time_ms, Some(&signed));
+            let reply = Envelope::Archive(ArchiveMessage::FreshTime(root, time));
+            inbox.deliver(committee.terms().members[index].workers[0].link_key, reply.encode());
+        }
+        site.wait(1_000).await;
+        assert_eq!([true, false].map(signers), [vec![1, 4], vec![1]]);
+    });
+}
+
 /// Operator 2 claims the latest time, by a forgery or by operator 4's word. Operator 3's clock is behind.
 #[test]
 fn a_worker_passes_on_enough_of_its_peers_times_for_a_meter_that_hears_nobody_else() {
