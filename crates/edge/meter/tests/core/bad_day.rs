@@ -170,11 +170,13 @@ fn play(case: Case) -> Outcome {
                 };
                 let response = match parcel {
                     Some(parcel) => {
+                        let epoch = world.committee_chain.committee_at(parcel.interval()).terms().epoch;
+                        assert_eq!(parcel.epoch(), epoch, "a meter has not followed the handover in time");
                         let (secret, committee) = (
                             MeterSecret::from_bytes(home.secret),
                             world.committee_chain.committee_at(parcel.interval()),
                         );
-                        let dealer = dealers.entry(index).or_insert_with(|| {
+                        let dealer = dealers.entry((index, epoch)).or_insert_with(|| {
                             Dealer::alone(7, Class::Household, secret, committee).unwrap()
                         });
                         let tags =
@@ -252,6 +254,11 @@ fn a_cell_loses_no_reading_to_a_handover_and_spends_little_on_the_time() {
         let Outcome { lost, upkeep, followed, .. } = play(Case { bit_s: 50_000, has_crystal, ..CELL });
         assert!(lost == [0; 12] && upkeep <= upkeep_max && followed > 0, "{lost:?}, {upkeep}, {followed}");
     }
+}
+
+#[test]
+fn all_its_meters_have_followed_when_the_notice_ends() {
+    assert_eq!(play(Case { meters: 100, bit_s: 50_000, last: FIRST + 38, ..CELL }).followed, 100);
 }
 
 #[test]
