@@ -51,6 +51,8 @@ Ten files had patched one search that gave each source a turn in a fixed order. 
 | A round of requests for the time that only waited for the budget passed for one that had failed. It began one search after another, and those starved it for ten intervals. | `a_thin_link_loses_no_reading_to_a_handover…` |
 | The first three requests for the time in each window were padded, in case of a flood. When a backhaul returned, 46 to 84% of the readings were lost. Now every fourth is. | `bad_day.rs` |
 | On a narrow link, operators that had said yes ran out of their short turns, and a gateway's rival was followed. | an internal review; now `nor_does_it_on_a_narrow_link` |
+| A moment's "unreachable" excused the operators from contradicting a gateway. | an internal review |
+| With a declared drift, one word that was 17 minutes ahead would have voided readings for a day. | an internal review |
 | Refunds would have sped meters up in the window, where a timetable has no quiet time. | an internal review |
 
 One test changed, and an internal review checked it. It had pinned that a gateway with retired keys and two near liars win at a round trip of 7 s. They no longer do, so it asserts that. Two other pins of [that limit](bugs/bug-rival-handover-on-the-only-route.md) stand.

@@ -1,6 +1,6 @@
 # A meter whose UDP is blocked follows a handover too slowly
 
-**Fixed.** Under a cutoff that is shorter than the default, a running meter that had a gateway, could not reach the operators and had missed a rotation lost the readings of the next 30 to 50 s.
+**Open.** Under a cutoff that is shorter than the default, `submit` loses a reading or more if it has a gateway, cannot reach the operators and has missed a rotation. `--no-direct` spares it that. For a meter that keeps running it is fixed.
 
 **At first** it was so at any cutoff. A meter that had a gateway, could not reach the operators and had missed a rotation took 78 s to follow it in firmware, and one to two minutes with `gridsum-meter` if the gateway too was reached only by HTTP. It lost the readings whose cutoffs passed meanwhile.
 
@@ -33,4 +33,5 @@ We had guessed that the question should turn to HTTP sooner. An internal review 
 **Third fix.** [The gateway and the operators are asked side by side](../one-sender.md#the-search-for-a-handover). After two searches in a row in which a gateway answered and no operator did, the 30 s in which operators may contradict the gateway shrink to 2.
 Any operator's answer or tag ends that. `and_one_whose_cutoff_is_short` was expected to fail, and passes unchanged.
 
-**What is left.** A meter that has just started, as `submit` always has, knows nothing of earlier silences. It still gives the operators 30 s, which is the price of [that defence](bug-rival-handover-on-the-only-route.md). `--no-direct` spares it that.
+**What is left.** A meter that has just started, as `submit` always has, knows nothing of earlier silences. It still gives the operators 30 s, which is the price of [that defence](bug-rival-handover-on-the-only-route.md). `even_if_it_has_just_started` is expected to fail.
+To store the count is not enough: a run ends with its receipt, long before a search has found the operators silent. It would have to store that each run's few questions went unanswered, which a slow link also explains.

@@ -264,8 +264,10 @@ impl<S: Storage> Meter<S> {
 
     fn is_dated(&self, interval: Interval, uptime_ms: u64, is_expected: bool) -> bool {
         let Dating { floor, ceiling, .. } = &self.dating;
-        let floor = &self.declared_floor(uptime_ms).filter(|it| it.is_above(*floor)).or(*floor);
-        self.is_dated_by((floor, ceiling), self.committee_at(interval), interval, uptime_ms, is_expected)
+        let committee = self.committee_at(interval);
+        // A word that was too high lasts longer than its floor, and must not overtake the readings that the floor dates.
+        let floor = &floor.filter(|it| it.dates(committee.schedule(), interval, uptime_ms)).or(self.declared_floor(uptime_ms));
+        self.is_dated_by((floor, ceiling), committee, interval, uptime_ms, is_expected)
     }
 
     /// Whether these bounds date a reading for this committee. One that only `is_expected` at this uptime may end later.

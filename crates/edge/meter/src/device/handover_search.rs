@@ -141,10 +141,11 @@ impl HandoverSearch {
         self.offers.is_empty() && self.count(Said::Denial) >= self.denials_needed()
     }
 
+    /// The link may only be down for a moment. So that counts as silence, unless an offer has just come over it.
     pub fn handle_unreachable(&mut self, source: usize) {
         if let Some(it) = self.heard.get_mut(source).filter(|it| matches!(it.said, Said::Silence | Said::Yes))
         {
-            it.said = Said::Useless;
+            it.said = if self.is_contradicting { Said::Useless } else { Said::Silence };
             self.fetch.turn.take_if(|it| it.source == source);
         }
     }
@@ -227,7 +228,7 @@ impl HandoverSearch {
         self.notice_jump(now);
         let (total, bytes) = match coap::read_response(datagram) {
             Some((_, Response::Piece { total, bytes })) => (total, bytes),
-            _ => (u32::MAX, Vec::new()),
+            _ => return None,
         };
         if !self.awaits_piece(datagram) {
             let is_asked = |it: &&mut Source| matches!(it.said, Said::Nothing | Said::Silence);

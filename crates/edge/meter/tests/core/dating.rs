@@ -6,9 +6,10 @@ use crate::town::{Office, day_and_night};
 use crate::world::{INTERVAL_MS, World, close, config};
 use gridsum_meter::{Address, Config, Device, Entry, Error, Event, Meter, Network, Record, Sample};
 use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::custody::{CustodyNote, CustodyTag, Outlook};
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Request, Response, Subject};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::{Interval, UnixMs, coap};
+use gridsum_protocol::{Interval, Operator, UnixMs, coap};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -962,6 +963,62 @@ fn operators_whose_clocks_were_ahead_at_a_meters_boot_cost_it_no_reading() {
         life.run(close(14), honest);
         life.assert_on_time(2..14);
         assert!((2..14).all(|it| life.signed.contains(&it)), "{:?}", life.signed);
+    }
+}
+
+#[test]
+fn nor_do_they_cost_one_that_has_declared_its_drift_and_so_keeps_their_word_longer() {
+    let mut life = Life::new(ROUTES[0]);
+    life.device.meter().declare_drift(1_000);
+    life.run(close(2) - 60_000, |it| match is_for_time(&it) {
+        true => Some((0, it.world.times(it.port, it.true_ms + 1_020_000))),
+        false => honest(it),
+    });
+    life.run(close(50), honest);
+    assert!((2..50).all(|it| life.signed.contains(&it)), "{:?}", life.signed);
+}
+
+/// Its uptime and its clock both gain 1%, and nothing is heard after the first time.
+#[test]
+fn a_false_declaration_of_drift_dates_readings_for_a_day_at_most() {
+    let mut life = Life::new(ROUTES[0]);
+    life.device.meter().declare_drift(1);
+    life.run(close(2), honest);
+    for interval in 3..110 {
+        let uptime_ms = life.uptime_ms + close(interval - 2) / 100 * 101;
+        life.device.meter().post_by_clock(close(interval), uptime_ms, interval, 420).unwrap();
+        if [20, 90, 100].contains(&interval) {
+            assert_eq!(life.device.meter().report(interval).is_ok(), interval < 100, "{interval}");
+        }
+    }
+}
+
+/// No receipt comes. Operators 1 and 2 state the latest second, and perhaps a handover.
+#[test]
+fn tags_of_custody_spare_the_requests_for_the_time_and_with_no_news_those_for_handovers() {
+    for is_handed_over in [false, true] {
+        let (mut life, mut questions) = (Life::new(ROUTES[0]), 0);
+        // Giving up on a report would begin a search.
+        life.network.patience_ms = close(4);
+        life.restart();
+        let Config { meter, class, secret, .. } = config();
+        let dealer = gridsum_meter::Dealer::alone(meter, class, secret, &life.world.trusted()).unwrap();
+        life.run(close(2), honest);
+        life.time_requests = 0;
+        life.run(close(12), |it| {
+            questions += usize::from(matches!(it.request, Request::Handover(_)) && it.true_ms > close(3));
+            let Request::Relay(relay) = it.request else { return is_for_time(&it).then_some((0, it.honest)) };
+            let second = ((it.true_ms + 5_000 - close(relay.subject.interval)) / 1000).min(255) as u8;
+            let tag = |operator: Operator| {
+                let lie = Outlook { second: u8::MAX, is_handed_over, ..Outlook::default() };
+                let outlook = if operator.0 <= 2 { lie } else { Outlook { second, ..Outlook::default() } };
+                CustodyTag::new(&dealer.ticket_keys()[operator.index()], &relay.subject.id, outlook)
+            };
+            Some((0, Response::Custody(CustodyNote::new((1..=5).map(Operator).collect(), tag))))
+        });
+        life.assert_on_time(2..12);
+        assert!(life.device.meter().proven_time(life.uptime_ms) <= Some(life.true_ms));
+        assert_eq!((life.time_requests, questions > 0), (0, is_handed_over));
     }
 }
 

@@ -334,6 +334,17 @@ fn turns_that_passed_while_the_link_was_down_do_not_vouch_for_a_gateway() {
     }
 }
 
+#[test]
+fn nor_does_the_networks_word_from_then_that_the_operators_cannot_be_reached() {
+    let mut link = behind_with_both_routes(1);
+    link.device.meter().post(link.now, 20, 420).unwrap();
+    link.device.send_only(20);
+    link.run(link.now + 2_500, &mut |_, _, _| None);
+    (1..=7).for_each(|port| link.device.handle_unreachable(&Address { host: "operators.example".into(), port }));
+    link.run(close(24), &mut beside_a_rival(&[11], &[1, 2, 3, 4, 5, 6, 7]));
+    assert_eq!(link.device.meter().committee_at(24).terms().epoch, 1);
+}
+
 /// All seven say that they have a handover, and need longer for it than their first turns last.
 #[test]
 fn a_near_gateway_does_not_outrun_operators_on_a_slow_link() {
