@@ -149,7 +149,7 @@ pub extern "C" fn gridsum_interrupt(meter: Option<&mut GridsumMeter>, now_ms: u6
 
 /// Declares that the tick counter gains at most `ppm` millionths on the true time, where 31,250 are otherwise allowed for.
 ///
-/// With a crystal, give 1,000: the meter then asks for the time 30 times less often. Call it after each `gridsum_open`.
+/// With a crystal, give 900: the meter then asks for the time 30 times less often. Call it after each `gridsum_open`.
 /// Readings are safe from a clock that others set only if this is true, at any temperature and voltage.
 #[unsafe(no_mangle)]
 pub extern "C" fn gridsum_declare_drift(meter: Option<&mut GridsumMeter>, ppm: u32) -> GridsumStatus {

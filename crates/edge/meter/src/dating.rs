@@ -19,10 +19,10 @@ const DRIFT_PARTS_MAX: u32 = 1_024;
 pub(crate) struct Dating {
     pub floor: Option<TimeFloor>,
     pub ceiling: Option<TimeCeiling>,
-    /// The best word of the last day as it was heard, and the part of the time by which the uptime is declared to drift at most.
+    /// The best word of the last day as it was heard, and the declared drift, as how often the time that passes is halved.
     /// They only date readings. All else goes by the floor, so a false declaration releases no withdrawn reading.
     pub word: Option<TimeFloor>,
-    pub drift_parts: u64,
+    pub drift_bits: u32,
     /// The latest uptime that the meter has been told, and the clock then. One that was reckoned from the clock could be made
     /// to lie ahead.
     pub told: Option<(u64, UnixMs)>,
@@ -40,11 +40,11 @@ impl<S: Storage> Meter<S> {
     /// Declares that the uptime gains at most so many millionths on the true time, as a crystal's does. A signed time then
     /// dates readings for up to 32 times as long. If that is false, whoever also sets the clock can have them signed early.
     pub fn declare_drift(&mut self, ppm: u32) {
-        self.dating.drift_parts = (1_000_000 / ppm.max(1)).min(DRIFT_PARTS_MAX).into();
+        self.dating.drift_bits = (1_000_000 / ppm.max(1)).clamp(1, DRIFT_PARTS_MAX).ilog2();
     }
 
     fn declared_floor(&self, uptime_ms: u64) -> Option<TimeFloor> {
-        self.dating.word?.declared_at(uptime_ms, self.dating.drift_parts)
+        self.dating.word?.declared_at(uptime_ms, self.dating.drift_bits)
     }
 
     /// The committee whose word on the time is asked for.
@@ -266,7 +266,9 @@ impl<S: Storage> Meter<S> {
         let Dating { floor, ceiling, .. } = &self.dating;
         let committee = self.committee_at(interval);
         // A word that was too high lasts longer than its floor, and must not overtake the readings that the floor dates.
-        let floor = &floor.filter(|it| it.dates(committee.schedule(), interval, uptime_ms)).or(self.declared_floor(uptime_ms));
+        let floor = &floor
+            .filter(|it| it.dates(committee.schedule(), interval, uptime_ms))
+            .or(self.declared_floor(uptime_ms));
         self.is_dated_by((floor, ceiling), committee, interval, uptime_ms, is_expected)
     }
 

@@ -20,19 +20,23 @@ pub(crate) struct TimeFloor {
 impl TimeFloor {
     /// The time that had come by another uptime of this boot, however its counter drifts.
     pub fn at(self, uptime_ms: u64) -> UnixMs {
-        self.carried(uptime_ms, DRIFT_PARTS)
+        self.carried(uptime_ms, DRIFT_PARTS.ilog2())
     }
 
     /// The same by a counter that is declared to drift less, for a day at most. A false declaration's error cannot then grow.
     #[inline(never)]
-    pub fn declared_at(self, uptime_ms: u64, drift_parts: u64) -> Option<Self> {
+    pub fn declared_at(self, uptime_ms: u64, drift_bits: u32) -> Option<Self> {
         let is_near = uptime_ms.wrapping_sub(self.uptime_ms).cast_signed().unsigned_abs() <= DECLARED_MS_MAX;
-        is_near.then(|| Self { time_ms: self.carried(uptime_ms, drift_parts.max(DRIFT_PARTS)), uptime_ms })
+        is_near.then(|| Self {
+            time_ms: self.carried(uptime_ms, drift_bits.max(DRIFT_PARTS.ilog2())),
+            uptime_ms,
+        })
     }
 
-    fn carried(self, uptime_ms: u64, drift_parts: u64) -> UnixMs {
+    /// A division would take a time that depends on the meter's own moment, and so on its secret.
+    fn carried(self, uptime_ms: u64, drift_bits: u32) -> UnixMs {
         let passed_ms = uptime_ms.wrapping_sub(self.uptime_ms).cast_signed();
-        self.time_ms.saturating_add_signed(passed_ms).saturating_sub(passed_ms.unsigned_abs() / drift_parts)
+        self.time_ms.saturating_add_signed(passed_ms).saturating_sub(passed_ms.unsigned_abs() >> drift_bits)
     }
 
     /// Whether it shows more than another does.

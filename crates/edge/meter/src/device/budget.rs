@@ -60,13 +60,13 @@ pub(super) struct Opens {
 }
 
 impl Share {
-    /// A timetable with no quiet time counts as quiet throughout.
+    /// A timetable with no quiet time counts as quiet throughout. If it `is_pressed`, pushed receipts have to give way.
     #[inline(never)]
-    pub fn new(schedule: &Schedule, Network { link, gateways, .. }: &Network) -> Self {
+    pub fn new(schedule: &Schedule, Network { link, gateways, .. }: &Network, is_pressed: bool) -> Self {
         let interval_ms = schedule.interval_ms.max(1);
         let quiet_ms = quiet_ms(schedule).unwrap_or(interval_ms);
         let receipts_tenths = link
-            .filter(|_| !gateways.is_empty())
+            .filter(|_| !gateways.is_empty() && !is_pressed)
             .map_or(0, |it| it.time_ms(10 * PUSHED_RECEIPT_BYTES).div_ceil(quiet_ms));
         // Meters that have taken notes all fetch their receipts first.
         let polls_ms = link

@@ -20,8 +20,7 @@ pub(super) fn heed(
     let seconds = |index: usize| Some(u64::from(outlooks.get(index)?.second));
     let Some(second) = vouched(&seconds, threshold.witnesses()) else { return };
     // The tags may be old, so this never shows that a clock is ahead.
-    let time_ms =
-        committee.schedule().opening(transmission.interval()).saturating_add(1_000 * second);
+    let time_ms = committee.schedule().opening(transmission.interval()).saturating_add(1_000 * second);
     meter.raise_floor(committee, TimeFloor { time_ms, uptime_ms });
     let has_news = |it: &Outlook| it.is_handed_over || (it.is_announced && meter.announced().is_none());
     // Tags are for a report in time, so they are no older than its interval.

@@ -16,6 +16,8 @@ use gridsum_protocol::{Interval, UnixMs};
 /// A reading that is held up for longer than this leaves in the first half of the time that is then left, less the margin.
 const HELD_UP_MS: u64 = 1_000;
 const NEW_MOMENT_MARGIN_MS: u64 = 6_000;
+/// A handover that has taken so many intervals goes before receipts, since every reading will need it.
+const PRESSED_INTERVALS: u64 = 12;
 
 /// The earliest of some times. Comparing two takes a Cortex-M0 more flash than a call does.
 struct Earliest(UnixMs);
@@ -37,7 +39,9 @@ impl<S: Storage> Device<S> {
     pub fn poll_timeout(&self) -> UnixMs {
         let (opens, mut next) = (self.opens(), Earliest(UnixMs::MAX));
         if let Some(it) = &self.transmission {
-            next.note(it.poll_timeout(&self.network, if self.is_old(it.interval()) { opens.paid } else { 0 }));
+            next.note(
+                it.poll_timeout(&self.network, if self.is_old(it.interval()) { opens.paid } else { 0 }),
+            );
         }
         for it in self.replaced.iter().chain(&self.standby.transmissions) {
             next.note(it.poll_timeout(&self.network, 0));
@@ -59,7 +63,11 @@ impl<S: Storage> Device<S> {
         let successors_time = self.standby.time_poller.poll_timeout(time_opens);
         next.note_any(successors_time.or_else(|| self.meter.successors_time_wanted_from(self.now)));
         next.note_any(self.meter.sample_deadline);
-        next.note_any(self.billing_client.poll_timeout(if self.billing_client.is_hasty { 0 } else { opens.paid }));
+        next.note_any(self.billing_client.poll_timeout(if self.billing_client.is_hasty {
+            0
+        } else {
+            opens.paid
+        }));
         next.note(match self.may_need_handover() && !self.handover_poller.is_urgent {
             true => 0,
             false => self.handover_poller.poll_timeout(self.handover_opens(opens).unwrap_or(0)),
@@ -219,6 +227,9 @@ impl<S: Storage> Device<S> {
     }
 
     fn share(&self) -> Share {
-        Share::new(self.meter.schedule(), &self.network)
+        let (schedule, poller) = (self.meter.schedule(), &self.handover_poller);
+        let is_pressed =
+            poller.search.is_some() && poller.began + PRESSED_INTERVALS * schedule.interval_ms < self.now;
+        Share::new(schedule, &self.network, is_pressed)
     }
 }

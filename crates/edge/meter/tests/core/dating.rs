@@ -916,7 +916,10 @@ fn under_a_long_cutoff_a_meter_that_reaches_only_two_operators_is_counted_too() 
         _ if it.port > 2 => None,
         Request::FreshTime { challenge, is_whole: true } => {
             let since = *passed_on.entry((it.port, challenge.nonce)).or_insert(it.true_ms);
-            Some((0, if since < it.true_ms { it.world.fresh_times(GATEWAY, challenge, since) } else { it.honest }))
+            Some((
+                0,
+                if since < it.true_ms { it.world.fresh_times(GATEWAY, challenge, since) } else { it.honest },
+            ))
         }
         _ => honest(it),
     });
@@ -969,7 +972,7 @@ fn operators_whose_clocks_were_ahead_at_a_meters_boot_cost_it_no_reading() {
 #[test]
 fn nor_do_they_cost_one_that_has_declared_its_drift_and_so_keeps_their_word_longer() {
     let mut life = Life::new(ROUTES[0]);
-    life.device.meter().declare_drift(1_000);
+    life.device.meter().declare_drift(900);
     life.run(close(2) - 60_000, |it| match is_for_time(&it) {
         true => Some((0, it.world.times(it.port, it.true_ms + 1_020_000))),
         false => honest(it),
@@ -978,14 +981,14 @@ fn nor_do_they_cost_one_that_has_declared_its_drift_and_so_keeps_their_word_long
     assert!((2..50).all(|it| life.signed.contains(&it)), "{:?}", life.signed);
 }
 
-/// Its uptime and its clock both gain 1%, and nothing is heard after the first time.
+/// Its uptime gains just what is allowed for, and nothing is heard after the first time.
 #[test]
 fn a_false_declaration_of_drift_dates_readings_for_a_day_at_most() {
     let mut life = Life::new(ROUTES[0]);
     life.device.meter().declare_drift(1);
     life.run(close(2), honest);
     for interval in 3..110 {
-        let uptime_ms = life.uptime_ms + close(interval - 2) / 100 * 101;
+        let uptime_ms = life.uptime_ms + close(interval - 2) / 1_000 * 1_001;
         life.device.meter().post_by_clock(close(interval), uptime_ms, interval, 420).unwrap();
         if [20, 90, 100].contains(&interval) {
             assert_eq!(life.device.meter().report(interval).is_ok(), interval < 100, "{interval}");

@@ -340,7 +340,8 @@ fn nor_does_the_networks_word_from_then_that_the_operators_cannot_be_reached() {
     link.device.meter().post(link.now, 20, 420).unwrap();
     link.device.send_only(20);
     link.run(link.now + 2_500, &mut |_, _, _| None);
-    (1..=7).for_each(|port| link.device.handle_unreachable(&Address { host: "operators.example".into(), port }));
+    (1..=7)
+        .for_each(|port| link.device.handle_unreachable(&Address { host: "operators.example".into(), port }));
     link.run(close(24), &mut beside_a_rival(&[11], &[1, 2, 3, 4, 5, 6, 7]));
     assert_eq!(link.device.meter().committee_at(24).terms().epoch, 1);
 }

@@ -35,7 +35,12 @@ struct Batch {
 
 impl PeerNonces {
     /// Gathers those of these nonces that are new, and returns the root that the peers are to be asked to sign.
-    pub fn gather(&self, now: MonotonicMs, nonces: &[Hash], sign: impl Fn(&Hash) -> Option<SignedTime>) -> Option<Hash> {
+    pub fn gather(
+        &self,
+        now: MonotonicMs,
+        nonces: &[Hash],
+        sign: impl Fn(&Hash) -> Option<SignedTime>,
+    ) -> Option<Hash> {
         let Batches { roots, batches, order, asked_ms } = &mut *self.0.lock();
         let new = nonces.iter().copied().filter(|it| !roots.contains_key(it));
         let nonces = Vec::from_iter(new.take(FreshTimes::OPERATOR_NONCES_MAX));
@@ -68,7 +73,8 @@ impl PeerNonces {
     /// This operator's time and those of up to `faults` peers, if any has signed with this nonce.
     pub fn answer(&self, nonce: &Hash, faults: usize) -> Option<FreshTimes> {
         let Batches { roots, batches, .. } = &*self.0.lock();
-        let Batch { nonces, own, peers } = batches.get(roots.get(nonce)?).filter(|it| !it.peers.is_empty())?;
+        let Batch { nonces, own, peers } =
+            batches.get(roots.get(nonce)?).filter(|it| !it.peers.is_empty())?;
         let times = [*own].into_iter().chain(peers.iter().take(faults).map(|(_, it)| *it)).collect();
         Nonces::new(nonces).answers(times).nth(nonces.iter().position(|it| it == nonce)?)
     }

@@ -139,7 +139,9 @@ impl<E: Runtime> Router<E> {
             }
             Envelope::Archive(ArchiveMessage::WantFreshTime(root)) => {
                 if let Some(time) = self.ingress.fresh_time(&root) {
-                    self.services.outbox.send([from], &Envelope::Archive(ArchiveMessage::FreshTime(root, time)));
+                    self.services
+                        .outbox
+                        .send([from], &Envelope::Archive(ArchiveMessage::FreshTime(root, time)));
                 }
                 true
             }

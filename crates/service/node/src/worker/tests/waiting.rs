@@ -1064,9 +1064,13 @@ fn a_worker_has_its_peers_sign_a_padded_nonce_for_a_meter_that_hears_nobody_else
         use gridsum_protocol::datagram::Response;
         use gridsum_protocol::signed_time::{Nonces, ShortTime};
         let (committee, all, nonce) = (&site.seat.committee, rehearsal().0, Hash([7; 32]));
-        let signers = |is_whole| match &site.worker.answer_public(&[crate::worker::Public::FreshTime { nonce, is_whole }])[..] {
+        let signers = |is_whole| match &site
+            .worker
+            .answer_public(&[crate::worker::Public::FreshTime { nonce, is_whole }])[..]
+        {
             [Response::FreshTimes(fresh)] => {
-                let verify = |it: &ShortTime| it.expand(committee).verify_with(committee, fresh.root(&nonce).as_ref());
+                let verify =
+                    |it: &ShortTime| it.expand(committee).verify_with(committee, fresh.root(&nonce).as_ref());
                 Vec::from_iter(fresh.times.iter().map(|it| verify(it).unwrap().0))
             }
             _ => panic!("it is no answer"),
@@ -1074,7 +1078,8 @@ fn a_worker_has_its_peers_sign_a_padded_nonce_for_a_meter_that_hears_nobody_else
         assert_eq!(signers(true), [1]);
         let (root, now_ms) = (Nonces::new([&nonce]).root(), site.worker.now());
         for (index, time_ms, signed) in [(1, u64::MAX, root), (2, now_ms, nonce), (3, now_ms + 50, root)] {
-            let time = SignedTime::sign_with(committee, &all.operators[index].signing, time_ms, Some(&signed));
+            let time =
+                SignedTime::sign_with(committee, &all.operators[index].signing, time_ms, Some(&signed));
             let reply = Envelope::Archive(ArchiveMessage::FreshTime(root, time));
             inbox.deliver(committee.terms().members[index].workers[0].link_key, reply.encode());
         }
