@@ -7,7 +7,7 @@
 **Cause.** An operator passes on its peers' plain times, but those have no nonce. To take them would let an attacker choose the weaker rule.
 
 **Fix.** An operator sends its peers the root of the nonces whose requests are padded in full, at most ten times a second, and keeps their signed times for a minute or more (`worker/peer_nonces.rs`).
-A meter whose first round has brought too few times asks each operator that it has heard twice, 1.2 s apart. The second answer has the operator's own time and the two of its peers' that lie closest to it.
+A meter whose first round, or on a known link its first two, has brought too few times asks each operator that it has heard twice, 1.2 s apart. It never does so in the window of a link that may be full, as an internal review demanded. The second answer has the operator's own time and the two of its peers' that lie closest to it.
 
 To hold the request until the peers have answered would save that repeat. But public requests are answered at once and keep no state, which is what bounds a flood of them.
 

@@ -38,6 +38,8 @@ pub(super) struct TimePoller {
     of_successor: bool,
     /// It stays until the next search begins, since a late answer is as good.
     token: Option<Token>,
+    /// It is random, so that a fleet does not ask only the first.
+    first_operator: u8,
     /// How many rounds of requests this search has had. It is 0 while there is none.
     rounds: u8,
     /// How many sources are still to be asked in this round.
@@ -137,6 +139,7 @@ impl TimePoller {
             self.is_protracted &= self.heard.0 == epoch;
             (self.has_witnesses, self.padding, self.comes_singly) = Default::default();
             (self.token, self.heard) = (Some(tokens.draw()), (epoch, vec![None; threshold.size()]));
+            self.first_operator = self.token?[0];
             (self.nonce, self.credit) = (None, network.sources(committee).all.max(2));
         }
         if (core::mem::replace(&mut self.deadline, deadline) != deadline && deadline.is_some()) || is_new {
@@ -160,15 +163,14 @@ impl TimePoller {
         let spared_link = network.link_to_spare(committee.schedule(), deadline.is_some() && !is_patient);
         while self.sources_left > 0 && self.due(opens) <= now {
             if self.sources_left == sources {
-                self.renew_nonce(now, meter, tokens);
+                self.renew_nonce(now, false, meter, tokens);
             }
             let index = sources - self.sources_left;
             self.sources_left -= 1;
             let (to, count, is_heard) = match index.checked_sub(relay_count) {
                 None => (network.gateways.get(index).or(office).cloned(), threshold.witnesses(), false),
                 Some(index) => {
-                    // A fleet must not ask only the first operators.
-                    let index = (usize::from(self.token?[0]) + index) % threshold.size();
+                    let index = (usize::from(self.first_operator) + index) % threshold.size();
                     let to =
                         Address::of(committee, Operator(index as u8 + 1), committee.slice_of(meter.id()));
                     let is_alone = self.comes_singly || self.nonce.is_some();
@@ -197,15 +199,26 @@ impl TimePoller {
                 self.next_source = match spared_link {
                     _ if deadline.is_none() || (is_first && !is_enough) => 0,
                     Some(_) if is_link_up => now + moment_ms,
-                    Some(link) => now + self.pause_ms(link, network.link.is_some(), longest_ms),
+                    Some(link) => {
+                        now + self.pause_ms(
+                            link,
+                            network.link.is_some(),
+                            index < threshold.faults(),
+                            longest_ms,
+                        )
+                    }
                     None if is_first && longest_ms >= TIMEOUT_MS => now + moment_ms,
                     None => 0,
                 };
                 // An operator passes a padded nonce on to its peers, and has their times when it is asked again.
-                let lacks_peers = self.nonce.is_some() && is_heard && self.rounds > 1 && !self.has_witnesses;
+                // Too few answers may also be a full link's, which must be spared in the window.
+                let has_room =
+                    self.rounds > 1 + u8::from(network.link.is_some()) && deadline.and(spared_link).is_none();
+                let lacks_peers = self.nonce.is_some() && is_heard && has_room && !self.has_witnesses;
                 self.is_repeating = lacks_peers && !self.is_repeating;
                 if self.is_repeating {
                     (self.sources_left, self.next_source) = (self.sources_left + 1, now + TIMEOUT_MS_MIN);
+                    self.renew_nonce(now, true, meter, tokens);
                 }
                 self.end_round_after(self.next_source.max(now), longest_ms, tokens);
                 self.credit = self.credit.saturating_sub(1);
@@ -243,8 +256,15 @@ impl TimePoller {
         self.next_round = time + timeout_ms + jitter(timeout_ms / 2, u32::from_le_bytes(tokens.draw()));
     }
 
-    /// Draws a nonce if the meter needs fresh times, unless answers to the last would still be of use.
-    fn renew_nonce(&mut self, now: UnixMs, meter: &Meter<impl Storage>, tokens: &mut TokenGenerator) {
+    /// Draws a nonce if the meter needs fresh times, unless answers to the last would still be of use and it is not forced to.
+    #[inline(never)]
+    fn renew_nonce(
+        &mut self,
+        now: UnixMs,
+        is_forced: bool,
+        meter: &Meter<impl Storage>,
+        tokens: &mut TokenGenerator,
+    ) {
         let is_needed = match self.of_successor {
             true => meter.needs_ceiling(self.committee(now, meter)),
             false => meter.needs_fresh_times(now),
@@ -256,7 +276,7 @@ impl TimePoller {
         self.lacks_uptime = is_needed && self.nonce.is_none() && told.is_none();
         if let Some((uptime_ms, _)) = told
             && is_needed
-            && self.nonce.as_ref().is_none_or(|it| it.is_stale(meter, uptime_ms))
+            && self.nonce.as_ref().is_none_or(|it| is_forced || it.is_stale(meter, uptime_ms))
         {
             // Answers to the last nonce would be taken for forgeries.
             self.token = Some(tokens.draw());
@@ -267,10 +287,11 @@ impl TimePoller {
     }
 
     /// The time to the next request on a link that is spared. `longest_ms` is a quarter of what the search has left.
-    fn pause_ms(&self, link: SharedLink, is_known: bool, longest_ms: u64) -> u64 {
+    fn pause_ms(&self, link: SharedLink, is_known: bool, is_early: bool, longest_ms: u64) -> u64 {
         let (bytes, most_ms) = match self.is_protracted {
             false => (EXCHANGE_BYTES, longest_ms / 2),
-            true if is_known => (EXCHANGE_BYTES / 2, u64::MAX),
+            // The first `f` may be dead, and must leave time for the next and for the report.
+            true if is_known => (EXCHANGE_BYTES / 2, if is_early { longest_ms / 2 } else { u64::MAX }),
             // The link may be the meter's own, and come back just before the cutoff.
             true => (EXCHANGE_BYTES, longest_ms + longest_ms / 2),
         };
@@ -326,12 +347,16 @@ impl TimePoller {
             {
                 *lowest = signed.time_ms.min(*lowest);
             }
-            if known.is_none() {
-                (self.next_source, self.padding.1) = (0, self.padding.0);
+            let floor = TimeFloor { time_ms: signed.time_ms, uptime_ms };
+            if floor.is_above(*known) {
+                *known = Some(floor);
+                self.next_source = if self.is_repeating { self.next_source } else { 0 };
+                self.padding.1 = self.padding.0;
+                // A second round may bring its peers' fresh times.
+                if self.nonce.is_some() && self.rounds == 1 {
+                    self.credit = self.sources_left + committee.threshold().size() + witnesses - 1;
+                }
             }
-            *known = Some(TimeFloor { time_ms: signed.time_ms, uptime_ms })
-                .filter(|it| it.is_above(*known))
-                .or(*known);
         }
         if let Some(time_ms) = vouched(&|index| Some(heard.get(index)?.as_ref()?.at(uptime_ms)), witnesses) {
             let floor = TimeFloor { time_ms, uptime_ms };

@@ -337,6 +337,14 @@ fn nor_does_one_that_has_that_room_by_a_late_cutoff() {
     assert_all_count(Case { link, timetable_ms: (320_000, 334_000), dead: 0, ..TENTH });
 }
 
+/// A meter that is busy with the handover lacks the time at its moment, late in the window, and asks the dead operators first.
+#[test]
+fn nor_does_the_fullest_link_of_such_a_cutoff_beside_two_dead_operators() {
+    let link = SharedLink { kbit_s: 12, meters: 200 };
+    let Outcome { lost, .. } = play(Case { link, timetable_ms: (347_000, 361_000), seed: 6, ..TENTH });
+    assert!(lost.is_empty(), "{lost:?}");
+}
+
 /// The promise is 60 s from the totals, and three times what the link needs for 1,300 bytes a meter.
 #[test]
 fn receipts_come_in_time_though_the_cutoff_is_near_the_next_close() {

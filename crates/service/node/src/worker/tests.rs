@@ -374,6 +374,7 @@ fn a_peer_can_queue_only_megabytes_for_a_round_that_is_held_up() {
 impl super::Router<Context> {
     fn with_rounds(&self, rounds: super::Rounds) -> Self {
         Self {
+            peer_nonces: Default::default(),
             withheld: tokio::sync::watch::Sender::default().subscribe(),
             rounds,
             services: self.services.clone(),

@@ -1063,7 +1063,7 @@ fn a_worker_has_its_peers_sign_a_padded_nonce_for_a_meter_that_hears_nobody_else
         site.wait(5_000).await;
         use gridsum_protocol::datagram::Response;
         use gridsum_protocol::signed_time::{Nonces, ShortTime};
-        let (committee, all, nonce) = (&site.seat.committee, rehearsal().0, Hash([7; 32]));
+        let (committee, all, nonce) = (&site.seat.committee, rehearsal().0, gridsum_protocol::Hash([7; 32]));
         let signers = |is_whole| match &site
             .worker
             .answer_public(&[crate::worker::Public::FreshTime { nonce, is_whole }])[..]
