@@ -5,5 +5,8 @@ These are leads, and were not shown twice:
 - With two hung operators and an overdue interval, an auditor takes 20 to 30 s for each interval.
 - A journal of the office that is begun again can reuse a generation that an older backup names.
 - Python's `follow(after=K)` may lose an interval that it had passed over, at a restart.
+- A proxy that refuses `GET` by itself passes for one with a node behind it. Readers take up to 30 s to leave a dead address.
+- With six of seven operators dropped and a cutoff of 130 s, one `submit` of three had no answer in 40 s, on loaded cores and with a prototype in the build.
+- A stranger's junk can put a queue of 3 s before every first copy, now that sockets are larger. It was 0.4 s.
 
 One lead is struck. A record of 101 intervals on 6d60d3e3 saved only 3,770 of 15,225 reports, under a load of over 240. With 16 cores of its own, the same seed on 5c04a172 saved 11,263 of 15,602, and kept every rule. Many of its meters are late or cheat on purpose.

@@ -852,3 +852,20 @@ A reader who wrote none of them compared the tests and the promises.
 | test | what became of it |
 |---|---|
 | `however_tags_are_timed_the_last_is_told_within_four_notes_and_the_receipt_still_fits` | It tried only the shortest receipt, and none after a notice, and so missed [that notes pushed receipts out](waits-in-custody.md). Its successor demands the receipt after every timing, and plays requests that want none too. It gives up the tags after the quorum's where the receipt needs their room. An internal review accepted that, and had it demand that no note is left out for any other reason. For ten operators it demands only the quorum's. |
+
+## With the single sender
+
+An internal review that wrote none of these read each of them.
+
+| test | what became of it |
+|---|---|
+| `beside_an_absent_operator_a_wiped_node_that_has_not_voted_rejoins_without_risk` | It waits for the record's line, and not the log's folder. [Its premise was false](anchor-tails.md#one-failure-in-108) in the run that failed. Its assertions are the same. |
+| the pin in which a gateway and two near liars outran the operators | They no longer do, so it asserts that. |
+| the expected failure of long-cutoff-needs-three | Its stand-ins pass a nonce on, as nodes now do. |
+| `later_energy_is_not_signed_after_the_cutoff_either` | It counts reports whose signature verifies, on every route, and demands the rejection. |
+| the lab's hacked trickle | The first version went silent across the cutoff, and was sent back. |
+| `certificate_clock.rs` | Three operators are enough. Replays, posers and two liars are still asserted. |
+| three tests of `notes.rs` | Their liars answer short probes too. |
+| the promise check's `mesh-*` | They play whole meters, with the same links, faults and rules. |
+| the promise check's new `bad-day-cell-*` | **Weaker than their first version.** That demanded that every meter follows a handover within a notice which a ceremony refuses. They now demand a pace of fetching, and a test in process plays the whole notice. |
+| two tests of the refusal of wire format 3, one of the second cipher, and two scripts that ran old programs | Deleted with that code. The promise UP3 is withdrawn. |

@@ -368,7 +368,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
-- [long-cutoff-needs-three](bug-long-cutoff-needs-three.md): under a long cutoff, a meter that reaches only two operators is not counted.
 - [misdated-report-meets-stall](bug-misdated-report-meets-stall.md): a misdated report that leaves after its cutoff can count, beside a liar and a stall.
 
 ### Limits
@@ -409,6 +408,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [gateway-only-meter-keeps-class](bug-gateway-only-meter-keeps-class.md): a meter with only a gateway did not follow its new class.
 - [head-end-keeps-class](bug-head-end-keeps-class.md): a meter behind a head-end did not follow its new class.
 - [later-try-takes-note](bug-later-try-takes-note.md): a later reading took a retry's note.
+- [long-cutoff-needs-three](bug-long-cutoff-needs-three.md): under a long cutoff, a meter that reaches only two operators is not counted.
 - [long-cutoff-shifts-reading](bug-long-cutoff-shifts-reading.md): under a long cutoff, a later interval's energy could be signed as an earlier one's.
 - [meter-resends-other-deployment](bug-meter-resends-other-deployment.md): a meter signed one deployment's reading into another's total.
 - [misdated-hours](bug-misdated-hours.md): a clock that stayed wrong gave wrong readings and unmarked bills.
@@ -536,6 +536,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [announced-file-loses-readings](bug-announced-file-loses-readings.md): a meter that is given a ceremony's new committee file too soon loses its readings.
+- [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md): one newcomer can keep its handover waiting.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md): six operators cannot renew the keys without the seventh.
 
@@ -545,7 +546,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
-- [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
 - [card-stops-gateways](bug-card-stops-gateways.md): one character in a card stopped every gateway.
 - [ceremony-forgets-options](bug-ceremony-forgets-options.md): the ceremony is given a certificate and a register, and tells the node of neither.
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.
