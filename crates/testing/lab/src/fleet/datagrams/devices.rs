@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-/// The most cues, and timers, that are taken between two looks at the sockets.
+/// The most cues and timers that are taken before an answer is looked at.
 const WAVE: usize = 64;
 const TICK: Duration = Duration::from_millis(3);
 /// Where a CoAP message has its token's first bytes.
@@ -92,27 +92,13 @@ impl Devices {
 
     /// Runs until the running fleet is stopped.
     pub fn run(mut self) -> Result<Tally> {
-        let mut done = 0;
+        crate::fleet::be_punctual();
         while !self.fates.stopped.load(Relaxed) {
-            for arrival in self.wire.receive(if done == 0 { TICK } else { Duration::ZERO }) {
+            let timeout = if self.take_due()? { Duration::ZERO } else { TICK };
+            for arrival in self.wire.receive(timeout) {
                 self.receive(arrival)?;
-            }
-            let now = now_ms();
-            done = 0;
-            while done < WAVE
-                && let Some((_, home, cue)) = self.cues.pop_if(|cue| cue.0 <= self.fates.clock.at(now))
-            {
-                self.take(cue, home, now_ms())?;
-                done += 1;
-            }
-            while let Some(&Reverse((due, home))) =
-                self.timers.peek().filter(|it| it.0.0 <= now && done < 2 * WAVE)
-            {
-                self.timers.pop();
-                if self.homes[home].armed == due {
-                    self.drive(home, now)?;
-                    done += 1;
-                }
+                // Verifying many answers takes long, and must not keep other meters from sending.
+                self.take_due()?;
             }
             self.wire.flush();
         }
@@ -127,6 +113,29 @@ impl Devices {
         let epochs = self.homes.iter_mut().filter_map(|home| Some(home.device.as_mut()?.meter().epoch()));
         figures.followed_handover = epochs.filter(|&newest| newest != epoch).count();
         Ok(tally)
+    }
+
+    /// Takes the cues that are due, and then the timers. Returns whether more are.
+    fn take_due(&mut self) -> Result<bool> {
+        let mut done = 0;
+        while done < WAVE {
+            let now = now_ms();
+            if let Some((_, home, cue)) = self.cues.pop_if(|cue| cue.0 <= self.fates.clock.at(now)) {
+                self.take(cue, home, now)?;
+            } else if let Some(&Reverse((due, home))) = self.timers.peek().filter(|it| it.0.0 <= now) {
+                self.timers.pop();
+                if self.homes[home].armed == due {
+                    self.drive(home, now)?;
+                }
+            } else {
+                break;
+            }
+            done += 1;
+        }
+        if done > 0 {
+            self.wire.flush();
+        }
+        Ok(done == WAVE)
     }
 
     fn take(&mut self, cue: Cue, index: usize, now: UnixMs) -> Result<()> {
