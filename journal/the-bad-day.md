@@ -38,7 +38,7 @@ What a meter sends while it is cut off is in no figure. `sent_ms` is when a read
 |---|---|---|
 | `carrier` | 6,000 in 12 uneven districts, on untold links of 5,000 bytes a meter in the cutoff's 60 s | Half are cut off for three intervals, and return 15 to 25 s after a close. |
 | `storm` | the same | Four in five are cut off for two intervals, and half of those lose their power too. |
-| `cell-50`, `cell-37` | 1,000, and 500 on half the rate, behind a gateway; 2% loss each way and a round trip of 0.6 s | Twelve intervals, with a window of 96 s and a cutoff of 110 s. The keys are rotated at the first close, with a notice of six intervals and not twelve, so that the announcement and the handover both fall into the run. |
+| `cell-50`, `cell-37` | 1,000, and 500 on half the rate, behind a gateway; 2% loss each way and a round trip of 0.6 s | Twelve intervals, with a window of 96 s and a cutoff of 110 s. The keys are rotated at the first close, with the usual notice of three hours, so meters fetch the announcement throughout. |
 | `bad-day-region` | 5,000, whole, on wide links | Three operators are down for three intervals, one loses its disk, and all return 5 s before a close. |
 
 `--shrink 3` divides a cell's meters and times by three, which keeps the bytes a second. Round trips and timers stay, so it is harsher, and no fair test of 37.5 kbit/s.
