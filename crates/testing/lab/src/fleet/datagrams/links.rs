@@ -36,7 +36,8 @@ impl Links {
         scenario.meters.iter().for_each(|meter| sizes[meter.district] += 1);
         let link = |(number, &DistrictLink { district, kbit_s, queue_ms })| Link {
             number,
-            setting: SharedLink { kbit_s: (kbit_s as u32).max(1), meters: sizes[district] },
+            // Only the ratio matters, and a rate may have a fraction.
+            setting: SharedLink { kbit_s: ((16.0 * kbit_s) as u32).max(1), meters: 16 * sizes[district] },
             kbit_s,
             queue_us: queue_ms.cast_unsigned() * 1000,
             state: Mutex::new((0, LinkUsage { number, ..LinkUsage::default() })),
