@@ -10,6 +10,6 @@
 
 **Cost.** A meter on such a link whose receipt is lost, and that then hears of five holders, fetches it after the cutoff.
 
-**Also seen** earlier, with two dead operators and a rotation, and not played again. With 200 meters on 12 to 15 kbit/s and cutoffs of 292 to 361 s, up to 8 of 2,600 readings were lost. With a cutoff of 880 s, 40 meters on 2 kbit/s lost 10 of 440.
+**Also seen** with two dead operators and a rotation: 200 meters on 12 to 15 kbit/s, with cutoffs of 292 to 361 s, lost up to 8 of 2,600 readings. A replay on the single sender still lost up to 5. Late meters without the time asked the two dead operators 16 to 20 s apart, and missed the cutoff. Those pauses are now cut short, and 16 runs lose none. [With no quiet time at all](bug-mesh-without-quiet-time.md), readings are still lost.
 
 **Test.** `nor_does_the_old_density_with_the_later_cutoff_that_it_now_needs`, which was expected to fail.

@@ -386,3 +386,13 @@ println!("queue of {queue_ms} ms, known: {is_known}. Of 28,000, {lost:?} are los
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: mesh-without-quiet-time")]
+fn a_timetable_with_no_quiet_time_loses_nothing_to_a_handover() {
+    let (link, timetable_ms) = (SharedLink { kbit_s: 2, meters: 40 }, (416_000, 880_000));
+    for seed in 1..4 {
+        let Outcome { lost, .. } = play(Case { link, timetable_ms, last: LAST - 1, seed, ..TENTH });
+        assert!(lost.is_empty(), "known issue: mesh-without-quiet-time, {lost:?}");
+    }
+}

@@ -240,6 +240,14 @@ fn checks_give_way_to_first_copies_after_a_burst_on_a_link_that_has_no_room_for_
 }
 
 #[test]
+#[should_panic(expected = "known issue: burst-on-full-cell")]
+fn and_that_burst_loses_none() {
+    let trial = Trial { meters: 1_000, kbit_s: 50, window_ms: 8_000, is_planned: true, ..USUAL };
+    let lost = Trial { answer_ms: 120_000, tags_ms: 900_000, ..trial }.play().lost;
+    assert_eq!(lost, 0, "known issue: burst-on-full-cell");
+}
+
+#[test]
 fn a_gateway_that_forgets_its_parcels_gets_them_again_if_the_link_has_room() {
     for (kbit_s, forgets_ms) in [(30, 30_000), (59, 60_000)] {
         assert_eq!(Trial { meters: 400, kbit_s, forgets_ms, is_planned: true, ..USUAL }.play().lost, 0);
