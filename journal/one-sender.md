@@ -56,3 +56,30 @@ Ten files had patched one search that gave each source a turn in a fixed order. 
 | Refunds would have sped meters up in the window, where a timetable has no quiet time. | an internal review |
 
 One test changed, and an internal review checked it. It had pinned that a gateway with retired keys and two near liars win at a round trip of 7 s. They no longer do, so it asserts that. Two other pins of [that limit](bugs/bug-rival-handover-on-the-only-route.md) stand.
+
+## Figures
+
+These are whole devices in one process (`the_same_at_full_size` in `bad_day.rs`), one seed each: 1,000 meters, intervals of five minutes, two dead operators, 2% loss and a queue of 2 s. The servers and the gateway's pacer are models. [The bad day](the-bad-day.md) has real processes, and cc2582cd.
+
+| a backhaul of 5,000 bytes a meter returns | lost | datagrams a reading |
+|---|--:|--:|
+| at the close, after five intervals | 0 | 3.7 |
+| 25 s after it | 0 | 3.7 |
+| the same after two intervals | 0 | 4.2 |
+| the same after five, with the power | 15 | 4.3 |
+| 45 s after it, which leaves 1,250 bytes for the time and the reading | 615 | 4.7 |
+
+| a cell, for twelve intervals with a handover | lost in the first three | the worst later | the time and questions |
+|---|--:|--:|--:|
+| 50 kbit/s | 0 | 0 | 21% |
+| 37.5 kbit/s | 223, 70, 103 | 22 | 22% |
+| 37.5 kbit/s, with a crystal | 9, 6, 33 | 2 | 1% |
+
+**On 37.5 kbit/s the must of 0.5% is missed.** The window has 3% to spare, so each meter that has to ask for the time there pushes out a reading. The first intervals follow a boot of the whole cell. Four tries on credit in place of two were tried and left out: the worst later interval lost 41, and a smaller cell of 50 kbit/s lost 8.
+A notice of 36 intervals is enough for all on 50 kbit/s, and on 37.5 with a crystal. Without one, 72 of 1,000 had not followed by then, and the worst later interval lost 125. To help with that, a search that has lasted twelve intervals takes the receipts' room. What that gains by itself was not measured.
+
+`sender.rs` in the tests plays random servers against one device, and checks the quiet time, the open request and the share. Seeds 0 to 235 pass. Seed 236 keeps to all three, but its budget buys one old receipt in two intervals, so six still wait when it ends.
+
+**Cost.** The Cortex-M0's flash grew by about 2 KB, where it should have shrunk. At first that was 4.7 KB, and a division by the declared drift made its instructions depend on the secret. A timetable with no quiet time counts as quiet throughout, and no thin link has been played through a handover on one.
+
+**Not built.** A meter that has the announcement could fetch only the handover's place and adoption, which would save 5 kB.
