@@ -72,6 +72,8 @@ The note lapses after 15 minutes of uptime. Otherwise a stopped committee on mac
 
 Peers that are not heard show no time. At first that held for every start, and 21 tests of a lone worker failed. It now holds once the record has seen a boot, which every real one has.
 
+Three of 410 fresh seeds then failed the rule `cutoff`: 7000006110, 7000006143 and 8000006109. Peers' statuses had confirmed a booted node's disk before their first heartbeats came, so it took part with admission open past the cutoff. A round now stays in recovery until four clocks are heard, which can add half a second to a boot.
+
 The first test on real nodes only restarted two processes of four without their time, seconds after their first start, and one interval never closed. By the fast clock it had been open at that start, so both only followed their peers. But a first start does not count as a boot, so each waited for the other's seal. That takes more than `f` faults, and a clock that is ahead by more than the node's whole life. It was left, and the test now boots them.
 
 ## The gateway
