@@ -869,3 +869,6 @@ An internal review that wrote none of these read each of them.
 | the promise check's `mesh-*` | They play whole meters, with the same links, faults and rules. |
 | the promise check's new `bad-day-cell-*` | **Weaker than their first version.** That demanded that every meter follows a handover within a notice which a ceremony refuses. They now demand a pace of fetching, and a test in process plays the whole notice. |
 | two tests of the refusal of wire format 3, one of the second cipher, and two scripts that ran old programs | Deleted with that code. The promise UP3 is withdrawn. |
+| the expected failure of boots-follow-jump | It demanded that the node have no time. It now demands that admission ends at the true time, with the same peers. |
+| the expected failure of slow-after-catching-up | It keeps its cases and deadlines, and [plays each with uncaught liars too](bugs/bug-slow-after-catching-up.md). |
+| `a_start_syncs_every_folder_every_log_and_the_newest_of_the_other_files` | It demanded the highest name, and now [every file that is as new as its folder](commonware-contracts.md). |
