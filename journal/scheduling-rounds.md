@@ -78,7 +78,20 @@ Oldest first is the same order in an overload, and cleared the stall's backlog s
 With shedding, one run had the live interval 7.5 s after its cutoff, and the last total 65 s after the return. The checks still had only two fifths of the cores, and a profile showed where a tenth went.
 A round that was being certified slowly drew up its whole list again at every tick, and each round that was held back looked through its debts ten times a second. A delayed round now drafts nothing, and looks once a second.
 
+With that and the fix below, a second run had 7.6 s and 78 s. The machine was busier, so their gain is not shown. A delayed interval took 3.6 and 4.9 s in the two runs, which by the rule of one and a half times twelve of those and 10 s allows 75 and 98 s. That measure includes the waiting rounds' own cost, and by the earlier 60 to 70 s only the first run passes. **The aim of 5 s is missed.**
+
 Reading the code showed one more fault. Once the live round's meters had sent, its checks kept the low priority until after its cutoff, while a backlog that was already on disk had the usual one, and so took nearly all of the cores. The backlog now yields for as long as the live round has many to check.
+
+The promise check's cases were played unchanged, on a machine with a load of 100 to 450.
+
+| case | result |
+|---|---|
+| `backlog-3` | Every promise was kept, and the live interval took 6.8 s. Two earlier runs were spoilt: in one the switch missed packets, and the other was stopped. |
+| `backlog-12` | Its run did not end within the 720 s that a case has. |
+| `backlog-wiped` | **It would have broken B15.** It was stopped while it was being judged, but the logs show that the live interval had no totals 190 s after its cutoff, and that old ones came 20 to 30 s apart. |
+
+That last run left three leads, of which none was followed up. The live round missed its deadline, and so went behind all the old ones. The wiped node ended its admission 87 s late, probably since pads are derived at the lowest priority, which the backlog starves.
+And the shared core was 30% idle while old intervals waited, so beside that liar something other than the cores sets the pace.
 
 ## What we got wrong
 

@@ -32,7 +32,7 @@ There is no allowance, so a stranger has none to use up, and a dropped datagram 
 
 ## Figures
 
-These are single runs on a shared machine, whose load was 50 to 300 from other work, and whose first core was the slowest. A run ends after 300 s. The meters use custody, but for the first row's.
+These are single runs on a shared machine, whose load was 50 to 500 from other work, so rows that differ by a quarter show nothing. A run ends after 300 s. The meters use custody, but in the rows that name cc2582cd.
 
 | | core | published of 8 | the last, in s | datagrams a reading | a node's memory, MB |
 |---|--:|--:|--:|--:|--:|
@@ -43,10 +43,16 @@ These are single runs on a shared machine, whose load was 50 to 300 from other w
 | rule 1, slower ticks, and yield to any burst | 2 | 8 | 210 | 7.7 | 270 |
 | rule 1, and yield to a burst only once out of time | 0 | 6 | 288 | 20 | 480 |
 | **both rules** | 0 | 8 | 238 | 9.4 | 280 |
+| both rules, again, with [longer waits in custody](waits-in-custody.md) | 5 | 8 | 270 | 9.7 | 280 |
+| both rules, with cc2582cd's meters | 5 | **6** | 283 | 17 | 280 |
+| the same, on a machine that had become over twice as slow | 5 | **1** | 258 | 18 | 310 |
 | both, and further envelopes not relayed | 2 | 8 | 205 | 7.5 | 280 |
 | both, and all of that patch | 4 | 8 | 189 | 6.9 | 280 |
 
-With intervals of 30 s, eight took 231 core-seconds at cc2582cd, and 252 with rule 1. Against the first of those, both rules publish at 94% of the calm day's pace. No run lost a reading that was on time.
+With intervals of 30 s, eight took 231 core-seconds at cc2582cd, and 252 with rule 1. Against the first of those, the two runs with both rules published at 94% and 83% of the calm day's pace. That is over the whole run, whose meters stop after 128 s. Until then an interval took 35 to 40 s, which is 70 to 80%.
+No list lacked a reading that was on time.
+
+**With cc2582cd's meters the pace is about 60%, which misses the 80%.** Each sends five probes before its cutoff, and one that gets no answer sends its report again, so those cannot be dropped. Admitting an interval then takes most of its 16 s.
 
 ## What we got wrong
 
@@ -59,5 +65,7 @@ An internal review read the design. It found that one report a second would have
 
 ## What is left
 
+Once the meters had stopped, the checks still had only a quarter of the core. Half went to the links, the anchors and the rounds' own threads, of which seven nodes on one core have seven times as many as a real machine.
+A round sheds only if its backlog would take 2 s, and a worker that has measured nothing reckons with 12,500 reports a second for each core. So a small roster on a shared core sheds little.
 Where meters send without a break, or a liar keeps forwarding, a crowded round's checks stay at the low priority, and busy programs on the same cores can then hold them up.
 Dropped polls are still read, which took a tenth of the core with five intervals waiting. Only the meters can end that. Uploads are not shed, and no overload was played through gateways.
