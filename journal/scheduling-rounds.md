@@ -87,10 +87,14 @@ The promise check's cases were played unchanged, on a machine with a load of 100
 | case | result |
 |---|---|
 | `backlog-3` | Every promise was kept, and the live interval took 6.8 s. Two earlier runs were spoilt: in one the switch missed packets, and the other was stopped. |
-| `backlog-12` | Its run did not end within the 720 s that a case has. |
+| `backlog-12` | **It would have broken B15.** One run did not end within the 720 s that a case has. The other was stopped 190 s after the return, with no stalled interval published, nor the live one. |
 | `backlog-wiped` | **It would have broken B15.** It was stopped while it was being judged, but the logs show that the live interval had no totals 190 s after its cutoff, and that old ones came 20 to 30 s apart. |
 
-That last run left three leads, of which none was followed up. The live round missed its deadline, and so went behind all the old ones. The wiped node ended its admission 87 s late, probably since pads are derived at the lowest priority, which the backlog starves.
+In `backlog-12` the checks had 1% of the core. Each node relayed 1,400 polls a second about reports that were not certified, and gave 10,000 notices a second to its peers' relays.
+A node neither parks nor sheds a poll unless its backlog would take 2 s, and 16,000 reports on the two cores that it thinks it has would take 0.6 s. Those questions also keep a crowded round's checks at the low priority, so [the rule of yielding](shedding.md#the-rules) makes this case worse.
+The fix to try is to park or shed every poll about an uncertified report of a delayed round, whatever its backlog, and to yield only to questions that get verdicts. It was not built.
+
+`backlog-wiped` probably had the same cause at first, and left three more leads. The live round missed its deadline, and so went behind all the old ones. The wiped node ended its admission 87 s late, probably since pads are derived at the lowest priority, which the backlog starves.
 And the shared core was 30% idle while old intervals waited, so beside that liar something other than the cores sets the pace.
 
 ## What we got wrong

@@ -17,7 +17,7 @@ Seven nodes share one core, and get 60,000 readings every 16 s. A calm interval 
 A round is *crowded* while it competes with another's backlog: its cutoff has passed and another round has many reports to check or fetch, or it waits behind such a round whose cutoff has passed. A calm day has none.
 
 1. **A crowded round drops questions about reports that are still in its backlog,** if they came after the cutoff, or are the polls of a meter in custody. They get no notice, and are not parked. Reports and probes that are on time are served as ever.
-2. **Its checks yield while any round has much to answer,** which is 512 new reports or relayed questions a second. Only a certified report's poll is relayed, so if other programs starve the checks, those questions end and the checks get their priority back.
+2. **Its checks yield while any round has much to answer,** which is 512 new reports or relayed questions a second. In a backlog only a certified report's poll is relayed, so if other programs starve the checks, those questions end and the checks get their priority back.
 
 A meter takes the silence for an operator that is away. It slows to a turn every 18 s, and the first turn after its certificate brings the receipt. Operators are its last route, so silence starts no other.
 There is no allowance, so a stranger has none to use up, and a dropped datagram spends neither the meter's counter nor its rate limit.
@@ -66,6 +66,6 @@ An internal review read the design. It found that one report a second would have
 ## What is left
 
 Once the meters had stopped, the checks still had only a quarter of the core. Half went to the links, the anchors and the rounds' own threads, of which seven nodes on one core have seven times as many as a real machine.
-A round sheds only if its backlog would take 2 s, and a worker that has measured nothing reckons with 12,500 reports a second for each core. So a small roster on a shared core sheds little.
+A round sheds only if its backlog would take 2 s, and a worker that has measured nothing reckons with 12,500 reports a second for each core. So a small roster on a shared core sheds little, and its checks yield to polls that should have been dropped. [Two cases of the promise check fail so](scheduling-rounds.md#the-stall-again).
 Where meters send without a break, or a liar keeps forwarding, a crowded round's checks stay at the low priority, and busy programs on the same cores can then hold them up.
 Dropped polls are still read, which took a tenth of the core with five intervals waiting. Only the meters can end that. Uploads are not shed, and no overload was played through gateways.
