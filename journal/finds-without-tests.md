@@ -1,5 +1,11 @@
 # Finds that have no test yet
 
+This bug still needs its own entry and its expected failure.
+
+| bug | how it showed | cause, and a fix to try |
+|---|---|---|
+| polls-starve-small-nodes | The promise check's `backlog-12` and `backlog-wiped` had no totals 190 s after the return, which breaks B15. That is by their logs, since neither run was played to its end. | Under 25,000 meters a core a node neither parks nor drops polls, and checks now yield to them. [The scheduler's entry](scheduling-rounds.md#the-stall-again) names a fix. |
+
 These are leads, and were not shown twice:
 
 - With two hung operators and an overdue interval, an auditor takes 20 to 30 s for each interval.
