@@ -13,5 +13,5 @@ To hold the request until the peers have answered would save that repeat. But pu
 
 **Cost.** Two peer messages. A worker passes on 640 nonces a second at most, so under a flood of padded requests such a meter is no better off than before.
 
-**Test.** `under_a_long_cutoff_a_meter_that_reaches_only_two_operators_is_counted_too` was expected to fail. Its operators now do as the nodes do, and it still fails with the meter's old rule.
+**Test.** `under_a_long_cutoff_a_meter_that_reaches_only_two_operators_is_counted_too` was expected to fail. Its operators now do as the nodes do. It went on failing until the meter's repeat had a new nonce, and went to the same operator.
 `a_worker_has_its_peers_sign_a_padded_nonce_for_a_meter_that_hears_nobody_else` tests the node. The two have not been played together on real processes.
