@@ -38,6 +38,8 @@ All six runs passed the check. The lab's liars are as they were when custody mea
 
 **Both aims are missed, and the totals came 0.1 s later,** for a reason that was not sought. 890c7044 has other changes too.
 
+With no fault, 72e19479 took 1.01 datagrams a reading in one such run, which meets the aim of 1.05. Its receipts took 10.5 s at the median and 27.5 at most.
+
 The rules were not measured one by one. These are single runs of 150,000 meters on two cores. *Part* has the room for the receipt, the surge, the recounts, the late answers and the parking.
 
 | build | machine | datagrams: all, honest relays' meters, liars' | receipts in s: median, p99, last | honest relays' meters that had their receipts from them |
@@ -58,7 +60,19 @@ The run with 10.5 missed its deadline by 3 s, and the others passed the check. *
 M3 needs an honest operator to be asked in each minute, and so at least nine polls in those three minutes. Only earlier totals can bring the sum under 13. Parked polls would allow turns of 27 s, but a node that restarts forgets them, and M3 would then fail.
 Recounts after the cutoff cost four polls, and could be halved for a meter in custody. That was not tried.
 
-**A cutoff of 10 s.** With 100,000 meters on two slow cores, 12,494 were not saved, and 14,528 with cc2582cd's programs. Both failed the check. The fleet itself sent seconds late, so that says little.
+**A cutoff of 10 s.** This is the large run with that cutoff, three times on seed 9031. A fifth of cc2582cd's losses is allowed, and **three quarters or more remain.** The five runs whose output was kept fail the check for those readings, and meet the deadline.
+
+| | cc2582cd | 72e19479 |
+|---|--:|--:|
+| living meters told `late` | 58,696; 60,725; 58,340 | **57,734; 45,182;** the third run's output was lost |
+| datagrams for a reading | 10.6, 9.8, 10.9 | 9.3, 8.7 |
+| copies sent again, millions | 7.5, 7.3, 7.5 | 6.3, 6.5 |
+| datagrams dropped at the nodes' sockets, millions | 2.2, 1.9, 1.8 | 0.36, 0.23 |
+| cutoff to the last total, s | 35, 32, 37 | 39, 33 |
+| the slowest receipt, s | 72, 75, 77 | 78, 121 |
+
+Custody hardly reduces the copies here. The last resort begins 3 to 5 s before the cutoff, when most of the burst has only just been sent, and each copy delays the tags further. That is read from the small run's traces, and the losses themselves were not traced.
+Six times fewer drops saved few readings, so the sockets may not be where they are lost. With 100,000 meters on two slow cores, 12,494 were not saved for cc2582cd's 14,528, and there the fleet itself sent its copies seconds late.
 
 **A wrong guess:** that forwarding every parked poll was a large cost. By arithmetic it is a tenth of a report's checks, and a meter seldom parks two outside an overload.
 
