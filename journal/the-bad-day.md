@@ -42,3 +42,44 @@ What a meter sends while it is cut off is in no figure. `sent_ms` is when a read
 | `bad-day-region` | 5,000, whole, on wide links | Three operators are down for three intervals, one loses its disk, and all return 5 s before a close. |
 
 `--shrink 3` divides a cell's meters and times by three, which keeps the bytes a second. Round trips and timers stay, so it is harsher, and no fair test of 37.5 kbit/s.
+
+## The figures
+
+Each is one run on seven real nodes. Up to six committees shared four cores, so times mean little. *Before* is the meter of bee6d361 played whole, and *now* is 72e19479, with [one sender](one-sender.md) and [full cells](full-cells.md). Both were debug builds.
+cc2582cd was played by its own fleet. Lost are living meters' readings that fell due 3 s or more before the cutoff.
+
+| | must | cc2582cd | before | now |
+|---|--:|--:|--:|--:|
+| `carrier`: lost in the worst interval | none | 4.7% | none | none |
+| its datagrams for a reading, with the questions | 6 | 9.7, without them | 4.6 | 3.6 |
+| its last old receipt, s after the return | | 150 | 680 | 450 |
+| `storm`: lost in the worst interval | none | 0.4% | | none |
+| its datagrams for a reading | | 8.4, without the questions | | 4.4 |
+| `cell-50`: listed of 1,500 in the first intervals, where 7 or 8 die mid-send | all that live | 1,499, 1,500, 1,143, 818, 720 | | 1,499, 1,500, 1,499, 1,500, 1,500 |
+| the time and routine questions there, of all bytes | 25% | | | not measured |
+| 1,040 meters on 39 kbit/s, which is 37.5 for 1,000: lost in the first four intervals | 0.5%, no growth | | | **0.2%, 5%, 16%, 10%: missed** |
+
+The last row counts its five dying meters too. **The cells were played for four or five intervals and not twelve,** so the handover was under way and not finished.
+
+**Why 37.5 kbit/s misses.** A capture of the third quiet time showed the link 90% full, and 45% of that was pieces of the handover. Then 65 meters entered the window without the time, and asked for it there. That took 9% of a window that has 3% to spare.
+
+With a notice of six intervals, which the ceremony refuses for such a link, the older meters never recovered. Over twelve intervals cc2582cd lost up to 67% on 50 kbit/s and 70% on 37.5. On 50 its upkeep took 38% of the bytes, and 3 of 1,500 meters followed the handover. The meter of bee6d361 lost 63 to 72% on 37.5 from the second interval on, at a third of the size, and its questions took 61%.
+
+### Old and new together
+
+The promise check, with seed 5 and programs of both versions. The new ones were 72e19479's.
+
+| case | cc2582cd's meters, new nodes | new meters, cc2582cd's nodes |
+|---|---|---|
+| `liars`, with 1,500 of the lab's meters | every rule kept | every rule kept |
+| `real-changes`, with `gridsum-meter`, new rows and a rotation | every rule kept | every rule kept |
+| `mesh-gateway`, with cc2582cd's gateway | every rule kept | not played, since a new gateway needs new nodes |
+
+## What went wrong
+
+- **We expected the old meter to lose readings in a carrier's return.** Played whole, the meter of bee6d361 lost none. So some or all of cc2582cd's 4.7% is its fleet's doing, which polled for all old readings at once.
+- **The lab told meters 37 kbit/s for 37.5.** That is too little for a parcel and its deferral, so they put off their retries, and 4% were lost in the first interval. They are now told the exact ratio.
+- **The first rule for the cells demanded that every meter follow the handover,** with a notice of six intervals. No meter can: it takes 6,700 bytes each. BD1 now asks for a pace that ends in time. That is a mean, and counts retries, so it cannot show that the last meter finishes. The benchmark `the_same_at_full_size` plays to the notice's end, without real nodes.
+- **A shorter timetable is no test of a full link,** whose margins are fixed seconds.
+- **No `bad-day-*` case has had a sound run yet.** Three were played once, before the single sender, beside a build, and were spoilt. In `bad-day-region` the meters sent 34 datagrams for a reading, many old receipts missed M3, and the fleet fell 76 s behind, since it verified answers before it sent. It now sends first. That case is still to be played with the new sender.
+- **`mesh-liars` broke M2 on bee6d361,** for 4 meters with the old fleet, and for 258 with whole meters on starved cores. A liar brought two honest holders' tags from a slow committee, and the meter rested. No reading was lost. One run of f340cb1b on idler cores kept every rule, which does not show that this is mended.
