@@ -185,10 +185,13 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Open
 
+- [burst-on-full-cell](bug-burst-on-full-cell.md): a burst on a full link loses readings if its gateway is cut off.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md): a stranger can put off the end of admission at a node that lacks pads.
+- [full-cell-needs-right-clock](bug-full-cell-needs-right-clock.md): on a full link behind a gateway, a slow clock can make a meter late.
 - [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md): datagrams that outgrow a paused node's socket are lost.
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
+- [mesh-without-quiet-time](bug-mesh-without-quiet-time.md): a full mesh whose timetable has no quiet time loses readings to a rotation.
 - [unmarked-late-upload](bug-unmarked-late-upload.md): a node that stood still counts a late upload that does not say so.
 - [untold-meters-learn-late](bug-untold-meters-learn-late.md): meters that are not told of their link learn of it only from trouble.
 
