@@ -1,75 +1,67 @@
 # Where things stand
 
 This is the state of version 0.3.0, which is not yet released. The target is the bad day: outages and overloads that cost no reading, and twice the meters on a machine.
-[The state at cc2582cd](where-things-stood-at-cc2582cd.md) has the earlier targets. **None of the bad day's four events has been played yet.**
+[The state at cc2582cd](where-things-stood-at-cc2582cd.md) has the earlier targets. **The bad day has been played only with thousands of meters, and one of its four events misses its must.**
 
 ## The worst first
 
-- **A lasting overload still nearly stops the totals.** They come in order, but at 17 to 42% of what the cores can check. [With the new meters it was worse](scheduling-rounds.md#figures) than with the old.
-- **Beside liars, receipts are slower than at cc2582cd.** The slowest 1% take 42 s and not 27. [The cause is not known](custody.md#the-meter), and the lab's liars have new lies too.
-- **A new case of the promise check, `backlog-3`, broke B15** in its one run. It may be sized as an overload, but is unchanged.
-- **On separate machines, cc2582cd lost 25 dying meters' readings** beside two liars, on a link that meets the sizing table. [That run](where-the-time-goes.md#the-run-that-failed) has not been repeated with custody.
-- **Six open bugs give a wrong answer or leak,** and 14 lose an unsaved reading or a total.
-- The firmware with billing has under 1 KB of flash to spare. The Cortex-M0 fits only with a BLAKE3 of our own, which costs a report a quarter more instructions.
+- **A cell of 37.5 kbit/s loses up to 16% of an interval** on real processes, where the must is 0.5%. [Meters that lack the time](the-bad-day.md#the-figures) ask for it in a window that has 3% to spare.
+- **With a cutoff of 10 s, two million meters still lose 45,000 to 58,000 readings,** where cc2582cd loses 60,000 and the must is a fifth. [The losses were not traced](waits-in-custody.md).
+- **After a stall of twelve intervals on small nodes, no totals came for over three minutes.** That breaks B15, and our own rule of yielding [makes it worse](scheduling-rounds.md#the-stall-again). It has no test yet.
+- **Three bugs that lose readings, and one leak, still have a fix to try,** so speed work may not land yet. They are mesh-without-quiet-time, which the single sender made worse, full-cell-needs-right-clock, blocked-udp-holds-handover for `submit`, and unseen-outage for Home Assistant.
+- **Rust and Python have grown by 5.1%,** and may grow by 5. The manual has no word to spare, and the Cortex-M0 has 1.4 KB of flash.
+- On separate machines, cc2582cd lost 25 dying meters' readings beside two liars. [That run](where-the-time-goes.md#the-run-that-failed) has not been repeated with custody.
 
 ## Bugs
 
-[40 are open](../docs/known-issues.md), and two more have no test yet. There were 73 at cc2582cd, and the aim is 30. Of those 73, 25 are fixed, and 11 became limits that an internal review upheld. Three of the 40 are new, and some 30 more were found and fixed. [The index](bugs/README.md) has each.
+[25 are open](../docs/known-issues.md), and one more has no test yet. There were 73 at cc2582cd, and the aim is 30. Three give a wrong answer or leak, and eight lose an unsaved reading.
+Seventeen became limits that an internal review upheld, most of them after a fix in part. [The index](bugs/README.md) has each, and [some leads](finds-without-tests.md) are untraced.
 
 | must | state |
 |---|---|
-| The test of a wiped node passes 108 times of 108, with 36 at once. | **Missed: 107 of 108 on 5c04a172,** after 108 of 108 on 5caf2fd8. The test is unchanged, and [the failure](anchor-tails.md#one-failure-in-108) looks like another cause. [Tails and whole votes](anchor-tails.md). |
-| A reading is from its own interval, whatever the cutoff. | [New meters bound it on both sides](fresh-times.md). Old ones keep the fault at long cutoffs, and no cutoff is refused. [One case is open](bugs/bug-misdated-report-meets-stall.md), and the fix [caused another bug](bugs/bug-long-cutoff-needs-three.md). |
+| The test of a wiped node passes 108 times of 108, with 36 at once. | 108 of 108 on 7a957635. Its one earlier failure was [the test's own](anchor-tails.md#one-failure-in-108), and it was replaced. |
+| A reading is from its own interval, whatever the cutoff. | [New meters bound it on both sides](fresh-times.md). Old ones keep the fault at long cutoffs, and no cutoff is refused. [One case is open](bugs/bug-misdated-report-meets-stall.md), which needs replayed times, a liar and a stall. |
 | Each round checks its own roster, a renamed district keeps its totals, and a restore keeps allowances. | [Done](register-snapshots.md), if the registers [give both names](renaming-a-district.md). |
-| The seven faults of real networks. | [Fixed](real-networks.md). One more of their kind [is open](finds-without-tests.md). |
+| The seven faults of real networks. | [Fixed](real-networks.md), and a proxy that falls silent too. |
+| The scripts of the networks' and the trial's faults, and of a leap beside the power. | All pass on f340cb1b, but that [a power cut must still mark a bill](power-cuts-mark-bills.md). |
 | No energy is billed twice, for seeds 100 to 299. | [One rule of conservation](conserving-energy.md). All 200 pass, on builds from before the last changes to the rows' checks. |
 | A new class by every route; a new meter beside a handover; a handover with UDP blocked. | The first is done. [The second](bugs/bug-announced-file-loses-readings.md) and [the third](bugs/bug-blocked-udp-holds-handover.md) are fixed in part. |
-| The figures that people are shown. | Fixed, but that [a power cut must still mark a bill](power-cuts-mark-bills.md). |
-
-These wrong answers and losses have had no real attempt yet: boots-follow-jump with four clocks, wrong-gateway-clock-needs-five, full-annex-refuses-district, upload-cut-short, and the five bugs of meshes. So speed work may not land yet.
-An internal review also upheld crowd-outnumbers-places as a limit, and mesh-of-older-plan for a partition of all five honest operators. Neither has its pin yet, so both are still open. [Some leads](finds-without-tests.md) are untraced.
+| Each bug that gives a wrong answer, leaks or loses has had a real attempt. | **Not yet:** see above. |
 
 ## Meters that do not feed an overload
 
-[Custody](custody.md) is built at nodes and relays, and in meters that know of no shared link. The meter's single sender is not.
+[Custody](custody.md) and [the single sender](one-sender.md) are built. Meters on shared links do without custody, which [lost more there](copies-on-a-mesh.md).
 
-Two million meters sent in a sharp burst beside two liars, on one quiet machine with 32 cores and AVX2, with seeds 8811 to 8813. The builds took turns. All six runs passed the check, and lost no reading that was owed a place.
+| | must / aim | cc2582cd | now | runs |
+|---|--:|--:|--:|---|
+| two million, sharp: datagrams for a reading | 1.3 / 1.05 | 2.8 to 3.1 | 1.01 | one |
+| beside two liars: datagrams | 1.9 / 1.4 | 3.5 to 4.0 | 1.66 | [three each, in turn](waits-in-custody.md#figures) |
+| beside two liars: the slowest receipt, s | 70 / 45 | 80 to 104 | 57 to 60 | the same |
+| beside two liars: cutoff to the last total, ms | | 272 to 294 | **330 to 426** | the same |
+| with a cutoff of 10 s: living meters not saved | a fifth / none | 58,000 to 61,000 | **45,000 and 58,000: missed** | three and two |
+| the overload of one machine: datagrams | 13 / 7 | 20 to 23 | **19.8 on bee6d361: missed** | one, and none since |
+| a carrier's return: lost, and datagrams | none; 6 | 4.7%; 9.7 | none; 3.6 | [one, with 6,000 meters](the-bad-day.md#the-figures) |
+| backhaul and power together: lost | none | 0.4% | none | the same. **In process, a return 25 s after the close lost 1.5%.** |
+| cells of 50 kbit/s: lost | none | up to 52% | none | one, for five intervals of twelve |
+| a cell of 37.5 kbit/s: lost in the worst | 0.5% / none | up to 70%, with a shorter notice | **16%: missed** | one, for four intervals |
+| the time and routine questions there, of the bytes | 25% / 10% | 75% | 22%, or 1% with a crystal | one, in process |
+| the link for 2,000 meters through relays, kbit/s | 434 / 260 | 434 | 434 | |
 
-    gridsum-lab scenario --out town --meters 2000000 --interval-s 900 --cutoff-s 60 --intervals 1 --burst sharp --seed 8811 \
-        --fault 'kind="lie", nodes=[2,5], strategy="all", at_s=0'
-    gridsum-lab run town --out record --relayed --threads 8 && gridsum-lab check town record
-
-| | must / aim | cc2582cd | 5caf2fd8 |
-|---|--:|--:|--:|
-| datagrams for a reading | 1.9 / 1.4 | 4.6, 3.9, 4.1 | **2.6, 2.9, 2.5: missed** |
-| the slowest receipt, s | 70 / 45 | 78, 91, 104 | **104, 104, 92: missed** |
-| receipts' p99, s | | 30, 27, 27 | **39, 44, 42** |
-| receipts' median, s | | 18, 15, 17 | 16, 15, 15 |
-| cutoff to the last total, ms | | 387, 342, 369 | 309, 364, 346 |
-| the five honest nodes' CPU, s | | 598, 561, 585 | 604, 551, 567 |
-| the largest honest node's memory, MB | | 1,586, 1,485, 1,501 | 1,606, 1,588, 1,542 |
-| bytes that meters sent, GB | | 1.92, 1.74, 1.80 | 1.87, 2.00, 1.98 |
-
-| other musts | must | state |
-|---|--:|---|
-| datagrams in the sharp burst, with no fault | 1.3 | 1.00 for 2.23, in one run with only 250,000 meters |
-| meters not saved under a cutoff of 10 s | a fifth | not measured |
-| datagrams in the overload of one machine | 13 | not measured |
-| lost in a carrier's return, and on cells of 50 and 37.5 kbit/s | none; none; 0.5% | not measured |
-| the time and routine questions, as a share of a cell's bytes | 25% | unchanged at 75% |
-| the link for 2,000 meters through relays, kbit/s | 434 | unchanged |
+Some of cc2582cd's losses in a carrier's return are its lab's doing. Old meters with new nodes, and new meters with old nodes, kept every rule in five cases of the promise check. None of that check's `bad-day-*` cases has had a sound run, and the lost region has no figure.
 
 ## Stalls and overloads
 
-[One scheduler](scheduling-rounds.md) orders a worker's rounds. These are one or two runs each, with 60,000 meters on a very busy machine.
+[One scheduler](scheduling-rounds.md) orders a worker's rounds, and a crowded node [drops questions](shedding.md) that it cannot answer yet. These are one or two runs each on a very busy machine, and were not taken in turn.
 
 | | must / aim | cc2582cd | now |
 |---|--:|--:|--:|
-| the live interval after a stall of eleven, s after its cutoff | 60 / 5 | 109, 145 | 19.5 |
-| from the return to the last total, s | about 65 | 126, 162 | **92: missed** |
-| intervals of eight that an overload publishes in 300 s | all, at 80% of the cores' pace | 0 | **2: missed** |
+| the live interval after a stall of eleven, s after its cutoff | 60 / 5 | 109, 145 | 7.5, 7.6 |
+| the same in the promise check's `backlog-3`, `backlog-12` and `backlog-wiped` | 60 / 5 | | 6.8; **over 190 in the other two: missed** |
+| from the return to the last total, s | about 65 | 126, 162 | 65, **78** |
+| intervals of eight that an overload publishes in 300 s | all, at 80% of the cores' pace | 0 | 8, at 94 and 83% |
+| the same with the meters of cc2582cd | the same | 0 | **6, at 60%: missed** |
 | an alert before the first late total | at about 70% | none | six intervals before, in one run |
-| a start fetches no evidence that it has | | all of it | only that since the last daily pass |
+| a start fetches no evidence that it has | | all of it | none |
 
 ## Speed
 
@@ -83,20 +75,21 @@ Not begun: estimates in the feed, figures for dark districts, switched feeders, 
 
 | | must / aim | now |
 |---|--:|--:|
-| words in the README | 1,000 | 740 |
-| words in the manual | 59,000 / 45,000 | just under 59,000 |
-| `scripts/test` on 8 cores, after the build, minutes | 10 | 6.1, in one run |
+| words in the README | 1,000 | about 700 |
+| words in the manual | 59,000 / 45,000 | 58,999 |
+| `scripts/test` on 8 cores, after the build, minutes | 10 | 6.1, in one run on 5c04a172 |
 | the tests' cold build, core-minutes | fewer | 59, from 64, in one run each |
-| Rust and Python against cc2582cd | +5% / fewer | **+3.9%, with most of the work still to come** |
+| Rust and Python against cc2582cd | +5% / fewer | **+5.1%: missed so far** |
 | crates | about 30 | 39 |
 
-The code for old programs is not yet deleted, two of the four mismatches with libraries and standards remain, and `node` and `meter` have their old layout.
+The code for old programs is deleted. Of the four mismatches with libraries and standards, [three are mended](commonware-contracts.md), though the storage's decoy stays, and the manual states MQTT's. `node` and `meter` have their old layout.
 Two old formats stay in the live protocol, since [confining them would split the roots](register-snapshots.md).
 
 ## What has not been run since cc2582cd
 
-- The whole promise check, the campaign, the fuzzers and the mutants. The simulator has had about 300 fresh seeds, all of anchors.
-- An upgrade of a running committee. The migrations have unit tests, and cc2582cd's meters were played against the new nodes.
-- Many of the new tests were not seen to fail without their fixes, above all those of networks, custody and the scheduler.
-- Each new design was attacked on paper before it was built, and by reading afterwards. On real processes there was only a short test of 6d60d3e3, with one worker: eight scenarios of 3,000 meters with wipes, rollbacks, stalls, liars and loss, and two records of clients under 48 faults. None broke a promise, nor did a third record on 5c04a172 with 15,602 reports, but [they left a bug and a lead](finds-without-tests.md).
+- The whole promise check, the campaign, the fuzzers and the mutants. The simulator has had about 700 fresh seeds. Three of them found a fault in a new rule, which is mended.
+- An upgrade of a running committee. The migrations have unit tests.
+- A node that passes a meter's nonce on, together with such a meter.
+- Some of the new tests were not seen to fail without their fixes.
+- Each new design was attacked on paper before it was built, and by reading afterwards. On real processes f340cb1b had a short test by a reviewer who wrote none of it: three scenarios of whole meters, two records of clients, and 60 real meters, old and new. No total was wrong and no on-time reading lost, but [it left a lead](finds-without-tests.md).
 - `.ci/run` skips the seven tests that need the public samples, unless `GRIDSUM_SAMPLES` is set. They passed on 5c04a172.
