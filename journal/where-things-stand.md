@@ -42,7 +42,7 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 | the overload of one machine: datagrams | 13 / 7 | 20 to 23 | **19.8 on bee6d361: missed** | one, and none since |
 | a carrier's return: lost, and datagrams | none; 6 | 4.7%; 9.7 | none; 3.6 | [one, with 6,000 meters](the-bad-day.md#the-figures) |
 | backhaul and power together: lost | none | 0.4% | none | the same. **In process, a return 25 s after the close lost 1.5%.** |
-| cells of 50 kbit/s: lost | none | up to 52% | none | one, for five intervals of twelve |
+| cells of 50 kbit/s: lost | none | up to 52%, with a shorter notice | none | one, for five intervals of twelve |
 | a cell of 37.5 kbit/s: lost in the worst | 0.5% / none | up to 70%, with a shorter notice | **16%: missed** | one, for four intervals |
 | the time and routine questions there, of the bytes | 25% / 10% | 75% | 22%, or 1% with a crystal | one, in process |
 | the link for 2,000 meters through relays, kbit/s | 434 / 260 | 434 | 434 | |
