@@ -55,11 +55,18 @@ cc2582cd was played by its own fleet. Lost are living meters' readings that fell
 | its last old receipt, s after the return | | 150 | 680 | 450 |
 | `storm`: lost in the worst interval | none | 0.4% | | none |
 | its datagrams for a reading | | 8.4, without the questions | | 4.4 |
-| `cell-50`: listed of 1,500 in the first intervals, where 7 or 8 die mid-send | all that live | 1,499, 1,500, 1,143, 818, 720 | | 1,499, 1,500, 1,499, 1,500, 1,500 |
-| the time and routine questions there, of all bytes | 25% | | | not measured |
-| 1,040 meters on 39 kbit/s, which is 37.5 for 1,000: lost in the first four intervals | 0.5%, no growth | | | **0.2%, 5%, 16%, 10%: missed** |
+| `cell-50`: lost of 1,492 in the first five intervals | none | 0, 0, 354, 676, 778 | | **0, 0, 1, 0, 0: missed** |
+| its datagrams for a reading | | 9.2, without the questions | | 2.4 |
+| its questions, of all bytes | 25% | 51%, with the handover | | 24% |
+| 1,040 meters on 39 kbit/s, which is 37.5 for 1,000: lost in the first four intervals | 0.5%, no growth | | | **0.1%, 5.0%, 15.5%, 10.2%: missed** |
+| its datagrams for a reading | | | | 3.2 |
+| its questions, of all bytes | 25% | | | **28%: missed** |
 
-The last row counts its five dying meters too. **The cells were played for four or five intervals and not twelve,** so the handover was under way and not finished.
+Without the handover's pieces, questions are 33% of the bytes on both cells. The one loss on 50 kbit/s was not traced.
+
+**Receipts starve on the cells.** When the runs gave up, 900 s after the last cutoff, 2,253 of 4,160 readings on 37.5 kbit/s had no final answer. On 50 it was 65 of 7,500, and 40 of those were dying meters'. Both records fail the lab's check.
+
+**The cells were played for four or five intervals and not twelve,** so the handover was under way and not finished.
 
 **Why 37.5 kbit/s misses.** A capture of the third quiet time showed the link 90% full, and 45% of that was pieces of the handover. Then 65 meters entered the window without the time, and asked for it there. That took 9% of a window that has 3% to spare.
 
