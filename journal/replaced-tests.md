@@ -851,7 +851,7 @@ A reader who wrote none of them compared the tests and the promises.
 
 | test | what became of it |
 |---|---|
-| `however_tags_are_timed_the_last_is_told_within_four_notes_and_the_receipt_still_fits` | It tried only the shortest receipt, and none after a notice, and so missed [that notes pushed receipts out](waits-in-custody.md). Its successor demands the receipt after every timing, and plays requests that want none too. It gives up the tags after the quorum's where the receipt needs their room. An internal review accepted that, and had it demand that no note is left out for any other reason. For ten operators it demands only the quorum's. |
+| `however_tags_are_timed_the_last_is_told_within_four_notes_and_the_receipt_still_fits` | It tried only the shortest receipt, and none after a notice, and so missed [that notes pushed receipts out](waits-in-custody.md). Its successor demands the receipt after every timing, and plays requests that want none too. It gives up the tags after the quorum's where the receipt needs their room. An internal review accepted that, and had it demand that no note is left out for any other reason. **For ten operators it is weaker:** it demands only the quorum's, whatever the room. That was added after the review, and should be worked out from the request's length. |
 
 ## With the single sender
 
@@ -867,7 +867,7 @@ An internal review that wrote none of these read each of them.
 | `certificate_clock.rs` | Three operators are enough. Replays, posers and two liars are still asserted. |
 | three tests of `notes.rs` | Their liars answer short probes too. |
 | the promise check's `mesh-*` | They play whole meters, with the same links, faults and rules. |
-| the promise check's new `bad-day-cell-*` | **Weaker than their first version.** That demanded that every meter follows a handover within a notice which a ceremony refuses. They now demand a pace of fetching, and a test in process plays the whole notice. |
+| the promise check's new `bad-day-cell-*` | **Weaker than their first version.** That demanded that every meter follows a handover within a notice which a ceremony refuses. They now demand a pace of fetching, and only a benchmark in process plays the whole notice. Their meters are also told 37.5 kbit/s, and not 37. Both changes came after the cases had failed. |
 | two tests of the refusal of wire format 3, one of the second cipher, and two scripts that ran old programs | Deleted with that code. The promise UP3 is withdrawn. |
 | the expected failure of boots-follow-jump | It demanded that the node have no time. It now demands that admission ends at the true time, with the same peers. |
 | the expected failure of slow-after-catching-up | It keeps its cases and deadlines, and [plays each with uncaught liars too](bugs/bug-slow-after-catching-up.md). |

@@ -1,11 +1,11 @@
 # Where things stand
 
 This is the state of version 0.3.0, which is not yet released. The target is the bad day: outages and overloads that cost no reading, and twice the meters on a machine.
-[The state at cc2582cd](where-things-stood-at-cc2582cd.md) has the earlier targets. **The bad day has been played only with thousands of meters, and one of its four events misses its must.**
+[The state at cc2582cd](where-things-stood-at-cc2582cd.md) has the earlier targets. **The bad day has been played only with thousands of meters, and the cells miss their musts. The lost region has no figure.**
 
 ## The worst first
 
-- **A cell of 37.5 kbit/s loses up to 16% of an interval** on real processes, where the must is 0.5%. [Meters that lack the time](the-bad-day.md#the-figures) ask for it in a window that has 3% to spare.
+- **A cell of 37.5 kbit/s loses up to 16% of an interval** on real processes, where the must is 0.5%. [Meters that lack the time](the-bad-day.md#the-figures) ask for it in a window that has 3% to spare. Half of that run's readings had no answer 15 minutes later, and so had 31 on 50 kbit/s. Both records fail the check.
 - **With a cutoff of 10 s, two million meters still lose 45,000 to 58,000 readings,** where cc2582cd loses 60,000 and the must is a fifth. [The losses were not traced](waits-in-custody.md).
 - **After a stall of twelve intervals on small nodes, no totals came for over three minutes.** That breaks B15, and our own rule of yielding [makes it worse](scheduling-rounds.md#the-stall-again). It has no test yet.
 - **Three bugs that lose readings, and one leak, still have a fix to try,** so speed work may not land yet. They are mesh-without-quiet-time, which the single sender made worse, full-cell-needs-right-clock, blocked-udp-holds-handover for `submit`, and unseen-outage for Home Assistant.
@@ -14,7 +14,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 
 ## Bugs
 
-[25 are open](../docs/known-issues.md), and one more has no test yet. There were 73 at cc2582cd, and the aim is 30. Three give a wrong answer or leak, and eight lose an unsaved reading.
+[25 are open](../docs/known-issues.md), and two more have no test yet. There were 73 at cc2582cd, and the aim is 30. Three give a wrong answer or leak, and eight lose an unsaved reading.
 Seventeen became limits that an internal review upheld, most of them after a fix in part. [The index](bugs/README.md) has each, and [some leads](finds-without-tests.md) are untraced.
 
 | must | state |
@@ -42,12 +42,12 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 | the overload of one machine: datagrams | 13 / 7 | 20 to 23 | **19.8 on bee6d361: missed** | one, and none since |
 | a carrier's return: lost, and datagrams | none; 6 | 4.7%; 9.7 | none; 3.6 | [one, with 6,000 meters](the-bad-day.md#the-figures) |
 | backhaul and power together: lost | none | 0.4% | none | the same. **In process, a return 25 s after the close lost 1.5%.** |
-| cells of 50 kbit/s: lost | none | up to 52%, with a shorter notice | none | one, for five intervals of twelve |
+| cells of 50 kbit/s: lost | none | up to 52%, with a shorter notice | **1 of 7,460, untraced: missed** | one, for five intervals of twelve |
 | a cell of 37.5 kbit/s: lost in the worst | 0.5% / none | up to 70%, with a shorter notice | **16%: missed** | one, for four intervals |
-| the time and routine questions there, of the bytes | 25% / 10% | 75% | 22%, or 1% with a crystal | one, in process |
+| the time and routine questions there, of the bytes | 25% / 10% | 75% | **28%: missed** | the same. In process it is 22%, or 1% with a crystal. |
 | the link for 2,000 meters through relays, kbit/s | 434 / 260 | 434 | 434 | |
 
-Some of cc2582cd's losses in a carrier's return are its lab's doing. Old meters with new nodes, and new meters with old nodes, kept every rule in five cases of the promise check. None of that check's `bad-day-*` cases has had a sound run, and the lost region has no figure.
+**The carrier's gain is not the single sender's.** The meter of bee6d361 lost none either, so some or all of cc2582cd's losses are its lab's doing. Old meters with new nodes, and new meters with old nodes, kept every rule in five cases of the promise check. None of that check's `bad-day-*` cases has had a sound run.
 
 ## Stalls and overloads
 
