@@ -8,7 +8,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 - **A cell of 37.5 kbit/s loses up to 16% of an interval** on real processes, where the must is 0.5%. [Meters that lack the time](the-bad-day.md#the-figures) ask for it in a window that has 3% to spare. Half of that run's readings had no answer 15 minutes later, and so had 31 on 50 kbit/s. Both records fail the check.
 - **With a cutoff of 10 s, two million meters still lose 45,000 to 58,000 readings,** where cc2582cd loses 60,000 and the must is a fifth. [The losses were not traced](waits-in-custody.md).
 - **After a stall of twelve intervals on small nodes, no totals came for over three minutes.** That breaks B15, and our own rule of yielding [makes it worse](scheduling-rounds.md#the-stall-again). It has no test yet.
-- **Three bugs that lose readings, and one leak, still have a fix to try,** so speed work may not land yet. They are mesh-without-quiet-time, which the single sender made worse, full-cell-needs-right-clock, blocked-udp-holds-handover for `submit`, and unseen-outage for Home Assistant.
+- **Three bugs that lose readings, and one leak, have had their last attempts only on branches,** which nobody has reviewed. Speed work waits for that. They are mesh-without-quiet-time, which the single sender made worse, full-cell-needs-right-clock, blocked-udp-holds-handover for `submit`, and unseen-outage for Home Assistant.
 - **Rust and Python have grown by 5.1%,** and may grow by 5. The manual has no word to spare, and the Cortex-M0 has 1.4 KB of flash.
 - On separate machines, cc2582cd lost 25 dying meters' readings beside two liars. [That run](where-the-time-goes.md#the-run-that-failed) has not been repeated with custody.
 
@@ -27,6 +27,12 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 | No energy is billed twice, for seeds 100 to 299. | [One rule of conservation](conserving-energy.md). All 200 pass, on builds from before the last changes to the rows' checks. |
 | A new class by every route; a new meter beside a handover; a handover with UDP blocked. | The first is done. [The second](bugs/bug-announced-file-loses-readings.md) and [the third](bugs/bug-blocked-udp-holds-handover.md) are fixed in part. |
 | Each bug that gives a wrong answer, leaks or loses has had a real attempt. | **Not yet:** see above. |
+
+| branch | what its attempt gave |
+|---|---|
+| `unmerged-thin-links` | The fix for a mesh without quiet time failed. A few slow clocks on a full cell lose about half as many readings, and a whole cell of them slightly more. |
+| `unmerged-submit-and-outage` | `submit` loses only its first two runs, and Home Assistant can tell of outages. It changes one test. |
+| `unmerged-small-nodes` | After the long stalls every total comes, within 145 s. The live interval takes 89 to 127 s, so B15 is still broken. |
 
 ## Meters that do not feed an overload
 
