@@ -147,6 +147,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [A report of half the bytes](short-report.md): six options, the attacks on the chosen one, and what it gains.
 - [The data path, rebuilt](the-data-path.md): each step, the runs at full size, and what is left to the roofline. [The figures before](earlier-performance.md) are kept too.
 - [The new data path on separate machines](separate-machines.md): receipts, eight million meters, streets, minutes and power cuts on seven machines of 8 cores.
+- [The bad day on separate machines](the-bad-day-on-separate-machines.md): power cuts, outages, ten million meters and minutes, with custody.
 - [The curve, once more](the-curve-again.md): its roofline with AVX2, a quarter saved, and a cheaper fleet.
 - [Moving to wire format 4](upgrade-to-format-4.md): why a node refuses old reports, and a meter retires old readings.
 - [One copy from the door to the disk](one-copy.md): hashes in lanes, chunks packed at the door, and jobs that read for themselves.
