@@ -35,3 +35,14 @@ The record passed `gridsum-lab check --external-faults`, and nobody had to step 
 
 A file that was appended to five times a second and never synced shows that the cuts were real: it lost up to 35 lines on the nodes, and nearly all on the anchors' machine. A node's own syncs evidently carried most of that file along, so this disk is kinder than the worst. It also keeps every rename once anything is synced, and tears no block. The simulator tears writes.
 No operator lied in this run, and the time to totals is unknown, since the observer was cut off with the meters.
+
+## 3. Ten million meters
+
+Seven AMD EPYC machines with 8 cores and AVX-512 IFMA were the operators, and six more played the meters. Operators 2 and 5 lied in every way.
+The scenario was `--meters 10000000 --seed 110302 --interval-s 900 --cutoff-s 60 --burst early --window-s 30`.
+
+**Before any speed work, on 87f39672, 1.1% were lost:** 110,694 readings. Totals came 25 s after the cutoff, and the slowest 1% of receipts took 92 s. Meters sent 8.7 datagrams for a reading, and got 7.9.
+
+We had expected custody to keep them silent, and the processor to be the limit. But from 10 s to 100 s every honest node sent a flat 125,000 to 150,000 datagrams a second, which is all that this network carries.
+An honest relay gets about 67,000 readings a second there, so it may send fewer than two datagrams for each. We infer that in a backlog its notes queue, come late, and draw the probes that they are to prevent.
+Checks got only two cores of the eight. Links took 1.0, datagrams 1.3, the round and the relay 0.8, and the tunnel about 1.7. A node had 4.5 GB before the burst, and 6.5 at its peak.
