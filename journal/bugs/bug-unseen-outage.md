@@ -1,6 +1,6 @@
 # unseen-outage: a meter that is not told of an outage still signs 0 Wh
 
-**Open.** Whoever switches off 49 neighbours reads a home in the total, if their meters run on and are not told. Home Assistant and some telegrams never tell, and a script only with the line `outage`. Power the reader from the home's own supply, so that an outage stops it.
+**Open.** Whoever switches off 49 neighbours reads a home in the total, if their meters run on and are not told. Some telegrams never tell, a script only with the line `outage`, and Home Assistant only if the meter counts its power failures or has an `--outage-sensor`. Power the reader from the home's own supply, so that an outage stops it.
 
 **How it showed.** It is what is left of [switched-off](bug-switched-off.md). It also holds if every telegram that tells is kept from the meter. [A failure that is counted during a restart](bug-outage-during-restart.md) is now seen.
 
@@ -31,4 +31,10 @@ if that depends on the registers, whoever makes a gap learns the same, and if no
 | 10 s in 100 | 81 Wh | 81 Wh |
 
 So a tenth of the neighbours' load is left for cover, and not a fiftieth. It does nothing where the reader runs on, which is the case of the expected failure. And six of 353 tests of the meter failed, among them `a_missed_sample_every_hour_marks_only_its_two_intervals`. It was not kept.
-The other half of that review's fix was: a script can now write `outage`, which `a_script_can_tell_of_an_outage` tests. Home Assistant has no such input yet.
+The other half of that review's fix was: a script can now write `outage`, which `a_script_can_tell_of_an_outage` tests.
+
+**Home Assistant.** The counts of power failures of DSMR and HomeWizard are found by name, as signs of life are, and again after each poll that fails, since enabling a sensor reloads its integration. They go the way of a telegram's, so a failure during a restart is seen too.
+`--outage-sensor` names a binary sensor for anything else, such as a breaker or a battery that has taken over. Any state but `off` costs the interval. With neither, the log warns.
+Both are read after the energy. An outage is told before and after the next samples, since those may have been withheld from before a boundary. `a_power_failure_or_an_outage_sensor_interrupts_the_samples` tests this against a stand-in; no real integration was run.
+
+**What is left** is a source that has no such word, and a breaker that the meter does not count as a failure. The expected failure is that case.

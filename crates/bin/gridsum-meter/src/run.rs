@@ -108,6 +108,9 @@ struct Sensors {
     /// The same meter's sensor for anything that changes every few seconds whatever the load, such as its clock or the voltage. It tells a home that uses nothing from a device that has hung. By default they are looked for by name
     #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
     alive_sensor: Option<String>,
+    /// A binary sensor that is on while the home's supply is off. Such intervals get no reading, since whoever switched the home off would know it. The meter's counts of power failures are looked for by name
+    #[arg(long, value_name = "ENTITY", value_parser = parse_entity)]
+    outage_sensor: Option<String>,
 }
 
 impl Sensors {
@@ -131,6 +134,7 @@ impl Sensors {
             power: self.power_sensor.unwrap_or_default(),
             export_power: self.export_power_sensor,
             alive: self.alive_sensor,
+            outage: self.outage_sensor,
             refusal_file: folder.join("needs-alive-sensor"),
         })
     }

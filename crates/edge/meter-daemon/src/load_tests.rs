@@ -145,6 +145,7 @@ fn polls_with_signs(
         power,
         export_power,
         alive,
+        outage: None,
         refusal_file: Default::default(),
     };
     let mut freshness = Freshness::new(&sensors, INTERVAL_S * 1000, tolerance_ms);

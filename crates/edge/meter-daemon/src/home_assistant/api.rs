@@ -185,6 +185,8 @@ pub(crate) enum ApiError {
     Unit(String, String),
     #[error("{0} is negative; give separate sensors for import and for export, which only rise")]
     Negative(String),
+    #[error("{0} is neither on nor off; give a binary sensor that is on while the supply is off")]
+    NotBinary(String),
 }
 
 impl From<reqwest::Error> for ApiError {

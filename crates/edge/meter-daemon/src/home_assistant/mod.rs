@@ -6,6 +6,7 @@
 
 pub(crate) mod api;
 pub(crate) mod freshness;
+mod outages;
 mod signs;
 mod telegram_times;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use crate::error::DaemonError;
 use crate::sample::SourceEvent;
 use api::{ApiClient, ApiError};
 use freshness::{Freshness, SensorFault};
+use outages::Outages;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -43,7 +45,9 @@ pub struct HomeAssistant {
     /// looked for among the meter's sensors. Failing that, the times of its telegrams serve, or else the power and the
     /// energy until they first stand still.
     pub alive: Option<String>,
-    /// Made when they have, and for a new meter at once. It is then refused without better signs, since it would be silent whenever the home is idle.
+    /// A binary sensor that is on while the home's supply is off.
+    pub outage: Option<String>,
+    /// Made when the power and the energy have stood still, and for a new meter at once. It is then refused without better signs, since it would be silent whenever the home is idle.
     pub refusal_file: PathBuf,
 }
 
@@ -80,6 +84,7 @@ impl HomeAssistant {
         let mut api = ApiClient::new(self).map_err(|error| DaemonError::Input(self.url.clone(), error))?;
         let mut freshness = Freshness::new(self, interval_ms, tolerance_ms);
         let mut signs = self.alive.clone().map(|sensor| Signs::Sensors(vec![sensor]));
+        let mut outages = Outages::default();
         loop {
             let asked_ms = clock::uptime_ms();
             let fetched = match &signs {
@@ -95,17 +100,18 @@ impl HomeAssistant {
                     Err(error) => Err(error),
                 },
             };
-            let values = match fetched {
+            let values = match fetched.and_then(|values| outages.poll(self, &api).map(|()| values)) {
                 Ok(values) => values,
                 Err(error) => {
                     freshness.forget();
+                    outages.forget_counters();
                     tell(SourceEvent::Skipped(format!("cannot read {}: {error}; trying again", self.url)))?;
                     std::thread::sleep(RETRY_PAUSE);
                     continue;
                 }
             };
             match freshness.check(values, asked_ms, ClockReading::now()) {
-                Ok(events) => events.into_iter().try_for_each(&mut tell)?,
+                Ok(events) => outages.surround(events).try_for_each(&mut tell)?,
                 Err(SensorFault::Stale(_)) if matches!(signs, Some(Signs::Load)) => {
                     self.demand_signs()?;
                     // Better signs may have come since the start.

@@ -1,4 +1,4 @@
-//! Names the sensors of a meter that change whatever the load. Nothing here does I/O.
+//! Names the sensors of a meter that change whatever the load, or count its power failures. Nothing here does I/O.
 //!
 //! The REST API tells only an administrator which device an entity belongs to, and this program is to be none. But Home
 //! Assistant makes an entity's id of its device's name and its own. A sensor of another device would hide that the meter
@@ -23,10 +23,25 @@ const MAINS: &[&str] = &[
     "frequency",
 ];
 
-/// The ids that such sensors would have, in groups of which the first that exists is to be used.
+/// What the integrations DSMR and HomeWizard call the count of all power failures, and of the long ones.
+const COUNTERS: [&[&str]; 2] = [
+    &["short_power_failure_count", "power_failures_detected"],
+    &["long_power_failure_count", "long_power_failures_detected"],
+];
+
+/// The ids that each count could have.
+pub(super) fn counters(sensors: &HomeAssistant) -> Vec<Vec<String>> {
+    ids(sensors, COUNTERS)
+}
+
+/// The ids that signs of life would have, in groups of which the first that exists is to be used.
 pub(super) fn candidates(sensors: &HomeAssistant) -> Vec<Vec<String>> {
+    ids(sensors, [CLOCKS, MAINS])
+}
+
+fn ids(sensors: &HomeAssistant, groups: [&[&str]; 2]) -> Vec<Vec<String>> {
     let Some(device) = device_name(sensors) else { return Vec::new() };
-    [CLOCKS, MAINS].map(|names| names.iter().map(|name| format!("{device}_{name}")).collect()).into()
+    groups.map(|names| names.iter().map(|name| format!("{device}_{name}")).collect()).into()
 }
 
 /// The longest run of words that all the meter's ids begin with.

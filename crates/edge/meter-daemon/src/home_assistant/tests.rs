@@ -21,6 +21,7 @@ fn sensors() -> HomeAssistant {
         power: "sensor.power".into(),
         export_power: None,
         alive: None,
+        outage: None,
         refusal_file: PathBuf::new(),
     }
 }
@@ -161,6 +162,8 @@ fn stand_in() -> String {
                 "/api/states/sensor.power" => Some(("0.25", "kW")),
                 "/api/states/sensor.export_power" => Some(("1000", "W")),
                 "/api/states/sensor.rising" => Some((&*rising, "Wh")),
+                "/api/states/binary_sensor.calm" => Some(("off", "")),
+                "/api/states/binary_sensor.dark" => Some(("on", "")),
                 "/api/states/sensor.gone" => Some(("unavailable", "kWh")),
                 "/api/states/sensor.nan" => Some(("nan", "kWh")),
                 "/api/states/sensor.net" => Some(("-3.5", "kWh")),
@@ -173,6 +176,11 @@ fn stand_in() -> String {
                     Some(("dsmr", "timestamp") | ("p1", "voltage_phase_2") | ("bare", "plug_voltage")) => {
                         Some((&*rising, ""))
                     }
+                    Some(
+                        ("cut", "short_power_failure_count") | ("felled", "long_power_failures_detected"),
+                    ) => Some((&*rising, "")),
+                    Some(("calm", "power_failures_detected")) => Some(("12", "")),
+                    Some(("calm", "long_power_failures_detected")) => Some(("unknown", "")),
                     Some(("dsmr" | "p1", "voltage_phase_1")) => Some(("230", "V")),
                     _ => None,
                 },
@@ -348,4 +356,37 @@ fn a_dsmr_meter_with_neither_clock_nor_voltage_is_sampled_while_its_telegrams_co
     assert_eq!(quiet.unwrap().import_wh, 1_234_567);
     assert!(matches!(&hung, Err(DaemonError::NoReading(why)) if why.contains("stale")), "{hung:?}");
     assert!(matches!(old, Err(DaemonError::NoAliveSensor)), "{old:?}");
+}
+
+#[test]
+fn a_power_failure_or_an_outage_sensor_interrupts_the_samples() {
+    let (source, _file) = with_token("secret");
+    // A letter for each event up to the second sample, or to a complaint.
+    let told = |device: &str, outage: Option<&str>| {
+        let meter = idle_meter(&source, &format!("{device}_energy"), &format!("{device}_power"));
+        let (alive, mut told) = (Some("sensor.rising".into()), String::new());
+        let meter = HomeAssistant { alive, outage: outage.map(Into::into), ..meter };
+        let _ = meter.read(INTERVAL_MS, TOLERANCE_MS, |event| {
+            told += match event {
+                SourceEvent::Sample(..) => "s",
+                SourceEvent::Interrupted => "I",
+                SourceEvent::PowerFailures([Some(12), None]) => "c",
+                SourceEvent::Skipped(_) => "!",
+                _ => "",
+            };
+            if told.contains('!') || told.matches('s').count() == 2 {
+                Err(DaemonError::Stopped)
+            } else {
+                Ok(())
+            }
+        });
+        told
+    };
+    assert_eq!([told("bare", None), told("calm", Some("binary_sensor.calm"))], ["ss", "css"]);
+    for told in [told("cut", None), told("felled", None), told("bare", Some("binary_sensor.dark"))] {
+        assert!(told.ends_with("IsIIs"), "{told}");
+    }
+    for unusable in ["sensor.gone", "sensor.typo", "sensor.day"] {
+        assert_eq!(told("bare", Some(unusable)), "!");
+    }
 }
