@@ -539,7 +539,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [announced-file-loses-readings](bug-announced-file-loses-readings.md): a meter that is given a ceremony's new committee file too soon loses its readings.
-- [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
 - [newcomer-holds-handover](bug-newcomer-holds-handover.md): one newcomer can keep its handover waiting.
 - [one-operator-blocks-rotation](bug-one-operator-blocks-rotation.md): six operators cannot renew the keys without the seventh.
 
@@ -549,6 +548,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 ### Fixed
 
+- [blocked-udp-holds-handover](bug-blocked-udp-holds-handover.md): a meter whose UDP is blocked follows a handover too slowly.
 - [card-stops-gateways](bug-card-stops-gateways.md): one character in a card stopped every gateway.
 - [ceremony-forgets-options](bug-ceremony-forgets-options.md): the ceremony is given a certificate and a register, and tells the node of neither.
 - [ceremony-leaves-workers](bug-ceremony-leaves-workers.md): a handover after a roll call could leave a worker without keys.

@@ -1,6 +1,6 @@
 # A meter whose UDP is blocked follows a handover too slowly
 
-**Open.** Under a cutoff that is shorter than the default, `submit` loses a reading or more if it has a gateway, cannot reach the operators and has missed a rotation. `--no-direct` spares it that. For a meter that keeps running it is fixed.
+**Fixed.** Under a cutoff that was shorter than the default, `submit` lost a reading or more if it had a gateway, could not reach the operators and had missed a rotation. Now that can happen only in its first two runs on such a network.
 
 **At first** it was so at any cutoff. A meter that had a gateway, could not reach the operators and had missed a rotation took 78 s to follow it in firmware, and one to two minutes with `gridsum-meter` if the gateway too was reached only by HTTP. It lost the readings whose cutoffs passed meanwhile.
 
@@ -33,5 +33,26 @@ We had guessed that the question should turn to HTTP sooner. An internal review 
 **Third fix.** [The gateway and the operators are asked side by side](../one-sender.md#the-search-for-a-handover). After two searches in a row in which a gateway answered and no operator did, the 30 s in which operators may contradict the gateway shrink to 2.
 Any operator's answer or tag ends that. `and_one_whose_cutoff_is_short` was expected to fail, and passes unchanged.
 
-**What is left.** A meter that has just started, as `submit` always has, knows nothing of earlier silences. It still gives the operators 30 s, which is the price of [that defence](bug-rival-handover-on-the-only-route.md). `even_if_it_has_just_started` is expected to fail.
-To store the count is not enough: a run ends with its receipt, long before a search has found the operators silent. It would have to store that each run's few questions went unanswered, which a slow link also explains.
+**What that left.** A meter that has just started, as `submit` always has, knew nothing of earlier silences. It still gave the operators 30 s, which is the price of [that defence](bug-rival-handover-on-the-only-route.md).
+To store the count was not enough: a run ends with its receipt, long before a search has found the operators silent.
+
+**Fourth fix.** `unheard.json` counts the runs in a row that had a receipt and heard no operator. After two, and only under a cutoff of less than 60 s, the operators get a third of the cutoff to contradict a gateway. Any operator's answer gives them their 30 s back at once, and deletes the file.
+
+| option | why not, or why |
+|---|---|
+| Count such runs as searches, after which operators get 2 s. | A run lasts about a second. So operators that are 3 s away would count as gone for ever, under any cutoff, and a near gateway with retired keys would outrun them. |
+| [Listen on for 30 s](../../experiments/submit-listens-on.patch) after the receipt, in two runs and then daily. | It has a running meter's evidence, and passed in process. But it holds up a script that submits for one meter after another: `a_reading_goes_by_udp_and_through_a_gateway_where_that_is_blocked` lost all its later readings. |
+| Listen in a process of its own. | A service manager ends that with its parent. |
+| **Count short runs, and take away only the time that the cutoff lacks.** | Chosen. The default cutoff loses none of the defence. |
+
+| cutoff | the operators' time after two such runs |
+|--:|--:|
+| 60 s or more | 30 s, as before |
+| from 42 s | 14 s |
+| from 18 s | 6 s |
+| less | 2 s |
+
+**Cost.** Under a short cutoff, [that limit](bug-rival-handover-on-the-only-route.md) is wider for `submit`: operators that were too slow for two runs, and are too slow for this table, can be outrun. Firmware has none of this code.
+
+**Test.** `even_if_it_has_just_started` was expected to fail, and no fix could have passed it: it did not send the reading again after a handover, as `submit` does. It now does, and hands the count on, with the same cutoff, intervals and demands.
+A second case has the handover come only after the first three runs. `a_near_gateway_does_not_outrun_operators_on_a_slow_link` now starts with two unheard runs. A reviewer who did not write these changes checked them.

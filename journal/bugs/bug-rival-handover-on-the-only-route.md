@@ -1,6 +1,6 @@
 # rival-handover-on-the-only-route: a meter that hears only a liar takes its handover
 
-**A limit.** Whoever has five signing keys of a meter's last known committee, and is all that the meter hears, as its gateway or its network, can lead it to a false committee. So can a near gateway with those keys, if no operator answers within 30 s, or within 2 s after two searches in which none did. The meter is then not counted, and its readings can be opened, until its record `epochs` is deleted. Destroy retired keys, and give meters a recent committee file.
+**A limit.** Whoever has five signing keys of a meter's last known committee, and is all that the meter hears, as its gateway or its network, can lead it to a false committee. So can a near gateway with those keys, if no operator answers within 30 s, or within 2 s after two searches in which none did. For `submit` under a short cutoff, it is [a third of the cutoff](bug-blocked-udp-holds-handover.md) after two runs. The meter is then not counted, and its readings can be opened, until its record `epochs` is deleted. Destroy retired keys, and give meters a recent committee file.
 
 **How it showed.** It is what is left of [rival-handover-takes-meters](bug-rival-handover-takes-meters.md). In the test the operators are jammed for half an hour, and the gateway lies.
 Operators that are 40 s away, beside a near gateway, are not heard in time either. For a meter that is several rotations behind, 12 s can be enough, 8 s if one operator lies, or 5 s if two lie or are gone.

@@ -37,6 +37,7 @@ mod stand_ins;
 #[cfg(test)]
 mod telegram_tests;
 mod transformers;
+mod unheard;
 
 // The committee and the office of the core's tests.
 #[cfg(test)]

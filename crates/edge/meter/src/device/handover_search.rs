@@ -79,6 +79,9 @@ pub(super) struct HandoverSearch {
     pub asks_all: bool,
     /// Whether no operator has been heard in the last searches, so that they need only one round to contradict an offer.
     pub are_operators_gone: bool,
+    /// The most time that they otherwise get, if that is limited.
+    #[cfg(feature = "std")]
+    pub contradicting_ms: Option<u64>,
     /// Whether no offer may stand alone.
     pub needs_witnesses: bool,
     /// Whether a denial has said that there is an announcement.
@@ -373,7 +376,7 @@ impl HandoverSearch {
         let is_denied = self.is_denied();
         self.round = self.round.saturating_add(1);
         if let Some(source) = self.lone_offer(now) {
-            if self.round < if self.are_operators_gone { 1 } else { CONTRADICTING_ROUNDS } {
+            if self.round < if self.are_operators_gone { 1 } else { self.contradicting_rounds() } {
                 self.ask_again(&[Said::Silence]);
             }
             // On a narrow link only the pieces are slow.
@@ -394,6 +397,14 @@ impl HandoverSearch {
         }
         (self.is_contradicting, self.is_uncontradicted) = (false, false);
         !is_denied && self.count(Said::Nothing) > 0
+    }
+
+    fn contradicting_rounds(&self) -> u8 {
+        #[cfg(feature = "std")]
+        if let Some(most_ms) = self.contradicting_ms {
+            return (most_ms / TIMEOUT_MS + 1).ilog2() as u8;
+        }
+        CONTRADICTING_ROUNDS
     }
 
     /// A source that has made its offer in this search, and whose word may be enough.

@@ -378,6 +378,8 @@ fn such_a_gateway_outruns_operators_on_the_slowest_link() {
 
 fn is_outrun_by_a_rival(operators_round_trip_ms: u64) -> bool {
     let (mut link, mut rival) = (behind_with_both_routes(1), beside_a_rival(&[11], &[]));
+    // Runs that end with their receipts never hear operators on such a link.
+    link.device.recall_unheard_runs(2);
     link.run(close(24), &mut |port, request, response| match port {
         11 => rival(port, request, response),
         _ => Some((operators_round_trip_ms, response)),
