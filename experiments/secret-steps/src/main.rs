@@ -4,7 +4,7 @@
 //! when, and a hash of the values that each general register had there.
 
 use gridsum_crypto::dealing::{Dealing, HEADER_BYTES, MeterKeys, Prover, Submission, Verifier, Width};
-use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, Pad, operator_pads};
+use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, Pad, operator_pads, operator_pads_all};
 use gridsum_crypto::schnorr::SigningKey;
 use gridsum_crypto::{Engine, Hash, Operator, OperatorSet, Threshold, hash};
 use gridsum_curve::Factor;
@@ -49,6 +49,7 @@ fn main() {
         "check" => drop(black_box(verifier.check_all(&batch, &mut rand_chacha::ChaCha20Rng::from_seed([0; 32])))),
         "share" => drop(black_box(verifier.extract_all(&batch))),
         "pads" => drop(black_box(operator_pads(&context, 1, &meter, &secrets))),
+        "pads-in-lanes" => drop(black_box(operator_pads_all(&context, &[(1, meter); 8], &secrets[..2]))),
         // This one is known to leak, and shows that a leak is seen.
         _ => drop(black_box(Engine::fastest().public_sum([(factor, &element)]))),
     };

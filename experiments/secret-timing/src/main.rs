@@ -5,7 +5,7 @@
 //! engine, or with `--features gridsum-curve/no-avx2` the portable one.
 
 use gridsum_crypto::dealing::{Dealing, HEADER_BYTES, MeterKeys, Prover, Submission, Verifier, Width};
-use gridsum_crypto::pad::{ExchangeSecret, Pad, operator_pads};
+use gridsum_crypto::pad::{ExchangeSecret, Pad, operator_pads, operator_pads_all};
 use gridsum_crypto::schnorr::SigningKey;
 use gridsum_crypto::{Engine, Hash, Operator, OperatorSet, Threshold};
 use rand_core::SeedableRng;
@@ -31,6 +31,7 @@ fn main() {
     black_box(Verifier::new(threshold, context, Operator(1)).check_all(&batch, rng));
     let secrets = [(OperatorSet(3), ExchangeSecret::from_seed(&secret([3; 32])))];
     black_box(operator_pads(&context, 1, &meter, &secrets));
+    black_box(operator_pads_all(&context, &[(1, meter); 8], &secrets));
 }
 
 /// Makes valgrind's client request `MAKE_MEM_UNDEFINED`.

@@ -9,7 +9,7 @@ use cpu_time::ThreadTime;
 use ed25519_dalek::{Signer, Verifier as _};
 use gridsum_crypto::check::{self, Item};
 use gridsum_crypto::dealing::{Dealing, MeterKeys, Part, Prover, Submission, Verifier, Width, Witness};
-use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, operator_pads};
+use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, operator_pads, operator_pads_all};
 use gridsum_crypto::schnorr::{self, Claim, SigningKey};
 use gridsum_crypto::{Commitments, Engine, Hash, Operator, Point, Threshold, hash};
 use rand_chacha::ChaCha20Rng;
@@ -54,6 +54,9 @@ fn main() {
     });
     row("meter: sign", 200, || each(200, sign));
     row("operator: pads, once an epoch", 50, || each(50, |_| operator_pads(&KEYSET, 1, &meter_key, &held)));
+    row("operator: pads, 64 meters side by side", 64, || {
+        drop(operator_pads_all(&KEYSET, &[(1, meter_key); 64], &held))
+    });
 
     let claims: Vec<_> = (0..READINGS).map(sign).collect();
     let signature = row("operator: signature", READINGS, || {

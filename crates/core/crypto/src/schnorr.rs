@@ -30,8 +30,13 @@ pub struct SigningKey {
 impl SigningKey {
     /// Derives the key from the meter's seed.
     pub fn from_seed(seed: &[u8; 32]) -> Self {
-        let secret = hash_to_scalar("gridsum/1 meter signing key", &[seed]);
+        let secret = Self::secret_of(seed);
         Self { secret, public: bases::public_key(&secret) }
+    }
+
+    /// The secret of the key that comes from this seed.
+    pub fn secret_of(seed: &[u8; 32]) -> Scalar {
+        hash_to_scalar("gridsum/1 meter signing key", &[seed])
     }
 
     /// The matching public key.

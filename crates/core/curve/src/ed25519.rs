@@ -3,6 +3,7 @@
 //! Each lane works out one signature's `sB - kA` exactly, from tables and without doublings. Nothing is combined at random,
 //! so points of mixed order get the same answers as from a verifier that takes one signature at a time.
 
+use crate::Element;
 use crate::constants::{D, ONE, ZERO};
 use crate::edwards::{Affine, Point, invert_all};
 use crate::field::{Field, LANES_MAX, Lanes, Mask, OneLane, Serial};
@@ -21,15 +22,12 @@ pub type Term<'a> = (&'a Multiples, [u8; 32]);
 impl Multiples {
     /// Decodes a point as in RFC 8032, but for taking `y` modulo `p`. Gives `None` if there is none, or its order is small.
     pub fn new(encoding: &[u8; 32]) -> Option<Self> {
-        let y = Serial::from_bytes(*encoding);
-        let (u, v) = (y.square() - ONE, D * y.square() + ONE);
-        let (root, is_square) = inverse_square_root(OneLane, u * v, power_p_minus_5_over_8(&[u * v])[0]);
-        let x = u * root;
-        let x = x.select(ZERO - x, x.is_negative() ^ encoding[31] >> 7);
-        let mut point = Point { x, y, z: ONE, t: x * y };
-        if is_square & !has_small_order(point) & 1 == 0 {
-            return None;
-        }
+        let (point, is_usable) = decode(OneLane, Serial::from_bytes(*encoding), encoding[31] >> 7);
+        (is_usable & 1 == 1).then(|| Self::of(Element(point)))
+    }
+
+    /// Those of an element, for [`crate::Engine::public_doubles`].
+    pub fn of(Element(mut point): Element) -> Self {
         let mut multiples = Vec::with_capacity(32 * ROW);
         for _ in 0..32 {
             let addend = point.addend(OneLane);
@@ -37,7 +35,30 @@ impl Multiples {
             multiples.extend(Affine::all(&Vec::from_iter(&Vec::from_iter(row))));
             point = point.doubled(8);
         }
-        Some(Self(multiples))
+        Self(multiples)
+    }
+
+    /// Adds each lane's term, but subtracts it in the lanes of `negate`.
+    #[inline(always)]
+    pub(crate) fn add_to<'a, L: Lanes>(
+        lanes: L,
+        mut total: Point<L::Field>,
+        term: impl Fn(usize) -> (&'a Self, &'a [u8; 32]),
+        negate: Mask,
+    ) -> Point<L::Field> {
+        let (mut chosen, mut carries): (_, Mask) = ([&term(0).0.0[0]; LANES_MAX], 0);
+        for place in 0..32 {
+            // A digit above 128 is taken as itself less 256, and carries. The last is too small for that.
+            let carried = core::mem::take(&mut carries);
+            for (lane, chosen) in chosen[..L::COUNT].iter_mut().enumerate() {
+                let (Self(multiples), factor) = term(lane);
+                let digit = usize::from(factor[place]) + usize::from(carried >> lane & 1);
+                carries |= Mask::from(digit > 128) << lane;
+                *chosen = &multiples[place * ROW + digit.min(256 - digit)];
+            }
+            total = total.add_affine(&Affine::gather(lanes, |lane| chosen[lane]), carries ^ negate);
+        }
+        total
     }
 }
 
@@ -47,18 +68,11 @@ pub(crate) fn differences<L: Lanes>(lanes: L, pairs: &[[Term<'_>; 2]]) -> Vec<Op
     for pairs in pairs.chunks(L::COUNT) {
         let mut total = Point::IDENTITY.splat(lanes);
         for (side, signs) in [(0, 0), (1, Mask::MAX)] {
-            let (mut chosen, mut carries): (_, Mask) = ([&pairs[0][0].0.0[0]; LANES_MAX], 0);
-            for place in 0..32 {
-                // A digit above 128 is taken as itself less 256, and carries. The last is too small for that.
-                let carried = core::mem::take(&mut carries);
-                for lane in 0..L::COUNT {
-                    let (Multiples(multiples), factor) = &pairs[lane.min(pairs.len() - 1)][side];
-                    let digit = usize::from(factor[place]) + usize::from(carried >> lane & 1);
-                    carries |= Mask::from(digit > 128) << lane;
-                    chosen[lane] = &multiples[place * ROW + digit.min(256 - digit)];
-                }
-                total = total.add_affine(&Affine::gather(lanes, |lane| chosen[lane]), carries ^ signs);
-            }
+            let term = |lane: usize| {
+                let (multiples, factor) = &pairs[lane.min(pairs.len() - 1)][side];
+                (*multiples, factor)
+            };
+            total = Multiples::add_to(lanes, total, term, signs);
         }
         let (mut scattered, small) = ([Point::IDENTITY; LANES_MAX], has_small_order(total));
         total.scatter(&mut scattered, |lane| lane);
@@ -75,6 +89,39 @@ pub(crate) fn differences<L: Lanes>(lanes: L, pairs: &[[Term<'_>; 2]]) -> Vec<Op
     encodings.zip(are_small).map(|(bytes, is_small)| (!is_small).then_some(bytes)).collect()
 }
 
+/// Decodes as in RFC 8032. Gives `None` if any of them is no point, or its order is small.
+#[inline(always)]
+pub(crate) fn decode_all<L: Lanes>(lanes: L, encodings: &[[u8; 32]]) -> Option<Vec<Element>> {
+    let mut elements = Vec::with_capacity(encodings.len());
+    for encodings in encodings.chunks(L::COUNT) {
+        let (mut ys, mut signs, mut points) = ([ZERO; LANES_MAX], 0, [Point::IDENTITY; LANES_MAX]);
+        for (lane, &(mut bytes)) in encodings.iter().enumerate() {
+            signs |= bytes[31] >> 7 << lane;
+            bytes[31] &= 0x7f;
+            ys[lane] = Some(Serial::from_bytes(bytes)).filter(|y| y.to_bytes() == bytes)?;
+        }
+        let (decoded, are_usable) = decode(lanes, lanes.gather(|lane| &ys[lane]), signs);
+        if (are_usable.trailing_ones() as usize) < encodings.len() {
+            return None;
+        }
+        decoded.scatter(&mut points, |lane| lane);
+        elements.extend(points[..encodings.len()].iter().copied().map(Element));
+    }
+    Some(elements)
+}
+
+/// The points with this `y` and these signs of `x`, and where there is one whose order is not small.
+#[inline(always)]
+fn decode<L: Lanes>(lanes: L, y: L::Field, signs: Mask) -> (Point<L::Field>, Mask) {
+    let z = lanes.splat(&ONE);
+    let (u, v) = (y.square() - z, lanes.splat(&D) * y.square() + z);
+    let (root, is_square) = inverse_square_root(lanes, u * v, power_p_minus_5_over_8(&[u * v])[0]);
+    let x = u * root;
+    let x = x.select(lanes.splat(&ZERO) - x, x.is_negative() ^ signs);
+    let point = Point { x, y, z, t: x * y };
+    (point, is_square & !has_small_order(point))
+}
+
 /// Only the identity and the point of order 2 have an `x` of zero.
 #[inline(always)]
 fn has_small_order<F: Field>(point: Point<F>) -> Mask {
@@ -84,7 +131,7 @@ fn has_small_order<F: Field>(point: Point<F>) -> Mask {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Engine;
+    use crate::{Engine, Factor};
     use curve25519_dalek::constants::EIGHT_TORSION;
     use curve25519_dalek::edwards::CompressedEdwardsY;
     use curve25519_dalek::{EdwardsPoint, Scalar};
@@ -125,6 +172,10 @@ mod tests {
                 };
                 let expected = CompressedEdwardsY(bytes).decompress().and_then(encoding);
                 assert_eq!(Multiples::new(&bytes).map(once), expected.map(Some));
+                for engine in Engine::available() {
+                    let cancels = engine.edwards_cancel(&[bytes; 10], &[Factor::ONE, -Factor::ONE].repeat(5));
+                    assert_eq!(cancels, expected == Some(bytes));
+                }
             }
         }
     }

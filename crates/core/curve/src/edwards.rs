@@ -3,7 +3,8 @@
 //! They are complete: no pair of points is a special case, so nothing branches.
 
 use crate::constants::{ONE, TWICE_D, ZERO};
-use crate::field::{Field, Lanes, Mask, Serial};
+use crate::exchange::Wiped;
+use crate::field::{Field, Lanes, Mask, OneLane, Serial};
 use crate::ristretto::power_p_minus_5_over_8;
 use alloc::vec::Vec;
 use core::ops::Mul;
@@ -205,19 +206,24 @@ impl Affine {
 
 /// Inverts all of them for the price of one. None may be zero, as no point's `z` is.
 pub(crate) fn invert_all(values: &mut [Serial]) {
+    invert_lanes(OneLane, values);
+}
+
+/// The same in each lane.
+#[inline(always)]
+pub(crate) fn invert_lanes<L: Lanes>(lanes: L, values: &mut [L::Field]) {
     if values.is_empty() {
         return;
     }
-    let mut product = ONE;
-    let mut before = Vec::with_capacity(values.len());
+    let (mut product, mut before) = (lanes.splat(&ONE), Wiped(Vec::with_capacity(values.len())));
     for &value in values.iter() {
-        before.push(product);
+        before.0.push(product);
         product = product * value;
     }
     // `p - 2` is eight times `(p - 5) / 8`, and three.
     let [power] = power_p_minus_5_over_8(&[product]);
     let mut inverse = power.square().square().square() * product.square() * product;
-    for (value, before) in values.iter_mut().zip(before).rev() {
+    for (value, &before) in values.iter_mut().zip(&before.0).rev() {
         (*value, inverse) = (inverse * before, inverse * *value);
     }
 }

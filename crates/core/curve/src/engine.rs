@@ -2,13 +2,15 @@
 
 use crate::buckets::{self, Digits};
 use crate::comb::{Comb, Tables};
-use crate::ed25519::{self, Term};
+use crate::ed25519::{self, Multiples, Term};
 use crate::edwards::Affine;
+use crate::exchange;
 use crate::field::OneLane;
 #[cfg(target_arch = "x86_64")]
 use crate::field::{EightLanes, FourLanes, Lanes};
 use crate::{Element, Factor, SharedBases, ShortSum, element, horner, ristretto, secret, straus};
 use alloc::{boxed::Box, vec::Vec};
+use zeroize::Zeroizing;
 
 /// Does the work that gains from having many elements at hand. Every engine gives the same answers.
 #[derive(Clone, Copy, Debug)]
@@ -123,10 +125,29 @@ impl Engine {
         with_lanes!(self, |lanes| secret::multiples(lanes, element, factors))
     }
 
+    /// For each element in turn, the encoding of twice its product with each factor, in constant time.
+    pub fn secret_doubles(self, elements: &[Element], factors: &[Factor]) -> Zeroizing<Vec<[u8; 32]>> {
+        with_lanes!(self, |lanes| exchange::secret_doubles(lanes, elements, factors))
+    }
+
+    /// The encoding of twice each multiple, for factors as in a [`Term`]. **The time taken reveals the factors.**
+    pub fn public_doubles(self, multiples: &Multiples, factors: &[[u8; 32]]) -> Vec<[u8; 32]> {
+        with_lanes!(self, |lanes| exchange::public_doubles(lanes, multiples, factors))
+    }
+
     /// Takes the second term of each pair from the first, on edwards25519 and not in ristretto255. Gives the result as Ed25519
     /// encodes it, or `None` if its order is small. **The time taken reveals the factors.**
     pub fn edwards_differences(self, pairs: &[[Term<'_>; 2]]) -> Vec<Option<[u8; 32]>> {
         with_lanes!(self, |lanes| ed25519::differences(lanes, pairs))
+    }
+
+    /// Whether these are Ed25519's encodings of points that have no small order, but the sum of whose multiples has.
+    /// **The time taken reveals the factors.**
+    pub fn edwards_cancel(self, encodings: &[[u8; 32]], factors: &[Factor]) -> bool {
+        let points = with_lanes!(self, |lanes| ed25519::decode_all(lanes, encodings));
+        points.is_some_and(|points| {
+            self.public_sum(factors.iter().copied().zip(&points)).doubled(3).is_identity()
+        })
     }
 
     /// Runs `work` compiled for this engine's vector instructions. That reaches only what is inlined into it.

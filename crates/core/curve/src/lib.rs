@@ -37,6 +37,7 @@ mod ed25519;
 mod edwards;
 mod element;
 mod engine;
+mod exchange;
 mod factor;
 mod field;
 mod horner;

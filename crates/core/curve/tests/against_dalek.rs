@@ -5,7 +5,7 @@
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use gridsum_curve::{Bases, Element, Engine, Factor, ShortSum};
+use gridsum_curve::{Bases, Element, Engine, Factor, Multiples, ShortSum};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 
@@ -148,6 +148,26 @@ fn awkward_factors_alone_in_every_multiplication() {
         assert_same(engine, &engine.multiples(&elements[0], &factors), &theirs);
         assert_same(engine, &each(&|factor| bases.sum(&[(0, factor)])), &theirs);
         assert_same(engine, &each(&|factor| engine.public_sum([(factor, &elements[0])])), &theirs);
+    }
+}
+
+/// The identity and the factor zero give products that have no inverse, and must spoil no other.
+#[test]
+fn doubles_of_products_in_every_lane() {
+    let scalars = [awkward_scalars(), random_scalars().take(15).collect()].concat();
+    let double = |point: &RistrettoPoint, scalar: &Scalar| (point * (scalar + scalar)).compress().0;
+    for engine in Engine::available() {
+        for (count, scalars) in
+            (0..20).map(|count| (count, &scalars[scalars.len() - 3..])).chain([(3, &scalars[..])])
+        {
+            let (mut points, factors) = (points(count), Vec::from_iter(scalars.iter().map(factor)));
+            points.reverse();
+            let theirs = points.iter().flat_map(|point| scalars.iter().map(|it| double(point, it)));
+            assert_eq!(*engine.secret_doubles(&elements(&points), &factors), Vec::from_iter(theirs));
+        }
+        let (point, factors) = (points(1), Vec::from_iter(scalars.iter().map(Scalar::to_bytes)));
+        let ours = engine.public_doubles(&Multiples::of(elements(&point)[0]), &factors);
+        assert_eq!(ours, Vec::from_iter(scalars.iter().map(|it| double(&point[0], it))));
     }
 }
 

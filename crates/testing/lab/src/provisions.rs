@@ -2,10 +2,11 @@
 
 use crate::cache::Cache;
 use crate::keys::Keys;
-use crate::scenario::{Scenario, Script};
+use crate::scenario::{Meter, Scenario, Script};
 use anyhow::{Context, Result, ensure};
 use gridsum_crypto::hash;
-use gridsum_crypto::pad::{ExchangeSecret, Pad, operator_pads};
+use gridsum_crypto::pad::Pad;
+use gridsum_fixtures::{BATCH_METERS, OpenPads};
 use gridsum_node::pads;
 use gridsum_node::slice_file::SliceFile;
 use gridsum_protocol::committee::Committee;
@@ -137,9 +138,11 @@ impl Provisions {
             };
             tracing::info!("deriving the aggregators' pads for {} meters", roster.meters().len());
             let operators = workers.iter().filter(|worker| worker.1 == slice).map(|worker| worker.0);
-            match &Vec::from_iter(operators)[..] {
-                &[operator] => self.write_one(folder, &committee, &roster, (operator, slice))?,
-                operators => self.write_pads(folder, &committee, &roster, operators, slice)?,
+            let operators = Vec::from_iter(operators);
+            self.write_pads(folder, &committee, &roster, &operators, slice)?;
+            if let Some(file) = SliceFile::new(&committee, None, slice).filter(|_| self.roster.is_none()) {
+                file.write(folder, &roster, &self.keys.operators()[operators[0].index()].signing)?;
+                File::create(folder.join(NO_ROSTER))?;
             }
         }
         Ok(())
@@ -154,28 +157,6 @@ impl Provisions {
         Ok(SliceRoster::assemble(self.roster_digest, extents, meters)?)
     }
 
-    /// Derives one worker's pads as it would itself, and writes them as they come.
-    fn write_one(
-        &self,
-        folder: &Path,
-        committee: &Committee,
-        roster: &SliceRoster,
-        worker @ (operator, slice): (Operator, Slice),
-    ) -> Result<()> {
-        let (keyset, secrets) = (committee.keyset(), &self.keys.operators()[operator.index()]);
-        let derive = |row: &Enrolment| {
-            operator_pads(&keyset, row.meter, &row.exchange_key, &secrets.coalitions).unwrap_or_default()
-        };
-        let blocks = roster.meters().chunks(1 << 16);
-        let pads = blocks.flat_map(|block| block.par_iter().map(derive).collect::<Vec<_>>());
-        self.pad_cache(worker).write(folder, pads)?;
-        if let Some(file) = SliceFile::new(committee, None, slice).filter(|_| self.roster.is_none()) {
-            file.write(folder, roster, &secrets.signing)?;
-            File::create(folder.join(NO_ROSTER))?;
-        }
-        Ok(())
-    }
-
     /// Derives pads from the meters' side, where one pass over fixed bases serves every operator.
     fn write_pads(
         &self,
@@ -185,18 +166,18 @@ impl Provisions {
         operators: &[Operator],
         slice: Slice,
     ) -> Result<()> {
-        let (keyset, coalition_keys) = (committee.keyset(), committee.terms().prepare_coalition_keys()?);
-        let derive = |&Enrolment { meter, .. }: &Enrolment| {
-            coalition_keys.pads(&keyset, meter, &ExchangeSecret::from_seed(self.keys.meter(meter).as_bytes()))
-        };
-        let pads: Vec<_> = roster.meters().par_iter().map(derive).collect();
-        let coalitions: Vec<_> = self.keys.threshold.coalitions().collect();
+        let open =
+            OpenPads::new(self.keys, committee.terms(), |set| operators.iter().any(|it| !set.contains(*it)))?;
+        let derive = |rows: &[Enrolment]| open.derive(&Vec::from_iter(rows.iter().map(|row| row.meter)));
+        let batches: Vec<_> = roster.meters().par_chunks(BATCH_METERS).map(derive).collect();
+        let coalitions = Vec::from_iter(open.coalitions());
         Ok(operators.par_iter().try_for_each(|&operator| {
-            let held = |all: &Vec<Pad>| -> Vec<Pad> {
+            let held = |all: &[Pad]| -> Vec<Pad> {
                 let held = all.iter().zip(&coalitions).filter(|(_, set)| !set.contains(operator));
                 held.map(|(pad, _)| pad.clone()).collect()
             };
-            self.pad_cache((operator, slice)).write(folder, pads.iter().map(held))
+            let meters = batches.iter().flat_map(|pads| pads.chunks(coalitions.len()));
+            self.pad_cache((operator, slice)).write(folder, meters.map(held))
         })?)
     }
 }
@@ -244,13 +225,18 @@ fn enrol(scenario: &Scenario, keys: Keys, wanted: impl Fn(MeterId) -> bool + Syn
     meters.par_sort_unstable_by_key(|meter| (meter.district, meter.id));
     let district = |(index, name): (usize, &String)| {
         let [start, end] = [index, index + 1].map(|next| meters.partition_point(|it| it.district < next));
-        let rows = meters[start..end].par_iter().map(|it| keys.meter(it.id).enrolment(it.id, it.class));
-        (sizes[index], District { name: name.clone(), meters: rows.collect() })
+        (sizes[index], District { name: name.clone(), meters: rows(&meters[start..end], keys) })
     };
     let mut districts: Vec<_> = scenario.districts.par_iter().enumerate().map(district).collect();
     districts.retain(|(size, _)| *size > 0);
     districts.sort_by(|(_, a), (_, b)| a.name.cmp(&b.name));
     districts
+}
+
+/// Each meter's row of the roster.
+pub(crate) fn rows(meters: &[Meter], keys: Keys) -> Vec<Enrolment> {
+    let enrol = |meters: &[Meter]| keys.enrol(meters.iter().map(|it| (it.id, it.class)));
+    meters.par_chunks(BATCH_METERS).flat_map_iter(enrol).collect()
 }
 
 #[cfg(test)]

@@ -28,6 +28,9 @@ pub struct Transport {
     /// Play every honest meter whole, as those on shared links are: with its outbox, and asking for the time and handovers
     #[arg(long, conflicts_with_all = ["batched", "direct"])]
     pub whole: bool,
+    /// Meters' datagrams come from this many addresses, from 127.32.0.0 on. The committee must be on this machine
+    #[arg(long, value_name = "N", conflicts_with = "batched", value_parser = clap::value_parser!(u32).range(1..=1 << 21))]
+    pub sources: Option<u32>,
     /// What happens to those datagrams.
     #[command(flatten)]
     pub lossy: Lossy,
@@ -42,8 +45,9 @@ impl Transport {
         network: impl FnOnce() -> Result<Network>,
     ) -> Result<Route> {
         let relayed = !self.batched && !self.direct && self.gateways.is_none();
-        let Self { untold, whole, lossy, .. } = *self;
-        let network = || network().map(|network| Network { relayed, untold, whole, lossy, ..network });
+        let Self { untold, whole, sources, lossy, .. } = *self;
+        let network =
+            || network().map(|network| Network { relayed, untold, whole, sources, lossy, ..network });
         Ok(match (self.batched, links) {
             (true, []) => Route::Batched(batching),
             (true, _) => Route::Mixed(batching, network()?),

@@ -1,13 +1,11 @@
 //! What a utility would hold for a scenario, so that `gridsum roster change` can be run against the lab's nodes.
 
 use crate::keys::Keys;
-use crate::scenario::{Meter, Scenario};
+use crate::scenario::Scenario;
 use anyhow::Result;
 use gridsum_ceremony::files::write_secrets;
 use gridsum_protocol::keys::OperatorSecrets;
 use gridsum_protocol::rehearsal::lab_utility;
-use gridsum_protocol::roster::Enrolment;
-use rayon::prelude::*;
 use std::path::Path;
 
 /// Writes the utility's key as `utility.key`, and every meter's row of the roster in `roster.csv`.
@@ -15,8 +13,7 @@ pub fn write(scenario: &Scenario, keys: Keys, folder: &Path) -> Result<()> {
     let secrets = OperatorSecrets { signing: lab_utility(), coalitions: Vec::new() };
     write_secrets(&folder.join("utility.key"), &secrets)?;
 
-    let enrol = |meter: &Meter| keys.meter(meter.id).enrolment(meter.id, meter.class);
-    let enrolments: Vec<Enrolment> = scenario.meters.par_iter().map(enrol).collect();
+    let enrolments = crate::provisions::rows(&scenario.meters, keys);
     let mut table = csv::Writer::from_path(folder.join("roster.csv"))?;
     table.write_record(["meter", "district", "class", "signing_key", "exchange_key"])?;
     for (meter, row) in scenario.meters.iter().zip(enrolments) {

@@ -2,7 +2,7 @@
 
 use crate::world::{HEADER, KEYSET, METER, Report, World};
 use gridsum_crypto::dealing::{Part, Submission, Width};
-use gridsum_crypto::pad::{CoalitionKeys, Pad, operator_pads};
+use gridsum_crypto::pad::{CoalitionKeys, Pad, operator_pads, operator_pads_all};
 use gridsum_crypto::{
     Commitments, Operator, OperatorSet, Point, RistrettoPoint, Scalar, Share, Threshold, commit, hash, open,
     scalar_from_i64, scalar_to_i64,
@@ -130,6 +130,18 @@ fn pads_are_bound_to_the_keyset_and_the_meter() {
     for other in [pads(KEYSET, METER + 1), pads(Default::default(), METER)] {
         assert!(pads(KEYSET, METER).iter().all(|pad| !other.contains(pad)));
     }
+}
+
+#[test]
+fn pads_in_lanes_are_those_of_each_meter_alone_beside_unusable_keys() {
+    let key = |meter: u64| match meter % 7 {
+        2 => Point::default(),
+        5 => Point([0xff; 32]),
+        _ => RistrettoPoint::mul_base(&meter.into()).into(),
+    };
+    let (meters, secrets) = (Vec::from_iter((1..60).map(|meter| (meter, key(meter)))), World::new(7).secrets);
+    let alone = meters.iter().map(|(meter, key)| operator_pads(&KEYSET, *meter, key, &secrets));
+    assert!(operator_pads_all(&KEYSET, &meters, &secrets).into_iter().eq(alone));
 }
 
 #[test]

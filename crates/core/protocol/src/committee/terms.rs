@@ -145,10 +145,8 @@ impl Terms {
         )
     }
 
-    pub(super) fn keys_by_coalition(
-        &self,
-        threshold: Threshold,
-    ) -> impl Iterator<Item = (OperatorSet, Point)> {
+    /// Each coalition, with its public key.
+    pub fn keys_by_coalition(&self, threshold: Threshold) -> impl Iterator<Item = (OperatorSet, Point)> {
         threshold.coalitions().zip(self.coalition_keys.iter().copied())
     }
 }

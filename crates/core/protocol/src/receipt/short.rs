@@ -94,9 +94,42 @@ impl ShortReceipt {
             return Err(ReceiptError::Signature(ack.operator));
         }
         let signed = signed(committee, &group, &self.acks)?;
-        let digest = || hash("gridsum/2 verified acks", &[&self.sum, signed.as_flattened().as_flattened()]);
         let check = || self.remainder(&signed).is_some_and(|remainder| remainder.is_small_order());
-        committee.verify_once(digest, check).then_some(()).ok_or(ReceiptError::Joined)
+        committee.verify_once(|| self.digest(&signed), check).then_some(()).ok_or(ReceiptError::Joined)
+    }
+
+    /// Verifies the signatures of many in one weighted sum, for a committee that [remembers](Committee::remember_receipts)
+    /// them. If any is bad, it remembers none and returns `false`. Each receipt must still go to [`Self::verify`].
+    #[cfg(feature = "std")]
+    pub fn verify_ahead(committee: &Committee, receipts: impl Iterator<Item = (Self, Subject)>) -> bool {
+        use gridsum_crypto::{Engine, Factor};
+        let unknown = receipts.filter_map(|(it, subject)| {
+            let signed =
+                signed(committee, &place(subject, it.position, it.count, &it.path).ok()?, &it.acks).ok()?;
+            let (digest, sum) = (it.digest(&signed), Factor::decode(&it.sum)?);
+            (!committee.verify_once(|| digest, || false)).then_some((digest, (sum, signed)))
+        });
+        let unknown = alloc::collections::BTreeMap::from_iter(unknown);
+        let salt = hash("gridsum/2 receipts", &Vec::from_iter(unknown.keys().map(|digest| &digest.0[..])));
+        let mut terms = alloc::collections::BTreeMap::<_, Factor>::new();
+        let mut add = |point, factor| *terms.entry(point).or_default() += factor;
+        for (digest, (sum, signed)) in &unknown {
+            let scale = Factor::reduce(&hash("gridsum/2 receipt weight", &[&salt.0, &digest.0]).0);
+            add(curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED.0, -scale * *sum);
+            for (it @ &[r, key, _], weight) in signed.iter().zip(weights(signed)) {
+                let weight = scale * Factor::reduce(weight.as_bytes());
+                add(r, weight);
+                add(key, weight * Factor::reduce::<64>(&Sha512::digest(it.as_flattened()).into()));
+            }
+        }
+        let (points, factors): (Vec<_>, Vec<_>) = terms.into_iter().unzip();
+        let holds = unknown.is_empty() || Engine::fastest().edwards_cancel(&points, &factors);
+        unknown.into_keys().all(|digest| committee.verify_once(|| digest, || holds))
+    }
+
+    /// Covers all that the check of its signatures reads.
+    fn digest(&self, signed: &[Signed]) -> Hash {
+        hash("gridsum/2 verified acks", &[&self.sum, signed.as_flattened().as_flattened()])
     }
 
     /// The sum of `weight (R + k A)` over the signers, less `sum` times the base point.

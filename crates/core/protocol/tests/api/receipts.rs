@@ -109,6 +109,24 @@ fn a_short_receipt_has_these_lengths_and_no_byte_of_it_can_change() {
 }
 
 #[test]
+fn receipts_that_are_verified_ahead_get_the_same_answers_whatever_is_changed_in_one() {
+    let world = World::new(7);
+    let receipt = |wh| world.short_receipt(&[world.report(1, wh), world.report(3, wh)], 0, 0b11);
+    let good = [1, 2, 2, 3].map(receipt);
+    let bytes = wire::encode(&receipt(4));
+    for flip in (0..bytes.len()).flat_map(|at| [(at, 0x01), (at, 0x80)]).chain([(0, 0)]) {
+        let (mut changed, committee) = (bytes.clone(), world.committee.clone());
+        changed[flip.0] ^= flip.1;
+        let Ok(last @ Receipt { short: Some(_), .. }) = wire::decode(&changed) else { continue };
+        committee.remember_receipts(64);
+        let all = good.iter().chain([&last]).map(|it| (it.short.clone().unwrap(), it.subject()));
+        assert!(ShortReceipt::verify_ahead(&committee, all) || flip.1 != 0);
+        assert_eq!(last.verify(&committee).is_ok(), flip.1 == 0, "{flip:?}");
+        assert_eq!(good[flip.0 % 4].verify(&committee), Ok(Saved));
+    }
+}
+
+#[test]
 fn a_short_receipt_needs_a_quorum_of_different_members_that_each_cover_the_report() {
     let world = World::new(7);
     let group = [world.report(1, 10), world.report(3, 20)];

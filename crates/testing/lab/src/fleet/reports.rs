@@ -1,9 +1,9 @@
-//! Making every report before time zero. A meter's pads and report take most of a millisecond, and a burst has microseconds for each.
+//! Making every report before time zero. One takes far longer than a burst has for it.
 
 use crate::cache::Cache;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use gridsum_fixtures::{Flaw, Maker, Reading, Signed};
+use gridsum_fixtures::{BATCH_METERS, Flaw, Maker, Reading, Signed};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::report::Report;
 use gridsum_protocol::ticket::TicketKey;
@@ -11,9 +11,6 @@ use gridsum_protocol::{Hash, OperatorSet, wire};
 use rayon::prelude::*;
 use std::fs::{self, File};
 use std::io::Write;
-
-/// Reports share their memory in runs of this many.
-const RUN_REPORTS: usize = 64;
 
 /// Each reading's report.
 pub(super) fn prepare(
@@ -36,7 +33,8 @@ pub(super) fn prepare(
 /// Returns runs of reports, each behind a length and its meter's ticket keys.
 fn make(readings: &[Reading], maker: &Maker) -> Result<Vec<Vec<u8>>> {
     tracing::info!("making {} reports, each with its proof", readings.len());
-    readings.par_chunks(RUN_REPORTS).map(|readings| maker.run(readings)).collect()
+    let run = readings.len().div_ceil(4 * rayon::current_num_threads()).clamp(1, BATCH_METERS);
+    readings.par_chunks(run).map(|readings| maker.run(readings)).collect()
 }
 
 fn split(runs: Vec<Vec<u8>>, count: usize) -> Result<Vec<Signed>> {

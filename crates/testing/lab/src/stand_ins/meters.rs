@@ -9,6 +9,7 @@ use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::coap;
 use gridsum_protocol::datagram::{Request, Subject};
 use gridsum_protocol::lane::Slot;
+use gridsum_protocol::receipt::{Receipt, ShortReceipt};
 use std::collections::{HashSet, VecDeque};
 use std::net::Ipv4Addr;
 use std::sync::atomic::Ordering::Relaxed;
@@ -17,8 +18,6 @@ use std::time::{Duration, Instant};
 /// Enough to spread over the node's sockets.
 const PORTS: usize = 16;
 const RESEND: Duration = Duration::from_secs(5);
-/// One receipt in this many is verified. Each takes as long as ten readings take the node.
-const VERIFIED: Slot = 251;
 
 pub(super) struct Meters<'a> {
     stage: &'a Stage,
@@ -30,6 +29,7 @@ pub(super) struct Meters<'a> {
 
 impl<'a> Meters<'a> {
     pub fn new(stage: &'a Stage) -> Result<Self> {
+        stage.script.seat.committee.remember_receipts(1 << 18);
         let wire = Wire::open(&stage.network, Ipv4Addr::LOCALHOST, PORTS)?;
         Ok(Self { stage, wire, unanswered: HashSet::default(), sent: VecDeque::new() })
     }
@@ -60,10 +60,21 @@ impl<'a> Meters<'a> {
 
     /// Takes the receipts that have come, and sends what is due.
     fn turn(&mut self) -> Result<()> {
+        let (committee, mut receipts) = (&self.stage.script.seat.committee, Vec::new());
         while let arrivals = self.wire.receive(Duration::ZERO)
             && !arrivals.is_empty()
         {
-            arrivals.iter().try_for_each(|arrival| self.receive(&arrival.bytes))?;
+            for arrival in arrivals {
+                receipts.extend(self.receive(&arrival.bytes)?);
+            }
+        }
+        ShortReceipt::verify_ahead(
+            committee,
+            receipts.iter().filter_map(|it| Some((it.short.clone()?, it.subject()))),
+        );
+        for receipt in receipts {
+            ensure!(receipt.verify(committee)? == Verdict::Saved, "a receipt does not verify as saved");
+            self.stage.acked.fetch_add(1, Relaxed);
         }
         let now = Instant::now();
         while let Some((_, slot, counter)) = self.sent.pop_front_if(|(at, ..)| *at + RESEND <= now) {
@@ -76,21 +87,15 @@ impl<'a> Meters<'a> {
         Ok(())
     }
 
-    fn receive(&mut self, datagram: &[u8]) -> Result<()> {
-        let Some((token, response)) = coap::read_response(datagram) else { return Ok(()) };
+    /// Returns a meter's first receipt.
+    fn receive(&mut self, datagram: &[u8]) -> Result<Option<Receipt>> {
+        let Some((token, response)) = coap::read_response(datagram) else { return Ok(None) };
         let slot = Slot::from_le_bytes(token[..].try_into()?);
         if !response.is_receipt() || !self.unanswered.remove(&slot) {
-            return Ok(());
+            return Ok(None);
         }
-        self.stage.acked.fetch_add(1, Relaxed);
-        if slot.is_multiple_of(VERIFIED) {
-            let (committee, parcel) =
-                (&self.stage.script.seat.committee, &self.stage.script.report(slot).parcel);
-            let subject = Subject { interval: 0, meter: parcel.meter(), id: parcel.id() };
-            let receipt =
-                response.into_receipt(parcel.epoch(), subject).context("a receipt is for another report")?;
-            ensure!(receipt.verify(committee)? == Verdict::Saved, "a receipt does not verify as saved");
-        }
-        Ok(())
+        let parcel = &self.stage.script.report(slot).parcel;
+        let subject = Subject { interval: 0, meter: parcel.meter(), id: parcel.id() };
+        response.into_receipt(parcel.epoch(), subject).map(Some).context("a receipt is for another report")
     }
 }

@@ -141,6 +141,7 @@ impl Testbed {
             relayed: false,
             untold: false,
             whole: false,
+            sources: None,
             workers: self.sites.values().map(|site| Some(site.http.address())).collect(),
             slices: self.committee.slices(),
             gateways: self.gateways.addresses(),

@@ -73,7 +73,7 @@ impl Datagrams {
         // A small fleet costs the nodes nothing, and on a busy machine would only starve.
         let (count, niceness) = (needed(most, &bare), if bare.len() < SENDS_A_THREAD { 0 } else { 19 });
         for index in 0..count {
-            let verifiers = Verifiers::start(needed(cores, &bare).div_ceil(count), niceness)?;
+            let verifiers = Verifiers::start(fates, needed(cores, &bare).div_ceil(count), niceness)?;
             let sends = bare.iter().copied().skip(index).step_by(count).collect();
             let shard = Shard::new(fates.clone(), sends, open(count)?, verifiers);
             threads.push(builder().spawn(move || Ok(shard.run()))?);

@@ -6,11 +6,12 @@ use anyhow::{Result, ensure};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::{MeterId, Operator, Slice};
 use rand::{Rng, RngExt};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use tokio::sync::watch;
 
 /// A reordered datagram is held for up to this long.
 const REORDER_MS: u64 = 50;
+const FIRST_SOURCE: Ipv4Addr = Ipv4Addr::new(127, 32, 0, 0);
 
 /// Where meters send their datagrams.
 #[derive(Clone, Debug)]
@@ -27,6 +28,8 @@ pub struct Network {
     pub untold: bool,
     /// Whether all honest meters are played whole, and not only those on shared links.
     pub whole: bool,
+    /// How many addresses of the loopback network meters send from, if the kernel is not to choose one.
+    pub sources: Option<u32>,
     /// The faults in force. The meters' end of each link acts them out, since a proxy for millions of datagrams
     /// would cost as much as the fleet, and lose some of its own.
     pub faults: watch::Receiver<Vec<Fault>>,
@@ -71,6 +74,7 @@ impl Network {
             relayed: false,
             untold: false,
             whole: false,
+            sources: None,
             faults,
             lossy: Lossy::default(),
         })
@@ -84,6 +88,12 @@ impl Network {
     pub(super) fn gateway(&self, meter: MeterId, link: Option<usize>) -> Option<Server> {
         let stirred = link.unwrap_or((meter.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize);
         Some(self.workers.len() + stirred.checked_rem(self.gateways.len())?)
+    }
+
+    /// The address that a meter sends from.
+    pub(super) fn source(&self, meter: MeterId) -> Option<Ipv4Addr> {
+        let stirred = (meter.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        Some(Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + stirred % self.sources?))
     }
 
     /// `None` for a gateway.

@@ -4,13 +4,15 @@
 //! for a long time, at any instruction, and the shard must never wait for it: not for a lock, nor inside a channel.
 
 use super::transmission::Transmission;
+use crate::fleet::fates::Fates;
+use gridsum_protocol::receipt::ShortReceipt;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-/// How many transmissions a thread takes at a time.
-const HANDFUL: usize = 8;
+/// How many transmissions a thread takes at a time. Their receipts share one sum of points.
+const HANDFUL: usize = 64;
 /// How long it sleeps when there are none.
 const NAP: Duration = Duration::from_millis(5);
 
@@ -29,11 +31,13 @@ struct SharedQueues {
 }
 
 impl Verifiers {
-    pub fn start(threads: usize, niceness: i32) -> io::Result<Self> {
+    pub fn start(fates: &Arc<Fates>, threads: usize, niceness: i32) -> io::Result<Self> {
         let queues = Arc::default();
         for _ in 0..threads {
-            let queues = Arc::downgrade(&queues);
-            std::thread::Builder::new().name("verify".into()).spawn(move || work(&queues, niceness))?;
+            let (queues, fates) = (Arc::downgrade(&queues), fates.clone());
+            std::thread::Builder::new()
+                .name("verify".into())
+                .spawn(move || work(&fates, &queues, niceness))?;
         }
         Ok(Self { queues, outgoing: VecDeque::new(), backlog: 0 })
     }
@@ -58,7 +62,7 @@ impl Verifiers {
     }
 }
 
-fn work(queues: &Weak<Mutex<SharedQueues>>, niceness: i32) {
+fn work(fates: &Fates, queues: &Weak<Mutex<SharedQueues>>, niceness: i32) {
     let _ = rustix::process::nice(niceness);
     let mut hand = VecDeque::new();
     while let Some(queues) = queues.upgrade() {
@@ -70,6 +74,7 @@ fn work(queues: &Weak<Mutex<SharedQueues>>, niceness: i32) {
         if hand.is_empty() {
             std::thread::sleep(NAP);
         }
+        ShortReceipt::verify_ahead(&fates.committee, hand.iter().flat_map(|it| it.short_receipts(fates)));
         hand.iter_mut().for_each(|transmission| transmission.verify());
     }
 }

@@ -4,9 +4,10 @@ use super::links::{Crossings, Links};
 use super::network::{Condition, Lossy, Network, Server};
 use crate::record::{OwnFigures, Usage};
 use anyhow::{Context, Result};
+use foldhash::HashMap;
 use gridsum_client::now_ms;
 use gridsum_meter::exchange::{SharedLink, Token};
-use gridsum_protocol::{MeterId, UnixMs};
+use gridsum_protocol::{MeterId, UnixMs, coap};
 use gridsum_udp::{Peer, Receiver, Sender, Socket};
 use rand::rngs::SmallRng;
 use rustix::event::{Timespec, epoll};
@@ -36,6 +37,7 @@ pub(crate) struct Wire {
     held: BTreeMap<(UnixMs, u64), Transit>,
     held_so_far: u64,
     crossings: Crossings<Transit>,
+    sources: HashMap<Token, Ipv4Addr>,
     arrivals: Vec<Arrival>,
     rng: SmallRng,
 }
@@ -84,6 +86,7 @@ impl Wire {
             held: BTreeMap::new(),
             held_so_far: 0,
             crossings: Crossings::new(Arc::default()),
+            sources: HashMap::default(),
             arrivals: Vec::new(),
             rng: rand::make_rng(),
             sockets,
@@ -100,6 +103,7 @@ impl Wire {
     /// Says whose the datagrams are whose tokens begin with this one.
     pub fn attach(&mut self, token: Token, meter: MeterId) {
         self.crossings.attach(token, meter);
+        self.sources.extend(self.network.source(meter).map(|source| (token, source)));
     }
 
     /// A meter's gateway, if there are any.
@@ -230,7 +234,8 @@ impl Wire {
         }
         if let Some(remote) = self.addresses[server] {
             let local = if operator.is_none() { self.crossings.source_of(&bytes) } else { None };
-            self.senders[port].push(Peer { remote, local }, bytes);
+            let own = || Some((*self.sources.get(coap::token(&bytes)?.first_chunk()?)?).into());
+            self.senders[port].push(Peer { remote, local: local.or_else(own) }, bytes);
         }
     }
 }
@@ -241,5 +246,36 @@ impl std::ops::Add for Tally {
     fn add(self, other: Self) -> Self {
         let operators = std::array::from_fn(|index| self.operators[index] + other.operators[index]);
         Self { figures: self.figures + other.figures, operators }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::HashSet;
+    use std::net::UdpSocket;
+
+    #[test]
+    fn each_meter_sends_from_one_of_the_sources_and_is_answered_there() -> Result<()> {
+        let keys = crate::keys::Keys { seed: 0, threshold: gridsum_protocol::Threshold::new(4)? };
+        let node = UdpSocket::bind("127.0.0.1:0")?;
+        node.set_read_timeout(Some(Duration::from_secs(60)))?;
+        let url = format!("http://{}", node.local_addr()?);
+        let committee =
+            keys.rehearsal(Default::default(), 1, |_, _| ("127.0.0.1:1".into(), url.clone())).sign()?;
+        let network = Network { sources: Some(5), ..Network::of(&committee)? };
+        let (mut wire, mut seen) = (Wire::open(&network, Ipv4Addr::UNSPECIFIED, 1)?, HashSet::new());
+        for number in 0..100u32 {
+            let (meter, token, mut buffer) = (u64::from(number % 50), number.to_le_bytes(), [0; 100]);
+            wire.attach(token, meter);
+            wire.send(0, 0, coap::request(0, &token, Vec::new()), 0);
+            wire.flush();
+            let (length, from) = node.recv_from(&mut buffer)?;
+            node.send_to(&buffer[..length], from)?;
+            assert_eq!(wire.receive(Duration::from_secs(60)).len(), 1);
+            seen.insert((meter, from.ip()));
+        }
+        assert_eq!((seen.len(), HashSet::<_>::from_iter(seen.iter().map(|it| it.1)).len()), (50, 5));
+        Ok(())
     }
 }
