@@ -31,6 +31,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The wait before a seal](seal-wait.md): the holder says when it is done, and views that are not worth their timeout.
 - [Workers](workers.md): a committee for each slice, and one opening.
 - [Timing every feature](timing-every-feature.md), at two sizes, and the walls that are left before a national fleet.
+- [A national fleet](a-national-fleet.md): each command at 35 million meters.
 - [Many districts](many-districts.md): sums in pieces, totals in 70 bytes, and one district's own proof. [Countersigning](countersigning.md), so that dead workers stop no totals.
 - [Slices](slices.md): a worker and an audit that hold only one slice of the roster, and the lab at twenty million.
 - [Stalls](stalls.md): totals in pieces, what a liar can do with "lost", and a seal on command.
@@ -192,6 +193,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Staleness](staleness.md): readers that fail closed.
 - [Hostile answers](hostile-answers.md): why a reader's limit is on the socket, and not on the body.
 - [Flapping](flapping.md): naming meters that keep dropping out.
+- [Tokens that need no restart](reloading-tokens.md), and what half a file does.
 - [Inherited settings](inherited-settings.md): one place for an operator's tokens and certificate.
 - [Months](months.md) of rotations and changes, in the check of the promises.
 - [Totals into a control room](the-feed.md): fresh and complete as two streams, Modbus, and a page for 34,000 districts.

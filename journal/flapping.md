@@ -32,3 +32,29 @@ bursts and favour the same meters, so a real fleet will name more, and `--lapses
 
 **Not done.** It is a flag, not part of every audit, because a day of lists is 7.7 GB. Nodes could count lapses themselves, but
 that would be one operator's word. Bundles cannot be searched in this way yet.
+
+## On a lossy mesh
+
+In a week's trial 3 to 8% of the readings were late in each interval, and the audit named 40 of 390 ordinary meters. The threshold assumed that a meter misses one interval in 200.
+
+| option | why not, or why |
+|---|---|
+| A higher threshold for all. | On a good network it would miss the home that is kept out of one interval in eight. |
+| A tail of the binomial, at the district's rate. | It takes all meters to be alike, and a mesh's far end is not. |
+| **Add twice the lapses of the district's median meter.** | Chosen. A good district's median is 0, so nothing changes there. |
+
+Whoever runs a mesh can make all its meters lapse, and so raise the threshold. It therefore stops at a third of the intervals, where chance gives a quarter at most, and the audit says which districts have a raised one.
+That first version missed the home in 1 run of 100 with losses of 10 to 20%, and in 15 with 20 to 30%, since its own losses leave it fewer returns. So a meter that comes back in three quarters of the intervals in which it is counted keeps the old threshold.
+
+`false_alarms_on_lossy_meshes` has 390 meters in five districts, each with its own rate of loss from a range. One is also kept out of every other interval. These are the ordinary meters named in a run, as the mean of 100:
+
+| losses | 96 intervals, before | now | 24 intervals, before | now |
+|---|--:|--:|--:|--:|
+| 1 to 3% | 0.1 | 0 | 0.3 | 0.3 |
+| 3 to 8% | 28 | 0 | 8 | 0.1 |
+| 0 to 16% | 136 | 0.1 | 36 | 1.7 |
+| 20 to 30% | 388 | 0 | 253 | 2.3 |
+
+The home was named in every run, over 24, 48, 96 and 672 intervals.
+
+**The price:** with losses of 3 to 8% the threshold is about 19 in 96 intervals, so a home that is kept out of one interval in eight is no longer named there. `--lapses` still sets one threshold for all. The losses are made up, and independent from one interval to the next.

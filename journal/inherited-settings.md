@@ -1,6 +1,6 @@
 # One place for an operator's settings
 
-**Current.**
+**Current,** but [tokens now change without a restart](reloading-tokens.md).
 
 A pilot added a second worker and [lost half of its readings](bugs/bug-added-worker-lacks-tokens.md), since the new file lacked the gateway's token. The certificate had to be copied by hand too.
 

@@ -872,3 +872,4 @@ An internal review that wrote none of these read each of them.
 | the expected failure of boots-follow-jump | It demanded that the node have no time. It now demands that admission ends at the true time, with the same peers. |
 | the expected failure of slow-after-catching-up | It keeps its cases and deadlines, and [plays each with uncaught liars too](bugs/bug-slow-after-catching-up.md). |
 | `a_start_syncs_every_folder_every_log_and_the_newest_of_the_other_files` | It demanded the highest name, and now [every file that is as new as its folder](commonware-contracts.md). |
+| `no_changed_or_endless_answer_is_believed` | It lost the line for a download into memory, which is gone. The one download that is left is still asserted. |

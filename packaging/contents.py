@@ -13,7 +13,7 @@ from formats import Archiver, Entry, Tree
 DEBIAN_ARCHITECTURES = {"x86_64": "amd64", "aarch64": "arm64"}
 # Each program is a Debian package, with these services. The lab is apart so that no node's machine has it.
 SERVICES = {
-    "gridsum": ["node", "mirror", "anchor", "gateway", "office", "feed", "roster", "audit", "rotate"],
+    "gridsum": ["node", "mirror", "anchor", "gateway", "office", "feed", "roster", "audit", "rotate", "backup"],
     "gridsum-meter": ["meter"],
     "gridsum-lab": [],
 }

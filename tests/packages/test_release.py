@@ -78,7 +78,7 @@ def test_the_debian_packages_bring_manuals_and_units_and_a_purge_keeps_the_keys(
     assert machine.run(f"source /usr/share/bash-completion/completions/gridsum; {complete}") == "ceremony\n"
     services = ("node", "mirror", "anchor", "gateway", "office", "feed", "roster", "audit", "meter", "rotate")
     units = [f"gridsum-{service}.service" for service in services]
-    units += ["gridsum-rotate.timer", "gridsum-rotate.path"]
+    units += ["gridsum-backup.service", "gridsum-rotate.timer", "gridsum-rotate.path"]
     assert "gridsum" not in machine.run(f"systemd-analyze verify {' '.join(units)}")
 
     machine.run("touch /var/lib/gridsum/key && apt-get purge --yes gridsum gridsum-meter gridsum-lab")

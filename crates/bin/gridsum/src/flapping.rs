@@ -6,6 +6,7 @@ use gridsum_client::reader::{NoTotals, Reader};
 use gridsum_protocol::Interval;
 use gridsum_protocol::label::Label;
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 /// The text names this many meters of a district, so that one with a bad network does not bury the others.
@@ -18,7 +19,7 @@ pub struct Options {
     #[arg(long, value_name = "INTERVALS", num_args = 0..=1, default_missing_value = "96", conflicts_with = "bundle")]
     #[arg(value_parser = clap::value_parser!(u16).range(3..))]
     flapping: Option<u16>,
-    /// How often a meter must drop out and come back to be named [default: 3, and 1 more for every 16 intervals]
+    /// How often a meter must drop out and come back to be named [default: 3, and 1 more for every 16 intervals, and more in a lossy district]
     #[arg(long, value_name = "N", requires = "flapping", value_parser = clap::value_parser!(u16).range(1..))]
     lapses: Option<u16>,
 }
@@ -29,7 +30,7 @@ impl Options {
         let range = last.saturating_sub(u64::from(self.flapping?) - 1)..=last;
         let (attendance, unread) = Attendance::fetch(reader, range.clone()).await;
         let lapses_min = self.lapses.unwrap_or(attendance.lapses_unlikely());
-        Some(Watched { range, attendance, unread, lapses_min })
+        Some(Watched { range, attendance, unread, lapses_min, is_given: self.lapses.is_some() })
     }
 }
 
@@ -38,11 +39,18 @@ pub struct Watched {
     attendance: Attendance,
     unread: Vec<(Interval, NoTotals)>,
     lapses_min: u16,
+    /// Whether that holds for lossy districts too.
+    is_given: bool,
 }
 
 impl Watched {
+    fn lossy_districts(&self) -> BTreeMap<&str, u16> {
+        if self.is_given { BTreeMap::new() } else { self.attendance.lossy_districts() }
+    }
+
     pub fn print(&self) {
-        let (districts, intervals) = (self.attendance.flapping(self.lapses_min), self.attendance.intervals());
+        let (lossy, intervals) = (self.lossy_districts(), self.attendance.intervals());
+        let districts = self.attendance.flapping_beside(self.lapses_min, &lossy);
         for (district, meters) in &districts {
             for Flapping { meter, lapses, counted } in meters.iter().take(METERS_SHOWN) {
                 let meter = Label(*meter);
@@ -60,12 +68,20 @@ impl Watched {
         }
         if districts.is_empty() && self.unread.is_empty() {
             let (first, last, lapses) = (self.range.start(), self.range.end(), self.lapses_min);
-            println!("No meter dropped out and came back {lapses} times in intervals {first} to {last}.");
+            let often = if lossy.is_empty() { format!("{lapses} times") } else { "unusually often".into() };
+            println!("No meter dropped out and came back {often} in intervals {first} to {last}.");
+        }
+        if let Some((worst, lapses)) = lossy.iter().max_by_key(|(_, lapses)| **lapses) {
+            println!(
+                "Most meters lapse in {} district(s), so it takes more to be named there: up to {lapses} times, in {worst:?}.",
+                lossy.len()
+            );
         }
     }
 
     pub fn to_json(&self) -> serde_json::Value {
-        let meters = self.attendance.flapping(self.lapses_min).into_iter().flat_map(|(district, meters)| {
+        let lossy = self.lossy_districts();
+        let meters = self.attendance.flapping_beside(self.lapses_min, &lossy).into_iter().flat_map(|(district, meters)| {
             meters.into_iter().map(move |Flapping { meter, lapses, counted }| {
                 json!({ "meter": meter.to_string(), "district": district, "lapses": lapses, "counted": counted })
             })
@@ -75,6 +91,7 @@ impl Watched {
             "last": self.range.end(),
             "unread": self.unread.iter().map(|(interval, _)| interval).collect::<Vec<_>>(),
             "lapses_min": self.lapses_min,
+            "lapses_min_by_district": lossy,
             "meters": meters.collect::<Vec<_>>(),
         })
     }

@@ -10,9 +10,10 @@ use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::{Class, Enrolment, Roster};
 use gridsum_register::{Approval, ApprovalFolder, Basis, Case, Register, assess};
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 const KEPT: [&str; 8] = [
     "etc/tls/certificate.pem",
@@ -184,6 +185,79 @@ fn a_backup_is_outdated_when_secrets_come_and_again_when_old_ones_are_erased() {
     fs::remove_file(it.path("lib/keys/epoch-1-00.key")).unwrap();
     it.run(3, "backup absent/third", "cannot create");
     assert!(!it.keys().is_backed_up());
+}
+
+#[test]
+fn a_folder_that_is_followed_has_just_the_backup_of_the_present_keys() {
+    let mut it = Machine::new();
+    it.write("vault/another.backup", "another worker's");
+    let own = || {
+        let names =
+            fs::read_dir(it.path("vault")).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        Vec::from_iter(names.filter(|name| name != "another.backup"))
+    };
+    it.run(0, "backup vault", "on the same disk as the keys");
+    let first = own();
+    it.write(RECORD, "another interval");
+    it.run(0, "backup vault", "has the present keys");
+    it.write("etc/node.toml", &format!("threads = 3\n{SETTINGS}"));
+    it.run(0, "backup vault", "removed 1 older");
+    assert!(own().len() == 1 && own() != first);
+
+    let (first, vault) = (it.approve_next().0, it.path("vault"));
+    it.keys().note_adopted(&first).unwrap();
+    let mut follower = Command::new(env!("CARGO_BIN_EXE_gridsum"));
+    follower.args(["backup", "--follow", "--config"]).arg(it.path("etc/node.toml")).arg(&vault);
+    let mut follower = follower.stdout(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(follower.stdout.take().unwrap()).lines().map(Result::unwrap);
+    said.next().unwrap();
+    let (next, secrets) = it.approve_next();
+    it.keys().note_adopted(&next).unwrap();
+    let line = said.find(|line| line.contains("-epoch-2-")).unwrap();
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    assert!(it.keys().is_backed_up() && fs::read_dir(&vault).unwrap().count() == 2);
+
+    let sound = fs::read(&secrets).unwrap();
+    fs::remove_file(&secrets).unwrap();
+    it.run(3, "backup vault", "keep the older backups");
+    it.lose();
+    it.run(0, "restore first --key key", "");
+    it.run(3, "backup vault", "has later keys than this node");
+    it.lose();
+    it.run(0, &format!("restore {} --key key", line.split([' ', ',']).nth(1).unwrap()), "");
+    assert_eq!(fs::read(&secrets).unwrap(), sound);
+}
+
+#[test]
+fn a_long_file_comes_back_whole_and_no_piece_of_it_can_be_dropped_or_moved() {
+    let it = Machine::new();
+    let register = String::from_iter((0..500_000).map(|line| format!("{line}\n")));
+    it.write("etc/register.csv", &register);
+    it.run(0, "backup second", "");
+    it.lose();
+    let whole = fs::read(it.path("second")).unwrap();
+    let (piece, start) = (4 + (1 << 20) + 16, whole.windows(4).position(|it| it == [16, 0, 16, 0]).unwrap());
+    let [head, one, two, rest] =
+        [0..start, start..start + piece, start + piece..start + 2 * piece, start + 2 * piece..whole.len()]
+            .map(|it| &whole[it]);
+    for parts in [&[head, two, one, rest][..], &[head, one, rest], &[head, one], &[&whole, b"more"]] {
+        fs::write(it.path("damaged"), parts.concat()).unwrap();
+        it.run(3, "restore damaged --key key", "copy it again");
+    }
+    assert!(!it.path("etc").exists());
+    it.run(0, "restore second --key key", "");
+    assert!(it.read("etc/register.csv.old") == Some(register));
+}
+
+/// cc2582cd wrote it, of a [`Machine`] in `/tmp/node`.
+#[test]
+fn a_backup_of_format_1_opens_whole() {
+    let (it, stored) = (Machine::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored/format-1"));
+    it.run(0, &format!("restore {stored}.backup --key {stored}.key --root old"), "now holds your keys");
+    KEPT.iter().for_each(|name| {
+        assert_eq!(it.read(&format!("old/tmp/node/{name}")), Some(format!("secret {name}")))
+    });
+    it.run(0, "backup second --config old/tmp/node/etc/node.toml", "");
 }
 
 #[test]

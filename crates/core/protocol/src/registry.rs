@@ -4,13 +4,14 @@ use crate::MeterId;
 use crate::amendment::Change;
 use crate::roster::{DISTRICTS_MAX, District, Enrolment, METERS_MAX, Roster};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// Every number that was ever enrolled. Rows are borrowed from the first roster and from the amendments.
 #[derive(Clone, Debug)]
 pub struct Registry<'a> {
     first: &'a Roster,
     /// The first roster's meters in rising order, each with the index of its district.
-    index: Vec<(MeterId, usize)>,
+    index: Arc<Vec<(MeterId, usize)>>,
     /// The numbers that an amendment has named.
     records: BTreeMap<MeterId, Record<'a>>,
     /// How many meters each district has. One that has none is left out.
@@ -30,12 +31,12 @@ impl<'a> Registry<'a> {
     /// The registry before any amendment.
     pub fn new(first: &'a Roster) -> Self {
         let districts = first.districts().iter().enumerate();
-        let mut index: Vec<_> =
-            districts.flat_map(|(at, d)| d.meters.iter().map(move |e| (e.meter, at))).collect();
+        let mut index = Vec::with_capacity(first.districts().iter().map(|d| d.meters.len()).sum());
+        index.extend(districts.flat_map(|(at, d)| d.meters.iter().map(move |e| (e.meter, at))));
         index.sort_unstable();
         let peopled = first.districts().iter().filter(|d| !d.meters.is_empty());
         let sizes = peopled.map(|d| (d.name.as_str(), d.meters.len() as u64)).collect();
-        Self { first, index, records: BTreeMap::new(), sizes }
+        Self { first, index: index.into(), records: BTreeMap::new(), sizes }
     }
 
     /// Applies the next amendment. Any change applies to any roster, so one that was adopted never stops a node.
@@ -54,10 +55,11 @@ impl<'a> Registry<'a> {
     /// No honest operator signs for rows past the limits on districts and meters. Should a history hold some all the
     /// same, whatever comes last in the roster's order is left out.
     pub fn roster(&self) -> Roster {
-        let mut by_name = BTreeMap::<_, Vec<Enrolment>>::new();
+        let room = |(&name, &size): (&&'a str, &u64)| (name, Vec::with_capacity(size as usize));
+        let mut by_name = BTreeMap::from_iter(self.sizes.iter().map(room));
         for district in self.first.districts() {
             let untouched = district.meters.iter().filter(|e| !self.records.contains_key(&e.meter));
-            by_name.insert(district.name.as_str(), untouched.copied().collect());
+            by_name.entry(district.name.as_str()).or_default().extend(untouched);
         }
         for record in self.records.values() {
             by_name.entry(record.district).or_default().extend(record.row);
@@ -74,11 +76,19 @@ impl<'a> Registry<'a> {
 
     /// Finds a number that was ever enrolled.
     pub fn find(&self, meter: MeterId) -> Option<Record<'a>> {
-        self.records.get(&meter).copied().or_else(|| {
-            let position = self.index.binary_search_by_key(&meter, |(meter, _)| *meter).ok()?;
-            let home = &self.first.districts()[self.index[position].1];
-            Some(Record { district: &home.name, row: home.find(meter) })
-        })
+        self.records.get(&meter).copied().or_else(|| self.find_first(meter))
+    }
+
+    /// Finds a number as the first roster has it.
+    pub fn find_first(&self, meter: MeterId) -> Option<Record<'a>> {
+        let position = self.index.binary_search_by_key(&meter, |(meter, _)| *meter).ok()?;
+        let home = &self.first.districts()[self.index[position].1];
+        Some(Record { district: &home.name, row: home.find(meter) })
+    }
+
+    /// The numbers that an amendment has named.
+    pub fn amended(&self) -> &BTreeMap<MeterId, Record<'a>> {
+        &self.records
     }
 
     /// How many meters are enrolled in each district that has any.

@@ -45,8 +45,18 @@ impl Roster {
 
     /// Checks districts that are already in order.
     pub fn from_districts(districts: Vec<District>) -> Result<Self, RosterError> {
-        let mut meters: Vec<_> = districts.iter().flat_map(|d| &d.meters).map(|e| e.meter).collect();
-        if districts.len() > DISTRICTS_MAX || meters.len() > METERS_MAX {
+        Self::check(&districts).map(|()| Self::named(districts))
+    }
+
+    /// The same, for one who has hashed them already.
+    #[cfg(feature = "std")]
+    pub(crate) fn with_digest(districts: Vec<District>, digest: Hash) -> Result<Self, RosterError> {
+        Self::check(&districts).map(|()| Self { districts, digest })
+    }
+
+    fn check(districts: &[District]) -> Result<(), RosterError> {
+        let count = districts.iter().map(|d| d.meters.len()).sum();
+        if districts.len() > DISTRICTS_MAX || count > METERS_MAX {
             return Err(RosterError::TooLarge);
         }
         if let Some(bad) = districts.iter().find(|d| !(1..=DISTRICT_NAME_MAX).contains(&d.name.len())) {
@@ -57,6 +67,8 @@ impl Roster {
         if let Some(open) = districts.iter().flat_map(|d| &d.meters).find(is_open) {
             return Err(RosterError::IdentityKey(open.meter));
         }
+        let mut meters = Vec::with_capacity(count);
+        meters.extend(districts.iter().flat_map(|d| &d.meters).map(|e| e.meter));
         meters.sort_unstable();
         if let Some(pair) = meters.windows(2).find(|pair| pair[0] == pair[1]) {
             return Err(RosterError::Twice(pair[0]));
@@ -65,7 +77,7 @@ impl Roster {
         if !meters_sorted || !districts.is_sorted_by(|a, b| a.name < b.name) {
             return Err(DecodeError::Malformed("the roster is out of order".into()).into());
         }
-        Ok(Self::named(districts))
+        Ok(())
     }
 
     /// Reads a roster file.
@@ -76,6 +88,11 @@ impl Roster {
     /// Writes a roster file.
     pub fn encode(&self) -> Vec<u8> {
         wire::encode_versioned(&self.districts)
+    }
+
+    /// The same, with no copy in memory.
+    pub fn write(&self, file: impl borsh::io::Write) -> borsh::io::Result<()> {
+        borsh::to_writer(file, &(wire::VERSION, &self.districts))
     }
 
     /// Names this roster in the committee file, in batches and in totals.

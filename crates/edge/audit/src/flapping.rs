@@ -71,15 +71,46 @@ impl Attendance {
         3 + self.intervals / 16
     }
 
+    /// The districts in which more lapses than that come by chance, each with how many are unlikely there.
+    ///
+    /// That is twice the median meter's more, which leaves room for the far end of a mesh. But whoever can keep one meter out
+    /// may be able to make all lapse. So it is never over a third of the intervals, and chance gives a quarter at most.
+    pub fn lossy_districts(&self) -> BTreeMap<&str, u16> {
+        let mut lapses = vec![Vec::new(); self.districts.len()];
+        self.tracks.iter().for_each(|track| lapses[track.district as usize].push(track.lapses));
+        let (usual, mut lossy) = (self.lapses_unlikely(), BTreeMap::new());
+        for (name, &number) in &self.districts {
+            let lapses = &mut lapses[number as usize];
+            let Some(middle) = lapses.len().checked_sub(1).map(|last| last / 2) else { continue };
+            let median = *lapses.select_nth_unstable(middle).1;
+            let unlikely = usual.saturating_add(median.saturating_mul(2)).min(self.intervals / 3);
+            lossy.extend((unlikely > usual).then_some((&name[..], unlikely)));
+        }
+        lossy
+    }
+
     /// The meters with at least this many lapses, by the district that they were last counted in, the worst first.
     pub fn flapping(&self, lapses_min: u16) -> BTreeMap<&str, Vec<Flapping>> {
-        let names: BTreeMap<_, _> =
-            self.districts.iter().map(|(name, &number)| (number, &name[..])).collect();
+        self.flapping_beside(lapses_min, &BTreeMap::new())
+    }
+
+    /// The same, where the `lossy` districts have thresholds of their own. Those spare no meter that is seldom counted twice in a row.
+    pub fn flapping_beside(
+        &self,
+        lapses_min: u16,
+        lossy: &BTreeMap<&str, u16>,
+    ) -> BTreeMap<&str, Vec<Flapping>> {
+        let mut names = vec![("", 0); self.districts.len()];
+        for (name, &number) in &self.districts {
+            names[number as usize] = (name, lossy.get(&name[..]).copied().unwrap_or(lapses_min));
+        }
         let mut by_district = BTreeMap::<_, Vec<_>>::new();
-        for &Track { meter, district, counted, lapses, .. } in
-            self.tracks.iter().filter(|t| t.lapses >= lapses_min)
-        {
-            by_district.entry(names[&district]).or_default().push(Flapping { meter, lapses, counted });
+        for &Track { meter, district, counted, lapses, .. } in &self.tracks {
+            let (name, district_min) = names[district as usize];
+            let alternates = 4 * u32::from(lapses) >= 3 * u32::from(counted);
+            if lapses >= if alternates { lapses_min } else { district_min } {
+                by_district.entry(name).or_default().push(Flapping { meter, lapses, counted });
+            }
         }
         by_district.values_mut().for_each(|meters| meters.sort_by_key(|meter| Reverse(meter.lapses)));
         by_district

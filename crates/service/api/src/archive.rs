@@ -72,6 +72,11 @@ pub trait Archive: Send + Sync + 'static {
     /// The roster file with this digest.
     fn roster(&self, digest: &Hash) -> Result<Pieces, Missing>;
 
+    /// Its length, if that is known.
+    fn roster_bytes(&self, _digest: &Hash) -> Option<u64> {
+        None
+    }
+
     /// The entries at these positions of this slice's list, which is its part of each district's, in the order of
     /// their statements. Positions past the end give none.
     fn entries(&self, interval: Interval, positions: Range<usize>) -> Result<Vec<Listed>, Missing>;

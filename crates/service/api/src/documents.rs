@@ -98,9 +98,14 @@ pub async fn adoption(service: Service, Path(number): Path<u32>) -> Result<Respo
     responses((status = OK, description = "The roster file.", content_type = "application/octet-stream")),
 )]
 pub async fn roster(service: Service, Path(digest): Path<Hash>) -> Result<Response, Problem> {
-    service
-        .download(move |archive| archive.roster(&digest).map_err(|missing| missing.problem("that roster")))
-        .await
+    let open = move |archive: &dyn Archive| {
+        archive.roster(&digest).map_err(|missing| missing.problem("that roster"))
+    };
+    let mut response = service.download(open).await?;
+    // Nothing signed gives its length. With this a reader can refuse one that is too long before it has come.
+    let length = service.read(move |archive| Ok(archive.roster_bytes(&digest))).await?;
+    response.headers_mut().extend(length.map(|length| (axum::http::header::CONTENT_LENGTH, length.into())));
+    Ok(response)
 }
 
 /// Evidence against operators and meters

@@ -3,19 +3,22 @@
 //! It has no data folder, since peers have that and an old one is worse than none. Nor has it the anchor's store, which
 //! must never go back in time with the node.
 
+use crate::sealing::Sealer;
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_ceremony::{KeyFolder, files};
 use gridsum_files::folder_of;
 use gridsum_node::{Config, Participation, check_keys, sound_roster};
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use zeroize::Zeroize;
 
 /// In the key folder.
 pub const APPROVALS: &str = "approved-rows";
-const UNSOUND: &str = "no node could serve from these files, so keep the older backups. To get a sound file from one, run \
+pub const UNSOUND: &str = "no node could serve from these files, so keep the older backups. To get a sound file from one, run \
                        `gridsum restore` with --root FOLDER";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -26,6 +29,7 @@ pub struct Entry {
     pub mode: u32,
     /// Whether its user is the node's, and whether its group is. Their numbers differ between machines.
     pub is_nodes: [bool; 2],
+    /// Its contents, in format 1.
     pub bytes: Vec<u8>,
 }
 
@@ -46,8 +50,8 @@ pub enum Kind {
     Identity,
 }
 
-/// `held` is the note that says which secrets are backed up.
-pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Vec<Entry>> {
+/// The files and folders that a backup holds.
+pub fn list(settings: &Path, config: &Config) -> anyhow::Result<BTreeMap<PathBuf, Kind>> {
     let (folder, keys) = (folder_of(&config.key_file), KeyFolder::around(&config.key_file));
     let mut found = files_in(folder, |name| !is_passing(name))?;
     let unsigned = keys.unsigned_rotation_files();
@@ -55,9 +59,8 @@ pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Ve
     for within in [folder.join(APPROVALS), keys.signed_calendars()].iter().filter(|it| it.exists()) {
         found.extend(files_in(within, |name| !is_passing(name))?);
     }
-    let is_setting = |name: &str| [".toml", ".env", ".pem"].iter().any(|end| name.ends_with(end));
     found.extend(files_in(folder_of(settings), is_setting)?);
-    found.extend(std::iter::successors(inherited(settings), |file| inherited(file)));
+    found.extend(gridsum_http::inherited(settings));
     if let Some(tls) = &config.tls {
         found.extend(files_in(folder_of(&tls.key), |name| ["ca.pem", "ca-key.pem"].contains(&name))?);
         found.extend([tls.certificate.clone(), tls.key.clone()]);
@@ -83,30 +86,43 @@ pub fn gather(settings: &Path, config: &Config, held: &str) -> anyhow::Result<Ve
         all.extend(file.ancestors().skip(1).map(|folder| (folder.to_owned(), Kind::Folder)));
         all.insert(file, kind);
     }
+    Ok(all)
+}
 
-    let (node, note) = (config.key_file.metadata()?, from_the_root(&keys.backup_note())?);
-    let read = |path: &Path, kind| {
-        let (about, bytes) = match kind {
-            Kind::Folder => (path.metadata()?, Vec::new()),
-            Kind::Doubt => (node.clone(), Vec::new()),
-            _ if path == note => (node.clone(), held.into()),
-            _ => (path.metadata()?, std::fs::read(path)?),
-        };
+/// Writes a backup, and returns the files that it holds. `held` is the note that says which secrets are backed up.
+pub fn seal(settings: &Path, config: &Config, held: &str, out: impl Write) -> anyhow::Result<Vec<PathBuf>> {
+    let note = from_the_root(&KeyFolder::around(&config.key_file).backup_note())?;
+    let (node, roster) = (config.key_file.metadata()?, from_the_root(&config.roster)?);
+    let describe = |path: &Path, kind| {
+        let about = if kind == Kind::Doubt || path == note { node.clone() } else { path.metadata()? };
         let is_nodes =
             [(about.uid(), node.uid()), (about.gid(), node.gid())].map(|(it, node)| it == node && it != 0);
         let path = path.to_str().context("its name is not UTF-8")?.into();
-        anyhow::Ok(Entry { kind, path, mode: about.mode() & 0o1777, is_nodes, bytes })
+        anyhow::Ok(Entry { kind, path, mode: about.mode() & 0o1777, is_nodes, bytes: Vec::new() })
     };
     let cannot_read = |path: &Path| format!("cannot read {}; run this as root", path.display());
-    let entries = all.iter().map(|(path, kind)| read(path, *kind).with_context(|| cannot_read(path)));
+    let all = list(settings, config)?;
+    let entries = all.iter().map(|(path, kind)| describe(path, *kind).with_context(|| cannot_read(path)));
     let mut entries = entries.collect::<anyhow::Result<Vec<_>>>()?;
-    check_keys(config, &first).context(UNSOUND)?;
-    let roster = from_the_root(&config.roster)?;
-    for entry in entries.iter_mut().filter(|it| Path::new(&it.path) == roster) {
-        entry.bytes = sound_roster(config, &first, std::mem::take(&mut entry.bytes)).context(UNSOUND)?;
-    }
     entries.sort_by_key(|entry| entry.kind);
-    Ok(entries)
+
+    let first = files::read_committee(&config.committee).context(UNSOUND)?;
+    let mut sealer = Sealer::begin(&crate::recipient(config), &entries, out)?;
+    for (path, kind) in entries.iter().map(|entry| (Path::new(&entry.path), entry.kind)) {
+        match kind {
+            Kind::Folder | Kind::Doubt => sealer.add(std::io::empty()),
+            _ if path == note => sealer.add(held.as_bytes()),
+            _ if path == roster => sealer.add(sound_roster(config, &first).context(UNSOUND)?),
+            _ => sealer.add(File::open(path).with_context(|| cannot_read(path))?),
+        }
+        .with_context(|| format!("at {}", path.display()))?;
+    }
+    check_keys(config, &first).context(UNSOUND)?;
+    Ok(entries.iter().filter(|it| it.kind != Kind::Folder).map(|it| it.path.as_str().into()).collect())
+}
+
+pub fn is_setting(name: &str) -> bool {
+    [".toml", ".env", ".pem"].iter().any(|end| name.ends_with(end))
 }
 
 /// Whether a file of the key folder must not come back: an operator's word that nothing was restored, a key of an open
@@ -118,18 +134,12 @@ fn is_passing(name: &str) -> bool {
             .any(|end| name.ends_with(end))
 }
 
-fn files_in(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> anyhow::Result<Vec<PathBuf>> {
+pub fn files_in(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> anyhow::Result<Vec<PathBuf>> {
     let listed = folder.read_dir().and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
     let mut files: Vec<_> =
         listed.with_context(|| format!("cannot read {}; run this as root", folder.display()))?;
     files.retain(|it| it.is_file() && it.file_name().is_some_and(|name| is_wanted(&name.to_string_lossy())));
     Ok(files)
-}
-
-/// The settings have been loaded, so these files can be read, and go in no circle.
-fn inherited(settings: &Path) -> Option<PathBuf> {
-    let table: toml::Table = std::fs::read_to_string(settings).ok()?.parse().ok()?;
-    Some(settings.with_file_name("").join(table.get("inherit")?.as_str()?)).filter(|base| base != settings)
 }
 
 /// A link is kept as the file that it leads to, under the name by which the settings know it.

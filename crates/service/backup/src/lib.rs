@@ -4,9 +4,11 @@
 //! of past epochs, which it has erased.
 
 mod contents;
+mod folder;
 mod restore;
 mod sealing;
 
+pub use folder::{Renewed, renew};
 pub use restore::{Restored, restore};
 
 use anyhow::{Context, bail, ensure};
@@ -26,7 +28,7 @@ const RECIPIENT: &str = "backup.recipient";
 pub fn new_key(settings: &Path, key_file: &Path) -> anyhow::Result<()> {
     let (config, (key, text)) = (Config::load(settings)?, sealing::new_key()?);
     keep_outside(&config, key_file)?;
-    let (recipient, name) = (folder_of(&config.key_file).join(RECIPIENT), key_file.display());
+    let (recipient, name) = (recipient(&config), key_file.display());
     if key_file.symlink_metadata().is_ok() {
         match sealing::are_a_pair(key_file, &recipient) {
             true => bail!("{name} exists, and is the present key; leave --new-key out to keep it"),
@@ -47,32 +49,40 @@ pub fn new_key(settings: &Path, key_file: &Path) -> anyhow::Result<()> {
 /// Writes a backup of the node with these settings to a new file. Returns the files that it holds.
 pub fn back_up(settings: &Path, out: &Path) -> anyhow::Result<Vec<PathBuf>> {
     let config = Config::load(settings)?;
-    let (keys, recipient) =
-        (KeyFolder::around(&config.key_file), folder_of(&config.key_file).join(RECIPIENT));
+    let keys = KeyFolder::around(&config.key_file);
+    let held = keys.secrets_held();
+    let files = write(settings, &config, &held, out)?;
+    note(&keys, &held).map(|()| files)
+}
+
+/// `held` is what the key folder says of its secrets.
+fn write(settings: &Path, config: &Config, held: &str, out: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let keys = KeyFolder::around(&config.key_file);
     keys.identity()?;
     ensure!(
-        recipient.exists(),
+        recipient(config).exists(),
         "this node has no key for backups yet; add --new-key FILE, and keep that file elsewhere"
     );
-    keep_outside(&config, out)?;
-    let held = keys.secrets_held();
-    let entries = contents::gather(settings, &config, &held)?;
-    ensure!(keys.secrets_held() == held, "the keys changed while they were read; run this again");
+    keep_outside(config, out)?;
     let write = || {
         let mut draft = Draft::new(out, 0o600)?;
-        sealing::seal(&recipient, &entries, &mut draft)?;
-        anyhow::Ok(draft.create()?)
+        let files = contents::seal(settings, config, held, &mut draft)?;
+        ensure!(keys.secrets_held() == held, "the keys changed while they were read; run this again");
+        anyhow::Ok(draft.create().map(|()| files)?)
     };
-    write().with_context(|| format!("cannot create {}", out.display()))?;
+    write().with_context(|| format!("cannot create {}", out.display()))
+}
+
+/// Tells the node which secrets are backed up.
+fn note(keys: &KeyFolder, held: &str) -> anyhow::Result<()> {
     let note = keys.backup_note();
-    draft_beside_keys(&note, &held)
+    draft_beside_keys(&note, held)
         .and_then(Draft::replace)
-        .with_context(|| format!("cannot write {}", note.display()))?;
-    Ok(entries
-        .iter()
-        .filter(|it| it.kind != contents::Kind::Folder)
-        .map(|it| it.path.as_str().into())
-        .collect())
+        .with_context(|| format!("cannot write {}", note.display()))
+}
+
+fn recipient(config: &Config) -> PathBuf {
+    folder_of(&config.key_file).join(RECIPIENT)
 }
 
 /// Otherwise each backup would hold the one before it, or its own key.

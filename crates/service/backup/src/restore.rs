@@ -1,12 +1,12 @@
 //! Puts a backup's files back. It destroys none that it finds, and can be run again if it is cut short.
 
 use crate::contents::{APPROVALS, Entry, Kind};
-use crate::sealing;
+use crate::sealing::{self, Key, Opener};
 use anyhow::{Context, ensure};
 use gridsum_ceremony::KeyFolder;
 use gridsum_files::{Draft, create_folder, folder_of};
 use std::fs::{self, File, Permissions};
-use std::io;
+use std::io::{self, Seek};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Component, Path, PathBuf};
 
@@ -31,8 +31,8 @@ pub struct Restored {
 
 /// Restores a backup to where its files were, or to the same places below `root`.
 pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result<Restored> {
-    let open = || sealing::open(key, &fs::read(backup)?);
-    let entries = open().with_context(|| format!("cannot use {}", backup.display()))?;
+    let (mut opener, entries, digests) =
+        open(backup, key).with_context(|| format!("cannot use {}", backup.display()))?;
     let place = |entry: &Entry| {
         let names = Path::new(&entry.path).components().filter(|it| matches!(it, Component::Normal(_)));
         PathBuf::from_iter(root.unwrap_or(Path::new("/")).components().chain(names))
@@ -55,7 +55,7 @@ pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result
     );
     let mut restored = Restored::default();
     let (approvals, keys) = (key_file.with_file_name(APPROVALS), KeyFolder::around(&key_file));
-    for entry in &entries {
+    for (entry, digest) in entries.iter().zip(digests) {
         let mut path = place(entry);
         if let Ok(name) = path.strip_prefix(&approvals) {
             let aside = restored.old_approvals.insert(approvals.with_extension("old"));
@@ -65,27 +65,68 @@ pub fn restore(backup: &Path, key: &Path, root: Option<&Path>) -> anyhow::Result
         } else if entry.kind == Kind::Identity {
             restored.old_committees = keys.suspend_approvals()?;
         }
-        restored
-            .put(entry, path.clone(), node)
-            .with_context(|| format!("cannot write {}", path.display()))?;
+        let mut put = || {
+            let Some(mut draft) = restored.make_way(entry, path.clone(), digest, node)? else {
+                return opener.contents(entry, io::sink());
+            };
+            opener.contents(entry, &mut draft)?;
+            anyhow::Ok(draft.create()?)
+        };
+        put().with_context(|| format!("cannot write {}", path.display()))?;
     }
     Ok(restored)
 }
 
+/// Reads a backup to its end, so that nothing is written unless all of it is genuine. Returns it ready to be read
+/// again, with the digest of each entry's contents.
+fn open(backup: &Path, key: &Path) -> anyhow::Result<(Opener<File>, Vec<Entry>, Vec<blake3::Hash>)> {
+    let mut file = File::open(backup)?;
+    if file.rewind().is_err() {
+        let mut pipe = std::mem::replace(&mut file, tempfile::tempfile()?);
+        io::copy(&mut pipe, &mut file)
+            .context("cannot keep it in a temporary file; give a file in place of a pipe")?;
+        file.rewind()?;
+    }
+    sealing::is_format_1(&file)?;
+    let key = Key::read(key)?;
+    let begin = || {
+        (&file).rewind()?;
+        Opener::begin(&key, file.try_clone()?)
+    };
+    let digests = {
+        let (mut opener, entries) = begin()?;
+        let digest = |entry| {
+            let mut hasher = blake3::Hasher::new();
+            opener.contents(entry, &mut hasher).map(|()| hasher.finalize())
+        };
+        let digests = entries.iter().map(digest).collect::<anyhow::Result<_>>()?;
+        opener.end().map(|()| digests)?
+    };
+    begin().map(|(opener, entries)| (opener, entries, digests))
+}
+
 impl Restored {
-    fn put(&mut self, entry: &Entry, mut path: PathBuf, node: Option<[u32; 2]>) -> io::Result<()> {
+    /// Returns the draft that is to take the entry's contents, if it needs one.
+    fn make_way(
+        &mut self,
+        entry: &Entry,
+        mut path: PathBuf,
+        digest: blake3::Hash,
+        node: Option<[u32; 2]>,
+    ) -> io::Result<Option<Draft>> {
         let own = |file: &File| {
             let [user, group] = [0, 1].map(|at| node.map(|ids| ids[at]).filter(|_| entry.is_nodes[at]));
             fchown(file, user, group)?;
             file.set_permissions(Permissions::from_mode(entry.mode))
         };
         match entry.kind {
-            Kind::Folder | Kind::Participation if path.exists() => return Ok(()),
+            Kind::Folder | Kind::Participation if path.exists() => return Ok(None),
             Kind::Folder => {
                 // The next run goes by the owner of any folder that it finds.
                 let draft = path.with_added_extension("draft");
                 create_folder(&draft, 0o700).and_then(|()| own(&File::open(&draft)?))?;
-                return fs::rename(draft, &path).and_then(|()| File::open(folder_of(&path))?.sync_all());
+                fs::rename(draft, &path)?;
+                return File::open(folder_of(&path))?.sync_all().map(|()| None);
             }
             Kind::Register => path = self.old_register.insert(path.with_added_extension("old")).clone(),
             Kind::Settings => self.settings = path.clone(),
@@ -93,8 +134,10 @@ impl Restored {
         }
         self.files.push(path.clone());
         Draft::remove_abandoned(&path)?;
-        if fs::read(&path).is_ok_and(|bytes| bytes == entry.bytes) {
-            return Ok(());
+        if File::open(&path).and_then(|it| Ok(blake3::Hasher::new().update_reader(it)?.finalize())).ok()
+            == Some(digest)
+        {
+            return Ok(None);
         }
         if path.symlink_metadata().is_ok() {
             let mut aside = path.clone();
@@ -104,8 +147,7 @@ impl Restored {
             fs::rename(&path, &aside)?;
             self.moved_aside.push(aside);
         }
-        let draft = Draft::with(&path, 0o600, &entry.bytes)?;
-        own(draft.file())?;
-        draft.create()
+        let draft = Draft::new(&path, 0o600)?;
+        own(draft.file()).map(|()| Some(draft))
     }
 }

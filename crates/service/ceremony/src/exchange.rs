@@ -50,7 +50,7 @@ impl Exchange {
 
     /// Adds the plan, with all that a newcomer needs: the first roster, and each earlier committee file.
     pub fn put_plan(&self, plan: &Plan, roster: &Roster, earlier: &[Committee]) -> anyhow::Result<PathBuf> {
-        files::write_public(&self.0.join(Self::ROSTER), &roster.encode())?;
+        files::write_roster(&self.0.join(Self::ROSTER), roster)?;
         for committee in earlier {
             files::write_public(&self.earlier_path(committee.terms().epoch), committee.to_toml().as_bytes())?;
         }

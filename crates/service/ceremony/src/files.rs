@@ -5,9 +5,10 @@ use gridsum_files::{Draft, create_folder, folder_of};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
 use gridsum_protocol::roster::Roster;
+use gridsum_protocol::slice_roster;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use std::fs::{self, File, Permissions};
-use std::io::{self, Read};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use zeroize::Zeroizing;
@@ -28,16 +29,17 @@ pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
 
 /// Reads a first roster. Whether it is the right one is for the caller to check.
 pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
-    let read = || {
-        let bytes = fs::read(path)?;
-        // A roster's first bytes are its version and a count, which always has a zero byte.
-        ensure!(
-            bytes.iter().take(5).any(|&byte| byte == 0),
-            "it is not a roster file; if it is the CSV of meters, give the roster.bin that `gridsum ceremony plan` made of it"
-        );
-        Ok(Roster::decode(&bytes)?)
-    };
+    let read = || anyhow::Ok(slice_roster::read_whole(BufReader::new(File::open(path)?))?);
     read().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Writes a first roster as [`write_public`] would.
+pub fn write_roster(path: &Path, roster: &Roster) -> anyhow::Result<()> {
+    let fill = |draft: &mut Draft| {
+        let mut file = BufWriter::with_capacity(1 << 20, draft);
+        roster.write(&mut file).and_then(|()| file.flush())
+    };
+    write_with(path, 0o644, 0o755, fill).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Writes a file that anyone may read, in place of any that exists.
@@ -101,10 +103,20 @@ fn overwrite_after(path: &Path, take_name: impl FnOnce() -> io::Result<()>) -> i
 }
 
 fn write(path: &Path, bytes: &[u8], mode: u32, folder_mode: u32) -> io::Result<()> {
+    write_with(path, mode, folder_mode, |draft| draft.write_all(bytes))
+}
+
+fn write_with(
+    path: &Path,
+    mode: u32,
+    folder_mode: u32,
+    fill: impl FnOnce(&mut Draft) -> io::Result<()>,
+) -> io::Result<()> {
     if !folder_of(path).exists() {
         create_folder(folder_of(path), folder_mode)?;
     }
-    let draft = Draft::with(path, mode, bytes)?;
+    let mut draft = Draft::new(path, mode)?;
+    fill(&mut draft)?;
     // Whatever the umask: a public file is there for others to read.
     draft.file().set_permissions(Permissions::from_mode(mode))?;
     draft.replace()

@@ -7,7 +7,9 @@ mod raw;
 use axum::body::Body;
 use axum::routing::post;
 use axum::{Extension, Router};
-use gridsum_http::{Application, Client, Counts, Limits, QuotaServer, Refusal, TokenHash, TokenHolder};
+use gridsum_http::{
+    Application, Client, Counts, Limits, QuotaServer, Refusal, TokenHash, TokenHolder, Tokens,
+};
 use raw::{Link, frame};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -26,6 +28,7 @@ struct Running {
     address: String,
     counts: Arc<Counts>,
     handled: Arc<AtomicUsize>,
+    tokens: Tokens,
 }
 
 fn bind(memory_mib: u32) -> anyhow::Result<QuotaServer> {
@@ -49,6 +52,7 @@ impl Running {
         let (server, handled) = (bind(48).unwrap(), Arc::<AtomicUsize>::default());
         let (address, counts, count) =
             (server.url().replace("http://", ""), server.counts(), handled.clone());
+        let tokens = server.tokens();
         let take = async move |Extension(holder): Extension<TokenHolder>, body: Body| {
             count.fetch_add(1, Relaxed);
             holder.receive(body, 3 * MIB).await.map(|_| "taken")
@@ -58,7 +62,7 @@ impl Running {
         tokio::spawn(
             server.serve(Application { router, name: "n".into(), is_utility }, std::future::pending()),
         );
-        Self { address, counts, handled }
+        Self { address, counts, handled, tokens }
     }
 
     /// Sends the head of a request over HTTP/1.1, and none of its body.
@@ -95,6 +99,24 @@ async fn only_a_token_that_may_upload_reaches_a_handler() {
     }
     assert_eq!(it.handled.load(Relaxed), 0);
     assert_eq!([it.status("north", 10).await, it.status("utility", 10).await], [200, 200]);
+}
+
+#[tokio::test]
+async fn changed_tokens_hold_on_open_connections_unless_their_shares_do_not_fit() {
+    let (it, client) = (Running::start(), |name: &str| {
+        (name.to_owned(), Client { token_sha256: TokenHash::of(name.as_bytes()), may_upload: true })
+    });
+    let mut open = it.begin("north", 0).await;
+    it.until(|it| it.handled.load(Relaxed) == 1).await;
+    assert!(it.tokens.replace(&["east", "south", "west"].map(client).into(), String::new()).is_err());
+    assert_eq!([it.status("north", 1).await, it.status("west", 1).await], [200, 401]);
+
+    it.tokens.replace(&["south", "west"].map(client).into(), String::new()).unwrap();
+    assert_eq!([it.status("south", 1).await, it.status("west", 1).await], [200, 200]);
+    open.write_all(b"POST / HTTP/1.1\r\nhost: a\r\nauthorization: Bearer north\r\n\r\n").await.unwrap();
+    let mut answers = String::new();
+    timeout(PATIENCE, open.read_to_string(&mut answers)).await.unwrap().unwrap();
+    assert!(answers.starts_with("HTTP/1.1 200") && answers.contains("HTTP/1.1 401"), "{answers}");
 }
 
 #[tokio::test]
@@ -234,7 +256,7 @@ async fn read_ahead_and_refused(connections: usize, requests_each: usize) -> (us
     let server = bind(48).unwrap();
     let (address, counts) = (server.url().replace("http://", ""), server.counts());
     tokio::spawn(server.serve(Application { router, name: "n".into(), is_utility }, std::future::pending()));
-    let it = Running { address, counts, handled: Arc::default() };
+    let it = Running { address, counts, handled: Arc::default(), tokens: bind(48).unwrap().tokens() };
 
     let post = b"\x83\x86\x84\x0f\x08\x0eBearer utility";
     let (mut busy, mut honest) = (Vec::new(), it.begin("south", 0).await);

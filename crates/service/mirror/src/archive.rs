@@ -150,6 +150,10 @@ impl Archive for Mirror {
         self.folder.pieces(Item::Roster(*digest)).map_err(|error| missing(error, false))
     }
 
+    fn roster_bytes(&self, digest: &Hash) -> Option<u64> {
+        Some(self.folder.path(Item::Roster(*digest)).metadata().ok()?.len())
+    }
+
     fn adoption(&self, number: u32) -> Result<Pieces, Missing> {
         if number >= self.index().adoptions {
             return Err(Missing::Absent);

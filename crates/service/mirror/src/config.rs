@@ -1,6 +1,6 @@
 //! A mirror's settings.
 
-use gridsum_http::{Access, Limits, Settings, Tls};
+use gridsum_http::{Access, Limits, Settings, Tls, TokenFile};
 use serde::Deserialize;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -22,12 +22,17 @@ pub struct Config {
     /// How much any reader may take.
     #[serde(default)]
     pub limits: Limits,
+    /// Where it finds changes to its tokens.
+    #[serde(skip)]
+    pub token_file: Option<TokenFile>,
 }
 
 impl Config {
     /// Reads a node's settings, under the same variables of the environment as the node does.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let mut config: Self = gridsum_http::load_worker(path)?;
+        let token_file =
+            TokenFile::new(path, |path| Ok(gridsum_http::load_worker::<Self>(path)?.access.clients));
+        let mut config = Self { token_file, ..gridsum_http::load_worker(path)? };
         let folder = path.parent().unwrap_or(Path::new("."));
         config.data_dir = folder.join(&config.data_dir);
         config.tls.iter_mut().for_each(|tls| tls.anchor(folder));
@@ -35,6 +40,7 @@ impl Config {
     }
 
     pub(crate) fn server_settings(&self) -> Settings {
-        Settings { tls: self.tls.clone(), access: self.access.clone(), limits: self.limits }
+        let Self { tls, access, limits, token_file, .. } = self.clone();
+        Settings { tls, access, limits, token_file }
     }
 }

@@ -3,8 +3,9 @@
 use crate::AnchorSettings;
 use crate::retention::RetentionSettings;
 use gridsum_ceremony::KeyFolder;
-use gridsum_http::{Client, Limits, QuotaServer, Tls, TokenHash};
+use gridsum_http::{Client, Limits, QuotaServer, Tls, TokenFile, TokenHash};
 use gridsum_protocol::Slice;
+use gridsum_protocol::keys::SigningKey;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -73,12 +74,17 @@ pub struct Config {
     /// How much any caller may take.
     #[serde(default)]
     pub limits: Limits,
+    /// Where the node finds changes to its tokens.
+    #[serde(skip)]
+    pub token_file: Option<TokenFile>,
 }
 
 impl Config {
     /// Reads a configuration file under the environment: `GRIDSUM_NODE_LIMITS__IDLE_S` sets `limits.idle_s`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let mut config: Self = gridsum_http::load_worker(path)?;
+        let token_file =
+            TokenFile::new(path, |path| Ok(gridsum_http::load_worker::<Self>(path)?.access.clients));
+        let mut config = Self { token_file, ..gridsum_http::load_worker(path)? };
         let folder = path.parent().unwrap_or(Path::new("."));
         for file in [&mut config.committee, &mut config.roster, &mut config.key_file, &mut config.data_dir] {
             *file = folder.join(&*file);
@@ -116,22 +122,22 @@ impl Config {
         Ok(server.with_tokens_tag(self.tokens_tag()?))
     }
 
-    /// The tokens that may upload.
-    pub(crate) fn upload_tokens(&self) -> impl Iterator<Item = TokenHash> {
-        self.access.clients.values().filter(|client| client.may_upload).map(|client| client.token_sha256)
-    }
-
-    /// It is the same for those of an operator's workers that take uploads with the same tokens. It is keyed with the
-    /// operator's secret, so nobody else can try guesses of a token against it.
     pub(crate) fn tokens_tag(&self) -> anyhow::Result<String> {
-        let hashes = BTreeSet::from_iter(self.upload_tokens().map(|token| token.to_string()));
-        let key = KeyFolder::around(&self.key_file).identity()?;
-        Ok(gridsum_crypto::hash(
-            "gridsum/1 upload tokens",
-            &[&key.seed()[..], String::from_iter(hashes).as_bytes()],
-        )
-        .to_string())
+        Ok(tokens_tag(&KeyFolder::around(&self.key_file).identity()?, &self.access.clients))
     }
+}
+
+/// The tokens that may upload.
+pub(crate) fn upload_tokens(clients: &BTreeMap<String, Client>) -> impl Iterator<Item = TokenHash> {
+    clients.values().filter(|client| client.may_upload).map(|client| client.token_sha256)
+}
+
+/// It is the same for those of an operator's workers that take uploads with the same tokens. It is keyed with the
+/// operator's secret, so nobody else can try guesses of a token against it.
+pub(crate) fn tokens_tag(key: &SigningKey, clients: &BTreeMap<String, Client>) -> String {
+    let hashes =
+        String::from_iter(BTreeSet::from_iter(upload_tokens(clients).map(|token| token.to_string())));
+    gridsum_crypto::hash("gridsum/1 upload tokens", &[&key.seed()[..], hashes.as_bytes()]).to_string()
 }
 
 /// Who may upload to the node, and who may read from its mirror.

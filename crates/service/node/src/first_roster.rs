@@ -14,6 +14,7 @@ use gridsum_protocol::slice_roster::{self, ScanError, SliceRoster};
 use gridsum_protocol::{Hash, Interval, Slice};
 use gridsum_public::{Folder, Item};
 use std::fs::File;
+use std::io::Seek;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -129,13 +130,13 @@ impl FirstRoster {
     }
 }
 
-/// The first roster: these bytes of the operator's own file, or the public folder's if those are damaged.
-pub fn sound_roster(config: &Config, first: &Committee, own: Vec<u8>) -> anyhow::Result<Vec<u8>> {
-    let FirstRoster { path, public, digest, .. } = FirstRoster::new(config, first);
-    let checked = |bytes: Vec<u8>| slice_roster::check_file(&bytes[..], digest).map(|()| bytes);
-    let sound =
-        checked(own).or_else(|error| std::fs::read(public).ok().and_then(|it| checked(it).ok()).ok_or(error));
-    sound.with_context(|| format!("cannot use {}", path.display()))
+/// The first roster: the operator's own file, or the public folder's if that is damaged.
+pub fn sound_roster(config: &Config, first: &Committee) -> anyhow::Result<File> {
+    let roster = FirstRoster::new(config, first);
+    roster.with_file(|mut file| {
+        slice_roster::check_file(&file, roster.digest)?;
+        Ok(file.rewind().map(|()| file)?)
+    })
 }
 
 fn read_file<T>(path: &Path, read: impl Fn(File) -> Result<T, ScanError>) -> anyhow::Result<T> {

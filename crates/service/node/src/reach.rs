@@ -146,9 +146,7 @@ impl Endpoint {
             headers.filter(|headers| headers.get(NAME_HEADER).is_some_and(|name| is_named(name, lead)));
         match headers.as_ref().and_then(|headers| headers.get(TOKENS_HEADER)) {
             Some(tag) if tag.to_str().ok() == self.tokens_tag.as_deref() => Some(Ok(())),
-            Some(_) => Some(Err(format!(
-                "the first worker takes uploads with other tokens; {remedy}, and restart both after a change"
-            ))),
+            Some(_) => Some(Err(format!("the first worker takes uploads with other tokens; {remedy}"))),
             None if self.inherits => None,
             None => Some(Err(format!(
                 "the first worker does not say which tokens it takes; start it, or {remedy}"

@@ -7,11 +7,14 @@ use gridsum_client::access::Access;
 use gridsum_protocol::Operator;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::roster::Roster;
+use gridsum_protocol::slice_roster::{self, ScanError};
 use reqwest::{Client, RequestBuilder, Response, StatusCode};
+use std::io::{BufReader, Seek, Write};
+use std::path::Path;
 use std::time::Duration;
 
-/// Seven million meters. A larger deployment enrols the rest later, or passes files.
-const ROSTER_BYTES_MAX: usize = 512 << 20;
+/// 58 million meters. A larger deployment enrols the rest later, or passes files.
+const ROSTER_BYTES_MAX: usize = u32::MAX as usize;
 /// All earlier committee files together: 13,000 epochs of seven operators.
 const EARLIER_BYTES_MAX: usize = 64 << 20;
 const EXCUSE_CHARS_MAX: usize = 300;
@@ -45,7 +48,9 @@ impl Link {
     }
 
     /// The first roster and the earlier committees, all of which the plan names by their digests.
-    pub async fn annexes(&self, plan: &Plan) -> anyhow::Result<(Roster, Vec<Committee>)> {
+    ///
+    /// The roster lies in a nameless file in `folder` until its digest holds, so a false one takes no memory.
+    pub async fn annexes(&self, plan: &Plan, folder: &Path) -> anyhow::Result<(Roster, Vec<Committee>)> {
         let (mut earlier, mut expected, mut room) = (Vec::new(), plan.previous, EARLIER_BYTES_MAX);
         for file in (0..plan.epoch).rev().map(Exchange::earlier_file) {
             let bytes = self.get(&file, FILE_BYTES_MAX.min(room)).await?.unwrap_or_default();
@@ -56,9 +61,24 @@ impl Link {
             earlier.push(committee);
         }
         earlier.reverse();
-        let bytes = self.get(Exchange::ROSTER, ROSTER_BYTES_MAX).await?.unwrap_or_default();
-        let roster = Roster::decode(&bytes).ok().filter(|r| r.digest() == plan.first_roster);
-        Ok((roster.ok_or(RelayError::Wrong(Exchange::ROSTER.into()))?, earlier))
+        let no_room = || format!("cannot keep the roster in {}", folder.display());
+        let mut file = tempfile::tempfile_in(folder).with_context(no_room)?;
+        if let Some(response) = self.open(Exchange::ROSTER).await? {
+            copy(response, Exchange::ROSTER, ROSTER_BYTES_MAX, |piece| {
+                file.write_all(piece).with_context(no_room)
+            })
+            .await?;
+        }
+        let from_the_start = || (&file).rewind().map(|()| BufReader::new(&file));
+        let read = || {
+            slice_roster::check_file(from_the_start()?, plan.first_roster)?;
+            slice_roster::read_whole(from_the_start()?)
+        };
+        match read() {
+            Ok(roster) => Ok((roster, earlier)),
+            Err(ScanError::Io(error)) => Err(error).with_context(no_room),
+            Err(_) => Err(RelayError::Wrong(Exchange::ROSTER.into()).into()),
+        }
     }
 
     /// Sends an operator's file for a round, from its own copy of the exchange folder.
@@ -80,9 +100,14 @@ impl Link {
     }
 
     async fn get(&self, file: &str, bytes_max: usize) -> anyhow::Result<Option<Vec<u8>>> {
+        let Some(response) = self.open(file).await? else { return Ok(None) };
+        read(response, file, bytes_max).await.map(Some)
+    }
+
+    async fn open(&self, file: &str) -> anyhow::Result<Option<Response>> {
         let response = send(self.client.get(format!("{}/{file}", self.url))).await?;
         match response.status() {
-            StatusCode::OK => read(response, file, bytes_max).await.map(Some),
+            StatusCode::OK => Ok(Some(response)),
             StatusCode::NOT_FOUND => Ok(None),
             _ => Err(refusal(response).await.into()),
         }
@@ -128,13 +153,24 @@ async fn send(request: RequestBuilder) -> Result<Response, RelayError> {
     Ok(response)
 }
 
-async fn read(mut response: Response, file: &str, bytes_max: usize) -> anyhow::Result<Vec<u8>> {
+async fn read(response: Response, file: &str, bytes_max: usize) -> anyhow::Result<Vec<u8>> {
     let mut bytes = Vec::new();
+    copy(response, file, bytes_max, |piece| Ok(bytes.write_all(piece)?)).await.map(|()| bytes)
+}
+
+async fn copy(
+    mut response: Response,
+    file: &str,
+    bytes_max: usize,
+    mut take: impl FnMut(&[u8]) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (flood, mut room) = (|| RelayError::Flood(file.into(), bytes_max), bytes_max);
+    ensure!(response.content_length() <= Some(bytes_max as u64), flood());
     while let Some(piece) = response.chunk().await.map_err(RelayError::from)? {
-        ensure!(bytes.len() + piece.len() <= bytes_max, RelayError::Flood(file.into(), bytes_max));
-        bytes.extend_from_slice(&piece);
+        room = room.checked_sub(piece.len()).ok_or_else(flood)?;
+        take(&piece)?;
     }
-    Ok(bytes)
+    Ok(())
 }
 
 async fn refusal(response: Response) -> RelayError {

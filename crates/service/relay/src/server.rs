@@ -5,6 +5,8 @@ use anyhow::{Context, ensure};
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use axum::http::header::CONTENT_LENGTH;
+use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Router};
 use gridsum_ceremony::{Card, CeremonyError, Exchange, Flaw, Plan, Round, decode};
@@ -104,12 +106,13 @@ impl Relay {
 async fn give(
     State(relay): State<Arc<Relay>>,
     Path((invitation, file)): Path<(String, String)>,
-) -> Result<Body, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     relay.admit(&invitation)?;
     let absent = || Problem::not_found("the relay does not have this file yet");
     let path = relay.serves(&file).then(|| relay.exchange.0.join(file)).ok_or_else(absent)?;
     let file = tokio::fs::File::open(path).await.map_err(|_| absent())?;
-    Ok(Body::from_stream(ReaderStream::with_capacity(file, PIECE_BYTES)))
+    let length = file.metadata().await.map_err(|_| absent())?.len();
+    Ok(([(CONTENT_LENGTH, length)], Body::from_stream(ReaderStream::with_capacity(file, PIECE_BYTES))))
 }
 
 async fn take(

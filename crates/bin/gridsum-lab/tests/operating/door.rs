@@ -65,6 +65,38 @@ fn a_closed_committee_serves_its_clients_over_tls_and_nobody_else() {
     });
 }
 
+#[test]
+fn a_node_and_its_mirror_take_up_new_and_withdrawn_tokens_without_a_restart() {
+    let mut site = Site::prepare("http");
+    site.nodes[0].configure("[access]\nanonymous_reads = false");
+    site.start_all();
+    let (node, out) = (&site.nodes[0], site.folder.path().join("north"));
+    let lines = gridsum("token north --may-upload --out").arg(&out).output().unwrap().stdout;
+    let (lines, token) = (String::from_utf8(lines).unwrap(), fs::read_to_string(out).unwrap());
+    let http = Access { ca_pem: None, token: Some(token.trim().into()) }.client().unwrap().build().unwrap();
+    let are_refused = || {
+        let upload = http.post(format!("http://{}/v1/reports", node.upload.address()));
+        let read = http.get(format!("http://{}/v1/status", node.public.address()));
+        [upload, read]
+            .map(|it| site.runtime.block_on(async { it.send().await.is_ok_and(|it| it.status() == 401) }))
+    };
+    let (file, whole) = (node.folder.config(), fs::read_to_string(node.folder.config()).unwrap());
+    assert_eq!(are_refused(), [true; 2]);
+    node.configure(&lines);
+    until("both take the token", || (are_refused() == [false; 2]).then_some(()));
+
+    fs::write(&file, &whole[..whole.find("[access]").unwrap()]).unwrap();
+    until("the node has seen the cut", || node.log().contains("looks cut short").then_some(()));
+    assert_eq!(are_refused(), [false; 2]);
+    assert_eq!(
+        site.get(&Access::default(), &format!("http://{}/v1/status", node.public.address())).unwrap().0,
+        401
+    );
+
+    fs::write(&file, whole).unwrap();
+    until("both refuse the token", || (are_refused() == [true; 2]).then_some(()));
+}
+
 /// The token has the least share, 8 MiB. Each upload that waits is charged about 90 KB.
 #[test]
 fn uploads_that_wait_in_a_stall_leave_their_token_room_for_new_ones() {

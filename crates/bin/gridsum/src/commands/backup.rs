@@ -1,19 +1,25 @@
 //! `gridsum backup` and `gridsum restore`.
 
 use anstream::println;
-use gridsum_backup::Restored;
+use gridsum_backup::{Renewed, Restored};
 use serde_json::json;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 /// For whoever has just made a later epoch's keys.
-pub const ADVICE: &str = "Once the new epoch has begun, run `gridsum backup`, and destroy every older backup: those keep the \
-                          keys that the node then erases.";
+pub const ADVICE: &str = "Unless gridsum-backup runs: once the new epoch has begun, run `gridsum backup`, and destroy every older \
+                          backup. Those keep the keys that the node then erases.";
+/// How often `--follow` looks for a change, and how long it waits after a failure.
+const PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file to write, which must be new
+    /// The file to write, which must be new. Or a folder, in which the present backup takes the place of this worker's older ones
     out: PathBuf,
+    /// Keep running, and renew the backup in that folder whenever the keys or the settings change, as at each handover
+    #[arg(long)]
+    follow: bool,
     /// The node's settings
     #[arg(long, value_name = "FILE", env = "GRIDSUM_CONFIG", default_value = "/etc/gridsum/node.toml")]
     config: PathBuf,
@@ -40,15 +46,19 @@ pub struct RestoreArgs {
     json: bool,
 }
 
-pub fn run(Args { out, config, new_key, json }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { out, follow, config, new_key, json }: Args) -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(out.is_dir() || !follow, "--follow needs a folder, and {} is none", out.display());
     anyhow::ensure!(
-        !out.exists(),
+        out.is_dir() || !out.exists(),
         "{} exists; give a new name, and destroy that once this is stored",
         out.display()
     );
     if let Some(key) = new_key {
         gridsum_backup::new_key(&config, &key)?;
         eprintln!("Made {}. No backup can be restored without it. Move it off this machine.", key.display());
+    }
+    if out.is_dir() {
+        return renew(&config, &out, follow, json);
     }
     let files = gridsum_backup::back_up(&config, &out)?;
     if json {
@@ -61,6 +71,42 @@ pub fn run(Args { out, config, new_key, json }: Args) -> anyhow::Result<ExitCode
         );
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Only the first failure ends it, so that a mistake shows when it is started.
+fn renew(config: &Path, folder: &Path, follow: bool, json: bool) -> anyhow::Result<ExitCode> {
+    let tell = |Renewed { backup, files, removed, .. }: &Renewed| match files {
+        _ if json => println!("{}", json!({ "backup": backup, "files": files, "removed": removed })),
+        Some(files) => println!(
+            "Wrote {}, with {} files, and removed {} older.",
+            backup.display(),
+            files.len(),
+            removed.len()
+        ),
+        None => println!("{} has the present keys and settings.", backup.display()),
+    };
+    let first = gridsum_backup::renew(config, folder)?;
+    tell(&first);
+    if first.is_on_the_keys_disk {
+        eprintln!(
+            "warning: {} is on the same disk as the keys; mount another machine's folder there",
+            folder.display()
+        );
+    }
+    if !follow {
+        return Ok(ExitCode::SUCCESS);
+    }
+    let mut has_failed = false;
+    loop {
+        std::thread::sleep(PAUSES[usize::from(has_failed)]);
+        let renewed = gridsum_backup::renew(config, folder);
+        match &renewed {
+            Ok(renewed) if renewed.files.is_some() || has_failed => tell(renewed),
+            Ok(_) => {}
+            Err(error) => eprintln!("error: {}; the older backup stays", gridsum_cli::printable(error)),
+        }
+        has_failed = renewed.is_err();
+    }
 }
 
 pub fn restore(RestoreArgs { backup, key, root, json }: RestoreArgs) -> anyhow::Result<ExitCode> {

@@ -88,9 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         patience: relay_patience,
         meshes: args.link_kbit_s,
     };
-    let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_GATEWAY_")?;
-    let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
-    settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
+    let settings = Settings::load(args.config.as_deref(), "GRIDSUM_GATEWAY_")?;
     // Its meters know a gateway by its address, so that is what lasts across a restart.
     let host = if args.listen.ip().is_unspecified() { "any".into() } else { args.listen.ip().to_string() };
     let by_address = || format!("gateway-{}-{}", host.replace(':', "_"), args.listen.port()).into();

@@ -22,7 +22,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let token = Token::generate();
     files::create(&args.out, &format!("{}\n", token.reveal()), 0o600)?;
     eprintln!(
-        "Give {} to the client, add this to the server's settings, and restart it:",
+        "Give {} to the client, and add this to the server's settings. It needs no restart:",
         args.out.display()
     );
     println!("\n[access.clients.{}]\ntoken_sha256 = \"{}\"", args.name, token.hash());

@@ -5,7 +5,7 @@ mod reader;
 mod scan;
 
 pub use reader::ScanError;
-pub use scan::{check_file, count_meters, districts_with_industry, scan};
+pub use scan::{check_file, count_meters, districts_with_industry, read_whole, scan};
 
 use crate::cover::Count;
 use crate::lane::Slot;

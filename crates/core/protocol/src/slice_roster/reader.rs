@@ -56,12 +56,17 @@ impl<R: Read> RosterReader<R> {
     }
 
     /// Reads to the end, and checks that all of it was the roster with this digest.
-    pub fn finish(mut self, digest: Hash) -> Result<(), ScanError> {
+    pub fn finish(self, digest: Hash) -> Result<(), ScanError> {
+        if self.digest()? == digest { Ok(()) } else { Err(ScanError::OtherRoster) }
+    }
+
+    /// Reads to the end, and returns the digest of what was read.
+    pub fn digest(mut self) -> Result<Hash, ScanError> {
         while self.next_district()?.is_some() {}
         if self.input.read(&mut [0])? > 0 {
             return Err(ScanError::NotARoster);
         }
-        if Roster::digest_of(&self.digests) == digest { Ok(()) } else { Err(ScanError::OtherRoster) }
+        Ok(Roster::digest_of(&self.digests))
     }
 
     fn next_chunk(&mut self) -> io::Result<bool> {

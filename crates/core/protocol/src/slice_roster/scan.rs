@@ -8,7 +8,7 @@ use super::district_hasher::DistrictHasher;
 use super::reader::{RosterReader, ScanError};
 use crate::amendment::Change;
 use crate::committee::Committee;
-use crate::roster::{Class, DISTRICTS_MAX, Enrolment, METERS_MAX, Roster};
+use crate::roster::{Class, DISTRICTS_MAX, District, Enrolment, METERS_MAX, Roster};
 use crate::{Hash, MeterId, Slice};
 use foldhash::HashMap;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +17,21 @@ use std::io::{Read, Seek};
 /// Checks that a file is the roster with this digest.
 pub fn check_file(file: impl Read, digest: Hash) -> Result<(), ScanError> {
     RosterReader::new(file)?.finish(digest)
+}
+
+/// Does what [`Roster::decode`] does, and holds no copy of the file.
+pub fn read_whole(file: impl Read) -> Result<Roster, ScanError> {
+    /// A district's size is only the file's word, so no more room than this is made ahead of its rows.
+    const ROWS_AHEAD_MAX: usize = 1 << 20;
+    let (mut reader, mut districts) = (RosterReader::new(file)?, Vec::new());
+    while let Some((name, size)) = reader.next_district()? {
+        let mut meters = Vec::with_capacity(size.min(ROWS_AHEAD_MAX));
+        while let Some(row) = reader.next_row()? {
+            meters.push(row);
+        }
+        districts.push(District { name, meters });
+    }
+    Ok(Roster::with_digest(districts, reader.digest()?)?)
 }
 
 /// How many meters a file has, which must be the roster with this digest.

@@ -7,6 +7,7 @@ use gridsum_protocol::list::Listed;
 use gridsum_protocol::{MeterId, ReportId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use std::ops::Range;
 use std::time::Instant;
 
 fn listed(meters: impl Iterator<Item = MeterId>) -> Vec<Listed> {
@@ -45,6 +46,50 @@ fn a_home_that_is_kept_out_stands_out_from_those_that_fail_by_chance() {
     let attendance = day(20_000, 96, |_| {});
     let named = attendance.flapping(attendance.lapses_unlikely()).into_values().flatten();
     assert_eq!(named.map(|named| named.meter).collect::<Vec<_>>(), [VICTIM]);
+}
+
+/// Who is named of 390 meters in five districts. Each misses intervals at its own rate, and meter 7 every other one too.
+fn named_on_a_mesh(seed: u64, intervals: u64, missing: Range<f64>) -> [Vec<MeterId>; 2] {
+    let (mut attendance, mut rng) = (Attendance::default(), ChaCha8Rng::seed_from_u64(seed));
+    let rates = Vec::from_iter((0..390).map(|_| rng.random_range(missing.clone())));
+    for interval in 0..intervals {
+        let mut is_in =
+            |&meter: &MeterId| !rng.random_bool(rates[meter as usize]) && (meter, interval % 2) != (7, 1);
+        let lists =
+            Vec::from_iter((0..5).map(|d| (format!("D{d}"), listed((d..390).step_by(5).filter(&mut is_in)))));
+        attendance.add(lists.iter().map(|(name, list)| (&name[..], &list[..])));
+    }
+    [Default::default(), attendance.lossy_districts()].map(|lossy| {
+        let named = attendance.flapping_beside(attendance.lapses_unlikely(), &lossy);
+        named.into_values().flatten().map(|named| named.meter).collect()
+    })
+}
+
+#[test]
+fn on_a_lossy_mesh_only_the_home_that_is_kept_out_is_named() {
+    for (seed, intervals) in (0..10).zip([96, 192].into_iter().cycle()) {
+        let [by_one_threshold, named] = named_on_a_mesh(seed, intervals, 0.03..0.08);
+        assert!(by_one_threshold.len() > 10, "the mesh is not lossy enough");
+        assert_eq!(named, [7]);
+        let [_, named] = named_on_a_mesh(seed, intervals, 0.3..0.4);
+        assert!(named.contains(&7), "making all meters lapse has hidden it");
+    }
+}
+
+#[test]
+#[ignore = "a benchmark"]
+fn false_alarms_on_lossy_meshes() {
+    for missing in [0.0..0.01, 0.01..0.03, 0.03..0.08, 0.0..0.16, 0.1..0.2, 0.2..0.3] {
+        for intervals in [24, 48, 96, 672] {
+            let runs = Vec::from_iter((0..100).map(|seed| named_on_a_mesh(seed, intervals, missing.clone())));
+            let others =
+                [0, 1].map(|rule| runs.iter().flat_map(|it| &it[rule]).filter(|it| **it != 7).count());
+            let found = runs.iter().filter(|it| it[1].contains(&7)).count();
+            println!(
+                "{missing:?}, {intervals} intervals: {others:?} by chance in 100 runs, and the home in {found}"
+            );
+        }
+    }
 }
 
 #[tokio::test]

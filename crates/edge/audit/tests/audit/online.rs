@@ -32,8 +32,10 @@ async fn no_changed_or_endless_answer_is_believed() {
         assert_eq!(is_wrong(source.total(WHICH, Some("D0")).await), lies);
         assert_eq!(is_wrong(source.list(publication).await), lies);
         assert_eq!(is_wrong(source.page(INTERVAL, &publication.statements[0], 0).await), lies);
-        assert_eq!(is_wrong(source.roster(publication.signed.summary.roster, 164).await), lies);
-        assert_eq!(is_wrong(source.roster_file(publication.signed.summary.roster, 164).await), lies);
+        assert_eq!(
+            is_wrong(source.roster_file(publication.signed.summary.roster, 164, tempfile::tempfile()).await),
+            lies
+        );
     }
 }
 
@@ -150,4 +152,11 @@ fn slow_operator_gets_its_time_when_nobody_is_faster() {
         online::audit(runtime.handle(), &reader, &world.published.publication, Claims::default(), None)
             .unwrap();
     assert_eq!(fetched.audit.conclude().findings, []);
+}
+
+#[tokio::test]
+async fn a_roster_that_is_said_to_be_too_long_is_refused_unread() {
+    let (_, reader) = serve(World::new(&[50]), [Conduct::Boasting; 7]).await;
+    let error = reader.first_roster().await.unwrap_err().to_string();
+    assert!(error.contains("longer than any right one"), "{error}");
 }

@@ -38,6 +38,8 @@ pub enum Conduct {
     Crowded(u8),
     /// Answers without end.
     Flooding,
+    /// Says that each answer has 20 GB, and sends none of it.
+    Boasting,
     /// Changes one thing in every answer.
     Tampering,
     /// Serves the signed totals of the interval before.
@@ -103,6 +105,10 @@ async fn answer(
         Conduct::Flooding => {
             let spaces = futures::stream::repeat(Ok::<_, String>(vec![b' '; 1 << 16]));
             return Body::from_stream(spaces).into_response();
+        }
+        Conduct::Boasting => {
+            let nothing = futures::stream::pending::<Result<Vec<u8>, String>>();
+            return ([("content-length", "20000000000")], Body::from_stream(nothing)).into_response();
         }
         Conduct::Tampering => {
             published.publication.statements[0].counted += 1;

@@ -31,6 +31,9 @@ impl Body {
         let response = timeout(wait + PATIENCE, request.send()).await.map_err(|_| too_slow())??;
         let status = response.status();
         if status.is_success() {
+            if response.content_length() > Some(bytes_max as u64) {
+                return Err(too_long());
+            }
             return Ok(Self { response, bytes_left: bytes_max, time_left: PATIENCE });
         }
         let problem = Self { response, bytes_left: PROBLEM_BYTES_MAX, time_left: PATIENCE }.all().await;
@@ -52,10 +55,7 @@ impl Body {
         let Some(chunk) = next.await.map_err(|_| too_slow())?? else { return Ok(None) };
         let earned = Duration::from_secs_f64(chunk.len() as f64) / BYTES_PER_SECOND_MIN;
         self.time_left = self.time_left.saturating_sub(start.elapsed()) + earned;
-        self.bytes_left = self
-            .bytes_left
-            .checked_sub(chunk.len())
-            .ok_or_else(|| Failure::wrong("it is longer than any right one"))?;
+        self.bytes_left = self.bytes_left.checked_sub(chunk.len()).ok_or_else(too_long)?;
         Ok(Some(chunk))
     }
 
@@ -70,6 +70,10 @@ impl Body {
     pub async fn json<T: serde::de::DeserializeOwned>(self) -> Result<T, Failure> {
         serde_json::from_slice(&self.all().await?).map_err(Failure::wrong)
     }
+}
+
+fn too_long() -> Failure {
+    Failure::wrong("it is longer than any right one")
 }
 
 fn too_slow() -> Failure {

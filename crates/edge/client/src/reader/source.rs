@@ -9,7 +9,7 @@ use gridsum_protocol::committee::{Member, Worker};
 use gridsum_protocol::evidence::{Accusation, Evidence};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::list::{Counts, List, Listed, Page, Part, page_count};
-use gridsum_protocol::roster::{DISTRICT_NAME_MAX, DISTRICTS_MAX, Enrolment, Roster};
+use gridsum_protocol::roster::{DISTRICT_NAME_MAX, DISTRICTS_MAX, Enrolment};
 use gridsum_protocol::slice_roster::{ScanError, check_file};
 use gridsum_protocol::status::Status;
 use gridsum_protocol::stub::{RUN_MARK, RunReader, Stub};
@@ -17,8 +17,7 @@ use gridsum_protocol::totals::{Publication, SignedTotal, Statement};
 use gridsum_protocol::utility_token;
 use gridsum_protocol::{Hash, Interval, Operator, Slice};
 use reqwest::header::AUTHORIZATION;
-use std::fs::File;
-use std::io::{self, Seek, Write};
+use std::io::{self, BufReader, Read, Seek, Write};
 use std::time::Duration;
 
 /// The longest that a worker holds a request for totals that are not published yet.
@@ -135,26 +134,24 @@ impl WorkerSource {
         .await
     }
 
-    /// The roster with this digest. `meters_max` bounds the download.
-    pub async fn roster(&self, digest: Hash, meters_max: usize) -> Result<Roster, ReadError> {
-        self.blame(async {
-            let body = self.roster_body(digest, meters_max).await?;
-            let roster = Roster::decode(&body.all().await?).map_err(Failure::wrong)?;
-            if roster.digest() == digest { Ok(roster) } else { Err(Failure::wrong("it is another roster")) }
-        })
-        .await
-    }
-
-    /// The same in a temporary file. The inner error is this machine's, and no fault of the worker.
-    pub async fn roster_file(&self, digest: Hash, meters_max: usize) -> Result<io::Result<File>, ReadError> {
+    /// The roster with this digest, in the temporary `file`. `meters_max` bounds the download. The inner error is that
+    /// file's, and no fault of the worker.
+    pub async fn roster_file<F: Read + Write + Seek>(
+        &self,
+        digest: Hash,
+        meters_max: usize,
+        mut file: io::Result<F>,
+    ) -> Result<io::Result<F>, ReadError> {
         let download = async {
-            let (mut body, mut file) = (self.roster_body(digest, meters_max).await?, tempfile::tempfile());
+            let mut body = self.roster_body(digest, meters_max).await?;
             while let Ok(output) = &mut file
                 && let Some(chunk) = body.chunk().await?
             {
                 file = output.write_all(&chunk).and(file);
             }
-            let checked = file.and_then(|mut file| file.rewind().map(|()| (check_file(&file, digest), file)));
+            let checked = file.and_then(|mut file| {
+                file.rewind().map(|()| (check_file(BufReader::new(&mut file), digest), file))
+            });
             match checked {
                 Ok((Ok(()), file)) => Ok(Ok(file)),
                 Ok((Err(ScanError::Io(error)), _)) | Err(error) => Ok(Err(error)),

@@ -26,7 +26,7 @@ pub use caller::{Caller, Charge, Received};
 pub use thread_pool::{FairPool, Party, Priority};
 
 use crate::listener::{DRAIN, Listener, MAINTENANCE_PERIOD, raise_file_limit};
-use crate::{Counts, Settings};
+use crate::{Counts, Settings, TokenFile};
 use access::AccessControl;
 use addresses::Addresses;
 use axum::Router;
@@ -75,7 +75,7 @@ pub struct Server {
 impl Server {
     /// Listens for TCP at this address.
     pub fn bind(address: SocketAddr, settings: Settings) -> anyhow::Result<Self> {
-        let Settings { tls, access, limits } = &settings;
+        let Settings { tls, access, limits, .. } = &settings;
         let files_max = raise_file_limit();
         let places = u64::from(limits.connections.get()).min(files_max - FILES_RESERVED.min(files_max / 2));
         let access_control = AccessControl::new(access)?;
@@ -123,11 +123,14 @@ impl Server {
         let readers = [(); 2].map(|()| connections.for_readers(readers_max, FEW_READING_CONNECTIONS));
         let shared = Arc::new(Shared::new(router, access_control, settings.limits, readers, counts.clone()));
         let (mut stop, mut maintenance, mut sessions) = (pin!(stop), interval(MAINTENANCE_PERIOD), 0);
+        let take = |clients: &_| shared.access_control.replace(clients);
+        let mut tokens = pin!(TokenFile::follow(settings.token_file, settings.access.clients, take));
         let mut rounds = interval(ROOM_PERIOD);
         loop {
             let accept = async { (free_places.clone().acquire_owned().await, socket.accept().await) };
             let (place, accepted) = tokio::select! {
                 () = &mut stop => break,
+                never = &mut tokens => never,
                 next = accept => next,
                 _ = rounds.tick() => {
                     connections.make_room();

@@ -11,7 +11,7 @@ use axum::body::{Body, HttpBody};
 use axum::http::HeaderMap;
 use bytes::Bytes;
 use futures::StreamExt;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -34,6 +34,7 @@ const BYTES_PER_BYTE_RETAINED: usize = 16;
 pub(super) struct Quota {
     /// Counts the clients from 0.
     pub number: u64,
+    share: usize,
     pub connections_max: usize,
     pub connections: Arc<Semaphore>,
     pub refusals: Arc<Semaphore>,
@@ -45,53 +46,87 @@ pub(super) struct Quota {
     table_bytes: Arc<Semaphore>,
 }
 
-pub(super) enum Clients {
-    Anyone(Arc<Quota>),
+/// The tokens that a [`super::QuotaServer`] takes.
+#[derive(Clone)]
+pub struct Tokens(pub(super) Arc<RwLock<Clients>>);
+
+impl Tokens {
+    /// Takes just these from now on, and says this `tag` of them at `GET /healthz`. An error changes nothing.
+    pub fn replace(&self, clients: &BTreeMap<String, Client>, tag: String) -> anyhow::Result<()> {
+        let mut own = self.0.write();
+        own.replace(clients).map(|()| own.tag = tag)
+    }
+}
+
+pub(super) struct Clients {
+    pub tag: String,
+    /// What all tokens share. Without it no token is asked for, and every caller has the utility's share.
+    memory_mib: Option<NonZeroU32>,
     /// A token that may only read has no quota. Looking up a hash leaks nothing of a token through timing.
-    WithTokens {
-        by_token: BTreeMap<TokenHash, Option<Arc<Quota>>>,
-        utility: Arc<Quota>,
-        /// What overrules `by_token`, and the one share of all who have none there.
-        guests: Option<(Ruling, Arc<Quota>)>,
-    },
+    by_token: BTreeMap<TokenHash, Option<Arc<Quota>>>,
+    utility: Arc<Quota>,
+    /// What overrules `by_token`, and the one share of all who have none there.
+    guests: Option<(Ruling, Arc<Quota>)>,
+    /// The last number that a client was given.
+    last_number: u64,
 }
 
 impl Clients {
     pub fn anyone() -> Self {
-        Self::Anyone(Quota::new(0, FIXED_SHARE_BYTES))
+        let (tag, memory_mib, by_token, guests, last_number) = Default::default();
+        Self { tag, memory_mib, by_token, utility: Quota::new(0, FIXED_SHARE_BYTES), guests, last_number }
     }
 
-    /// Those who may upload get equal shares of what the utility leaves.
     pub fn with_tokens(clients: &BTreeMap<String, Client>, memory_mib: NonZeroU32) -> anyhow::Result<Self> {
+        let mut own = Self { memory_mib: Some(memory_mib), ..Self::anyone() };
+        own.replace(clients).map(|()| own)
+    }
+
+    /// Those who may upload get equal shares of what the utility leaves. One that stays keeps its number.
+    fn replace(&mut self, clients: &BTreeMap<String, Client>) -> anyhow::Result<()> {
         let uploaders = clients.values().filter(|client| client.may_upload).count();
-        let (memory, needed) =
-            ((memory_mib.get() as usize) << 20, FIXED_SHARE_BYTES + uploaders * SHARE_BYTES_MIN);
+        let memory = self.memory_mib.map_or(0, |mib| (mib.get() as usize) << 20);
+        let needed = FIXED_SHARE_BYTES + uploaders * SHARE_BYTES_MIN;
         ensure!(
             memory >= needed,
-            "limits.upload_memory_mib must be at least {} for the utility and {uploaders} clients that may upload",
+            "limits.upload_memory_mib must be at least {} for the utility and {uploaders} clients that may upload, \
+             and is read only at a start",
             needed >> 20
         );
         let (share, mut by_token) = ((memory - FIXED_SHARE_BYTES) / uploaders.max(1), BTreeMap::new());
-        for ((name, client), number) in clients.iter().zip(1..) {
-            let is_new = by_token
-                .insert(client.token_sha256, client.may_upload.then(|| Quota::new(number, share)))
-                .is_none();
+        for (name, client) in clients {
+            let quota = client.may_upload.then(|| match self.by_token.get(&client.token_sha256) {
+                Some(Some(old)) if old.share == share => old.clone(),
+                Some(Some(old)) => Quota::new(old.number, share),
+                _ => Quota::new(self.next_number(), share),
+            });
+            let is_new = by_token.insert(client.token_sha256, quota).is_none();
             ensure!(is_new, "access.clients.{name} has the same token as another client");
         }
-        Ok(Self::WithTokens { by_token, utility: Quota::new(0, FIXED_SHARE_BYTES), guests: None })
+        self.by_token = by_token;
+        Ok(())
+    }
+
+    fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
     }
 
     pub fn overrule(&mut self, ruling: Ruling) {
-        if let Self::WithTokens { by_token, guests, .. } = self {
-            *guests = Some((ruling, Quota::new(by_token.len() as u64 + 1, FIXED_SHARE_BYTES)));
-        }
+        self.guests = Some((ruling, Quota::new(self.next_number(), FIXED_SHARE_BYTES)));
+    }
+
+    /// The shares that requests are charged to now.
+    pub fn quotas(&self) -> impl Iterator<Item = &Arc<Quota>> {
+        let guests = self.guests.iter().map(|(_, quota)| quota);
+        self.by_token.values().flatten().chain(guests).chain([&self.utility])
     }
 
     /// Those who may upload, by names that stay the same when others come or go: their tokens' hashes, and `utility`.
     pub fn named(&self) -> BTreeMap<String, &Quota> {
-        let Self::WithTokens { by_token, utility, .. } = self else { return BTreeMap::new() };
-        let others = by_token.iter().filter_map(|(hash, quota)| Some((hash.to_string(), &**quota.as_ref()?)));
-        others.chain([("utility".into(), &**utility)]).collect()
+        let others =
+            self.by_token.iter().filter_map(|(hash, quota)| Some((hash.to_string(), &**quota.as_ref()?)));
+        others.chain([("utility".into(), &*self.utility)]).collect()
     }
 
     /// Finds whom a request is from.
@@ -100,34 +135,34 @@ impl Clients {
         headers: &HeaderMap,
         is_utility: impl Fn(&[u8]) -> bool,
     ) -> Result<&Arc<Quota>, Refusal> {
-        let (by_token, utility, guests) = match self {
-            Self::Anyone(quota) => return Ok(quota),
-            Self::WithTokens { by_token, utility, guests } => (by_token, utility, guests),
-        };
+        if self.memory_mib.is_none() {
+            return Ok(&self.utility);
+        }
         let token = token::shown_in(headers)?.ok_or(Refusal::NoToken)?;
         let hash = TokenHash::of(token);
         let (may_upload, shared) =
-            guests.as_ref().and_then(|(ruling, quota)| Some((ruling(hash)?, quota))).unzip();
+            self.guests.as_ref().and_then(|(ruling, quota)| Some((ruling(hash)?, quota))).unzip();
         let as_guest = shared.filter(|_| may_upload == Some(true));
-        match by_token.get(&hash) {
+        match self.by_token.get(&hash) {
             Some(Some(_)) if may_upload == Some(false) => Err(Refusal::BadToken),
             Some(quota) => quota.as_ref().or(as_guest).ok_or(Refusal::ReadOnly),
-            None if is_utility(token) => Ok(utility),
+            None if is_utility(token) => Ok(&self.utility),
             None => as_guest.ok_or(Refusal::BadToken),
         }
     }
 }
 
 impl Quota {
-    fn new(number: u64, bytes: usize) -> Arc<Self> {
+    fn new(number: u64, share: usize) -> Arc<Self> {
         let (semaphore, connections_max) =
-            (|permits| Arc::new(Semaphore::new(permits)), bytes / BYTES_PER_CONNECTION);
-        let table_bytes = semaphore((bytes / REQUEST_BYTES + REFUSALS_MAX) * SLOT_BYTES);
-        let holds = Holds::new(bytes / 2);
+            (|permits| Arc::new(Semaphore::new(permits)), share / BYTES_PER_CONNECTION);
+        let table_bytes = semaphore((share / REQUEST_BYTES + REFUSALS_MAX) * SLOT_BYTES);
+        let holds = Holds::new(share / 2);
         let (connections, refusals, bytes) =
-            (semaphore(connections_max), semaphore(REFUSALS_MAX), semaphore(bytes));
+            (semaphore(connections_max), semaphore(REFUSALS_MAX), semaphore(share));
         Arc::new(Self {
             number,
+            share,
             connections_max,
             connections,
             refusals,

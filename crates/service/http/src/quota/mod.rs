@@ -17,7 +17,7 @@ mod screen;
 mod stream;
 mod turns;
 
-pub use clients::{Payload, TokenHolder};
+pub use clients::{Payload, TokenHolder, Tokens};
 pub use holds::Hold;
 pub use marks::{Mark, Marks};
 
@@ -50,13 +50,12 @@ thread_local! {
 /// A bound socket with its clients. Whatever is wrong with the settings shows when it is made.
 pub struct QuotaServer {
     listener: Listener,
-    clients: Clients,
+    tokens: Tokens,
     limits: Limits,
     threads: NonZeroUsize,
     precedence: Precedence,
     marks: Marks,
     address_file: Option<PathBuf>,
-    tokens_tag: String,
     open_answer: OpenAnswer,
 }
 
@@ -94,16 +93,15 @@ impl QuotaServer {
     }
 
     fn new(listener: Listener, clients: Clients, limits: Limits) -> Self {
-        let (precedence, marks, address_file, tokens_tag) = Default::default();
+        let (precedence, marks, address_file) = Default::default();
         Self {
             listener,
-            clients,
+            tokens: Tokens(Arc::new(clients.into())),
             limits,
             threads: NonZeroUsize::MIN,
             precedence,
             marks,
             address_file,
-            tokens_tag,
             open_answer: Box::new(|_| None),
         }
     }
@@ -120,7 +118,13 @@ impl QuotaServer {
 
     /// What `GET /healthz` says of its clients' tokens.
     pub fn with_tokens_tag(self, tokens_tag: String) -> Self {
-        Self { tokens_tag, ..self }
+        self.tokens.0.write().tag = tokens_tag;
+        self
+    }
+
+    /// The means to change its clients while it serves.
+    pub fn tokens(&self) -> Tokens {
+        self.tokens.clone()
     }
 
     /// What it gives without a token. Each answer ends its connection, so strangers draw no more than they may open.
@@ -130,8 +134,8 @@ impl QuotaServer {
 
     /// Lets this overrule the clients that it was bound with. Tokens that only this admits have one share together, of 32 MiB
     /// beyond `upload_memory_mib`.
-    pub fn with_ruling(mut self, ruling: Ruling) -> Self {
-        self.clients.overrule(ruling);
+    pub fn with_ruling(self, ruling: Ruling) -> Self {
+        self.tokens.0.write().overrule(ruling);
         self
     }
 
@@ -183,21 +187,14 @@ impl QuotaServer {
         mut mark: ListenerMark,
         stopping: CancellationToken,
     ) -> io::Result<()> {
-        let Self { mut listener, clients, limits, address_file, tokens_tag, open_answer, .. } = self;
+        let Self { mut listener, tokens: Tokens(clients), limits, address_file, open_answer, .. } = self;
         let (socket, counts) = (listener.take_socket()?, listener.counts.clone());
         let mut screen = Screen::new(raise_file_limit());
-        let mut address_file = address_file.map(|path| AddressFile::restore(path, &clients, &mut screen));
+        let mut address_file =
+            address_file.map(|path| AddressFile::restore(path, &clients.read(), &mut screen));
         let screen = Mutex::new(screen);
-        let service = Arc::new(Service {
-            application,
-            tokens_tag,
-            open_answer,
-            clients,
-            limits,
-            screen,
-            counts,
-            stopping,
-        });
+        let service =
+            Arc::new(Service { application, open_answer, clients, limits, screen, counts, stopping });
         let (connections, mut maintenance) = (TaskTracker::new(), interval(MAINTENANCE_PERIOD));
         loop {
             mark.review(&socket);
@@ -205,8 +202,12 @@ impl QuotaServer {
                 () = service.stopping.cancelled() => break,
                 _ = maintenance.tick() => {
                     listener.maintain();
+                    let text = {
+                        let (clients, mut screen) = (service.clients.read(), service.screen.lock());
+                        screen.keep_only(&clients.quotas().map(|quota| quota.number).collect());
+                        AddressFile::text(&clients, &screen)
+                    };
                     if let Some(file) = &mut address_file {
-                        let text = AddressFile::text(&service.clients, &service.screen.lock());
                         file.keep(text).await;
                     }
                     continue;

@@ -6,7 +6,7 @@
 //! full rate, and cannot simply sit in the places.
 
 use super::turns::Turns;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -87,6 +87,12 @@ impl Screen {
         {
             self.token_by_address.remove(&oldest);
         }
+    }
+
+    /// Makes strangers of the addresses of all other tokens.
+    pub fn keep_only(&mut self, tokens: &HashSet<u64>) {
+        self.familiar.retain(|token, _| tokens.contains(token));
+        self.token_by_address.retain(|_, token| tokens.contains(token));
     }
 
     /// The addresses from which a token has been shown, oldest first.

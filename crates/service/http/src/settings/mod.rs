@@ -1,8 +1,10 @@
 //! What an operator may set, and how a file of settings is read.
 
+mod token_file;
 mod worker;
 
-pub use worker::load_worker;
+pub use token_file::TokenFile;
+pub use worker::{inherited, load_worker};
 
 use crate::TokenHash;
 use anyhow::Context;
@@ -23,6 +25,21 @@ pub struct Settings {
     pub access: Access,
     /// How much anyone may take.
     pub limits: Limits,
+    /// Where the server finds changes to its tokens.
+    #[serde(skip)]
+    pub token_file: Option<TokenFile>,
+}
+
+impl Settings {
+    /// Reads them as [`load`] does, for a server that is to follow the file's tokens.
+    pub fn load(path: Option<&Path>, prefix: &'static str) -> anyhow::Result<Self> {
+        let clients = move |path: &Path| Ok(load::<Self>(Some(path), prefix)?.access.clients);
+        let token_file = path.and_then(|path| TokenFile::new(path, clients));
+        let mut settings = Self { token_file, ..load(path, prefix)? };
+        let folder = path.and_then(Path::parent).unwrap_or(Path::new("."));
+        settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
+        Ok(settings)
+    }
 }
 
 /// A certificate. When its files change, it is read again within a minute.
@@ -61,7 +78,7 @@ impl Default for Access {
 }
 
 /// A gateway or a reader. Every client may read.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Client {
     /// The token itself is known only to the client.

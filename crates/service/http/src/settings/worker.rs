@@ -6,7 +6,7 @@
 use super::{apply, read, variables};
 use anyhow::{Context, ensure};
 use serde::de::DeserializeOwned;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use toml::{Table, Value};
 
 const PREFIX: &str = "GRIDSUM_NODE_";
@@ -42,6 +42,15 @@ pub fn load_worker<T: DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
         apply(settings, &text, sources, PREFIX, variables())
     };
     load().with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// The files that these settings inherit from, as far as they can be read.
+pub fn inherited(path: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    let base = |path: &Path| {
+        let table: Table = read(path).ok()?.parse().ok()?;
+        Some(path.with_file_name("").join(table.get(INHERIT)?.as_str()?)).filter(|base| base != path)
+    };
+    std::iter::successors(base(path), move |file| base(file)).take(ANCESTORS_MAX)
 }
 
 /// Fills in what the settings from this file inherit, and returns the names of the files that it came from.

@@ -5,7 +5,7 @@ use super::{Node, admin, calendars};
 use crate::Config;
 use crate::worker::Stamp;
 use anyhow::Context;
-use gridsum_http::{Application, Counts, QuotaServer};
+use gridsum_http::{Application, Counts, QuotaServer, TokenFile};
 use gridsum_protocol::utility_token;
 use std::net::Ipv4Addr;
 use std::num::NonZeroUsize;
@@ -20,6 +20,7 @@ pub(crate) struct Listeners {
     uploads: QuotaServer,
     admin: QuotaServer,
     lead_tokens: Arc<LeadTokens>,
+    config: Config,
 }
 
 impl Listeners {
@@ -38,7 +39,12 @@ impl Listeners {
         tracing::info!(uploads = uploads.url(), admin = admin.url(), "listening");
         let lead_tokens = LeadTokens::new(config)?;
         let uploads = lead_tokens.attach(uploads).with_address_file(config.data_dir.join(ADDRESS_FILE));
-        Ok(Self { uploads: uploads.with_threads(threads.min(THREADS_MAX)), admin, lead_tokens })
+        Ok(Self {
+            uploads: uploads.with_threads(threads.min(THREADS_MAX)),
+            admin,
+            lead_tokens,
+            config: config.clone(),
+        })
     }
 
     /// The figures of the listener for uploads.
@@ -63,7 +69,8 @@ impl Listeners {
             let (name, node) = (node.name.clone(), node.clone());
             Application { router, name, is_utility: Box::new(move |token| is_utility(&node, token)) }
         };
-        let asked = node.clone();
+        let (asked, tokens) = (node.clone(), self.uploads.tokens());
+        let change = |clients: &_| self.lead_tokens.change(&tokens, clients);
         let uploads =
             self.uploads.with_open_answer(Box::new(move |url| super::ingress::open_time(&asked, url)));
         tokio::select! {
@@ -71,6 +78,7 @@ impl Listeners {
             served = self.admin.serve(application(admin::router(node.clone())), std::future::pending()) => served,
             never = calendars::exchange(node.clone()) => never,
             never = self.lead_tokens.run(&node.worker.tokens) => never,
+            never = TokenFile::follow(self.config.token_file, self.config.access.clients, change) => never,
             never = crate::monitor::run(node.clone()) => never,
         }
     }

@@ -57,6 +57,7 @@ impl View {
         let token = (!has_tokens).then(Token::generate);
         let client = |it: &Token| ("link".into(), Client { token_sha256: it.hash(), may_upload: false });
         settings.access.clients.extend(token.as_ref().map(client));
+        settings.token_file.take_if(|_| !has_tokens);
         settings.access.anonymous_reads = false;
         let downloads = Semaphore::new(downloads::AT_ONCE).into();
         let state = Arc::new(ViewState { database, tariff, overviews: Overviews::default(), downloads });

@@ -12,13 +12,16 @@ use anyhow::{Context, anyhow, ensure};
 use gridsum_crypto::Point;
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::{LETTERED_FIRST, Label};
-use gridsum_protocol::roster::{Class, DISTRICT_NAME_MAX, District, Enrolment, Roster};
+use gridsum_protocol::roster::{
+    Class, DISTRICT_NAME_MAX, DISTRICTS_MAX, District, Enrolment, Roster, RosterError,
+};
 use gridsum_sheet::{Row as Record, SheetError, composed, is_no_value};
 use layout::{COLUMNS, Layout, Line, open};
 use rayon::prelude::*;
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
 use serde::de::value::Error;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{ErrorKind, Read};
 use std::ops::Range;
@@ -96,54 +99,73 @@ impl Row {
 
 /// Reads a file in which every row is complete.
 pub fn read_roster(path: &Path) -> anyhow::Result<Roster> {
-    let mut rows = read_rows(path)?;
-    let mut roster = || {
-        rows.iter_mut().try_for_each(|row| row.settle_district(|_| false))?;
-        ensure!(!rows.is_empty(), "it names no meter");
-        let meters: Vec<_> = rows.iter().map(|row| row.resolve(None)).collect::<anyhow::Result<_>>()?;
-        anyhow::Ok(Roster::new(meters)?)
+    let read = || {
+        let mut by_name = HashMap::<String, Vec<_>>::new();
+        read_each_row(path, |mut row| {
+            row.settle_district(|_| false)?;
+            let (_, enrolment) = row.resolve(None)?;
+            by_name.entry(row.district.unwrap_or_default()).or_default().push(enrolment);
+            ensure!(by_name.len() <= DISTRICTS_MAX, RosterError::TooLarge);
+            Ok(())
+        })?;
+        ensure!(!by_name.is_empty(), "it names no meter");
+        let mut districts =
+            Vec::from_iter(by_name.into_iter().map(|(name, meters)| District { name, meters }));
+        districts.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        districts.par_iter_mut().for_each(|it| it.meters.sort_unstable_by_key(|row| row.meter));
+        anyhow::Ok(Roster::from_districts(districts)?)
     };
-    roster().with_context(|| format!("cannot use {}", path.display()))
+    read().with_context(|| format!("cannot use {}", path.display()))
 }
 
 /// Reads meters to enrol. A first line that names columns is optional. With one, they may come in any order, only
 /// `meter` must, and others are passed over.
 pub fn read_rows(path: &Path) -> anyhow::Result<Vec<Row>> {
-    let read = || {
-        let (header, records) = open(File::open(path)?)?;
-        let layout = Layout::new(header.as_ref())?;
-        parse_on_all_cores(records, |record| {
-            let line = Line { record: &record, layout: &layout };
-            ensure!(
-                line.status()? != Status::Removed,
-                "line {}: a removed meter cannot be enrolled",
-                record.line
-            );
-            ensure!(
-                line.status()? != Status::Planned,
-                "line {}: a planned meter would be enrolled at once; `gridsum roster sync` keeps to its date",
-                record.line
-            );
-            Row::parse(&line, true)
-        })
-    };
-    read().with_context(|| format!("cannot use {}", path.display()))
+    let mut rows = Vec::new();
+    let read = read_each_row(path, |row| {
+        rows.push(row);
+        Ok(())
+    });
+    read.map(|()| rows).with_context(|| format!("cannot use {}", path.display()))
 }
 
+fn read_each_row(path: &Path, take: impl FnMut(Row) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    let (header, records) = open(File::open(path)?)?;
+    let layout = Layout::new(header.as_ref())?;
+    let parse = |record: &Record| {
+        let line = Line { record, layout: &layout };
+        ensure!(
+            line.status()? != Status::Removed,
+            "line {}: a removed meter cannot be enrolled",
+            record.line
+        );
+        ensure!(
+            line.status()? != Status::Planned,
+            "line {}: a planned meter would be enrolled at once; `gridsum roster sync` keeps to its date",
+            record.line
+        );
+        Row::parse(&line, true)
+    };
+    parse_on_all_cores(records, parse, take)
+}
+
+/// `take` gets the lines in order, so that the error is always the first line's. The next are read meanwhile.
 fn parse_on_all_cores<T: Send>(
     mut records: impl Iterator<Item = Result<Record, SheetError>>,
-    parse: impl Fn(Record) -> anyhow::Result<T> + Sync,
-) -> anyhow::Result<Vec<T>> {
-    let mut rows = Vec::new();
-    loop {
-        let batch: Vec<_> = records.by_ref().take(BATCH_LINES).collect::<Result<_, _>>()?;
-        if batch.is_empty() {
-            return Ok(rows);
-        }
-        let parsed: Vec<_> = batch.into_par_iter().map(&parse).collect();
-        // Only now, so that the error is always the first line's.
-        rows.extend(parsed.into_iter().collect::<anyhow::Result<Vec<_>>>()?);
+    parse: impl Fn(&Record) -> anyhow::Result<T> + Sync,
+    mut take: impl FnMut(T) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut next_batch = || records.by_ref().take(BATCH_LINES).collect::<Result<Vec<_>, _>>();
+    let (mut batch, mut parsed) = (next_batch()?, Vec::new());
+    while !batch.is_empty() {
+        let next = rayon::in_place_scope(|scope| {
+            scope.spawn(|_| batch.par_iter().map(&parse).collect_into_vec(&mut parsed));
+            next_batch()
+        });
+        parsed.drain(..).try_for_each(|line| take(line?))?;
+        batch = next?;
     }
+    Ok(())
 }
 
 /// The ids that may have become this one in a spreadsheet, which keeps 15 digits.

@@ -15,9 +15,15 @@ use gridsum_sheet::Row as Record;
 use rayon::prelude::*;
 use std::io::Read;
 
-/// Lines in order of meter. A meter has at most two, and then the second has a date.
-pub struct WantedRoster(Vec<WantedLine>);
+/// A meter has at most two lines, and then the second has a date.
+pub struct WantedRoster {
+    /// In order of meter. A line that only repeats the first roster is here just if its meter has another, or an amendment.
+    lines: Vec<WantedLine>,
+    /// The meter and the number of each line that only repeats the first roster, as nearly all do. In order.
+    repeating: Vec<(MeterId, u64)>,
+}
 
+#[derive(Default)]
 pub(crate) struct WantedLine {
     pub meter: MeterId,
     /// The interval in which its date lies.
@@ -44,11 +50,25 @@ impl WantedRoster {
     ) -> anyhow::Result<Self> {
         let (header, records) = open(csv)?;
         let layout = Layout::dated(header.as_ref())?;
-        let mut lines = parse_on_all_cores(records, |record: Record| {
-            WantedLine::parse(&Line { record: &record, layout: &layout }, registry, &interval_of)
+        let enrolled = registry.sizes().values().sum::<u64>() as usize;
+        let mut wanted = Self { lines: Vec::new(), repeating: Vec::with_capacity(enrolled) };
+        let parse =
+            |record: &Record| WantedLine::parse(&Line { record, layout: &layout }, registry, &interval_of);
+        parse_on_all_cores(records, parse, |(line, is_repeating)| {
+            if is_repeating {
+                wanted.repeating.push((line.meter, line.number))
+            } else {
+                wanted.lines.push(line)
+            }
+            Ok(())
         })?;
-        ensure!(!lines.is_empty(), "it names no meter");
-        lines.par_sort_unstable_by_key(|line| (line.meter, line.from.is_some(), line.number));
+        ensure!(wanted.lines.len() + wanted.repeating.len() > 0, "it names no meter");
+        wanted.repeating.par_sort_unstable();
+        let twice =
+            wanted.repeating.array_windows().filter(|[one, other]| one.0 == other.0).map(|[one, _]| one.0);
+        let others = Vec::from_iter(twice.chain(wanted.lines.iter().map(|line| line.meter)));
+        wanted.spell_out(others, registry);
+        let lines = &mut wanted.lines;
         let key = |line: &WantedLine| (line.meter, line.from.is_some());
         if let Some([one, other]) = lines.array_windows().find(|[one, other]| key(one) == key(other)) {
             bail!(
@@ -87,9 +107,28 @@ impl WantedRoster {
                 );
             }
         }
-        let wanted = Self(lines);
-        wanted.0.iter().try_for_each(|line| wanted.refuse_rounded(line, registry))?;
+        wanted.lines.iter().try_for_each(|line| wanted.refuse_rounded(line, registry))?;
         Ok(wanted)
+    }
+
+    /// Call this before each plan that is made with a later registry than the file was read with.
+    pub fn keep_up_with(&mut self, registry: &Registry) {
+        let amended = registry.amended().keys().copied().filter(|meter| self.lines_of(*meter).is_empty());
+        self.spell_out(amended.collect(), registry);
+    }
+
+    /// Adds these meters' repeating lines to the others, and puts all in order.
+    fn spell_out(&mut self, mut meters: Vec<MeterId>, registry: &Registry) {
+        meters.par_sort_unstable();
+        meters.dedup();
+        for meter in meters {
+            let onward = &self.repeating[self.repeating.partition_point(|(it, _)| *it < meter)..];
+            for &(_, number) in onward.iter().take_while(|(it, _)| *it == meter) {
+                let place = registry.find_first(meter).and_then(|it| Some((it.district.into(), *it.row?)));
+                self.lines.push(WantedLine { meter, number, place, ..WantedLine::default() });
+            }
+        }
+        self.lines.par_sort_unstable_by_key(|line| (line.meter, line.from.is_some(), line.number));
     }
 
     /// A rounded id would remove a meter at once, and enrol its device under a number for which it does not sign. A dated line
@@ -116,17 +155,17 @@ impl WantedRoster {
     }
 
     pub(crate) fn lines(&self) -> &[WantedLine] {
-        &self.0
+        &self.lines
     }
 
     pub(crate) fn lines_of(&self, meter: MeterId) -> &[WantedLine] {
-        let onward = &self.0[self.0.partition_point(|line| line.meter < meter)..];
+        let onward = &self.lines[self.lines.partition_point(|line| line.meter < meter)..];
         &onward[..onward.partition_point(|line| line.meter == meter)]
     }
 
     /// Whether it has a line for this meter, if only to remove it.
     pub fn names(&self, meter: MeterId) -> bool {
-        self.0.binary_search_by_key(&meter, |line| line.meter).is_ok()
+        self.repeating.binary_search_by_key(&meter, |(it, _)| *it).is_ok() || !self.lines_of(meter).is_empty()
     }
 }
 
@@ -147,21 +186,14 @@ impl WantedLine {
         Ok(())
     }
 
+    /// Also says whether it only repeats the first roster, for a meter that no amendment has named.
     fn parse(
         line: &Line,
         registry: &Registry,
         interval_of: impl Fn(Moment) -> Option<Interval>,
-    ) -> anyhow::Result<Self> {
+    ) -> anyhow::Result<(Self, bool)> {
         let (mut row, number, status) = (Row::parse(line, false)?, line.record.line, line.status()?);
-        let mut wanted = Self {
-            meter: row.meter,
-            from: None,
-            is_before_all: false,
-            number,
-            unread_date: None,
-            place: None,
-            written: None,
-        };
+        let (mut wanted, mut is_met) = (Self { meter: row.meter, number, ..Self::default() }, false);
         let is_whole =
             if status == Status::Removed { line.reaches_its_date() } else { line.has_every_cell() };
         ensure!(is_whole, "line {number} ends early, so the file may have been cut short");
@@ -174,9 +206,10 @@ impl WantedLine {
             if old.is_none_or(|(_, old)| *old != new) {
                 Row::parse(line, true)?;
             }
+            is_met = old == Some((district, &new));
             wanted.place = Some((district.into(), new));
         }
-        let is_swap = crate::is_swap(registry, wanted.row());
+        let is_swap = !is_met && crate::is_swap(registry, wanted.row());
         let from = line.cell("from", |text| {
             let moment = text.parse().map_err(|_| anyhow!("expected a time like 2027-03-15T10:30"))?;
             let (interval, (day, time)) = (interval_of(moment), text.split_once(['T', 't', ' ']).unwrap_or((text, "")));
@@ -201,6 +234,7 @@ impl WantedLine {
             "line {number}: a planned meter needs a time in the column `from`"
         );
         wanted.written = wanted.from.is_some().then(|| Box::new(row));
-        Ok(wanted)
+        let is_repeating = is_met && wanted.from.is_none() && !registry.amended().contains_key(&wanted.meter);
+        Ok((wanted, is_repeating))
     }
 }

@@ -58,6 +58,8 @@ struct Town {
     waiting: Vec<Enrolment>,
     /// What the last plan said would not hold.
     misses: Vec<(u64, Miss)>,
+    /// A file that was read earlier, and takes the place of the next.
+    kept: Option<WantedRoster>,
 }
 
 impl Town {
@@ -71,6 +73,7 @@ impl Town {
             no_change_before: 0,
             waiting: Vec::new(),
             misses: Vec::new(),
+            kept: None,
         }
     }
 
@@ -81,7 +84,11 @@ impl Town {
         adopted.iter().for_each(|change| registry.apply(change));
         let zone = utc(0).in_tz("UTC").unwrap().time_zone().clone();
         let second = |moment: Moment| moment.at(&zone).as_second().try_into().ok();
-        let wanted = WantedRoster::parse(file.as_bytes(), &registry, second)?;
+        let mut wanted = WantedRoster::parse(file.as_bytes(), &registry, second)?;
+        if let Some(kept) = self.kept.take() {
+            wanted = kept;
+            wanted.keep_up_with(&registry);
+        }
         let last = self.adoptions.last().map_or(0, |(at, _)| *at);
         let overlap = self.adoptions.iter().rfind(|(_, meters)| !meters.is_empty()).map(|(at, _)| *at);
         let overlap = overlap.filter(|at| at + NOTICE > last);
@@ -158,6 +165,18 @@ fn both_devices_count_from_an_hour_before_a_visit_to_two_hours_after_though_othe
         assert_eq!(town.sync(&file, now, true).unwrap(), expected, "in interval {now}");
     }
     assert_eq!(town.overlap(7), (96, 108));
+}
+
+#[test]
+fn a_file_that_is_followed_still_speaks_for_a_meter_that_another_command_has_moved() {
+    let (mut town, file) = (Town::new(), installed(0..200));
+    let read = WantedRoster::parse(file.as_bytes(), &Registry::new(&town.operator.first), |_| None).unwrap();
+    assert_eq!(town.sync(&file.replacen("Harbour", "Hill", 1), 0, true).unwrap(), [1, 0, 0]);
+    town.kept = Some(read);
+    assert_eq!(town.sync(&file, 20, true).unwrap(), [1, 0, 0]);
+    assert_eq!(town.operator.roster(), town.operator.first);
+    let twice = Town::new().sync(&(file + &installed([7])), 0, false).unwrap_err();
+    assert!(twice.to_string().contains("lines 8 and 201 both name meter 7"), "{twice}");
 }
 
 /// How many homes lose each number of intervals, counting that of the visit. Meters are added all the while.

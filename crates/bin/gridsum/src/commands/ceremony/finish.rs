@@ -82,7 +82,7 @@ fn install(
     let earlier = exchange.earlier(plan)?;
     let is_new = folder.is_new();
     if is_new {
-        files::write_public(&dir.join(FIRST_ROSTER), &exchange.roster(plan)?.encode())?;
+        files::write_roster(&dir.join(FIRST_ROSTER), &exchange.roster(plan)?)?;
         let first = earlier.first().unwrap_or(committee);
         files::write_public(&dir.join(FIRST_COMMITTEE), first.to_toml().as_bytes())?;
     }

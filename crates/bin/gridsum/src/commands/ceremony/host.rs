@@ -9,7 +9,7 @@ use gridsum_protocol::Threshold;
 use gridsum_relay::Relay;
 use serde_json::json;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -79,9 +79,7 @@ impl Args {
     }
 
     fn bind(&self) -> anyhow::Result<Server> {
-        let mut settings: Settings = gridsum_http::load(self.config.as_deref(), "GRIDSUM_RELAY_")?;
-        let folder = self.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
-        settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
+        let settings = Settings::load(self.config.as_deref(), "GRIDSUM_RELAY_")?;
         ensure!(
             self.listen.is_some() || settings.tls.is_some() == self.url.starts_with("https"),
             "an https --url needs a --config with [tls], and an http one must have none"

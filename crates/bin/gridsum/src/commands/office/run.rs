@@ -12,7 +12,7 @@ use gridsum_protocol::Hash;
 use gridsum_protocol::billing::{Calendar, OfficeKeys, OfficeSecret};
 use gridsum_protocol::schedule::Schedule;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,9 +69,7 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     for path in &args.former_key {
         secrets.push(Arc::new(OfficeSecret::new(read_secrets(path)?.signing)));
     }
-    let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_OFFICE_HTTP_")?;
-    let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
-    settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
+    let settings = Settings::load(args.config.as_deref(), "GRIDSUM_OFFICE_HTTP_")?;
 
     tokio::spawn(check_key(reader.clone(), secrets[0].public(), args.office_key.clone()));
     let store = database.create().await?;

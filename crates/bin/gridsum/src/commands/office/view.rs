@@ -5,7 +5,7 @@ use gridsum_cli::Log;
 use gridsum_http::Settings;
 use gridsum_office::{Location, View};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -26,9 +26,7 @@ pub struct Args {
 pub async fn run(args: Args, database: Location) -> anyhow::Result<ExitCode> {
     args.log.start()?;
     ensure!(args.tariff.is_file(), "there is no file {}; check --tariff", args.tariff.display());
-    let mut settings: Settings = gridsum_http::load(args.config.as_deref(), "GRIDSUM_VIEW_HTTP_")?;
-    let folder = args.config.as_deref().and_then(Path::parent).unwrap_or(Path::new("."));
-    settings.tls.iter_mut().for_each(|tls| tls.anchor(folder));
+    let settings = Settings::load(args.config.as_deref(), "GRIDSUM_VIEW_HTTP_")?;
     database.open().await?;
     let view = View::bind(args.listen, settings, database, args.tariff)?;
     let stop = gridsum_http::stop_signal()?;

@@ -176,7 +176,8 @@ impl Sync<'_> {
             eprintln!("error: {why}; going on with the file as it was before");
         }
         *complaint = refusal;
-        let (_, wanted) = wanted.as_ref().context("no file has been read")?;
+        let (_, wanted) = wanted.as_mut().context("no file has been read")?;
+        wanted.keep_up_with(&registry);
         let held = reader.application(key, history).await.context("cannot learn which rows wait")?;
         let backlog = Backlog::beside(&args.utility_key);
         let Carried { pieces: waiting, at_once } =
