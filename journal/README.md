@@ -197,6 +197,10 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Inherited settings](inherited-settings.md): one place for an operator's tokens and certificate.
 - [Months](months.md) of rotations and changes, in the check of the promises.
 - [Totals into a control room](the-feed.md): fresh and complete as two streams, Modbus, and a page for 34,000 districts.
+- [Estimates in the feed](estimates-in-the-feed.md): flags that a hamlet does not hold down, margins, and Modbus registers that move none.
+- [Dark districts](dark-districts.md): a figure from other totals, judged on other homes and weeks.
+- [Switched feeders](switched-feeders.md): areas with dates, and districts cut at switches.
+- [Late readings](late-readings.md): the best design for a second total, and the attack that breaks it.
 - [Districts from the network](districts-from-the-network.md): why 63 meters, and what a second plan would show.
 - [What a page does not know](what-a-page-does-not-know.md): a failed fetch, a missing total and an old one.
 - [Opening what an early build stored](opening-early-files.md).

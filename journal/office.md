@@ -349,3 +349,9 @@ came to 0.8 GB. PostgreSQL 15 had its default settings and the same cores, but i
 Rows may be of any length, are net of any flow back, and are passed over if they lie outside the period. A district gets no figure unless each of its feeders has rows for the whole period,
 and no row that was left out may be its own. The output says what is lacking. Nor does it while most of its meters have not stated, or one cannot be estimated, and then the exit code is 1.
 Three columns show how much of the billed energy is not exact: `estimated`, with any statement that was [cut down](#how-far-a-statement-is-believed), or may be of other intervals than its meter was enrolled for; `carried`, which is the share by intervals of meters that changed district; and `in gaps`, or `spread_wh`, which meters spread over gaps between samples, and which may belong to another period.
+
+### A home's check
+
+`gridsum-meter statement --invoice`: it prints the meter's own figures. It exits with 1 if the days, a figure or a sum is wrong, or an estimate is needless. It exits with 3 if that depends on what the meter does not know, such as when its key was enrolled, what was read from the display, or an estimate of over three times the home's own mean. Of several invoices in the file, one that is wrong gives 1. The home must judge the prices itself.
+
+A blank stay's energy goes into the next statement. There is no next statement if the household moves or the meter is replaced first. Nor is energy carried past days that the meter did not answer for, or from a stay that began over a day before the meter was enrolled. Such a stay is [settled by the display](../docs/billing.md#settle-by-the-display).

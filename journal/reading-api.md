@@ -164,3 +164,18 @@ Every error is `application/problem+json`:
 
 Readers must not slow the counting, so they have a process of their own, whose [threads and memory](../docs/scaling.md#mirrors-and-gateways) they share fairly. When
 that memory is full, the connections that have stalled longest are closed. A token gets its holder a separate pool, and a larger share of the threads.
+
+### Stale totals
+
+A client keeps these rules beside [that for the latest interval](../docs/reading.md#stale-totals).
+
+- **A [handover](../docs/wire-format.md#following-epochs)** to a new committee counts only if three of the outgoing operators serve it, also in the history, since retired keys could sign a rival. With fewer, totals from its first interval on are stale.
+- **The newest known committee** may have a successor from a notice after its own start, or after interval 0 if it is that of your file. Later totals are stale unless three of its operators answer 404 for the next epoch.
+- **The history** of changes is complete only if five of the present operators answer 404 for the next adoption, and five serve its last.
+- **The committee before that of your file** counts only while three of your file's operators say that it is still in charge. Any older total counts only if three of today's operators serve it, so such totals are slower to read. Older bundles need an older file.
+- **That a total is missing or wrong** takes three operators' answers.
+
+### Pages, events and errors
+
+A CSV is whole, or an error. Other forms leave out what the operator lacks, and come in pages: follow `next` until there is none, even past an empty page. Write the `+` of a time's offset as `%2B`.
+After a partition, events may come out of order, and twice to a client that reconnects. On a 500 or 503 ask another operator, and on a 307 ask this one's worker 0, at its URL in the committee file. Send your token nowhere else.

@@ -873,3 +873,5 @@ An internal review that wrote none of these read each of them.
 | the expected failure of slow-after-catching-up | It keeps its cases and deadlines, and [plays each with uncaught liars too](bugs/bug-slow-after-catching-up.md). |
 | `a_start_syncs_every_folder_every_log_and_the_newest_of_the_other_files` | It demanded the highest name, and now [every file that is as new as its folder](commonware-contracts.md). |
 | `no_changed_or_endless_answer_is_believed` | It lost the line for a download into memory, which is gone. The one download that is left is still asserted. |
+| `test_the_system_names_the_district_that_its_total_lacks`, and the feed's unit test of a hamlet | They demanded `partial` beside a hamlet, which [is now `good`](estimates-in-the-feed.md). The hamlet must still be named, and new tests demand another flag in each kind of outage. A reviewer who did not write the change checked this and the next. |
+| `a_command_that_follows_totals_goes_on_without_margins_while_a_new_roster_cannot_be_had` | It withheld the first roster, which is now read only once. It withholds the changes, and asserts the same. |

@@ -78,8 +78,11 @@ These details hold for version 0.3. [The manual](../docs/reading.md#feed-scada-o
 
 | metric, by `level`, `name` and `parent` | is there |
 |---|---|
-| `gridsum_load_kilowatts` | if the quality is 1 or 2, or the system lacks only districts that no total can cover |
-| `gridsum_partial_load_kilowatts` | otherwise, if it is 3 |
+| `gridsum_load_kilowatts` | if the quality is 1 or 2 |
+| `gridsum_partial_load_kilowatts` | if it is 3 |
+| `gridsum_estimated_load_kilowatts`, `gridsum_estimated_partial_load_kilowatts` | likewise, if there is [an estimate](estimates-in-the-feed.md) |
+| `gridsum_estimate_margin_kilowatts`, `gridsum_if_powered_load_kilowatts` | if the figure has one |
+| `gridsum_dark_districts` | for areas and the system, unless the quality is 0 |
 | `gridsum_load_coverage_ratio` | unless it is 0 |
 | `gridsum_load_quality` | always |
 
@@ -92,8 +95,12 @@ These details hold for version 0.3. [The manual](../docs/reading.md#feed-scada-o
 ```json
 {"interval":17,"start_utc":"2027-01-01T04:00:00Z","end_utc":"2027-01-01T04:15:00Z","valid_until_utc":"2027-01-01T04:32:00Z",
  "level":"substation","name":"Harbour","parent":"Coast","kw":241.368,"wh":60342,"quality":"partial","coverage":0.8346,
- "missing_districts":1,"missing":["Stanton"]}
+ "missing_districts":1,"missing":["Stanton"],"dark_districts":1,
+ "estimate_kw":253.9,"estimate_wh":63475,"estimate_margin_kw":17.1,"estimate_margin_wh":4275,"if_powered_kw":null}
 ```
 
 After a restart or a break, `gridsum/intervals` goes on without a gap, and so does `--json`, which prints a line for each interval. One may come twice, or out of order if it was published so: store it by `interval`.
 These are history, so they are never `stale`. For thousands of districts, raise the broker's limit on a subscriber's queue, which in Mosquitto is `max_queued_messages`.
+
+Bridges need MQTT 5 too, or a killed feed's figures never expire beyond them. A feed that is stopped makes its figures stale, unless it hears another's `live` on `status`.
+While intervals wait for a subscriber, the feed is not ready. Mosquitto says when a topic has none, but MQTT lets a broker be silent.

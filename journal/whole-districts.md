@@ -75,8 +75,8 @@ These details hold for version 0.3. [The manual](../docs/billing.md#the-final-se
 
 ```console
 $ gridsum office series --period 2027-03-01
-interval,start_utc,district,band,net_wh,counted_meters,enrolled_meters,final_wh,residual_wh,basis,caveats
-5664,2027-02-28T23:00:00Z,Harbour,night,2612480,4752,5000,2755310,12,scaled,
+interval,start_utc,district,band,net_wh,counted_meters,enrolled_meters,final_wh,residual_wh,basis,caveats,filled_wh
+5664,2027-02-28T23:00:00Z,Harbour,night,2612480,4752,5000,2755310,12,scaled,,
 ```
 
 `net_wh` is the signed total. `final_wh` is the same if that counted every meter, and otherwise an estimate that nobody has signed. `residual_wh` is what the bills have beyond it: their rounding, the error of their
@@ -86,10 +86,10 @@ estimates, or a lie. Over the period the two add up to exactly what is stated an
 |---|---|
 | `signed` | a total that counted every meter |
 | `scaled` | an estimate from a total that lacks some |
-| `refused` | an estimate from the totals around one that was refused |
+| `refused` | an estimate from other totals, since its own was refused |
 | `outage` | an estimate, where under 90% were counted. A period with both a power cut and a network's outage gets the mean of the two |
 
-1. Each total is scaled to all enrolled meters. One that was refused is put on the line between the nearest two, if each is within two hours or 8 intervals, and else is the band's mean.
+1. Each total is scaled to all enrolled meters. One that was refused is [filled in](dark-districts.md), as `filled_wh` shows, or is the band's mean if its district never has one. An area's `filled_wh` is that of its refused districts alone.
 2. Homes in a power cut use nothing, so what the bills lack is first taken from what step 1 added to outages.
 3. What is left of the gap is shared in proportion to the energy that step 1 added, whatever its sign. A part as large as the bills' rounding and estimates is spread evenly. The estimates' part, and all that falls to a complete total, is the residual.
 4. Each band then adds up to its bills. Where meters have merged bands, the bills only bound a band's energy, and the totals decide within those bounds. So solar export is not moved into the night.
@@ -137,7 +137,7 @@ It goes for every row that you ask for, so name the districts, and say it of the
 | there is no estimate if | because |
 |---|---|
 | the total is refused | There is nothing to scale. |
-| under 90% of its meters were counted | That is [an outage](../docs/reading.md#totals). Homes in a power cut use nothing, and scaling would invent their load. |
+| under 90% of its meters were counted, in the total or in a refused district | That is [an outage](../docs/reading.md#totals). Homes in a power cut use nothing, and scaling would invent their load. |
 | any are missing, and the mean is beyond 4,096 Wh either way | That is no district of homes. A few industrial meters decide its total, which does not say whether they are the missing ones. |
 
 Districts differ, so the system's estimate, or an area's, adds `mean * missing` for each district that has a total, by that district's own figures and to the nearest Wh. The other missing meters are taken at the system's mean.

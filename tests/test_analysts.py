@@ -2,6 +2,7 @@
 
 import io
 import json
+import re
 import subprocess
 from datetime import UTC, date, datetime, timedelta
 from importlib.resources import files
@@ -138,6 +139,50 @@ def test_a_tree_of_areas_gives_the_same_partial_sums_in_the_command_and_in_pytho
     assert (f"lack some of {SMALL}" if per else f"PARTIAL: {SMALL} is refused") in run(past, *options).stdout
 
     assert table[table.district == "South"].missing.isna().all()
+
+
+@pytest.mark.parametrize("per", [None, "day"])
+def test_a_switch_changes_no_earlier_total_in_the_command_or_in_python(past, tmp_path, per):
+    file, client, span = tmp_path / "areas.csv", Client(past.file), {"start": day(-9), "end": day(-5), "tz": "UTC"}
+    first = (
+        f"district,feeder,substation,from\n{SMALL},F0,Mill,\n{DARK},F0,Mill,\n{WELL},F1,Quay,\nDistrict 004,F2,Quay,\n"
+    )
+    there, back = f"{day(-8)}T13:05+01:00", f"{day(-6)}T00:00Z"
+
+    def read(rows):
+        file.write_text(first + rows)
+        table = client.energy(areas=file, per=per, **span) if per else client.totals(areas=file, **span)
+        options = (
+            f"--from={day(-9)}",
+            f"--to={day(-5)}",
+            "--tz=UTC",
+            "--areas",
+            file,
+            *([f"--per={per}"] if per else []),
+        )
+        printed = pd.read_csv(io.StringIO(run(past, "--csv", *options).stdout), dtype=str)
+        pd.testing.assert_frame_equal(table, printed[table.columns].astype(table.dtypes), check_exact=True)
+        return table
+
+    rows = [f"District 004,F2,Quay,{back}", f"District 004,F1,Hill,{there}", f"{WELL},F1,Hill,{there}"]
+    rows += [f"{WELL},F1,Quay,{back}", f"Not built,F9,Hill,{day(9)}T00:00Z"]
+    plain, switched = read(""), read("\n".join(rows))
+    for outside in (f"end_utc <= '{day(-8)}T12:15Z'", f"start_utc >= '{back}'"):
+        pd.testing.assert_frame_equal(*(it.query(outside).reset_index(drop=True) for it in (plain, switched)))
+    within = f"'{day(-8)}T12:15Z' <= start_utc < '{back}'"
+    hill, quay = switched.query(f"{within} and district == 'Hill'"), plain.query(f"{within} and district == 'Quay'")
+    assert list(hill.net_wh) == list(quay.net_wh) and len(hill) == (1 if per else 143)
+    assert set(switched.query(within).district) == {"Hill", "Mill", "F0", "F1"}
+
+    for row, why in [
+        (rows[1], "same `from`"),
+        (f"{WELL},F2,Quay,{day(0)}", "with an offset"),
+        (f"{WELL},F2,Quay,", "already"),
+    ]:
+        file.write_text(first + row)
+        with pytest.raises(ValueError, match=f"line 6.*{why}"):
+            Areas(file)
+        assert re.search(f"line 6.*{why}", run(past, "--areas", file).stderr)
 
 
 @pytest.mark.parametrize("per", [None, "day"])

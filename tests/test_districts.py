@@ -53,7 +53,7 @@ def test_a_feeder_keeps_its_name_when_another_substation_gets_one_of_the_same(tm
 def test_a_name_follows_no_transformer_to_another_feeder(tmp_path, capfd):
     plan(tmp_path, ["T1,F1,Quay"] * 70, "--first")
     assert replan(tmp_path, ["T1,F10,Quay"] * 70) == {"T1": "F10"}
-    assert 'their points go stale: "F1"' in capfd.readouterr().err
+    assert 'their points have no figure: "F1"' in capfd.readouterr().err
 
 
 def test_a_name_goes_to_no_namesake_in_another_substation(tmp_path):
@@ -67,7 +67,40 @@ def test_a_feeder_that_is_switched_whole_keeps_its_name(tmp_path, capfd):
     others = ["T2,F2,Quay"] * 70 + ["T3,F3,Mill"] * 70
     plan(tmp_path, ["T1,F1,Quay"] * 70 + others, "--first")
     assert replan(tmp_path, ["T1,F1,Mill"] * 70 + others) == {"T1": "F1", "T2": "F2", "T3": "F3"}
-    assert "stale" not in capfd.readouterr().err
+    assert "no figure" not in capfd.readouterr().err
+
+
+def test_a_section_is_switched_and_back_with_no_move_and_earlier_rows_stay(tmp_path, capfd):
+    def run(far, *options):
+        sections = [
+            ("T1", "F1,Quay", "a"),
+            ("T2", far, "b"),
+            ("T3", "F1,Quay", "a"),
+            ("T4", far, "b"),
+            ("T5", "F2,Mill", ""),
+        ]
+        rows = [",".join(row) for row in sections for _ in range(70 if row[0] == "T5" else 35)]
+        return plan(tmp_path, rows, *options, more_columns=",section")
+
+    roster, first = run("F1,Quay", "--first")
+    assert [row["district"] for row in first] == ["T1 +1", "T2 +1", "T5"]
+    later, there, back = "--roster=plan/districts.csv", "2027-03-01T05:00:00Z", "2027-03-02T05:00:00Z"
+    run("F2,Mill", later, f"--from={there}")
+    assert run("F1,Quay", later, f"--from={back}") == (last := run("F1,Quay", later, f"--from={back}"))
+    added = [(row["district"], row["feeder"], row["from"]) for row in last[1][3:]]
+    assert (last[0], last[1][:3], added) == (roster, first, [("T2 +1", "F2", there), ("T2 +1", "F1", back)])
+    assert "warning" not in capfd.readouterr().err
+    assert run("F2,Mill", later, f"--from={there}") == [[], []] and back in capfd.readouterr().err
+
+
+def test_districts_that_were_drawn_across_a_switch_are_cut_only_when_asked(tmp_path, capfd):
+    rows = [f"T{number},F1,Quay" for number in range(4) for _ in range(35)]
+    plan(tmp_path, rows, "--first")
+    rows = [f"{row},{'abab'[int(row[1])]}" for row in rows]
+    for options, districts in [((), 2), (("--allow-moves",), 1)]:
+        roster, _ = plan(tmp_path, rows, "--roster=plan/districts.csv", *options, more_columns=",section")
+        assert len({it["district"] for it, row in zip(roster, rows, strict=True) if row.endswith("a")}) == districts
+        assert ('switched alone: "F1: a", "F1: b"' in capfd.readouterr().err) == (districts == 2)
 
 
 def test_a_factory_among_homes_is_warned_of(tmp_path, capfd):

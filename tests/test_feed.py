@@ -12,6 +12,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, suppress
+from datetime import UTC, datetime
 from itertools import islice
 from pathlib import Path
 
@@ -219,6 +220,61 @@ def test_prometheus_has_each_figure_under_its_own_name_and_answers_the_dashboard
             query = query.replace("$level", level).replace("$name", name).replace("$parent", ".*")
             days = 7 if "offset 1w" in query else "offset 1d" in query
             assert ask(query, time=now["time"] + days * 86400), query
+
+
+def test_every_output_has_the_commands_estimate_and_a_margin_only_for_homes(room, past):
+    points = room.points(past)
+    room.broker()
+    room.subscribe()
+    room.feed(past, "--homes-only", room.mqtt, "--json", "--modbus=127.0.0.1:0", "--points=points.csv")
+    master = room.master()
+
+    def outputs():
+        text = requests.get(f"{room.url}/metrics", timeout=60).text
+        twin = master.read_input_registers(points["system", "all"], count=8, device_id=129).registers
+        present, lines = room.heard("system/all"), [json.loads(line) for line in room.lines("feed")]
+        is_whole = present and lines and present[-1]["estimate_margin_wh"] and "margin_kilowatts{" in text
+        if is_whole and f"feed_interval {(interval := present[-1]['interval'])}\n" in text:
+            is_of_one = lines[-1]["interval"] == point(master, 0)[-1] == interval
+            return is_of_one and (text, twin, present[-1], lines[-1]["figures"][0])
+        return None
+
+    text, twin, present, line = until(outputs)
+    command = "totals", "--committee", past.file, "--homes-only", "--json", f"--interval={present['interval']}"
+    row = json.loads(room.run(*command).stdout)["totals"][-1]
+    expected = [row[name] * 4 / 1000 for name in ("estimate_wh", "estimate_margin_wh")]
+    for figure in (present, line):
+        assert [figure["estimate_kw"], figure["estimate_margin_kw"]] == expected and figure["wh"] == row["net_wh"]
+    scraped = re.findall(r'estimate(?:d_load|_margin)_kilowatts\{level="system".* (.*)', text)
+    assert list(map(float, scraped)) == expected
+    *floats, powered = master.convert_from_registers(twin[:6], master.DATATYPE.FLOAT32)
+    assert floats == pytest.approx(expected, rel=1e-6) and math.isnan(powered) and twin[6:] == [GOOD, 0]
+
+    room.feed(past, "--state=other")
+    until(room.is_ready)
+    text = requests.get(f"{room.url}/metrics", timeout=60).text
+    assert "estimated_load_kilowatts{" in text and "margin_kilowatts{" not in text
+
+
+def test_a_running_feed_follows_a_switch_and_keeps_its_areas_through_a_faulty_file(room, ticking):
+    committee, _ = ticking
+    file, now = room.folder / "areas.csv", f"{datetime.now(UTC):%FT%TZ}"
+    file.write_text(first := "district,area,from\nDistrict 001,A,\nDistrict 002,A,\nDistrict 003,B,\nDistrict 004,C,\n")
+    room.feed(committee, "--json", "--areas=areas.csv")
+
+    def newest():
+        return {it["name"]: it for line in room.lines("feed")[-1:] for it in json.loads(line)["figures"]}
+
+    until(newest)
+    file.write_text(second := f"{first}District 004,B,{now}\nDistrict 003,Later,2999-01-01T00:00Z\n")
+    until(lambda: newest()["District 004"]["parent"] == "B")
+    assert ("area", "Later") in room.points(committee, "--areas=areas.csv")
+    file.write_text(f"{second}District 004,C,tomorrow\n")
+    room.logged("last version holds: line 8")
+    count = len(room.lines("feed"))
+    figures = until(lambda: len(room.lines("feed")) > count and newest())
+    assert figures["B"]["wh"] == figures["District 003"]["wh"] + figures["District 004"]["wh"]
+    assert (figures["C"]["quality"], figures["C"]["kw"], "Later" in figures) == ("refused", None, False)
 
 
 def test_an_area_is_partial_beside_a_district_that_is_in_none(room, past):

@@ -216,7 +216,27 @@ def test_a_line_that_a_full_disk_has_cut_short_does_not_spoil_its_repeat(room, p
 def test_the_system_names_the_district_that_its_total_lacks(room, past):
     room.feed(past, "--json", "--first-interval=7")
     system = json.loads(until(lambda: room.lines("feed"))[0])["figures"][0]
-    assert (system["name"], system["quality"], system["missing"]) == ("all", "partial", ["District 001"])
+    assert (system["name"], system["quality"], system["missing"]) == ("all", "good", ["District 001"])
+
+
+def test_an_outage_makes_the_system_partial_and_only_a_series_of_its_own_assumes_power(room, past):
+    # The second district is dark from noon to two on every third day.
+    today = Client(past.file).totals(scope="system").interval[0] // 96
+    noon = 96 * ((today - 1) // 3 * 3) + 48
+    options = "--json", "--areas=areas.csv", "--assume-power-on", f"--first-interval={noon - 200}"
+    room.feed(past, *options)
+    lines = until(lambda: len(lines := room.lines("feed")) > 216 and lines)
+    figures = [{it["name"]: it for it in json.loads(line)["figures"]} for line in lines[192:216]]
+    before, during = figures[7:9]
+    names = "all", "Rest", "District 002"
+    assert [(before[it]["quality"], before[it]["if_powered_kw"]) for it in names] == [("good", None)] * 3
+    assert [during[it]["quality"] for it in names] == ["partial", "partial", "refused"]
+    assert during["all"]["missing"] == ["District 001", "District 002"] and during["all"]["dark_districts"] == 1
+    for name in names:
+        # Each made-up total is up to 10% off its curve, so two hours are held against those around them.
+        around = sum(it[name]["estimate_kw"] for it in figures[:8] + figures[16:]) / 2
+        assert sum(it[name]["if_powered_kw"] for it in figures[8:16]) == pytest.approx(around, rel=0.15)
+        assert (during[name]["estimate_kw"] or 0) <= 1.02 * (during[name]["kw"] or 0)
 
 
 @pytest.mark.parametrize("by_proxy", [False, True])

@@ -115,6 +115,17 @@ def test_a_hosted_page_adds_up_areas_as_python_does_and_names_what_one_lacks(pag
     expect(page.locator("#district-title")).to_contain_text("District 004")
 
 
+def test_a_hosted_page_shows_each_interval_with_the_areas_that_it_had(page, past, tmp_path):
+    file, client = tmp_path / "areas.csv", Client(past.file)
+    switch = next(client.follow(after=NOON - 1)).start_utc[0].isoformat()
+    rows = "".join(f"District 00{number},{region},\n" for number, region in enumerate("NNNS", 1))
+    file.write_text(f"district,region,from\n{rows}District 003,S,{switch}\n")
+    for interval, names in [(NOON - 1, ["District 004"]), (NOON, ["District 003", "District 004"])]:
+        open_hosted(page, past, file, f"interval={interval}&area=region S")
+        wh = sum(statements(past, interval)[name]["outcome"]["wh"] for name in names)
+        expect(page.locator(".area data")).to_have_attribute("value", str(wh))
+
+
 def test_one_of_34000_districts_is_found_and_only_a_few_are_drawn(page, tmp_path):
     with run_past(tmp_path, "--districts=34000", "--days=1") as (streets, _):
         # Making up a history of so many takes minutes.

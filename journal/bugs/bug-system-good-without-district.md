@@ -10,6 +10,6 @@
 
 **Test.** `test_the_system_names_the_district_that_its_total_lacks`, which fails without the fix.
 
-**Cost.** A master that accepts only quality 1 for the system must accept 3 where a district is too small.
+**Since then** a district that is too small ever to have a total [leaves the system `good`](../estimates-in-the-feed.md), and is still named. A dark one makes it `partial`.
 
 **Rerun.** A copy of the case that first showed it passes. It differs only in giving the ceremony `--no-anchor`, which is now needed.

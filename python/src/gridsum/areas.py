@@ -3,10 +3,12 @@
 import csv
 import io
 import re
+from collections import defaultdict
 from collections.abc import Iterator
-from itertools import chain
+from itertools import chain, groupby
 from os import PathLike
 from pathlib import Path
+from typing import NamedTuple
 from unicodedata import normalize
 from zoneinfo import ZoneInfo
 
@@ -14,7 +16,7 @@ import pandas as pd
 
 from .committee import Schedule
 from .errors import UnknownDistrict
-from .periods import Per, add_up
+from .periods import Per, add_up, to_ms
 
 _LEVELS = ("region", "area", "substation", "feeder")
 # Each area would name the same districts that are in none, so it names only so many.
@@ -30,22 +32,41 @@ _Area = tuple[str, str]
 """A level and a name."""
 
 
+_ALWAYS = -(2**63)
+
+
+class _Row(NamedTuple):
+    """It holds until its district's next. Its areas are the largest first, and with none the district leaves."""
+
+    from_ms: int
+    line: int
+    district: str
+    areas: tuple[_Area, ...]
+
+
 class Areas:
-    """A tree of areas, from CSV with the column `district`, and any of `feeder`, `substation`, `area` and `region`."""
+    """Areas over time. The CSV has `district`, any of `feeder`, `substation`, `area` and `region`, and maybe `from`."""
 
     def __init__(self, file: str | PathLike[str]) -> None:
         try:
-            members, parents = _read(Path(file).read_text(encoding="utf-8-sig"))
+            rows = _read(Path(file).read_text(encoding="utf-8-sig"))
+            _check(rows)
         except UnicodeError:
             raise ValueError(f'cannot use {file}: save it as "CSV UTF-8"') from None
         except (ValueError, csv.Error) as error:
             raise ValueError(f"cannot use {file}: {error}") from None
-        ordered = sorted(parents, key=lambda area: (_LEVELS.index(area[0]), area[1]))
+        ordered = sorted({area for row in rows for area in row.areas}, key=lambda it: (_LEVELS.index(it[0]), it[1]))
         numbers = {area: number for number, area in enumerate(ordered)}
+        until_ms: dict[str, int] = {}
+        members = []
+        for row in reversed(rows):
+            times = row.from_ms, until_ms.get(row.district, -_ALWAYS - 1)
+            until_ms[row.district] = row.from_ms
+            parents = [None, *(name for _, name in row.areas)]
+            members += [(row.district, numbers[it], up, *times) for it, up in zip(row.areas, parents, strict=False)]
         # Until the last step an area is known by its number, since two levels may share a name.
-        self._members = pd.DataFrame([(name, numbers[area]) for name, area in members], columns=["name", "number"])
-        rows = [(area[1], area[0], parent[1] if (parent := parents[area]) else None) for area in ordered]
-        self._areas = pd.DataFrame(rows, columns=["district", "level", "parent"], dtype="string")
+        self._members = pd.DataFrame(members, columns=["name", "number", "parent", "from_ms", "until_ms"])
+        self._areas = pd.DataFrame(ordered, columns=["level", "district"], dtype="string")
 
     def totals(self, districts: pd.DataFrame) -> pd.DataFrame:
         """Each area's row for each interval of a table from `Client.totals`."""
@@ -59,8 +80,10 @@ class Areas:
         partial = add_up(sums.assign(net_wh=sums.partial_wh, counted_meters=sums.summed), schedule, per, zone)
         table = add_up(sums, schedule, per, zone).assign(partial_wh=partial.partial_wh, coverage=partial.coverage)
         starts = pd.DatetimeIndex(table.start_utc.unique())
-        refused["start_utc"] = starts.take(starts.get_indexer(pd.Index(refused.start_utc), method="pad"))
-        return self._named(table, refused, "start_utc")
+        for each in (refused, sums):
+            each["start_utc"] = starts.take(starts.get_indexer(pd.Index(each.start_utc), method="pad"))
+        parents = sums[["start_utc", "district", "parent"]].drop_duplicates(["start_utc", "district"], keep="last")
+        return self._named(table.merge(parents, how="left", on=["start_utc", "district"]), refused, "start_utc")
 
     def _sums(self, districts: pd.DataFrame) -> tuple[pd.DataFrame, pd.DataFrame]:
         """The areas' rows, and a row for each district that one of them lacks.
@@ -68,11 +91,15 @@ class Areas:
         A district that is in no area may belong to any, so no area is whole in an interval that has one.
         """
         names = {name: normalize("NFC", name) for name in districts.district.dropna().unique()}
-        if names and (unknown := set(self._members["name"]) - set(names.values())):
-            raise UnknownDistrict(min(unknown), names)
         named = districts.dropna(subset="district").assign(name=lambda it: it.district.map(names).astype(str))
-        parts = named.merge(self._members, on="name")
-        unplaced = named[~named["name"].isin(self._members["name"]) & (named.enrolled_meters > 0)]
+        named = named.assign(start_ms=named.start_utc.dt.as_unit("ms").astype("int64"), row=range(len(named)))
+        members = self._members
+        members = members[(members.from_ms <= named.start_ms.max()) & (members.until_ms > named.start_ms.min())]
+        if names and (unknown := set(members["name"]) - set(names.values())):
+            raise UnknownDistrict(min(unknown), names)
+        parts = named.merge(members, on="name")
+        parts = parts[(parts.from_ms <= parts.start_ms) & (parts.start_ms < parts.until_ms)]
+        unplaced = named[~named["row"].isin(parts["row"]) & (named.enrolled_meters > 0)]
         unplaced = unplaced.sort_values("district").groupby("interval").head(_UNPLACED_NAMED_MAX)
         groups = parts.assign(summed=parts.counted_meters.where(parts.net_wh.notna(), 0)).groupby(
             ["interval", "start_utc", "end_utc", "number"]
@@ -82,7 +109,7 @@ class Areas:
         refusal = refusal.mask(refusal.isna() & is_short, "low_coverage")
         figures = pd.DataFrame({"net_wh": partial_wh.where(refusal.isna()), "refusal": refusal})
         sums = figures.join(groups[["counted_meters", "enrolled_meters", "summed"]].sum()).assign(partial_wh=partial_wh)
-        sums = sums.reset_index()
+        sums = sums.assign(parent=groups["parent"].first()).reset_index()
         lacking = [parts[parts.net_wh.isna()], unplaced.merge(sums[["interval", "number"]], on="interval")]
         return sums.rename(columns={"number": "district"}), pd.concat(lacking, ignore_index=True)
 
@@ -91,48 +118,69 @@ class Areas:
         missing = refused.groupby([time, "number"])["district"].agg("; ".join)
         missing = missing.reindex(pd.MultiIndex.from_frame(table[[time, "district"]])).reset_index(drop=True)
         areas = self._areas.iloc[table.district].reset_index(drop=True)
-        return table.drop(columns="summed", errors="ignore").assign(
-            district=areas.district, level=areas.level, parent=areas.parent, missing=missing.astype("string")
+        return table.drop(columns=["summed", "parent"], errors="ignore").assign(
+            district=areas.district,
+            level=areas.level,
+            parent=table.parent.astype("string"),
+            missing=missing.astype("string"),
         )
 
 
-def _read(text: str) -> tuple[list[tuple[str, _Area]], dict[_Area, _Area | None]]:
-    """Each district with each of its areas, and each area's parent."""
+def _read(text: str) -> list[_Row]:
+    """The rows, by time."""
     rows = _rows(text)
     _, header = next(rows, (1, []))
     header = [re.sub(r"[\W_]", "", cell).lower() for cell in header]
     levels = [level for level in _LEVELS if level in header]
-    if not levels or any(header.count(name) != 1 for name in ("district", *levels)):
+    if not levels or any(header.count(name) != 1 for name in ("district", *levels)) or header.count("from") > 1:
         raise ValueError("the first row must name `district`, and any of feeder, substation, area and region, once")
     width = max(at for at, cell in enumerate(header, start=1) if cell)
-    members: list[tuple[str, _Area]] = []
-    parents: dict[_Area, _Area | None] = {}
+    placed: dict[tuple[str, int], _Row] = {}
     spellings: dict[_Area, str] = {}
-    seen = set()
     for line, row in rows:
         if len(row) < width or any(row[width:]):
             raise ValueError(f"line {line}: the row has {len(row)} values, and the header {width}")
-        cells, parent = dict(zip(header, row, strict=False)), None
-        if (district := cells["district"]) in seen:
-            raise ValueError(f"line {line}: {district!r} has an area already")
-        seen.add(district)
-        for area in ((level, cells[level]) for level in levels if cells[level]):
-            level, name = area
+        cells = dict(zip(header, row, strict=False))
+        try:
+            from_ms = to_ms(cells["from"], None) if cells.get("from") else _ALWAYS
+        except ValueError:
+            how = "write `from` as in 2027-03-15T06:00+01:00, or leave it empty"
+            raise ValueError(f"line {line}: {cells['from']!r} is no time with an offset; {how}") from None
+        if (district := cells["district"], from_ms) in placed:
+            raise ValueError(f"line {line}: {district!r} has an area already; to switch it, give a later `from`")
+        areas = tuple((level, cells[level]) for level in levels if cells[level])
+        for level, name in areas:
             if name.lower() in _NO_VALUES:
                 raise ValueError(f"line {line}: {name!r} stands for no value; fill it in, or write the name out")
             if len(name.encode()) > _NAME_BYTES_MAX:
                 raise ValueError(f"line {line}: a name has at most {_NAME_BYTES_MAX} bytes")
             if (first := spellings.setdefault((level, "".join(name.lower().split())), name)) != name:
                 raise ValueError(f"line {line}: {name!r} and {first!r} differ only by case or spaces")
-            if parents.setdefault(area, parent) != parent:
-                raise ValueError(f"line {line}: {level} {name!r} is in another area above; give each its own name")
-            members.append((district, area))
-            parent = area
-        if not district or parent is None:
+        if not district or (not areas and from_ms == _ALWAYS):
             raise ValueError(f"line {line}: give a district and an area")
-    if not members:
+        placed[district, from_ms] = _Row(from_ms, line, district, areas)
+    if not any(row.areas for row in placed.values()):
         raise ValueError("it names no district")
-    return members, parents
+    return sorted(placed.values())
+
+
+def _check(rows: list[_Row]) -> None:
+    """An area has one parent at a time. Rows of one moment act together."""
+    placed: dict[str, tuple[_Area, ...]] = {}
+    members: dict[_Area, set[str]] = defaultdict(set)
+    parents: dict[_Area, _Area | None] = {}
+    for _, step in groupby(rows, lambda row: row.from_ms):
+        for row in (changes := list(step)):
+            for area in placed.pop(row.district, ()):
+                members[area].remove(row.district)
+        for row in changes:
+            placed[row.district] = row.areas
+            for area, parent in zip(row.areas, (None, *row.areas), strict=False):
+                if members[area] and parents[area] != parent:
+                    how = "give each its own name, or to switch it, give all its districts a row with the same `from`"
+                    raise ValueError(f"line {row.line}: {area[0]} {area[1]!r} is in another area above; {how}")
+                parents[area] = parent
+                members[area].add(row.district)
 
 
 def _rows(text: str) -> Iterator[tuple[int, list[str]]]:

@@ -28,7 +28,10 @@ def with_industry(roster: Roster, later: Iterable[Amendment]) -> set[str]:
 def with_estimates(table: pd.DataFrame, homes_only: "bool | pd.Series[bool]") -> pd.DataFrame:
     """Adds `estimate_wh` and `estimate_margin_wh`. A system's row needs the rows of all its districts."""
     counted, enrolled = table.counted_meters, table.enrolled_meters
-    missing, is_low, is_system = enrolled - counted, 100 * counted < _LOW_PERCENT * enrolled, table.district.isna()
+    missing, is_system = enrolled - counted, table.district.isna()
+    # A district that is too small is in no total, but its meters are heard, and that is no outage.
+    heard = counted.where(~is_system, 0).groupby(table.interval).transform("sum").where(is_system, 0)
+    is_low = 100 * counted.clip(lower=heard) < _LOW_PERCENT * enrolled
     has_total = table.net_wh.notna()
     # A refused district is taken at the system's mean.
     mean = table.net_wh.astype("float64") / counted

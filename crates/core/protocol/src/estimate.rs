@@ -3,6 +3,7 @@
 //! An estimate is arithmetic on signed figures, which anyone could do, so it tells nothing new about a home.
 //! Nobody signs it, and it must never be shown in the place of a total.
 
+use crate::cover::Count;
 use crate::outage::is_low;
 use crate::totals::Statement;
 
@@ -50,22 +51,27 @@ impl Estimate {
         parts: impl IntoIterator<Item = &'a Statement>,
         classes: Classes,
     ) -> Option<Self> {
-        let (wh, mean) = (total.wh()?, mean(total).filter(|&mean| !is_withheld(total, mean))?);
+        let (wh, mean, mut heard) = (total.wh()?, mean(total)?, 0u64);
         let by_chance = (MARGIN_FACTOR * mean.abs()).max(MARGIN_MIN_WH)
             * (missing(total) * total.enrolled as f64 / total.counted as f64).sqrt();
         // Districts differ, so each that has a total is scaled by its own mean. Only whole Wh are added up, which
         // makes the result the same in any order and any language.
         let (mut added, mut margin, mut rest) = (0.0, by_chance.ceil(), missing(total));
         for part in parts {
+            heard = heard.saturating_add(part.counted);
             let own_mean = self::mean(part);
             let part_added = own_mean.unwrap_or(mean) * missing(part);
             if own_mean.is_some() {
                 (added, rest) = (added + (part_added + 0.5).floor(), rest - missing(part));
             }
             // One district's outage or industry is too small to be the system's, but all that it adds may be wrong.
-            if is_withheld(part, own_mean.unwrap_or(mean)) {
+            if is_withheld(part, part.counted, own_mean.unwrap_or(mean)) {
                 margin += part_added.abs().ceil();
             }
+        }
+        // A district that is too small is in no total, but its meters are heard, and that is no outage.
+        if is_withheld(total, heard.max(total.counted), mean) {
+            return None;
         }
         added += (mean * rest + 0.5).floor();
         let margin_wh = (classes == Classes::HomesOnly || missing(total) == 0.0).then_some(margin as i64);
@@ -73,8 +79,8 @@ impl Estimate {
     }
 }
 
-fn is_withheld(total: &Statement, mean: f64) -> bool {
-    is_low(total.count()) || (missing(total) > 0.0 && mean.abs() > MEAN_MAX_WH)
+fn is_withheld(total: &Statement, counted: u64, mean: f64) -> bool {
+    is_low(Count { counted, ..total.count() }) || (missing(total) > 0.0 && mean.abs() > MEAN_MAX_WH)
 }
 
 fn mean(total: &Statement) -> Option<f64> {
@@ -88,7 +94,6 @@ fn missing(total: &Statement) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cover::Count;
     use crate::totals::{Outcome, Refusal};
     use alloc::vec::Vec;
 
@@ -133,6 +138,14 @@ mod tests {
         for total in [total(80_000, 80, 90), total(99 * 4_097, 99, 100), refused, total(0, 0, 0)] {
             assert_eq!(estimate(&total, &[]), None);
         }
+    }
+
+    #[test]
+    fn a_hamlet_that_is_heard_does_not_take_the_systems_estimate_away() {
+        let (system, refused) = (total(33_000, 330, 390), Outcome::Refused { reason: Refusal::TooFewMeters });
+        let with =
+            |counted| [total(33_000, 330, 350), Statement { outcome: refused, ..total(0, counted, 40) }];
+        assert_eq!([38, 0].map(|it| estimate(&system, &with(it)).map(|it| it.0)), [Some(39_000), None]);
     }
 
     #[test]

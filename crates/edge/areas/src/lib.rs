@@ -1,11 +1,15 @@
 //! The areas above the districts: feeders, substations and regions.
 //!
 //! A [`Tree`] only adds up totals that are published, so it opens no sum and shows nothing new. [`districting`] makes
-//! the districts and their tree from the network's own.
+//! the districts and their tree from the network's own, and a [`Filler`] gives a dark district a figure from the others.
 
 pub mod districting;
+mod file;
+mod fill;
 mod sum;
 mod tree;
 
+pub use file::{Areas, Placing};
+pub use fill::Filler;
 pub use sum::Sum;
 pub use tree::{Area, Level, Tree};

@@ -1,12 +1,10 @@
-//! The file that says which districts each area has. The Python client reads the same file by the same rules.
+//! Which districts each area has at one time.
 
-use anyhow::ensure;
-use gridsum_sheet::{Sheet, composed, is_no_value};
+use crate::Placing;
+use gridsum_sheet::{composed, is_no_value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt;
-use std::fs::File;
-use std::io::Read;
 
 /// It keeps a name within what a topic or a label may hold.
 pub(crate) const NAME_BYTES_MAX: usize = 256;
@@ -26,7 +24,7 @@ pub enum Level {
 
 impl Level {
     /// Those that a file may have as columns.
-    const OF_AREAS: [Self; 4] = [Self::Region, Self::Area, Self::Substation, Self::Feeder];
+    pub(crate) const OF_AREAS: [Self; 4] = [Self::Region, Self::Area, Self::Substation, Self::Feeder];
 
     /// Its word in headings, topics and labels.
     pub fn name(self) -> &'static str {
@@ -48,7 +46,7 @@ impl fmt::Display for Level {
 }
 
 /// Some districts. Names are [`composed`].
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct Area {
     /// With its name, this tells it from all others.
     pub level: Level,
@@ -56,7 +54,7 @@ pub struct Area {
     pub name: String,
     /// The next larger area that it is in.
     pub parent: Option<(Level, String)>,
-    /// All that are below it.
+    /// All that are below it. There are none once all have been switched away.
     pub districts: BTreeSet<String>,
 }
 
@@ -69,58 +67,6 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// Reads a file, as the parser of an option.
-    pub fn open(path: &str) -> Result<Self, String> {
-        File::open(path).map_err(Into::into).and_then(Self::read).map_err(|error| format!("{error:#}"))
-    }
-
-    /// Reads CSV with the column `district`, and one for each level. A bad row is an error, since its areas would be short.
-    pub fn read(csv: impl Read) -> anyhow::Result<Self> {
-        let mut sheet = Sheet::new(csv)?;
-        let (header, [district]) = sheet.header(["district"])?;
-        let mut columns = Vec::new();
-        for level in Level::OF_AREAS {
-            columns.extend(header.column(level.name())?.map(|column| (level, column)));
-        }
-        ensure!(
-            !columns.is_empty(),
-            header.error("name a column `feeder`, `substation`, `area` or `region`")
-        );
-
-        let (mut areas, mut parents, mut spellings) =
-            (BTreeMap::new(), BTreeMap::new(), Spellings::default());
-        for row in sheet {
-            let row = row?.under(&header)?;
-            let district = composed(&row.cells[district]).into_owned();
-            ensure!(!parents.contains_key(&district), row.error(format!("{district:?} has an area already")));
-            let mut parent = None;
-            for &(level, column) in columns.iter().filter(|(_, column)| !row.cells[*column].is_empty()) {
-                let name = composed(&row.cells[column]).into_owned();
-                spellings.check(level, &name).map_err(|why| row.error(why))?;
-                let area = areas.entry((level, name.clone())).or_insert_with(|| Area {
-                    level,
-                    name: name.clone(),
-                    parent: parent.clone(),
-                    districts: BTreeSet::new(),
-                });
-                ensure!(
-                    area.parent == parent,
-                    row.error(format!(
-                        "{level} {name:?} is in {} here, and in {} above; if these are two, give each its own name",
-                        describe(&parent),
-                        describe(&area.parent)
-                    ))
-                );
-                area.districts.insert(district.clone());
-                parent = Some((level, name));
-            }
-            let parent = parent.filter(|_| !district.is_empty());
-            parents.insert(district, parent.ok_or_else(|| row.error("give a district and an area"))?.1);
-        }
-        ensure!(!areas.is_empty(), "it names no district");
-        Ok(Self { areas: areas.into_values().collect(), parents })
-    }
-
     /// The largest level first, and each level by name.
     pub fn areas(&self) -> &[Area] {
         &self.areas
@@ -137,8 +83,52 @@ impl Tree {
     }
 }
 
-fn describe(area: &Option<(Level, String)>) -> String {
-    area.as_ref().map_or("no larger area".into(), |(level, name)| format!("{level} {name:?}"))
+/// A tree that rows are being applied to.
+#[derive(Default)]
+pub(crate) struct Growing<'a> {
+    areas: BTreeMap<&'a (Level, String), Area>,
+    placed: BTreeMap<&'a str, &'a [(Level, String)]>,
+}
+
+impl<'a> Growing<'a> {
+    pub fn remove(&mut self, district: &str) {
+        for key in self.placed.remove(district).unwrap_or_default() {
+            self.areas.entry(key).and_modify(|area| _ = area.districts.remove(district));
+        }
+    }
+
+    pub fn add(&mut self, row: &'a Placing) -> Result<(), String> {
+        let mut parent = None::<&(Level, String)>;
+        for key @ (level, name) in &row.areas {
+            let new = || Area { level: *level, name: name.clone(), parent: None, districts: BTreeSet::new() };
+            let area = self.areas.entry(key).or_insert_with(new);
+            match area.districts.first() {
+                None => area.parent = parent.cloned(),
+                Some(other) if area.parent.as_ref() != parent => {
+                    let (here, there) = (describe(parent), describe(area.parent.as_ref()));
+                    return Err(format!(
+                        "{level} {name:?} is in {here} here, and in {there} for {other:?}; if these are two, give each \
+                         its own name, and to switch it, give all its districts a row with the same `from`"
+                    ));
+                }
+                Some(_) => {}
+            }
+            area.districts.insert(row.district.clone());
+            parent = Some(key);
+        }
+        self.placed.insert(&row.district, &row.areas);
+        Ok(())
+    }
+
+    pub fn finish(self) -> Tree {
+        let parents =
+            self.placed.into_iter().filter_map(|(name, areas)| Some((name.into(), areas.last()?.1.clone())));
+        Tree { areas: self.areas.into_values().collect(), parents: parents.collect() }
+    }
+}
+
+fn describe(area: Option<&(Level, String)>) -> String {
+    area.map_or("no larger area".into(), |(level, name)| format!("{level} {name:?}"))
 }
 
 /// Catches one name that is written in two ways, and a word that stands for no name. Either would make an area short.

@@ -2,7 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 use gridsum_areas::districting::{Network, Plan, Report, Sizes};
-use gridsum_areas::{Level, Tree};
+use gridsum_areas::{Areas, Level};
 use gridsum_protocol::cover::Count;
 use gridsum_protocol::totals::{Outcome, Refusal, Statement};
 use gridsum_sheet::Sheet;
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[test]
 fn an_area_with_a_refused_district_gives_the_sum_of_the_rest_and_names_it() {
     let file = "\u{feff}District;Substation;Region;Remark\r\nA;North;North;\r\nB;North;North;new\r\nC;;North;\r\nD;South;;\r\n";
-    let tree = Tree::read(file.as_bytes()).unwrap();
+    let tree = Areas::read(file.as_bytes()).unwrap().last();
     let total = |name, wh: Option<i64>, counted| {
         let refused = Outcome::Refused { reason: Refusal::TooFewMeters };
         let outcome = wh.map_or(refused, |wh| Outcome::Published { wh, blinding: [0; 32] });
@@ -40,7 +40,7 @@ fn a_file_that_is_no_tree_is_refused_with_its_line() {
         ("A,,", "line 2: give a district and an area"),
         ("", "it names no district"),
     ] {
-        let error = Tree::read(format!("district,feeder,substation\n{rows}").as_bytes()).unwrap_err();
+        let error = Areas::read(format!("district,feeder,substation\n{rows}").as_bytes()).unwrap_err();
         assert!(error.to_string().contains(why), "{error}");
     }
 }
@@ -96,7 +96,7 @@ fn sets<K: Ord>(pairs: impl Iterator<Item = (K, u64)>) -> BTreeSet<BTreeSet<u64>
 impl Written {
     /// The meters that each area of a level adds up.
     fn areas(&self, level: Level) -> BTreeSet<BTreeSet<u64>> {
-        let tree = Tree::read(&self.tree[..]).unwrap();
+        let tree = Areas::read(&self.tree[..]).unwrap().last();
         let area = |name| tree.areas().iter().position(|it| it.level == level && it.districts.contains(name));
         sets(self.districts.iter().map(|(&meter, name)| (area(name).unwrap(), meter)))
     }

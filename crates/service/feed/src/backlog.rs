@@ -96,7 +96,7 @@ impl Backlog {
                 self.feed.newest.changed().await?;
                 continue;
             };
-            match self.feed.fetch(interval, Duration::ZERO).await {
+            match self.feed.fetch(interval).await {
                 Ok(snapshot) => {
                     if let Some(behind @ 1..) = newest.map(|newest| newest.saturating_sub(interval)) {
                         tracing::info!(interval, behind, "catching up");

@@ -5,13 +5,16 @@
 //! have every interval also has a [`Backlog`], which outlasts a restart.
 
 mod backlog;
+mod context;
 mod figure;
 mod follower;
 pub mod lines;
 pub mod modbus;
 pub mod mqtt;
+mod past;
 pub mod prometheus;
 
 pub use backlog::Backlog;
-pub use figure::Snapshot;
+pub use context::Options;
+use figure::Snapshot;
 pub use follower::Feed;

@@ -1,8 +1,7 @@
 //! `/metrics` and `/readyz`.
 //!
 //! A figure that is stale or refused has no series of power, so a graph shows a gap. A partial one has a series of
-//! another name, so no query takes it for the whole by mistake. The system keeps its series if it lacks only districts that are
-//! always too small, since it would never have one.
+//! another name, so no query takes it for the whole by mistake. So has each figure that nobody has signed.
 
 use crate::figure::{Figure, Quality};
 use crate::{Feed, Snapshot};
@@ -10,6 +9,7 @@ use axum::Router;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
+use gridsum_areas::Level;
 use gridsum_client::now_ms;
 use std::fmt::{self, Write};
 use tokio::sync::watch;
@@ -44,12 +44,42 @@ pub fn router(feed: Feed, broker: Option<watch::Receiver<bool>>) -> Router {
 type Value = fn(&Figure) -> Option<f64>;
 
 /// Each has its name, its help, its value, and that while it is stale.
-const FAMILIES: [(&str, &str, Value, Option<f64>); 4] = [
+const FAMILIES: [(&str, &str, Value, Option<f64>); 9] = [
     ("load_kilowatts", "Mean net power, negative for export.", |it| it.kw.filter(|_| !is_partial(it)), None),
     (
         "partial_load_kilowatts",
         "The same for an area or the system, if it lacks a district.",
         |it| it.kw.filter(|_| is_partial(it)),
+        None,
+    ),
+    (
+        "estimated_load_kilowatts",
+        "An unsigned estimate that adds the silent meters, as typical homes.",
+        |it| it.unsigned.estimate_kw.filter(|_| !is_partial(it)),
+        None,
+    ),
+    (
+        "estimated_partial_load_kilowatts",
+        "The same for a partial load. It adds no dark district.",
+        |it| it.unsigned.estimate_kw.filter(|_| is_partial(it)),
+        None,
+    ),
+    (
+        "estimate_margin_kilowatts",
+        "The truth is within this of the estimate 9 times in 10.",
+        |it| it.unsigned.estimate_margin_kw,
+        None,
+    ),
+    (
+        "if_powered_load_kilowatts",
+        "The load if the power is on in dark districts, which may be in a blackout. Never good.",
+        |it| it.unsigned.if_powered_kw,
+        None,
+    ),
+    (
+        "dark_districts",
+        "How many districts an area or the system lacks for want of readings.",
+        |it| (it.level != Level::District).then_some(it.dark_districts as f64),
         None,
     ),
     (
@@ -67,7 +97,7 @@ const FAMILIES: [(&str, &str, Value, Option<f64>); 4] = [
 ];
 
 fn is_partial(figure: &Figure) -> bool {
-    figure.quality == Quality::Partial && !figure.is_as_whole_as_ever
+    figure.quality == Quality::Partial
 }
 
 fn write(

@@ -26,7 +26,7 @@ pub struct Config {
     pub committee: Option<CommitteeFile>,
     /// Whether the host is the demo, which has controls and knows the true sums.
     pub demo: bool,
-    /// The areas of a tree, each with its level, name, parent and districts.
+    /// The rows of a file of areas, by time, each with its `district`, its `areas` and its `from`.
     pub areas: Option<serde_json::Value>,
 }
 

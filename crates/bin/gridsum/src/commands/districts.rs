@@ -1,10 +1,13 @@
 //! `gridsum districts`.
 
 use anyhow::Context;
-use gridsum_areas::Tree;
+use gridsum_areas::Areas;
 use gridsum_areas::districting::{Network, Plan, Report, Sizes};
 use gridsum_files::Draft;
 use gridsum_protocol::cover::METERS_MIN;
+use gridsum_protocol::period::Moment;
+use gridsum_protocol::row::utc;
+use jiff::Timestamp;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -16,15 +19,18 @@ const NAMES_MAX: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The network's export: CSV with the columns meter, transformer, feeder, substation, and perhaps region and status
+    /// The network's export: CSV with the columns meter, transformer, feeder, substation, and perhaps section, region and status
     #[arg(value_name = "FILE")]
     export: PathBuf,
-    /// The folder for districts.csv, areas.csv and joined.csv. Feeders keep their names from the areas.csv that is there, or else beside --roster
+    /// The folder for districts.csv, areas.csv and joined.csv. It goes on from the areas.csv that is there, or else beside --roster
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     #[command(flatten)]
     start: Start,
-    /// Move meters that are now on another feeder, and merge districts that have become too small. Operators must approve each move
+    /// When the network became as the export has it, as in 2027-03-15T06:00+01:00. Earlier intervals keep their areas [default: now]
+    #[arg(long, value_name = "WHEN", conflicts_with = "first", value_parser = parse_time)]
+    from: Option<Timestamp>,
+    /// Move meters that are on another feeder or section than their district, and merge districts that have become too small. Operators must approve each move
     #[arg(long, conflicts_with = "first")]
     allow_moves: bool,
     /// The committee's minimum of meters in a total
@@ -56,25 +62,46 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         read(roster, |file, progress| network.read_roster(file, progress))?;
     }
     let sizes = Sizes { meters_min: args.meters_min, missing_percent: args.missing_percent };
-    let plan = Plan::new(&network, sizes, args.allow_moves)?.after(last_tree(&args)?);
-    write(&plan, &args.out).with_context(|| format!("cannot write to {}", args.out.display()))?;
+    let mut plan = Plan::new(&network, sizes, args.allow_moves)?;
+    let (earlier, from) = (
+        last_areas(&args)?.filter(|it| plan.follows(it)),
+        args.from.unwrap_or(utc(gridsum_client::now_ms() / 1000 * 1000)),
+    );
+    anyhow::ensure!(
+        earlier.is_some() || args.from.is_none(),
+        "--from needs the last areas.csv; put it in --out"
+    );
+    let is_dated = earlier.is_some();
+    if let Some(areas) = earlier {
+        plan = plan.after(areas, from)?;
+    }
+    let rows = write(&plan, &args.out).with_context(|| format!("cannot write to {}", args.out.display()))?;
     let report = plan.report();
     if args.json {
         anstream::println!("{}", serde_json::to_string(&report)?);
     } else {
         tell(&report, &args.out);
+        if is_dated && rows > 0 {
+            anstream::println!(
+                "{rows} districts have other areas from {from} on. Earlier intervals keep theirs."
+            );
+        }
     }
     warn(&report);
     Ok(ExitCode::SUCCESS)
 }
 
-fn last_tree(args: &Args) -> anyhow::Result<Tree> {
-    let Some(roster) = &args.start.roster else { return Ok(Tree::default()) };
+fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+    match text.parse() {
+        Ok(Moment::Exact(time)) => Ok(time),
+        _ => Err("expected a time with its offset, like 2027-03-15T06:00+01:00"),
+    }
+}
+
+fn last_areas(args: &Args) -> anyhow::Result<Option<Areas>> {
+    let Some(roster) = &args.start.roster else { return Ok(None) };
     let places = [args.out.join("areas.csv"), roster.with_file_name("areas.csv")];
-    places
-        .iter()
-        .find(|it| it.exists())
-        .map_or(Ok(Tree::default()), |path| read(path, |file, _| Tree::read(file)))
+    places.iter().find(|it| it.exists()).map(|path| read(path, |file, _| Areas::read(file))).transpose()
 }
 
 fn read<T>(path: &Path, parse: impl FnOnce(File, &dyn Fn(usize)) -> anyhow::Result<T>) -> anyhow::Result<T> {
@@ -87,16 +114,17 @@ fn read<T>(path: &Path, parse: impl FnOnce(File, &dyn Fn(usize)) -> anyhow::Resu
     parsed.with_context(|| format!("cannot use {}", path.display()))
 }
 
-/// None takes its name until all are written, so a full disk leaves the earlier three.
-fn write(plan: &Plan<'_>, folder: &Path) -> anyhow::Result<()> {
+/// None takes its name until all are written, so a full disk leaves the earlier three. Returns the tree's new rows.
+fn write(plan: &Plan<'_>, folder: &Path) -> anyhow::Result<usize> {
     gridsum_files::create_folder(folder, 0o777)?;
     let draft = |name| Draft::new(&folder.join(name), 0o666);
     let (mut roster, mut tree, mut joins) =
         (draft("districts.csv")?, draft("areas.csv")?, draft("joined.csv")?);
     plan.write_roster(&mut roster)?;
-    plan.write_tree(&mut tree)?;
+    let rows = plan.write_tree(&mut tree)?;
     plan.write_joins(&mut joins)?;
-    Ok([roster, tree, joins].into_iter().try_for_each(Draft::replace)?)
+    [roster, tree, joins].into_iter().try_for_each(Draft::replace)?;
+    Ok(rows)
 }
 
 fn tell(report: &Report, folder: &Path) {
@@ -136,6 +164,13 @@ fn warn(report: &Report) {
             ),
         ),
         (
+            report.tied_sections.len(),
+            &*format!(
+                "section(s) share a district with another, and cannot be switched alone: {}. If both are large enough, --allow-moves cuts it",
+                some(&report.tied_sections)
+            ),
+        ),
+        (
             report.misplaced_meters,
             "meter(s) are on another feeder than their district, as joined.csv shows; --allow-moves moves them",
         ),
@@ -157,7 +192,9 @@ fn warn(report: &Report) {
         ),
         (
             report.lost_feeders.len(),
-            &*format!("feeder(s) of the last areas.csv are gone or joined, so their points go stale: {lost}"),
+            &*format!(
+                "feeder(s) of the last areas.csv are gone or joined, so their points have no figure: {lost}"
+            ),
         ),
     ];
     for (count, text) in warnings.into_iter().filter(|(count, _)| *count > 0) {

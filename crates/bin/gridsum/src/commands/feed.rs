@@ -2,13 +2,13 @@
 
 use crate::remote::{self, Connection};
 use anyhow::{Context, bail, ensure};
-use gridsum_areas::Tree;
+use gridsum_areas::Areas;
 use gridsum_cli::{Log, read_ca};
 use gridsum_client::access::Access;
 use gridsum_client::reader::{Reader, Which};
 use gridsum_feed::modbus::{self, Points};
 use gridsum_feed::mqtt::Broker;
-use gridsum_feed::{Backlog, Feed, Snapshot, lines, prometheus};
+use gridsum_feed::{Backlog, Feed, Options, lines, prometheus};
 use gridsum_files::Draft;
 use gridsum_http::{Server, Settings};
 use gridsum_protocol::Interval;
@@ -28,9 +28,17 @@ use url::Url;
 pub struct Args {
     #[command(flatten)]
     connection: Connection,
-    /// Give these areas too. FILE is CSV with the column district, and any of feeder, substation, area and region
-    #[arg(long, value_name = "FILE", env = "GRIDSUM_AREAS", value_parser = Tree::open)]
-    areas: Option<Tree>,
+    /// Give these areas too. FILE is CSV with the column district, any of feeder, substation, area and region, and perhaps from. It is read again when it changes
+    #[arg(long, value_name = "FILE", env = "GRIDSUM_AREAS")]
+    areas: Option<PathBuf>,
+    /// Give each estimate its margin, unless the roster has an industrial meter there. It downloads the roster at each start
+    #[arg(long, env = "GRIDSUM_HOMES_ONLY")]
+    homes_only: bool,
+    // It keeps a figure on the screen while a backhaul is down. It is off since that figure hides a blackout, and each start
+    // downloads a week of totals. Turn it on where blackouts are seen by other means: journal/dark-districts.md.
+    /// Give what is not good a further figure, which takes dark districts to have power. It downloads a week of totals at each start
+    #[arg(long, env = "GRIDSUM_ASSUME_POWER_ON")]
+    assume_power_on: bool,
     /// Where /metrics and /readyz are served, without TLS or tokens
     #[arg(long, value_name = "ADDRESS", env = "GRIDSUM_LISTEN", default_value = "127.0.0.1:7790")]
     listen: SocketAddr,
@@ -82,21 +90,27 @@ struct Modbus {
     write_points: bool,
 }
 
-pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
-    let (reader, tree) = (args.connection.reader()?, args.areas.take().unwrap_or_default());
-    let runtime = tokio::runtime::Runtime::new()?;
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let (reader, runtime) = (args.connection.reader()?, tokio::runtime::Runtime::new()?);
     if let Some(path) = args.modbus.points.as_ref().filter(|_| args.modbus.write_points) {
-        return runtime.block_on(write_points(reader, &tree, path));
+        let areas = args
+            .areas
+            .map(|path| Areas::read(File::open(path)?))
+            .transpose()
+            .context("cannot use --areas")?;
+        return runtime.block_on(write_points(reader, &areas.unwrap_or_default(), path));
     }
     args.log.start()?;
-    let served = runtime.block_on(serve(args, reader, tree));
+    let served = runtime.block_on(serve(args, reader));
     // A write to a pipe that nobody reads would never end.
     runtime.shutdown_background();
     served.map(|()| ExitCode::SUCCESS)
 }
 
-async fn serve(args: Args, reader: Reader, tree: Tree) -> anyhow::Result<()> {
-    let ((feed, follower), mut tasks, mut broker_is_up) = (Feed::new(reader, tree), JoinSet::new(), None);
+async fn serve(args: Args, reader: Reader) -> anyhow::Result<()> {
+    let options =
+        Options { areas: args.areas, homes_only: args.homes_only, assume_power_on: args.assume_power_on };
+    let ((feed, follower), mut tasks, mut broker_is_up) = (Feed::new(reader, options)?, JoinSet::new(), None);
     let backlog = |output| Backlog::open(&feed, &args.state, output, args.first_interval);
     let broker = args.mqtt.broker()?;
     if let Some(broker) = broker.clone() {
@@ -168,7 +182,7 @@ impl Mqtt {
     }
 }
 
-async fn write_points(mut reader: Reader, tree: &Tree, path: &Path) -> anyhow::Result<ExitCode> {
+async fn write_points(mut reader: Reader, areas: &Areas, path: &Path) -> anyhow::Result<ExitCode> {
     let publication = remote::wait_for(&mut reader, Which::Latest, Duration::ZERO).await;
     let publication = publication.context("cannot get the latest totals, which name the districts")?;
     let write = || {
@@ -176,7 +190,7 @@ async fn write_points(mut reader: Reader, tree: &Tree, path: &Path) -> anyhow::R
             Err(error) if error.kind() == ErrorKind::NotFound => Points::default(),
             file => Points::read(file?)?,
         };
-        let added = points.extend(&Snapshot::new(&reader, tree, &publication))?;
+        let added = points.extend(&publication, areas)?;
         let mut draft = Draft::new(path, 0o666)?;
         points.write(&mut draft)?;
         anyhow::Ok(draft.replace().map(|()| added)?)

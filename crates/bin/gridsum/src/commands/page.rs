@@ -1,7 +1,7 @@
 //! `gridsum page`.
 
 use anyhow::Context;
-use gridsum_areas::Tree;
+use gridsum_areas::Areas;
 use gridsum_cli::Trust;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -13,14 +13,14 @@ pub struct Args {
     /// The folder to write
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// Show these areas too. FILE is CSV with the column district, and any of feeder, substation, area and region
-    #[arg(long, value_name = "FILE", value_parser = Tree::open)]
-    areas: Option<Tree>,
+    /// Show these areas too. FILE is CSV with the column district, any of feeder, substation, area and region, and perhaps from
+    #[arg(long, value_name = "FILE", value_parser = Areas::open)]
+    areas: Option<Areas>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let committee = args.trust.committee()?;
-    let areas = args.areas.map(|tree| serde_json::to_value(tree.areas())).transpose()?;
+    let areas = args.areas.map(|areas| serde_json::to_value(areas.rows())).transpose()?;
     gridsum_page::write(
         &gridsum_page::Config { areas, ..gridsum_page::Config::pinned(&committee) },
         &args.out,

@@ -412,6 +412,9 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
             .map(Json)
             .ok_or(StatusCode::BAD_REQUEST)
     };
+    let system = async |served: Shared| {
+        Json(served.read().unwrap().publications.last().and_then(|it| it.total(it.districts().len())))
+    };
     let calendar = async |served: Shared, RawQuery(query): RawQuery| {
         let (from, served) = (query.unwrap().replace("from=", "").parse().unwrap(), served.read().unwrap());
         let next = served.calendars.iter().filter(|it| it.calendar.period().end > from);
@@ -454,6 +457,7 @@ fn operators(served: Arc<RwLock<Served>>) -> Router {
         .route("/{operator}/v1/rosters/{digest}", get(roster))
         .route("/{operator}/v1/intervals/{interval}", get(totals))
         .route("/{operator}/v1/intervals/latest", get(latest))
+        .route("/{operator}/v1/intervals/latest/total", get(system))
         .route("/{operator}/v1/calendars", get(calendar))
         .fallback(async || DENIAL)
         .with_state(served)

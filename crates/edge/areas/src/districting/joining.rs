@@ -1,6 +1,7 @@
 //! Gives each meter its district.
 
 use super::names::{Names, joined};
+use super::network::Branch;
 use super::placing::{Joining, Places};
 use super::{Network, Sizes};
 use gridsum_protocol::roster::DISTRICT_NAME_MAX;
@@ -27,7 +28,7 @@ impl Group {
 pub(super) fn assign(network: &Network, sizes: Sizes, may_move: bool) -> (Vec<String>, Vec<usize>) {
     let enrolled = network.meters.iter().filter_map(|meter| Some((meter.enrolled?, meter.transformer)));
     let joining = if may_move { Joining::Needed } else { Joining::AsTheyAre };
-    let before = Places::new(network, sizes, joining, enrolled);
+    let before = Places::new(network, sizes, (Branch::Section, joining), enrolled);
     let stays = |district, transformer| !(may_move && before.is_misplaced(district, transformer));
 
     let (mut names, mut taken) =
@@ -49,7 +50,7 @@ pub(super) fn assign(network: &Network, sizes: Sizes, may_move: bool) -> (Vec<St
     (names, districts.collect())
 }
 
-/// What cannot be split, for each feeder: the roster's districts, and then each transformer that is in none.
+/// What cannot be split, for each section: the roster's districts, and then each transformer that is in none.
 /// A transformer's new meters go where most of its enrolled ones are.
 fn pieces(network: &Network, before: &Places, stays: impl Fn(usize, usize) -> bool) -> Vec<Vec<Group>> {
     let (mut free, mut owners) = (vec![0; before.order.len()], vec![None; before.order.len()]);
@@ -79,7 +80,7 @@ fn pieces(network: &Network, before: &Places, stays: impl Fn(usize, usize) -> bo
     pieces
 }
 
-/// Joins on each feeder, and then in each substation what its feeders could not place.
+/// Joins in each section, then on each feeder what its sections could not place, and then likewise in each substation.
 fn join(
     network: &Network,
     sizes: Sizes,
@@ -111,13 +112,20 @@ fn join(
         }
         None
     };
-    let substation = |&transformer: &usize| network.feeders.parents[before.feeder_of[transformer]];
+    let feeder = |&transformer: &usize| network.sections.parents[network.transformers.parents[transformer]];
+    let substation = |transformer: &usize| network.feeders.parents[feeder(transformer)];
     let mut all = Vec::new();
     for transformers in before.order.chunk_by(|one, other| substation(one) == substation(other)) {
         let (mut districts, mut small_feeders) = (Vec::new(), Vec::new());
-        for &transformer in transformers {
-            let mut of_feeder = Vec::new();
-            small_feeders.extend(pack(take(&mut pieces[before.feeder_of[transformer]]), &mut of_feeder));
+        for transformers in transformers.chunk_by(|one, other| feeder(one) == feeder(other)) {
+            let (mut of_feeder, mut small_sections) = (Vec::new(), Vec::new());
+            for &transformer in transformers {
+                let mut of_section = Vec::new();
+                small_sections
+                    .extend(pack(take(&mut pieces[before.feeder_of[transformer]]), &mut of_section));
+                of_feeder.extend(of_section);
+            }
+            small_feeders.extend(pack(small_sections, &mut of_feeder));
             districts.extend(of_feeder);
         }
         all.extend(pack(small_feeders, &mut districts));

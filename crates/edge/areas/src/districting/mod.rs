@@ -1,7 +1,8 @@
 //! Districts from the network's own tree.
 //!
 //! Most transformers feed too few homes for a total. So small ones are joined on their feeder, and small feeders in
-//! their substation. Nothing is joined across substations, so each of those is an exact sum of districts.
+//! their substation. Nothing is joined across substations, so each of those is an exact sum of districts. If the export
+//! names the sections between switches, districts keep within those, so that switching one moves no meter.
 //!
 //! A meter that is enrolled stays in its district, unless moves are asked for. Drawing districts afresh each month
 //! would shift a few homes at each border, and the step in two totals would show what those few use.
@@ -15,11 +16,15 @@ mod report;
 pub use network::Network;
 pub use report::Report;
 
-use crate::Tree;
+use crate::file::grow;
+use crate::{Areas, Level, Tree};
 use anyhow::ensure;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::DISTRICTS_MAX;
+use jiff::Timestamp;
+use network::Branch;
 use placing::{Joining, Places};
+use std::collections::BTreeMap;
 use std::io::Write;
 
 /// How large a district must be.
@@ -52,28 +57,40 @@ pub struct Plan<'a> {
     /// For each of the network's meters.
     district_of: Vec<usize>,
     places: Places,
+    /// An earlier plan's areas, and when this one takes over.
+    earlier: Option<(Areas, Timestamp)>,
     last_tree: Tree,
 }
 
 impl<'a> Plan<'a> {
-    /// With `may_move`, enrolled meters that lie outside their district's feeder move, and so do whole districts that
+    /// With `may_move`, enrolled meters that lie outside their district's section move, and so do whole districts that
     /// have become too small.
     pub fn new(network: &'a Network, sizes: Sizes, may_move: bool) -> anyhow::Result<Self> {
         let (names, district_of) = joining::assign(network, sizes, may_move);
         let members =
             network.meters.iter().zip(&district_of).map(|(meter, &district)| (district, meter.transformer));
-        let places = Places::new(network, sizes, Joining::AsTheyAre, members);
+        let places = Places::new(network, sizes, (Branch::Feeder, Joining::AsTheyAre), members);
         let count = places.districts.len();
         ensure!(
             count <= DISTRICTS_MAX,
             "that makes {count} districts, and a roster holds {DISTRICTS_MAX}; give feeders in the column `transformer`"
         );
-        Ok(Self { network, sizes, names, district_of, places, last_tree: Tree::default() })
+        Ok(Self { network, sizes, names, district_of, places, earlier: None, last_tree: Tree::default() })
     }
 
-    /// Lets feeders keep the names that they have in an earlier plan's tree, since points, topics and series go by those.
-    pub fn after(self, last_tree: Tree) -> Self {
-        Self { last_tree, ..self }
+    /// Whether these areas can be an earlier plan's: they name one of the roster's districts.
+    pub fn follows(&self, areas: &Areas) -> bool {
+        let tree = areas.last();
+        self.network.districts.iter().any(|name| tree.parent_of(name).is_some())
+    }
+
+    /// Makes it hold from a moment on, and an earlier plan's areas until then. Feeders keep the names that they have
+    /// there, since points, topics and series go by those. Rows of that very moment are replaced.
+    pub fn after(self, areas: Areas, from: Timestamp) -> anyhow::Result<Self> {
+        if let Some(last) = areas.rows().last().and_then(|row| row.from).filter(|&last| last > from) {
+            anyhow::bail!("the last areas.csv has a change at {last}; give --from that time or a later one");
+        }
+        Ok(Self { last_tree: grow(areas.before(from))?, earlier: Some((areas, from)), ..self })
     }
 
     /// Writes each meter with its district, and with its class and keys if the export has those.
@@ -89,28 +106,54 @@ impl<'a> Plan<'a> {
         Ok(csv.flush()?)
     }
 
-    /// Writes the file that [`Tree`] reads.
-    pub fn write_tree(&self, out: impl Write) -> csv::Result<()> {
+    /// Writes the file that [`Areas`] reads: the earlier rows, and then one for each district that differs from them.
+    /// Returns how many those are.
+    pub fn write_tree(&self, out: impl Write) -> csv::Result<usize> {
         let (mut csv, paths) = (gridsum_sheet::writer(out, false), names::paths(self));
-        csv.write_record(["district", "feeder", "substation", "region"])?;
-        let mut rows =
-            Vec::from_iter(self.places.districts.iter().map(|(&at, it)| (&self.names[at], it.feeder)));
-        rows.sort();
-        for (name, feeder) in rows {
-            csv.write_record([name].into_iter().chain(&paths[feeder]))?;
+        let earlier = self.earlier.as_ref().map_or(&[][..], |(areas, from)| areas.before(*from));
+        // Only a person adds this level, and substations keep it.
+        let has_area = earlier.iter().flat_map(|row| &row.areas).any(|(level, _)| *level == Level::Area);
+        let levels =
+            &[Level::Feeder, Level::Substation, Level::Region, Level::Area][..3 + usize::from(has_area)];
+        csv.write_record(["district"].into_iter().chain(levels.iter().map(|it| it.name())).chain(["from"]))?;
+        let (mut last, mut area_of) = (BTreeMap::new(), BTreeMap::new());
+        for row in earlier {
+            let name = |level| row.areas.iter().find(|it| it.0 == level).map_or("", |it| it.1.as_str());
+            let cells = Vec::from_iter(levels.iter().copied().map(name));
+            csv.serialize((&row.district, &cells, row.from))?;
+            area_of.insert(name(Level::Substation), name(Level::Area));
+            last.insert(row.district.as_str().into(), cells);
         }
-        Ok(csv.flush()?)
+        let mut next = BTreeMap::from_iter(last.keys().cloned().map(|name| (name, vec![""; levels.len()])));
+        for (&at, district) in &self.places.districts {
+            let [feeder, substation, region] = paths[district.feeder].each_ref().map(String::as_str);
+            let cells = [feeder, substation, region, area_of.get(substation).copied().unwrap_or_default()];
+            next.insert(gridsum_sheet::composed(&self.names[at]), cells[..levels.len()].into());
+        }
+        next.retain(|name, cells| last.get(name) != Some(cells));
+        for (name, cells) in &next {
+            csv.serialize((name, cells, self.earlier.as_ref().map(|(_, from)| from)))?;
+        }
+        Ok(csv.flush().map(|()| next.len())?)
     }
 
     /// Writes which transformers each district has, with their meters.
     pub fn write_joins(&self, out: impl Write) -> csv::Result<()> {
         let mut csv = gridsum_sheet::writer(out, false);
-        csv.write_record(["district", "transformer", "feeder", "substation", "meters", "misplaced"])?;
+        csv.write_record([
+            "district",
+            "transformer",
+            "feeder",
+            "substation",
+            "meters",
+            "misplaced",
+            "section",
+        ])?;
         for (&at, district) in &self.places.districts {
             for (&transformer, meters) in &district.transformers {
-                let ([name, feeder, substation, _], is_misplaced) =
-                    (self.network.path(transformer), self.places.is_misplaced(at, transformer));
-                csv.serialize((&self.names[at], name, feeder, substation, meters, is_misplaced))?;
+                let ([name, section, feeder, substation, _], is_misplaced) =
+                    (self.network.lineage(transformer), self.places.is_misplaced(at, transformer));
+                csv.serialize((&self.names[at], name, feeder, substation, meters, is_misplaced, section))?;
             }
         }
         Ok(csv.flush()?)

@@ -14,12 +14,14 @@ use std::io::Read;
 /// The roster's other columns. An export that has them gives a whole roster.
 const CARRIED: [&str; 3] = ["class", "signing_key", "exchange_key"];
 
-/// Meters on transformers, on feeders, in substations, in regions.
+/// Meters on transformers, in sections, on feeders, in substations, in regions.
 #[derive(Default)]
 pub struct Network {
     /// In the export's order.
     pub(super) meters: Vec<Meter>,
     pub(super) transformers: Layer,
+    /// The stretches between switches. A feeder of an export that names none is one, with no name.
+    pub(super) sections: Layer,
     pub(super) feeders: Layer,
     pub(super) substations: Layer,
     /// An export that names none has one, with no name.
@@ -54,7 +56,7 @@ pub(super) struct Layer {
 }
 
 impl Network {
-    /// Reads CSV with the columns `meter`, `transformer`, `feeder`, `substation`, and perhaps `region` and `status`.
+    /// Reads CSV with the columns `meter`, `transformer`, `feeder`, `substation`, and perhaps `section`, `region` and `status`.
     /// `progress` is told after each row how many there have been.
     pub fn read(csv: impl Read, mut progress: impl FnMut(usize)) -> anyhow::Result<Self> {
         let (mut sheet, mut network, mut spellings) =
@@ -63,7 +65,7 @@ impl Network {
             sheet.header(["meter", "transformer", "feeder", "substation"])?;
         let (region, mut carried) = (header.column("region")?, Vec::new());
         let (status, mut substations) = (header.column("status")?, HashSet::default());
-        let class = header.column("class")?;
+        let (class, section) = (header.column("class")?, header.column("section")?);
         for name in CARRIED {
             carried.extend(header.column(name)?.inspect(|_| network.carried_columns.push(name)));
         }
@@ -81,11 +83,12 @@ impl Network {
                 (&mut network.regions, Level::Region, region),
                 (&mut network.substations, Level::Substation, Some(substation)),
                 (&mut network.feeders, Level::Feeder, Some(feeder)),
+                (&mut network.sections, Level::Area, section),
                 (&mut network.transformers, Level::District, Some(transformer)),
             ] {
                 let name = column.map_or("", |column| &row.cells[column]);
                 ensure!(
-                    level == Level::Region || !name.is_empty(),
+                    matches!(level, Level::Region | Level::Area) || !name.is_empty(),
                     row.error("give the meter a transformer, a feeder and a substation")
                 );
                 let known = layer.names.len();
@@ -111,7 +114,9 @@ impl Network {
         }
         ensure!(!network.meters.is_empty(), "it names no meter");
         if status.is_none() {
-            let read = [&[meter, transformer, feeder, substation], region.as_slice(), &carried].concat();
+            let read =
+                [&[meter, transformer, feeder, substation], region.as_slice(), section.as_slice(), &carried]
+                    .concat();
             let unread = header.cells.iter().enumerate().filter(|(at, _)| !read.contains(at));
             Status::may_be_absent(unread.map(|(_, heading)| heading)).map_err(anyhow::Error::msg)?;
         }
@@ -153,13 +158,36 @@ impl Network {
 
     /// The names of a transformer, its feeder, its substation and its region, as the export has them.
     pub(super) fn path(&self, transformer: usize) -> [&str; 4] {
+        let [transformer, _, feeder, substation, region] = self.lineage(transformer);
+        [transformer, feeder, substation, region]
+    }
+
+    /// The same, with its section's after its own.
+    pub(super) fn lineage(&self, transformer: usize) -> [&str; 5] {
         let mut at = transformer;
-        [&self.transformers, &self.feeders, &self.substations, &self.regions].map(|layer| {
+        [&self.transformers, &self.sections, &self.feeders, &self.substations, &self.regions].map(|layer| {
             let name = layer.names[at].as_str();
             at = layer.parents[at];
             name
         })
     }
+
+    /// Each transformer's feeder or section, and each of those's substation.
+    pub(super) fn branches(&self, branch: Branch) -> (Vec<usize>, Vec<usize>) {
+        let above =
+            |lower: &Layer, upper: &Layer| lower.parents.iter().map(|&at| upper.parents[at]).collect();
+        match branch {
+            Branch::Feeder => (above(&self.transformers, &self.sections), self.feeders.parents.clone()),
+            Branch::Section => (self.transformers.parents.clone(), above(&self.sections, &self.feeders)),
+        }
+    }
+}
+
+/// What districts are kept within.
+#[derive(Clone, Copy)]
+pub(super) enum Branch {
+    Feeder,
+    Section,
 }
 
 impl Layer {

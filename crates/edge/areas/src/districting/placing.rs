@@ -1,6 +1,9 @@
 //! Where districts hang in the tree. That follows from their meters alone, so a later run finds the same places.
+//!
+//! While districts are cut, each section stands for a feeder here.
 
 use super::names::natural;
+use super::network::Branch;
 use super::{Network, Sizes};
 use foldhash::HashMap;
 use std::cmp::Reverse;
@@ -45,10 +48,10 @@ impl Places {
     pub fn new(
         network: &Network,
         sizes: Sizes,
-        joining: Joining,
+        (branch, joining): (Branch, Joining),
         members: impl Iterator<Item = (usize, usize)>,
     ) -> Self {
-        let (own_feeder, substation) = (&network.transformers.parents, &network.feeders.parents);
+        let (own_feeder, substation) = network.branches(branch);
         let mut counts = HashMap::<_, usize>::default();
         members.for_each(|member| *counts.entry(member).or_default() += 1);
         let (mut districts, mut feeder_sizes) = (BTreeMap::<_, District>::new(), vec![0; substation.len()]);
@@ -60,7 +63,7 @@ impl Places {
         network.meters.iter().for_each(|meter| feeder_sizes[own_feeder[meter.transformer]] += 1);
 
         let (mut order, mut rank) = (Vec::from_iter(0..own_feeder.len()), vec![0; substation.len()]);
-        order.sort_by_cached_key(|&at| Vec::from_iter(network.path(at).into_iter().rev().map(natural)));
+        order.sort_by_cached_key(|&at| Vec::from_iter(network.lineage(at).into_iter().rev().map(natural)));
         order.iter().enumerate().for_each(|(place, &transformer)| rank[own_feeder[transformer]] = place);
 
         let mut links = Vec::from_iter(0..substation.len());

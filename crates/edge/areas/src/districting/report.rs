@@ -40,6 +40,8 @@ pub struct Report {
     pub small_districts: BTreeSet<String>,
     /// Those with too few industrial meters to hide each other. Homes do not hide a factory.
     pub exposed_districts: BTreeSet<String>,
+    /// Those that share a district with another section, and so cannot be switched alone.
+    pub tied_sections: BTreeSet<String>,
     /// The last tree's names that this one lacks.
     pub lost_feeders: BTreeSet<String>,
 }
@@ -78,6 +80,13 @@ impl Plan<'_> {
         let exposed = factories.into_iter().filter(|&(_, count)| count < self.sizes.meters_min);
         report.exposed_districts.extend(exposed.map(|(at, _)| self.names[at].clone()));
         for (&at, district) in &places.districts {
+            let section = |&transformer: &usize| (network.transformers.parents[transformer], transformer);
+            let sections = BTreeMap::from_iter(district.transformers.keys().map(section));
+            for [_, section, feeder, ..] in sections.values().map(|&it| network.lineage(it)) {
+                if sections.len() > 1 && !section.is_empty() {
+                    report.tied_sections.insert(format!("{feeder}: {section}"));
+                }
+            }
             if district.size() < self.sizes.least() {
                 report.small_districts.insert(self.names[at].clone());
             }
@@ -99,6 +108,9 @@ impl Plan<'_> {
         let paths = names::paths(self);
         let kept = BTreeSet::from_iter(self.places.districts.values().map(|it| &paths[it.feeder][0]));
         let feeders = self.last_tree.areas().iter().filter(|it| it.level == Level::Feeder);
-        feeders.filter(|it| !kept.contains(&it.name)).map(|it| it.name.clone()).collect()
+        feeders
+            .filter(|it| !it.districts.is_empty() && !kept.contains(&it.name))
+            .map(|it| it.name.clone())
+            .collect()
     }
 }

@@ -7,13 +7,21 @@
 //! | 3 | the coverage, in hundredths of a percent |
 //! | 4, 5 | the interval's end, in seconds since 1970 |
 //! | 6, 7 | the interval's number |
+//!
+//! What nobody has signed is at the same address of the point's *twin*, the unit that is 128 away:
+//!
+//! | registers | hold |
+//! |---|---|
+//! | 0 to 5 | the estimate, its margin, and the load if the power is on. Each is kW as a float, or NaN. |
+//! | 6 | the quality |
+//! | 7 | how many dark districts it lacks |
 
 mod points;
 
 pub use points::Points;
 
+use crate::figure::Figure;
 use crate::{Feed, Snapshot};
-use gridsum_areas::Level;
 use gridsum_client::now_ms;
 use socket2::{SockRef, TcpKeepalive};
 use std::future::{Ready, ready};
@@ -26,6 +34,8 @@ use tokio_modbus::server::tcp::Server;
 use tokio_modbus::{ExceptionCode, Request, Response, SlaveRequest};
 
 const POINT_REGISTERS: u16 = 8;
+/// The bit in which a unit and its twin differ.
+const TWIN: u8 = 128;
 /// The protocol's own limit.
 const READ_REGISTERS_MAX: u16 = 125;
 const CONNECTIONS_MAX: usize = 256;
@@ -62,6 +72,13 @@ pub async fn serve(listener: TcpListener, feed: Feed, points: Points) -> anyhow:
 
 /// Warns when points name no figure, since those are stale.
 async fn check_points(mut feed: Feed, points: &Points) -> anyhow::Result<()> {
+    if let Some((unit, address)) = points.twins().next() {
+        tracing::warn!(
+            unit,
+            address,
+            "--points has a point where another's estimate would be; give it another unit"
+        );
+    }
     let mut known = Vec::new();
     loop {
         let snapshot = feed.newest.borrow_and_update().clone();
@@ -108,25 +125,37 @@ impl Connection {
         let (snapshot, now) = (self.feed.current(), now_ms());
         let register = |offset| {
             let address = first.checked_add(offset)?;
-            let (level, name) = self.points.at(unit, address - address % POINT_REGISTERS)?;
-            Some(registers(snapshot.as_deref(), *level, name, now)[usize::from(address % POINT_REGISTERS)])
+            let point = |unit| self.points.at(unit, address - address % POINT_REGISTERS);
+            let (is_twin, (level, name)) = (point(unit).is_none(), point(unit).or(point(unit ^ TWIN))?);
+            let figure = snapshot.as_ref().filter(|it| it.is_fresh(now)).and_then(|it| it.find(*level, name));
+            let all = if is_twin { twin_registers(figure) } else { registers(snapshot.as_deref(), figure) };
+            Some(all[usize::from(address % POINT_REGISTERS)])
         };
         (0..count).map(register).collect::<Option<_>>().ok_or(ExceptionCode::IllegalDataAddress)
     }
 }
 
-fn registers(
-    snapshot: Option<&Snapshot>,
-    level: Level,
-    name: &str,
-    now: u64,
-) -> [u16; POINT_REGISTERS as usize] {
-    let figure = snapshot.filter(|it| it.is_fresh(now)).and_then(|it| it.find(level, name));
-    let kw = figure.and_then(|it| it.kw).map_or(f32::NAN, |kw| kw as f32);
+fn registers(snapshot: Option<&Snapshot>, figure: Option<&Figure>) -> [u16; POINT_REGISTERS as usize] {
     let (quality, coverage) =
         figure.map_or((0, 0), |it| (it.quality as u16, (10_000.0 * it.coverage).round() as u16));
     let (end, interval) =
         snapshot.map_or((0, 0), |it| (it.times.end_utc.as_second() as u32, it.times.interval as u32));
-    let [kw, end, interval] = [kw.to_bits(), end, interval].map(|value| [(value >> 16) as u16, value as u16]);
+    let [kw, end, interval] = [float(figure.and_then(|it| it.kw)), end, interval].map(words);
     [kw[0], kw[1], quality, coverage, end[0], end[1], interval[0], interval[1]]
+}
+
+fn twin_registers(figure: Option<&Figure>) -> [u16; POINT_REGISTERS as usize] {
+    let (it, quality, dark) =
+        figure.map_or_else(Default::default, |it| (it.unsigned, it.quality as u16, it.dark_districts));
+    let [kw, margin, powered] =
+        [it.estimate_kw, it.estimate_margin_kw, it.if_powered_kw].map(float).map(words);
+    [kw[0], kw[1], margin[0], margin[1], powered[0], powered[1], quality, dark.try_into().unwrap_or(u16::MAX)]
+}
+
+fn float(kw: Option<f64>) -> u32 {
+    kw.map_or(f32::NAN, |kw| kw as f32).to_bits()
+}
+
+fn words(value: u32) -> [u16; 2] {
+    [(value >> 16) as u16, value as u16]
 }

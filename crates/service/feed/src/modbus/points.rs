@@ -1,14 +1,16 @@
 //! Which figure is at which address. A master knows only addresses, so they are kept in a file, and never worked out anew.
 
-use super::POINT_REGISTERS;
+use super::{POINT_REGISTERS, TWIN};
 use crate::Snapshot;
+use crate::figure::SYSTEM;
 use anyhow::{Context, ensure};
-use gridsum_areas::Level;
+use gridsum_areas::{Areas, Level};
+use gridsum_protocol::totals::Publication;
 use gridsum_sheet::{Row, Sheet};
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
 use serde::de::value::Error;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io::{Read, Write};
 
 const COLUMNS: [&str; 4] = ["unit", "address", "level", "name"];
@@ -56,12 +58,16 @@ impl Points {
         Ok(Self { figures: points, rows, columns })
     }
 
-    /// Gives each figure that has none an address after the last. Returns how many that were.
-    pub fn extend(&mut self, snapshot: &Snapshot) -> anyhow::Result<usize> {
+    /// Gives each figure that has none an address after the last, also the areas of past and coming times. Returns how many that were.
+    pub fn extend(&mut self, publication: &Publication, areas: &Areas) -> anyhow::Result<usize> {
         let (known, before) = (HashSet::<_>::from_iter(self.figures.values().cloned()), self.figures.len());
-        for point in
-            snapshot.figures.iter().map(|it| (it.level, it.name.clone())).filter(|it| !known.contains(it))
-        {
+        let signed = publication.statements.iter().map(|total| match &total.district {
+            Some(name) => (Level::District, name.clone()),
+            None => (Level::System, SYSTEM.into()),
+        });
+        let mut wanted = BTreeSet::from_iter(signed);
+        wanted.extend(areas.last().areas().iter().map(|it| (it.level, it.name.clone())));
+        for point in wanted.into_iter().filter(|it| !known.contains(it)) {
             let next = self.figures.last_key_value().map_or(Some((1, 0)), |(&(unit, address), _)| {
                 let in_unit = address.checked_add(POINT_REGISTERS).map(|address| (unit, address));
                 in_unit.or((unit < UNIT_MAX).then(|| (unit + 1, 0)))
@@ -85,6 +91,11 @@ impl Points {
 
     pub(super) fn lacking_in(&self, snapshot: &Snapshot) -> Vec<&(Level, String)> {
         self.figures.values().filter(|(level, name)| snapshot.find(*level, name).is_none()).collect()
+    }
+
+    /// The places whose twin is a point too.
+    pub(super) fn twins(&self) -> impl Iterator<Item = &(u8, u16)> {
+        self.figures.keys().filter(|(unit, address)| self.at(unit ^ TWIN, *address).is_some())
     }
 
     pub(super) fn at(&self, unit: u8, address: u16) -> Option<&(Level, String)> {

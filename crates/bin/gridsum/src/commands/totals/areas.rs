@@ -1,32 +1,32 @@
 //! The rows of `gridsum totals --areas`. They have a district's columns, with the area's name as `district`, and then their own.
 
 use super::printable;
-use gridsum_areas::{Area, Level, Sum, Tree};
+use gridsum_areas::{Level, Sum, Tree};
 use gridsum_protocol::Interval;
 use gridsum_protocol::energy::{Adder, Energy};
 use gridsum_protocol::totals::{Outcome, Statement};
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The columns that only an area has.
 #[derive(Serialize)]
-pub struct Place<'a> {
+pub struct Place {
     pub level: Level,
-    parent: Option<&'a str>,
+    parent: Option<String>,
     /// The districts that are refused or in no area, with `; ` between them.
     pub missing: Option<String>,
 }
 
-impl<'a> Place<'a> {
+impl Place {
     pub const COLUMNS: [&'static str; 3] = ["level", "parent", "missing"];
 
-    pub fn of(sum: &Sum<'a>) -> Self {
-        Self::new(sum.area, sum.missing().map(String::from).collect())
+    pub fn of(sum: &Sum<'_>) -> Self {
+        let parent = sum.area.parent.as_ref().map(|(_, name)| name.clone());
+        Self::new(sum.area.level, parent, sum.missing().map(String::from).collect())
     }
 
-    fn new(area: &'a Area, missing: BTreeSet<String>) -> Self {
-        let missing = (!missing.is_empty()).then(|| Vec::from_iter(missing).join("; "));
-        Self { level: area.level, parent: area.parent.as_ref().map(|(_, name)| name.as_str()), missing }
+    fn new(level: Level, parent: Option<String>, missing: BTreeSet<String>) -> Self {
+        Self { level, parent, missing: (!missing.is_empty()).then(|| Vec::from_iter(missing).join("; ")) }
     }
 }
 
@@ -61,48 +61,60 @@ pub fn refusals(sum: &Sum<'_>) -> String {
 }
 
 /// Adds areas up by the period. A whole sum takes only whole intervals, and a partial one every total that there is.
-pub struct AreaAdder<'a> {
-    tree: &'a Tree,
-    /// Each knows an area by its position, since two levels may share a name.
+pub struct AreaAdder {
+    /// Each knows an area by its [`key`].
     whole: Adder,
     partial: Adder,
-    missing: Vec<BTreeSet<String>>,
+    /// By that key: its level, its last parent in the period, and the districts that it has lacked.
+    places: BTreeMap<String, (Level, Option<String>, BTreeSet<String>)>,
 }
 
-impl<'a> AreaAdder<'a> {
-    pub fn new(tree: &'a Tree, adder: impl Fn() -> Adder) -> Self {
-        Self { tree, whole: adder(), partial: adder(), missing: vec![BTreeSet::new(); tree.areas().len()] }
+impl AreaAdder {
+    pub fn new(adder: impl Fn() -> Adder) -> Self {
+        Self { whole: adder(), partial: adder(), places: BTreeMap::new() }
     }
 
     /// If this interval starts a new period, returns the rows of the one before.
-    pub fn add(&mut self, interval: Interval, districts: &[Statement]) -> Vec<(Energy, Option<Place<'a>>)> {
-        let sums = self.tree.sums(districts);
+    pub fn add(
+        &mut self,
+        interval: Interval,
+        tree: &Tree,
+        districts: &[Statement],
+    ) -> Vec<(Energy, Option<Place>)> {
+        let sums = tree.sums(districts);
         let add = |adder: &mut Adder, total: fn(&Sum<'_>) -> Option<Statement>| {
-            let numbered = |(at, sum)| Some(Statement { district: Some(format!("{at:010}")), ..total(sum)? });
-            adder.add(interval, Vec::from_iter(sums.iter().enumerate().filter_map(numbered)).iter())
+            let keyed = |sum| Some(Statement { district: Some(key(sum)), ..total(sum)? });
+            adder.add(interval, Vec::from_iter(sums.iter().filter_map(keyed)).iter())
         };
         let (whole, partial) =
             (add(&mut self.whole, |it| it.whole()), add(&mut self.partial, |it| it.partial()));
         let finished = self.rows(whole, partial);
-        for (missing, sum) in self.missing.iter_mut().zip(&sums) {
+        for sum in sums.iter().filter(|sum| !sum.parts.is_empty()) {
+            let (_, parent, missing) =
+                self.places.entry(key(sum)).or_insert((sum.area.level, None, BTreeSet::new()));
+            *parent = sum.area.parent.as_ref().map(|(_, name)| name.clone());
             missing.extend(sum.missing().map(String::from));
         }
         finished
     }
 
     /// The rows of the period under way.
-    pub fn finish(mut self) -> Vec<(Energy, Option<Place<'a>>)> {
+    pub fn finish(mut self) -> Vec<(Energy, Option<Place>)> {
         let (whole, partial) = (self.whole.finish(), self.partial.finish());
         self.rows(whole, partial)
     }
 
-    fn rows(&mut self, whole: Vec<Energy>, partial: Vec<Energy>) -> Vec<(Energy, Option<Place<'a>>)> {
+    fn rows(&mut self, whole: Vec<Energy>, partial: Vec<Energy>) -> Vec<(Energy, Option<Place>)> {
         let row = |(whole, Energy { partial_wh, coverage, .. }): (Energy, Energy)| {
-            let at: usize = whole.district.as_ref()?.parse().ok()?;
-            let area = &self.tree.areas()[at];
-            let place = Place::new(area, std::mem::take(&mut self.missing[at]));
-            Some((Energy { district: Some(area.name.clone()), partial_wh, coverage, ..whole }, Some(place)))
+            let (key, (level, parent, missing)) = self.places.remove_entry(whole.district.as_ref()?)?;
+            let place = Place::new(level, parent, missing);
+            Some((Energy { district: Some(key[1..].into()), partial_wh, coverage, ..whole }, Some(place)))
         };
         whole.into_iter().zip(partial).filter_map(row).collect()
     }
+}
+
+/// A digit for the level, and the name, since two levels may share one. Keys are in the tree's order.
+fn key(sum: &Sum<'_>) -> String {
+    format!("{}{}", sum.area.level as u8, sum.area.name)
 }

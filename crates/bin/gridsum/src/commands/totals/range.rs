@@ -15,9 +15,11 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
+use std::collections::HashSet;
 use std::io::{self, BufWriter, Seek, Write};
 use std::ops::Range;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 #[derive(clap::Args)]
 #[group(id = "range", multiple = true, conflicts_with_all = ["interval", "follow", "wait"])]
@@ -76,10 +78,10 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
     let mut out = BufWriter::new(tempfile::tempfile().context("cannot make a temporary file")?);
     let new_adder = |per| Adder::new(per, zone.clone(), *reader.committee().schedule());
     let mut adder = range.per.map(new_adder);
-    let mut area_adder =
-        args.areas.as_ref().zip(range.per).map(|(tree, per)| AreaAdder::new(tree, || new_adder(per)));
+    let mut area_adder = args.areas.as_ref().and(range.per).map(|per| AreaAdder::new(|| new_adder(per)));
     let unplaced = |sums: Vec<Energy>| sums.into_iter().map(|sum| (sum, None));
-    let (mut sums, mut unseen, mut newest) = (Vec::new(), Vec::from_iter(args.named()), None);
+    let (mut sums, mut unseen, mut newest) = (Vec::new(), args.district.clone(), None);
+    let (mut tree, mut named) = (Arc::default(), HashSet::new());
     let mut fetched = std::pin::pin!(super::excerpts::each(reader, &args.district, intervals));
     while let Some((interval, outcome)) = fetched.next().await {
         let publication = match outcome {
@@ -90,11 +92,18 @@ pub async fn run(args: &super::Args, reader: &Reader) -> anyhow::Result<ExitCode
             }
             Err(error) => return remote::no_totals(error),
         };
+        let earlier = std::mem::replace(&mut tree, args.tree(reader.committee().schedule(), interval));
+        if !Arc::ptr_eq(&earlier, &tree) {
+            unseen.extend(
+                tree.districts().filter(|it| !named.contains(*it) && named.insert((*it).clone())).cloned(),
+            );
+        }
         if !unseen.is_empty() {
-            unseen.retain(super::lacks(&publication));
+            let lacks = super::lacks(&publication);
+            unseen.retain(|name| lacks(&name));
         }
         match (&mut adder, &mut area_adder) {
-            (_, Some(adder)) => sums.extend(adder.add(interval, publication.districts())),
+            (_, Some(adder)) => sums.extend(adder.add(interval, &tree, publication.districts())),
             (Some(adder), None) => sums.extend(unplaced(adder.add(interval, args.among(&publication)))),
             (None, _) => {
                 let committee = reader.committee_at(interval);
@@ -127,7 +136,7 @@ fn write_sums(
     out: &mut impl Write,
     args: &super::Args,
     zone: &TimeZone,
-    sums: &[(Energy, Option<Place<'_>>)],
+    sums: &[(Energy, Option<Place>)],
 ) -> anyhow::Result<()> {
     if args.json {
         let sums = Vec::from_iter(sums.iter().map(|(first, second)| Joined { first, second }));
@@ -142,7 +151,7 @@ fn write_sums(
     }
     let zone = zone.iana_name().unwrap_or("this machine's zone");
     writeln!(out, "By the time in {zone}. Verified: a quorum signed every interval.\n")?;
-    let name = |(row, place): &(Energy, Option<Place<'_>>)| {
+    let name = |(row, place): &(Energy, Option<Place>)| {
         let level = place.as_ref().map_or(String::new(), |place| format!("{} ", place.level));
         level + &super::printable(row.district.as_deref())
     };

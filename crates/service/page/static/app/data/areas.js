@@ -1,5 +1,23 @@
 // Verified totals added up into the areas that the page's host has named. A refused district is left out, and named.
 
+const LEVELS = ["region", "area", "substation", "feeder"];
+
+/** The areas that have districts at a time. The rows are in order of time, and each holds until its district's next. */
+export function areasAt(rows, ms) {
+  const held = rows.filter(({ from }) => from === null || Date.parse(from) <= ms);
+  const areas = new Map();
+  for (const [district, path] of new Map(held.map((row) => [row.district, row.areas]))) {
+    path.forEach(([level, name], at) => {
+      const id = areaId([level, name]);
+      if (!areas.has(id)) areas.set(id, { level, name, parent: path[at - 1] ?? null, districts: [] });
+      areas.get(id).districts.push(district);
+    });
+  }
+  const order = (one, other) => (one < other ? -1 : Number(one > other));
+  for (const area of areas.values()) area.districts.sort();
+  return [...areas.values()].sort((a, b) => LEVELS.indexOf(a.level) - LEVELS.indexOf(b.level) || order(a.name, b.name));
+}
+
 /** Each area in the shape of a district's total, with its `level`, its `parts` and the names that are `missing`. */
 export function addUpAreas(areas, { districts }) {
   const byName = new Map();

@@ -10,7 +10,8 @@ const [MARGIN_FACTOR, MARGIN_MIN_WH, MEAN_MAX_WH] = [3, 1500, 4096];
  */
 export function estimate(total, parts = [], homesOnly = false) {
   const mean = meanOf(total);
-  const withheld = whyWithheld(total, mean);
+  // A district that is too small is in no total, but its meters are heard, and that is no outage.
+  const withheld = whyWithheld(total, mean, Math.max(total.counted, parts.reduce((all, part) => all + part.counted, 0)));
   if (withheld) return { withheld };
   const byChance = Math.max(MARGIN_FACTOR * Math.abs(mean), MARGIN_MIN_WH) * Math.sqrt((missing(total) * total.enrolled) / total.counted);
   let [added, marginWh, rest] = [0, Math.ceil(byChance), missing(total)];
@@ -23,8 +24,8 @@ export function estimate(total, parts = [], homesOnly = false) {
   return { wh: Number(total.wh) + added + Math.floor(mean * rest + 0.5), marginWh: homesOnly || missing(total) === 0 ? marginWh : null };
 }
 
-function whyWithheld(total, mean) {
-  if (isLow(total)) return "too many meters are missing";
+function whyWithheld(total, mean, counted = total.counted) {
+  if (isLow({ ...total, counted })) return "too many meters are missing";
   return missing(total) > 0 && Math.abs(mean) > MEAN_MAX_WH ? "the load is not that of homes" : null;
 }
 

@@ -1,7 +1,7 @@
 // The page's layout, and what the viewer has chosen to look at.
 
 import { html, useMemo } from "../../vendor/preact.js";
-import { addUpAreas } from "../data/areas.js";
+import { addUpAreas, areasAt } from "../data/areas.js";
 import { freshness } from "../data/freshness.js";
 import { outage } from "../data/outage.js";
 import { useAddress } from "./address.js";
@@ -54,7 +54,8 @@ function Panels(props) {
   const find = (totals) => totals?.find((total) => total.district === wanted);
   const name = find(districts) || find(feed.latest.districts) ? wanted : null;
   const select = (district) => choose({ district, area: null });
-  const areas = useMemo(() => new Map(publication && addUpAreas(tree, publication).map((area) => [area.id, area])), [publication]);
+  const addUp = () => addUpAreas(areasAt(tree, timeline.signed.startMs(stretch.interval)), publication);
+  const areas = useMemo(() => new Map(publication && addUp().map((area) => [area.id, area])), [publication]);
   const area = areas.get(choices.area);
   const usualForm = districts.length > TILES_MAX && tree.length === 0 ? "table" : "load";
   const form = FORMS.some(([it]) => it === choices.view) ? choices.view : usualForm;
