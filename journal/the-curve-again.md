@@ -1,6 +1,6 @@
 # The curve, once more
 
-**Current.**
+**Current,** but that relays now send [clues](clues.md) to the roots.
 
 ## The problem
 

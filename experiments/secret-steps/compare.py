@@ -30,7 +30,7 @@ def disassemble(addresses):
     return {address: found[address] for address in addresses}
 
 
-for work in sys.argv[1:] or ["control", "check", "share", "sign", "meter-pads", "pads", "pads-in-lanes", "household", "industry"]:
+for work in sys.argv[1:] or "control check share sign verdicts meter-pads pads pads-in-lanes household industry".split():
     (engine, first), *others = [trace(work, reading) for reading in ["00000", "65535", "21930"]]
     code, order, memory = disassemble(first), set(), set()
     for _, other in others:

@@ -10,13 +10,14 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 FIELD = HERE.parents[1] / "crates/core/curve/src/field"
 
-# Only the imports and the detection of the processor are rewritten, and any tests are left out.
+# Only the imports and the detection of the processor are rewritten, and tests and what only moves words are left out.
 REWRITES = {
     r"use core::arch::.*": "use crate::Vector;",
     r"use pulp::bytemuck::cast;": "use crate::cast;",
     r"pulp::simd_type!": "crate::simd_type!",
     r"cpufeatures::new!.*": "",
     r"\.filter\(\|_\| enabled::get\(\)\)": "",
+    r"(?s)    ///[^\n]*\n[^\n]*\n    fn transpose_words.*?\n    }\n": "",
     r"(?s)#\[cfg\(test\)\].*": "",
 }
 ARITHMETIC = """

@@ -40,6 +40,7 @@ fn main() {
     let (verifier, batch) =
         (Verifier::new(threshold, context, Operator(1)), [Submission { dealing, keys, pads: &pads[..15] }; 16]);
 
+    let base = gridsum_curve::Ed25519Base::default();
     let run = || match work.as_str() {
         "household" => drop(black_box(prover.deal(&header, Width::Bits16, value as u32))),
         "industry" => drop(black_box(prover.deal(&header, Width::Bits32, (value * 65_537) as u32))),
@@ -48,6 +49,7 @@ fn main() {
         // The proof fails in each run, by another amount.
         "check" => drop(black_box(verifier.check_all(&batch, &mut rand_chacha::ChaCha20Rng::from_seed([0; 32])))),
         "share" => drop(black_box(verifier.extract_all(&batch))),
+        "verdicts" => drop(black_box(base.multiples(Engine::fastest(), &[factor; 9]))),
         "pads" => drop(black_box(operator_pads(&context, 1, &meter, &secrets))),
         "pads-in-lanes" => drop(black_box(operator_pads_all(&context, &[(1, meter); 8], &secrets[..2]))),
         // This one is known to leak, and shows that a leak is seen.

@@ -7,7 +7,7 @@
 use gridsum_crypto::dealing::{Dealing, HEADER_BYTES, MeterKeys, Prover, Submission, Verifier, Width};
 use gridsum_crypto::pad::{ExchangeSecret, Pad, operator_pads, operator_pads_all};
 use gridsum_crypto::schnorr::SigningKey;
-use gridsum_crypto::{Engine, Hash, Operator, OperatorSet, Threshold};
+use gridsum_crypto::{Ed25519Base, Engine, Factor, Hash, Operator, OperatorSet, Threshold};
 use rand_core::SeedableRng;
 use std::hint::black_box;
 
@@ -29,6 +29,7 @@ fn main() {
     let batch = [Submission { dealing: Dealing::parse(&report[..], Width::Bits16).unwrap(), keys, pads }; 16];
     let rng = &mut rand_chacha::ChaCha20Rng::from_seed([0; 32]);
     black_box(Verifier::new(threshold, context, Operator(1)).check_all(&batch, rng));
+    black_box(Ed25519Base::default().multiples(Engine::fastest(), &[Factor::reduce(&secret([4; 64])); 9]));
     let secrets = [(OperatorSet(3), ExchangeSecret::from_seed(&secret([3; 32])))];
     black_box(operator_pads(&context, 1, &meter, &secrets));
     black_box(operator_pads_all(&context, &[(1, meter); 8], &secrets));

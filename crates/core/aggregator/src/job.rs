@@ -4,9 +4,10 @@ use crate::lanes::CheckedBatch;
 use crate::reports::CHUNK_REPORTS;
 use crate::sync::BatchChecks;
 use crate::totals::{Accumulator, Step, StepOutcome, Sum};
-use crate::verify::checks::{Checks, Finding, Loaded, authenticate, extract_sums};
+use crate::verify::checks::{Batch, Checks, Finding, Loaded, authenticate};
 use crate::{Chunk, ChunkId, Claim, Key, Located, Owner, Seat};
 use bytes::Bytes;
+use gridsum_crypto::dealing::split_clue;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
@@ -15,8 +16,8 @@ use rand_chacha::ChaCha20Rng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// A job reads its reports so many at a time, so that it never holds them all twice.
-const DECODED_AT_ONCE: usize = 128;
+/// A job reads its reports so many at a time, which fills the lanes of their hashes twice.
+const DECODED_AT_ONCE: usize = 32;
 
 /// Work that a round wants done. Every job must be run, and its result handed back as [`crate::Event::Done`].
 pub struct Job {
@@ -100,7 +101,7 @@ impl Job {
     /// Does the work. A chunk that could not be read is simply left out: its reports will be fetched again.
     pub fn run(self, chunks: &BTreeMap<ChunkId, Chunk>) -> Done {
         let Self { seat, interval, task, mut rng, .. } = self;
-        let (loaded, unreadable) = load(task.located(), chunks);
+        let (loaded, unreadable) = load(&seat, task.located(), chunks);
         let outcome = match task {
             Task::Receive { from, request, reports } => {
                 let screened = |report: Report| Some((seat.screen(interval, report.header()).ok()?, report));
@@ -115,25 +116,21 @@ impl Job {
                 findings.extend(checks.run(loaded, &accumulator, &seat, &mut rng));
                 JobOutcome::Verified { findings, accumulator }
             }
-            Task::Extract(_) => JobOutcome::Extracted(extract_sums(&seat, &loaded)),
+            Task::Extract(_) => JobOutcome::Extracted(Batch::extract(&seat, &loaded).sums()),
             Task::Recount(_, accumulator) => {
-                let mut summed = Vec::with_capacity(loaded.len());
-                for ((key, sum), (located, _)) in extract_sums(&seat, &loaded).into_iter().zip(&loaded) {
-                    if let Some(sum) = sum {
-                        accumulator.add(seat.district_of(located.entry.slot), &sum);
-                        summed.push(key);
-                    }
-                }
+                let batch = Batch::extract(&seat, &loaded);
+                batch.add_to(&accumulator);
+                let summed = batch.iter().filter_map(|(located, dealt)| dealt.map(|_| located.key)).collect();
                 JobOutcome::Recounted { summed, accumulator }
             }
             Task::ProveConflict(_) => {
                 // Evidence is held against the present row.
                 let is_present =
-                    |(located, _): &Loaded| seat.enrolled(located.entry.slot) == located.entry.slot;
+                    |(located, ..): &Loaded| seat.enrolled(located.entry.slot) == located.entry.slot;
                 let stubs = loaded
                     .first_chunk()
                     .filter(|pair| pair.iter().all(is_present))
-                    .map(|pair| pair.each_ref().map(|(_, report)| report.stub()));
+                    .map(|pair| pair.each_ref().map(|(_, report, _)| report.stub()));
                 JobOutcome::ConflictProved(stubs.map(|stubs| Evidence::TwoReadings(Box::new(stubs))))
             }
             Task::Total(step) => JobOutcome::Totalled(Box::new(step.run(&seat, interval, &mut rng))),
@@ -141,7 +138,7 @@ impl Job {
                 JobOutcome::BatchesChecked(checks.author, checks.run(&seat.committee))
             }
             Task::Serve { to, request, .. } => {
-                let reports = loaded.iter().map(|(_, report)| report.bytes().clone()).collect();
+                let reports = loaded.iter().map(|(_, report, _)| report.bytes().clone()).collect();
                 JobOutcome::Served { to, request, reports }
             }
         };
@@ -183,7 +180,7 @@ fn place_fetched(
 /// Takes the wanted reports out of their chunks. Returns those that were read, and those that were not.
 ///
 /// Each report is checked against its id, so that damage on the disk is never blamed on a meter.
-fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, Vec<Located>) {
+fn load(seat: &Seat, wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, Vec<Located>) {
     let (mut loaded, mut unreadable) = (Vec::with_capacity(wanted.len()), Vec::new());
     let (mut open, mut reports) = (None, Vec::with_capacity(CHUNK_REPORTS));
     let mut bytes = |Located { location, .. }: &Located| {
@@ -193,15 +190,22 @@ fn load(wanted: &[Located], chunks: &BTreeMap<ChunkId, Chunk>) -> (Vec<Loaded>, 
             reports.clear();
             reports.extend(chunk.encoded().take(CHUNK_REPORTS));
         }
-        Some(open?.1.0.slice_ref(reports.get(location.position())?))
+        let (report, clue) = split_clue(reports.get(location.position())?);
+        Some((open?.1.0.slice_ref(report), clue.copied()))
     };
-    let decoded = wanted
-        .chunks(DECODED_AT_ONCE)
-        .flat_map(|some| Report::decode_all(some.iter().map(|it| bytes(it).unwrap_or_default())));
-    for (located, report) in wanted.iter().zip(decoded) {
-        match report.filter(|report| report.id() == located.entry.id) {
-            Some(report) => loaded.push((*located, report)),
-            None => unreadable.push(*located),
+    for wanted in wanted.chunks(DECODED_AT_ONCE) {
+        // The meters' rows and pads come from memory while their reports are hashed.
+        for (seat, slot) in wanted.iter().map(|it| seat.row(it.entry.slot)) {
+            gridsum_crypto::prefetch(seat.roster.meter(slot));
+            seat.keyring.prefetch(slot);
+        }
+        let (encoded, clues): (Vec<_>, Vec<_>) =
+            wanted.iter().map(|it| bytes(it).unwrap_or_default()).unzip();
+        for ((located, report), clue) in wanted.iter().zip(Report::decode_all(encoded)).zip(clues) {
+            match report.filter(|report| report.id() == located.entry.id) {
+                Some(report) => loaded.push((*located, report, clue)),
+                None => unreadable.push(*located),
+            }
         }
     }
     (loaded, unreadable)

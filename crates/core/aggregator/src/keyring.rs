@@ -3,6 +3,7 @@
 
 use crate::Seat;
 use gridsum_crypto::pad::{Pad, operator_pads};
+use gridsum_crypto::prefetch;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::TicketKey;
 use std::iter::repeat_with;
@@ -44,6 +45,14 @@ impl Keyring {
         match &self.pads {
             Pads::Usual(all) => all.get(slot as usize)?.get().map(|pads| pads.as_slice().as_flattened()),
             Pads::Other(all) => all.get(slot as usize)?.get().map(|pads| &**pads),
+        }
+    }
+
+    /// Starts to bring a meter's pads into the processor's cache.
+    pub(crate) fn prefetch(&self, slot: Slot) {
+        match &self.pads {
+            Pads::Usual(all) => all.get(slot as usize).into_iter().for_each(prefetch),
+            Pads::Other(_) => self.get(slot).unwrap_or_default().iter().step_by(4).for_each(prefetch),
         }
     }
 

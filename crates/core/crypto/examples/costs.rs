@@ -7,11 +7,12 @@
 
 use cpu_time::ThreadTime;
 use ed25519_dalek::{Signer, Verifier as _};
-use gridsum_crypto::check::{self, Item};
-use gridsum_crypto::dealing::{Dealing, MeterKeys, Part, Prover, Submission, Verifier, Width, Witness};
+use gridsum_crypto::dealing::{
+    self, Dealing, MeterKeys, Part, Prover, RunningSum, Submission, Verifier, Width, Witness,
+};
 use gridsum_crypto::pad::{CoalitionKeys, ExchangeSecret, operator_pads, operator_pads_all};
 use gridsum_crypto::schnorr::{self, Claim, SigningKey};
-use gridsum_crypto::{Commitments, Engine, Hash, Operator, Point, Threshold, hash};
+use gridsum_crypto::{Engine, Hash, Operator, Threshold, hash};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 use std::hint::black_box;
@@ -77,29 +78,40 @@ fn main() {
         pads: &my_pads,
     };
     let good: Vec<_> = (0..READINGS).map(|i| submit(i, false)).collect();
-    let dealt: Vec<_> = verifier.extract_all(&good).into_iter().flatten().collect();
-    let points: Vec<_> = dealt.iter().map(|(_, commitments)| commitments.encode(3)).collect();
-    let points: Vec<&[Point]> = points.iter().map(Vec::as_slice).collect();
-    let items: Vec<_> = dealt.iter().map(|(share, commitments)| Item { share, commitments }).collect();
-    row("operator: decode commitments", READINGS, || {
-        points.chunks(batch).for_each(|points| drop(black_box(Commitments::decode_all(points))));
+    let clues_of =
+        |reports: &[Submission<'_>]| dealing::clues(reports.iter().map(|it| *it.dealing.bytes()), threshold);
+    row("relay: the clue to the commitments", READINGS, || {
+        good.chunks(64).for_each(|it| drop(black_box(clues_of(it))))
     });
-    row("operator: the same, with its share and the proof", READINGS, || {
-        good.chunks(batch).for_each(|good| drop(black_box(verifier.extract_all(good))));
+    let clues = clues_of(&good);
+    let clues = Vec::from_iter(clues.iter().map(Some));
+    row("operator: its share, the proof, and decoding", READINGS, || {
+        good.chunks(batch).for_each(|good| drop(black_box(verifier.extract(good, &[]))));
     });
-    row("operator: hold the share to the commitments", READINGS, || {
-        items.chunks(batch).for_each(|items| assert!(!check::shares(ME, items, rng).contains(&false)));
+    row("operator: the same, with clues", READINGS, || {
+        good.chunks(batch)
+            .zip(clues.chunks(batch))
+            .for_each(|(good, clues)| drop(black_box(verifier.extract(good, clues))));
     });
-    row("operator: add the commitments to a sum", READINGS, || {
-        let mut sum = Commitments::default();
-        dealt.iter().for_each(|(_, commitments)| sum += commitments);
-        black_box(sum);
+    row("operator: all but the signature, with clues", READINGS, || {
+        for (good, clues) in good.chunks(batch).zip(clues.chunks(batch)) {
+            assert!(verifier.check(good, clues, rng).iter().all(|it| it.is_some()));
+        }
+    });
+    let dealt = verifier.extract(&good, &[]);
+    let dealt = Vec::from_iter(dealt.iter().flatten());
+    row("operator: add to the districts' sums", READINGS, || {
+        let mut sums: [RunningSum; RunningSum::SIDE_BY_SIDE] = Default::default();
+        for dealt in dealt.chunks(sums.len()) {
+            RunningSum::add_each(&mut Vec::from_iter(sums.iter_mut().zip(dealt.iter().copied())));
+        }
+        black_box(sums);
     });
     for (bad_percent, case) in [(0, "all good"), (1, "1% bad"), (10, "10% bad"), (100, "all bad")] {
         let reports: Vec<_> = (0..READINGS).map(|i| submit(i, rng.next_u32() % 100 < bad_percent)).collect();
         let check = row(&format!("operator: all but the signature, {case}"), READINGS, || {
-            let good = reports.chunks(batch).flat_map(|reports| verifier.check_all(reports, rng)).flatten();
-            assert!(good.count() == READINGS || bad_percent > 0);
+            let good = reports.chunks(batch).map(|it| verifier.check(it, &[], rng).iter().flatten().count());
+            assert!(good.sum::<usize>() == READINGS || bad_percent > 0);
         });
         let total = check + 3.0 * signature / 7.0;
         println!("{:52} {:8} {total:7.3}", format!("OPERATOR, 3 signatures in 7, {case}"), "");

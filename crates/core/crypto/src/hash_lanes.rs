@@ -1,7 +1,7 @@
 //! BLAKE3 for many short messages, 16 side by side. The library hashes only one at a time.
 
 use crate::Hash;
-use crate::dealing::{FIRST, IV, LANES, LAST, round};
+use crate::dealing::{Block, FIRST, IV, LANES, LAST, Row, digests, gather, round};
 use alloc::vec::Vec;
 use gridsum_curve::Engine;
 
@@ -9,11 +9,6 @@ use gridsum_curve::Engine;
 const BLOCKS_MAX: usize = 5;
 /// Fewer messages than this are quicker one by one.
 const LANES_MIN: usize = 4;
-
-/// One word of every lane.
-#[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-struct Row([u32; LANES]);
 
 /// One message of [`hash_each`], while it is put together.
 pub struct Message {
@@ -82,33 +77,23 @@ fn hash_while(tag: &str, next: &mut dyn FnMut(&mut Message) -> bool, hashes: &mu
 }
 
 fn side_by_side(messages: &[Message; LANES]) -> [Hash; LANES] {
-    let (mut chain, mut block) = (IV.map(|word| Row([word; LANES])), [Row::default(); 16]);
+    let (mut chain, mut block) = (core::array::from_fn(|word| Row([IV[word % 8]; LANES])), Block::default());
     let lengths = Row(core::array::from_fn(|lane| messages[lane].length as u32));
     let (engine, longest) = (Engine::fastest(), lengths.0.into_iter().fold(0, u32::max));
     for index in 0..longest.div_ceil(64) {
-        for (lane, message) in messages.iter().enumerate() {
-            for (row, word) in block.iter_mut().zip(message.blocks[index as usize].as_chunks().0) {
-                row.0[lane] = u32::from_le_bytes(*word);
-            }
-        }
+        gather(&core::array::from_fn(|lane| &messages[lane].blocks[index as usize]), &mut block);
         engine.vectorize(
             #[inline(always)]
             || compress(&mut chain, &block, &lengths, 64 * index),
         );
     }
-    let mut hashes = [Hash::default(); LANES];
-    for (lane, hash) in hashes.iter_mut().enumerate() {
-        for (word, row) in hash.0.as_chunks_mut().0.iter_mut().zip(&chain) {
-            *word = row.0[lane].to_le_bytes();
-        }
-    }
-    hashes
+    digests(&chain).map(Hash)
 }
 
 /// Takes in the block that begins at byte `start`, in the lanes whose messages reach it.
 #[inline(always)]
 #[allow(clippy::needless_range_loop, reason = "the compiler runs the lanes side by side in a vector")]
-fn compress(chain: &mut [Row; 8], block: &[Row; 16], lengths: &Row, start: u32) {
+fn compress(chain: &mut Block, block: &Block, lengths: &Row<u32>, start: u32) {
     let first = if start == 0 { FIRST } else { 0 };
     for lane in 0..LANES {
         let (mut message, left) = ([0; 16], lengths.0[lane].saturating_sub(start));

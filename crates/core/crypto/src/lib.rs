@@ -64,6 +64,7 @@ pub mod dealing;
 mod group;
 mod hash;
 mod hash_lanes;
+mod integers;
 // Such a processor is a Cortex-M0, or as small.
 pub mod merkle;
 pub mod pad;
@@ -76,7 +77,7 @@ pub mod sums;
 mod threshold;
 
 pub use curve25519_dalek::{RistrettoPoint, Scalar};
-pub use gridsum_curve::{Engine, Factor, Multiples, Term};
+pub use gridsum_curve::{Clue, Ed25519Base, Engine, Factor, Multiples, Term, prefetch};
 pub use group::{Point, canonical_scalar, commit, product, reduced_scalar, scalar_from_i64, scalar_to_i64};
 pub use hash::{Hash, hash, hash_secret, hash_to_scalar};
 pub use hash_lanes::{Message, hash_each};

@@ -7,10 +7,11 @@ use crate::batch::{self, Equation, Fixed};
 use crate::dealing::{Hasher, LANES, Message};
 use crate::group::{product, to_scalar};
 use crate::hash::hash_to_factor;
+use crate::integers::Integer;
 use crate::{Hash, Point, bases, hash_to_scalar};
-use alloc::{vec, vec::Vec};
+use alloc::vec::Vec;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use gridsum_curve::Factor;
+use gridsum_curve::{Engine, Factor};
 use rand_core::CryptoRng;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
@@ -96,19 +97,16 @@ impl Claim {
 
 /// Says of each claim what [`Claim::verify`] would, at a fraction of the cost.
 pub fn verify_all(keyset: &Hash, claims: &[Claim], rng: &mut impl CryptoRng) -> Vec<bool> {
-    let equations = equations(keyset, claims, &batch::weights(claims.len(), rng));
-    batch::solve(Fixed::Public(&[bases::element(bases::VALUE)]), &equations)
-}
-
-/// `R + c A - s G` for each claim.
-fn equations(keyset: &Hash, claims: &[Claim], weights: &[Factor]) -> Vec<Option<Equation>> {
-    let points = Point::decode_all(claims.iter().flat_map(|claim| [claim.halves().0, claim.key]));
-    let parts = claims.iter().zip(points.chunks(2)).zip(weights).zip(challenges(keyset, claims));
-    Vec::from_iter(parts.map(|(((claim, points), &weight), c)| {
-        let (_, s) = claim.key().map(|_| claim.halves())?;
-        let own = vec![(weight, points[0]?), (weight * c, points[1]?)];
-        Some(Equation { own, fixed: vec![-weight * Factor::decode(&s)?] })
-    }))
+    let encodings = Vec::from_iter(claims.iter().flat_map(|claim| [claim.halves().0.0, claim.key.0]));
+    let (points, are_points) = Engine::fastest().decode_rows(&encodings, 2, &[]);
+    let responses = Vec::from_iter(claims.iter().map(|it| it.key().and(Integer::canonical(&it.halves().1))));
+    let parts = points.chunks(2).zip(are_points).zip(&responses).zip(challenges(keyset, claims));
+    // `R + c A - s G`.
+    let equations = Vec::from_iter(parts.map(|(((points, are_points), s), c)| {
+        let fixed = core::slice::from_ref(s.as_ref().filter(|_| are_points)?);
+        Some(Equation { point: &points[0], multiple: Some((c, &points[1])), fixed })
+    }));
+    batch::solve(Fixed { scales: &[-Factor::ONE], is_secret: false }, &equations, rng)
 }
 
 /// What [`challenge`] gives for each claim.

@@ -76,9 +76,14 @@ pub struct Commitments {
 }
 
 impl Commitments {
+    pub(crate) fn new(elements: &[Element], offset: i128) -> Self {
+        Self { elements: elements.into(), offset }
+    }
+
     /// Those of a report's value. Returns `None` if any of them is not a group element.
     pub fn of(dealing: &Dealing<&[u8]>) -> Option<Self> {
-        Some(Self::decode_encodings(&[dealing.commitments()]).pop()??.plus(dealing.offset().cast_signed()))
+        let points = Vec::from_iter(dealing.commitments().iter().copied().map(Point));
+        Some(Self::decode(&points)?.plus(dealing.offset().cast_signed()))
     }
 
     /// Reads what [`Self::encode`] wrote. Returns `None` if any of them is not a group element.
@@ -89,20 +94,13 @@ impl Commitments {
     /// Decodes many, in less than half the time that one by one takes.
     pub fn decode_all(sums: &[&[Point]]) -> Vec<Option<Self>> {
         let elements = Point::decode_all(sums.iter().copied().flatten().copied());
-        Self::split(&elements, sums.iter().map(|points| points.len()))
-    }
-
-    pub(crate) fn decode_encodings(dealings: &[&[[u8; 32]]]) -> Vec<Option<Self>> {
-        Self::split(&Engine::fastest().decode(&dealings.concat()), dealings.iter().map(|points| points.len()))
-    }
-
-    fn split(mut rest: &[Option<Element>], counts: impl Iterator<Item = usize>) -> Vec<Option<Self>> {
+        let mut rest = &elements[..];
         let next = |count: usize| {
             let mut elements = Vec::with_capacity(count);
             elements.extend(rest.split_off(..count)?.iter().flatten());
             (elements.len() == count).then_some(Self { elements, offset: 0 })
         };
-        counts.map(next).collect()
+        sums.iter().map(|points| points.len()).map(next).collect()
     }
 
     /// The commitments to the secret plus a public number.
@@ -174,7 +172,8 @@ impl SubAssign<&Share> for Share {
 
 impl AddAssign<&Commitments> for Commitments {
     fn add_assign(&mut self, other: &Commitments) {
-        Engine::fastest().add_each(self.with_room_for(other), &other.elements);
+        Engine::fastest()
+            .add_each(&mut Vec::from_iter(self.with_room_for(other).iter_mut().zip(&other.elements)));
         self.offset += other.offset;
     }
 }

@@ -1,26 +1,19 @@
 //! Checking and opening the sums of many districts at once.
 
-use crate::group::to_factor;
+use crate::check::{self, Item};
 use crate::share::lagrange_weights;
-use crate::{Commitments, Operator, Share, bases, batch};
+use crate::{Commitments, Operator, Share, batch};
 use alloc::vec::Vec;
-use gridsum_curve::{Engine, Factor};
 use rand_core::CryptoRng;
-use zeroize::Zeroizing;
 
 /// Whether there is one share for each sum, and all are `operator`'s.
 ///
 /// It takes one long sum however many are wrong, since one wrong share condemns the whole message.
 pub fn all_fit(operator: Operator, shares: &[Share], sums: &[Commitments], rng: &mut impl CryptoRng) -> bool {
-    let (engine, weights) = (Engine::fastest(), batch::weights(sums.len(), rng));
-    let committed = engine.evaluate(&Vec::from_iter(sums.iter().map(Commitments::elements)), operator.0);
-    let mut fixed = Zeroizing::new([(bases::VALUE, Factor::ZERO), (bases::BLINDING, Factor::ZERO)]);
-    for ((share, sum), &weight) in shares.iter().zip(sums).zip(&weights) {
-        fixed[0].1 += weight * (to_factor(&share.value) - sum.offset());
-        fixed[1].1 += weight * to_factor(&share.blinding);
-    }
+    let items =
+        Vec::from_iter(shares.iter().zip(sums).map(|(share, commitments)| Item { share, commitments }));
     shares.len() == sums.len()
-        && engine.public_sum(weights.into_iter().zip(&committed)) == bases::sum(&*fixed)
+        && check::with_equations(operator, &items, |bases, equations| batch::all_hold(bases, &equations, rng))
 }
 
 /// Opens each sum from `f + 1` operators' shares of all. Returns `None` if any opening does not match its commitment.

@@ -6,11 +6,14 @@
 //!
 //! *The lanes are eight neighbouring positions*, so a factor of half the length takes half the passes.
 
+use crate::Element;
 use crate::edwards::{Affine, Point};
 use crate::field::{Lanes, Mask};
 use crate::ranking::{POSITIONS, Ranking};
-use crate::{Element, Factor};
 use alloc::{vec, vec::Vec};
+
+/// Elements that are ready for any number of long sums.
+pub struct Terms(pub(crate) Vec<Affine>);
 
 /// A factor, from which digits are taken pass by pass.
 pub(crate) struct Digits {
@@ -21,9 +24,9 @@ pub(crate) struct Digits {
 }
 
 impl Digits {
-    pub fn new(factor: Factor) -> Self {
+    pub fn new(factor: [u8; 32]) -> Self {
         let mut bytes = [0; 48];
-        bytes[..32].copy_from_slice(&factor.to_bytes());
+        bytes[..32].copy_from_slice(&factor);
         Self { bytes, carry: false }
     }
 

@@ -1,13 +1,14 @@
-//! The curve's part in verifying Ed25519 signatures under a few fixed keys. All of it is public, and its time depends on that.
+//! The curve's part in making Ed25519 signatures, and in verifying them under a few fixed keys. Verifying takes variable time.
 //!
 //! Each lane works out one signature's `sB - kA` exactly, from tables and without doublings. Nothing is combined at random,
 //! so points of mixed order get the same answers as from a verifier that takes one signature at a time.
 
-use crate::Element;
 use crate::constants::{D, ONE, ZERO};
 use crate::edwards::{Affine, Point, invert_all};
+use crate::exchange::Wiped;
 use crate::field::{Field, LANES_MAX, Lanes, Mask, OneLane, Serial};
 use crate::ristretto::{inverse_square_root, power_p_minus_5_over_8};
+use crate::{Element, Engine, Factor, FixedBase};
 use alloc::vec::Vec;
 
 /// A row has the multiples from 0 to 128.
@@ -79,14 +80,35 @@ pub(crate) fn differences<L: Lanes>(lanes: L, pairs: &[[Term<'_>; 2]]) -> Vec<Op
         points.extend_from_slice(&scattered[..pairs.len()]);
         are_small.extend((0..pairs.len()).map(|lane| small >> lane & 1 == 1));
     }
-    let mut inverses = Vec::from_iter(points.iter().map(|point| point.z));
-    invert_all(&mut inverses);
-    let encodings = points.iter().zip(inverses).map(|(point, inverse)| {
-        let mut bytes = (point.y * inverse).to_bytes();
-        bytes[31] |= (point.x * inverse).is_negative() << 7;
+    encode(points.iter()).zip(are_small).map(|(bytes, is_small)| (!is_small).then_some(bytes)).collect()
+}
+
+/// The base point of Ed25519, for signing.
+pub struct Ed25519Base([FixedBase; 1]);
+
+impl Ed25519Base {
+    /// Its product with each factor, as Ed25519 encodes it, in constant time.
+    pub fn multiples(&self, engine: Engine, factors: &[Factor]) -> Vec<[u8; 32]> {
+        encode(engine.secret_sums(&self.0, factors).iter().map(|it| &it.0)).collect()
+    }
+}
+
+impl Default for Ed25519Base {
+    fn default() -> Self {
+        let four_fifths = Serial::from_bytes(core::array::from_fn(|i| if i == 0 { 0x58 } else { 0x66 }));
+        Self([FixedBase::new(&Element(decode(OneLane, four_fifths, 0).0))])
+    }
+}
+
+fn encode<'a>(points: impl Iterator<Item = &'a Point<Serial>> + Clone) -> impl Iterator<Item = [u8; 32]> {
+    let mut inverses = Wiped(Vec::from_iter(points.clone().map(|point| point.z)));
+    invert_all(&mut inverses.0);
+    points.enumerate().map(move |(index, point)| {
+        let Wiped(inverses) = &inverses;
+        let mut bytes = (point.y * inverses[index]).to_bytes();
+        bytes[31] |= (point.x * inverses[index]).is_negative() << 7;
         bytes
-    });
-    encodings.zip(are_small).map(|(bytes, is_small)| (!is_small).then_some(bytes)).collect()
+    })
 }
 
 /// Decodes as in RFC 8032. Gives `None` if any of them is no point, or its order is small.
@@ -156,6 +178,19 @@ mod tests {
         for (engine, count) in Engine::available().flat_map(|it| [0, 3, pairs.len()].map(|count| (it, count)))
         {
             assert_eq!(engine.edwards_differences(&pairs[..count]), expected[..count]);
+        }
+    }
+
+    #[test]
+    fn the_base_point_is_multiplied_rightly_by_every_digit_in_any_lane() {
+        let scalars =
+            (0..=u8::MAX).map(|byte| Scalar::from_bytes_mod_order([byte; 32])).chain([-Scalar::ONE]);
+        let factors = Vec::from_iter(scalars.clone().map(|it| Factor::reduce(it.as_bytes())));
+        let expected = Vec::from_iter(scalars.map(|it| EdwardsPoint::mul_base(&it).compress().0));
+        for (engine, count) in
+            Engine::available().flat_map(|it| [0, 3, factors.len()].map(|count| (it, count)))
+        {
+            assert_eq!(Ed25519Base::default().multiples(engine, &factors[..count]), expected[..count]);
         }
     }
 

@@ -4,7 +4,7 @@
 
 use crate::constants::{ONE, TWICE_D, ZERO};
 use crate::exchange::Wiped;
-use crate::field::{Field, Lanes, Mask, OneLane, Serial};
+use crate::field::{Field, LANES_MAX, Lanes, Mask, OneLane, Serial};
 use crate::ristretto::power_p_minus_5_over_8;
 use alloc::vec::Vec;
 use core::ops::Mul;
@@ -181,17 +181,35 @@ impl Affine {
         Self([y + x, y - x, t * TWICE_D])
     }
 
-    /// Takes any points. Those whose `z` is not already 1, as it is after decoding, share one inversion.
+    /// Takes any points, which share one inversion.
     pub fn all(points: &[&Point<Serial>]) -> Vec<Self> {
-        let is_ready = |point: &Point<Serial>| point.z.0 == ONE.0;
-        let mut inverses: Vec<_> = points.iter().filter(|it| !is_ready(it)).map(|it| it.z).collect();
-        invert_all(&mut inverses);
-        let mut inverses = inverses.into_iter();
-        let affine = |point: &&Point<Serial>| match if is_ready(point) { None } else { inverses.next() } {
-            Some(by) => Self::new(&Point { x: point.x * by, y: point.y * by, z: ONE, t: point.t * by }),
-            None => Self::new(point),
-        };
-        points.iter().map(affine).collect()
+        Self::all_in(OneLane, points)
+    }
+
+    /// The same in lanes. There is no inversion if every `z` is already 1, as it is after decoding.
+    #[inline(always)]
+    pub fn all_in<L: Lanes>(lanes: L, points: &[&Point<Serial>]) -> Vec<Self> {
+        let mut inverses = Vec::with_capacity(points.len().div_ceil(L::COUNT));
+        if points.iter().any(|point| point.z.0 != ONE.0) {
+            for points in points.chunks(L::COUNT) {
+                inverses.push(lanes.gather(|lane| &points[lane.min(points.len() - 1)].z));
+            }
+            invert_lanes(lanes, &mut inverses);
+        }
+        let mut all = Vec::with_capacity(points.len());
+        for (index, points) in points.chunks(L::COUNT).enumerate() {
+            let Point { mut x, mut y, mut t, .. } =
+                Point::gather(lanes, |lane| points[lane.min(points.len() - 1)]);
+            if let Some(inverse) = inverses.get(index) {
+                (x, y, t) = (x.times(inverse), y.times(inverse), t.times(inverse));
+            }
+            let mut parts = [[ZERO; 3]; LANES_MAX];
+            (y + x).scatter(|lane, it| parts[lane][0] = it);
+            (y - x).scatter(|lane, it| parts[lane][1] = it);
+            (t * lanes.splat(&TWICE_D)).scatter(|lane, it| parts[lane][2] = it);
+            all.extend(parts[..points.len()].iter().copied().map(Self));
+        }
+        all
     }
 
     #[inline(always)]

@@ -32,14 +32,16 @@ impl Element {
     }
 }
 
-/// Adds each term to the sum in its place. The lanes are pairs.
+/// Adds the second of each pair to the first. The lanes are pairs.
 #[inline(always)]
-pub(crate) fn add_each<L: Lanes>(lanes: L, sums: &mut [Element], terms: &[Element]) {
-    for (sums, terms) in sums.chunks_mut(L::COUNT).zip(terms.chunks(L::COUNT)) {
-        let (last, mut added) = (terms.len() - 1, [Point::IDENTITY; LANES_MAX]);
-        let terms = Point::gather(lanes, |lane| &terms[lane.min(last)].0).addend(lanes);
-        Point::gather(lanes, |lane| &sums[lane.min(last)].0).add(&terms, 0).scatter(&mut added, |lane| lane);
-        for (sum, added) in sums[..=last].iter_mut().zip(&added) {
+pub(crate) fn add_each<L: Lanes>(lanes: L, pairs: &mut [(&mut Element, &Element)]) {
+    for pairs in pairs.chunks_mut(L::COUNT) {
+        let (last, mut added) = (pairs.len() - 1, [Point::IDENTITY; LANES_MAX]);
+        let terms = Point::gather(lanes, |lane| &pairs[lane.min(last)].1.0).addend(lanes);
+        Point::gather(lanes, |lane| &pairs[lane.min(last)].0.0)
+            .add(&terms, 0)
+            .scatter(&mut added, |lane| lane);
+        for ((sum, _), added) in pairs.iter_mut().zip(&added) {
             sum.0 = *added;
         }
     }

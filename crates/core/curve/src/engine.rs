@@ -1,13 +1,15 @@
 //! The choice of lanes, made while the program runs.
 
-use crate::buckets::{self, Digits};
+use crate::buckets::{self, Digits, Terms};
+use crate::clues::{self, Clue};
 use crate::comb::{Comb, Tables};
 use crate::ed25519::{self, Multiples, Term};
-use crate::edwards::Affine;
+use crate::edwards::{Affine, Point};
 use crate::exchange;
-use crate::field::OneLane;
 #[cfg(target_arch = "x86_64")]
-use crate::field::{EightLanes, FourLanes, Lanes};
+use crate::field::{EightLanes, FourLanes};
+use crate::field::{Lanes, OneLane, Serial};
+use crate::fixed::{self, FixedBase};
 use crate::{Element, Factor, SharedBases, ShortSum, element, horner, ristretto, secret, straus};
 use alloc::{boxed::Box, vec::Vec};
 use zeroize::Zeroizing;
@@ -84,21 +86,58 @@ impl Engine {
         with_lanes!(self, |lanes| ristretto::decode_all(lanes, encodings))
     }
 
+    /// The clue of each row of `width` encodings, which is at least two.
+    pub fn clues(self, encodings: &[[u8; 32]], width: usize) -> Vec<Clue> {
+        with_lanes!(self, |lanes| clues::find(lanes, encodings, width))
+    }
+
+    /// Decodes such rows, and says which have only elements. Clues may be wrong or missing: that changes only the time taken.
+    pub fn decode_rows(
+        self,
+        encodings: &[[u8; 32]],
+        width: usize,
+        clues: &[Option<&Clue>],
+    ) -> (Vec<Element>, Vec<bool>) {
+        let (mut elements, mut is_done) = self.decode_clued(encodings, width, clues);
+        let places = Vec::from_iter((0..encodings.len()).filter(|&place| !is_done[place]));
+        let decoded = self.decode(&Vec::from_iter(places.iter().map(|&place| encodings[place])));
+        for (&place, element) in places.iter().zip(&decoded) {
+            if let Some(element) = element {
+                (elements[place], is_done[place]) = (*element, true);
+            }
+        }
+        (elements, is_done.chunks(width).map(|row| !row.contains(&false)).collect())
+    }
+
     /// Encodes each, in constant time.
     pub fn encode(self, elements: &[Element]) -> Vec<[u8; 32]> {
         with_lanes!(self, |lanes| ristretto::encode_all(lanes, elements))
     }
 
-    /// Adds each term to the sum in its place. There must be a sum for each.
-    pub fn add_each(self, sums: &mut [Element], terms: &[Element]) {
-        with_lanes!(self, |lanes| element::add_each(lanes, &mut sums[..terms.len()], terms));
+    /// Adds the second of each pair to the first.
+    pub fn add_each(self, pairs: &mut [(&mut Element, &Element)]) {
+        with_lanes!(self, |lanes| element::add_each(lanes, pairs));
     }
 
     /// Adds up multiples. **The time taken reveals the factors**; for secret ones use [`crate::Bases`].
     pub fn public_sum<'a>(self, terms: impl IntoIterator<Item = (Factor, &'a Element)>) -> Element {
-        let parts = terms.into_iter().map(|(factor, element)| (Digits::new(factor), &element.0));
-        let (mut factors, points): (Vec<_>, Vec<_>) = parts.unzip();
-        self.sum_of(&mut factors, &Affine::all(&points))
+        let (factors, elements): (Vec<_>, Vec<_>) = terms.into_iter().unzip();
+        self.sum_terms(&self.terms(elements), 0, factors.into_iter().map(Factor::to_bytes))
+    }
+
+    /// Prepares elements for [`Self::sum_terms`].
+    pub fn terms<'a>(self, elements: impl IntoIterator<Item = &'a Element>) -> Terms {
+        Terms(self.affine(&Vec::from_iter(elements.into_iter().map(|element| &element.0))))
+    }
+
+    /// As [`Self::public_sum`], for the terms from `first` on. Each factor is little-endian, and below `2^253`.
+    pub fn sum_terms(
+        self,
+        terms: &Terms,
+        first: usize,
+        factors: impl IntoIterator<Item = [u8; 32]>,
+    ) -> Element {
+        self.sum_of(&mut Vec::from_iter(factors.into_iter().map(Digits::new)), &terms.0[first..])
     }
 
     /// Prepares elements for [`Self::public_sums`].
@@ -113,6 +152,11 @@ impl Engine {
     /// If a sum has more shared factors than there are bases.
     pub fn public_sums(self, bases: &SharedBases, sums: &[ShortSum<'_>]) -> Vec<Element> {
         with_lanes!(self, |lanes| straus::sum_each(lanes, bases, sums))
+    }
+
+    /// Works out many sums in constant time, each by itself. Each has one of the factors for each base, in turn.
+    pub fn secret_sums(self, bases: &[FixedBase], factors: &[Factor]) -> Zeroizing<Box<[Element]>> {
+        with_lanes!(self, |lanes| fixed::sum_each(lanes, bases, factors))
     }
 
     /// Evaluates each polynomial, given constant term first, at `x`.
@@ -156,8 +200,36 @@ impl Engine {
         with_lanes!(self, |_lanes| work())
     }
 
+    /// Puts the blocks of 16 hashes in lanes, or takes them out: `put` gets each column of the square that has these rows.
+    #[inline(always)]
+    pub fn transpose(self, row: impl Fn(usize) -> [u32; 16], mut put: impl FnMut(usize, &[u32; 16])) {
+        with_lanes!(self, |lanes| {
+            let mut rows = [[0; 16]; 16];
+            for (index, words) in rows.iter_mut().enumerate() {
+                *words = row(index);
+            }
+            for (index, column) in lanes.transpose_words(&rows).iter().enumerate() {
+                put(index, column);
+            }
+        });
+    }
+
     pub(crate) fn tables(self, bases: &[Element]) -> Box<dyn Tables> {
         with_lanes!(self, |lanes| Box::new(Comb::new(lanes, bases)))
+    }
+
+    pub(crate) fn decode_clued(
+        self,
+        encodings: &[[u8; 32]],
+        width: usize,
+        clues: &[Option<&Clue>],
+    ) -> (Vec<Element>, Vec<bool>) {
+        let clues = Vec::from_iter(clues.iter().enumerate().filter_map(|(row, &clue)| Some((row, clue?))));
+        with_lanes!(self, |lanes| clues::decode(lanes, encodings, width, &clues))
+    }
+
+    fn affine(self, points: &[&Point<Serial>]) -> Vec<Affine> {
+        with_lanes!(self, |lanes| Affine::all_in(lanes, points))
     }
 
     /// Not generic, so that it is compiled once, and with this crate's optimisations.

@@ -60,6 +60,16 @@ impl Factor {
         bytes
     }
 
+    /// The product with a number, as [`Self::to_bytes`] gives it. That takes one multiplication, and no conversion.
+    pub fn times_to_bytes(self, number: u128) -> [u8; 32] {
+        let mut bytes = [0; 32];
+        fiat_25519_scalar_to_bytes(
+            &mut bytes,
+            &(self * Self([number as u64, (number >> 64) as u64, 0, 0])).0,
+        );
+        bytes
+    }
+
     /// The square.
     pub fn square(self) -> Self {
         self * self

@@ -31,6 +31,8 @@
 extern crate alloc;
 
 mod buckets;
+mod cache;
+mod clues;
 mod comb;
 mod constants;
 mod ed25519;
@@ -40,6 +42,7 @@ mod engine;
 mod exchange;
 mod factor;
 mod field;
+mod fixed;
 mod horner;
 mod ranking;
 mod ristretto;
@@ -47,10 +50,14 @@ mod secret;
 mod stored;
 mod straus;
 
+pub use buckets::Terms;
+pub use cache::prefetch;
+pub use clues::Clue;
 pub use comb::Bases;
-pub use ed25519::{Multiples, Term};
+pub use ed25519::{Ed25519Base, Multiples, Term};
 pub use element::Element;
 pub use engine::Engine;
 pub use factor::Factor;
+pub use fixed::FixedBase;
 pub use stored::StoredBases;
 pub use straus::{SharedBases, ShortSum};

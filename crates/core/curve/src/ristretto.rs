@@ -8,6 +8,12 @@ use alloc::vec::Vec;
 
 /// A square root is a chain of 250 squarings, each of which waits for the last. This many chains fill the waits.
 const CHAINS: usize = 2;
+/// The prime, little-endian.
+const P: [u8; 32] = {
+    let mut bytes = [0xff; 32];
+    (bytes[0], bytes[31]) = (0xed, 0x7f);
+    bytes
+};
 
 #[inline(always)]
 pub(crate) fn decode_all<L: Lanes>(lanes: L, encodings: &[[u8; 32]]) -> Vec<Option<Element>> {
@@ -44,22 +50,22 @@ pub(crate) fn encode_all<L: Lanes>(lanes: L, elements: &[Element]) -> Vec<[u8; 3
 
 /// Encodings that wait for their square roots.
 #[derive(Clone, Copy)]
-struct Decoding<F> {
+pub(crate) struct Decoding<F> {
     canonical: Mask,
     s: F,
     u1: F,
     u2: F,
     v: F,
-    radicand: F,
+    pub radicand: F,
 }
 
 impl<F: Field> Decoding<F> {
     #[inline(always)]
-    fn begin(lanes: impl Lanes<Field = F>, encodings: &[[u8; 32]]) -> Self {
+    pub fn begin(lanes: impl Lanes<Field = F>, encodings: &[[u8; 32]]) -> Self {
         let (mut numbers, mut canonical) = ([ZERO; LANES_MAX], 0);
         for (lane, bytes) in encodings.iter().enumerate() {
             numbers[lane] = Serial::from_bytes(*bytes);
-            canonical |= Mask::from(numbers[lane].to_bytes() == *bytes && bytes[0] & 1 == 0) << lane;
+            canonical |= Mask::from(bytes[0] & 1 == 0 && bytes.iter().rev().lt(P.iter().rev())) << lane;
         }
         let s = lanes.gather(|lane| &numbers[lane]);
         let (one, ss) = (lanes.splat(&ONE), s.square());
@@ -70,8 +76,10 @@ impl<F: Field> Decoding<F> {
     }
 
     /// Takes [`power_p_minus_5_over_8`] of the radicand. Returns the points, and which of them are valid.
+    ///
+    /// Given any other number, a lane has the same point or is not valid.
     #[inline(always)]
-    fn finish(&self, lanes: impl Lanes<Field = F>, power: F) -> (Point<F>, Mask) {
+    pub fn finish(&self, lanes: impl Lanes<Field = F>, power: F) -> (Point<F>, Mask) {
         let &Self { canonical, s, u1, u2, v, radicand } = self;
         let (inverse, was_square) = inverse_square_root(lanes, radicand, power);
         let den_x = inverse * u2;

@@ -206,7 +206,7 @@ fn each_term_goes_to_its_own_sum_and_other_sums_stay() {
     let elements = elements(&points);
     for (count, engine) in (0..=20).flat_map(|count| Engine::available().map(move |it| (count, it))) {
         let (mut sums, mut expected) = (elements[..20].to_vec(), points[..20].to_vec());
-        engine.add_each(&mut sums, &elements[20..][..count]);
+        engine.add_each(&mut Vec::from_iter(sums.iter_mut().zip(&elements[20..][..count])));
         expected.iter_mut().zip(&points[20..][..count]).for_each(|(sum, term)| *sum += term);
         assert_same(engine, &sums, &expected);
     }

@@ -75,11 +75,12 @@ pub struct Answers {
 
 impl Answers {
     /// Signs frames.
-    pub fn sign(frames: Vec<DueFrame>, sign: impl Fn(&Hash) -> Signature) -> Self {
-        let mut all = Self::default();
-        for DueFrame { frame, serial, tags } in frames {
+    pub fn sign(frames: Vec<DueFrame>, sign: impl FnOnce(&[Hash]) -> Vec<Signature>) -> Self {
+        let (mut all, signed) =
+            (Self::default(), UnsignedFrame::sign_all(frames.iter().map(|it| &it.frame), sign));
+        for (DueFrame { frame, serial, tags }, signed) in frames.into_iter().zip(signed) {
             let (Group { interval, count, root }, members) = (frame.group, frame.members);
-            match frame.sign(&sign).body {
+            match signed.body {
                 FrameBody::Verdict(verdict, signature) => {
                     let signed =
                         GroupSignature { serial, interval, count, root, verdict, members, signature, tags };

@@ -42,15 +42,25 @@ pub struct UnsignedFrame {
 }
 
 impl UnsignedFrame {
-    /// Signs it, if it gives a verdict.
-    pub fn sign(&self, sign: impl FnOnce(&Hash) -> Signature) -> Frame {
-        let body = match self.answer {
-            Answer::Notice(notice) => FrameBody::Notice(notice),
-            Answer::Verdict(verdict) => {
-                FrameBody::Verdict(verdict, sign(&self.group.digest(&self.committee, verdict, self.members)))
-            }
+    /// Signs those that give verdicts, with one call that gives a signature for each digest.
+    pub fn sign_all<'a>(
+        frames: impl Iterator<Item = &'a Self> + Clone,
+        sign: impl FnOnce(&[Hash]) -> Vec<Signature>,
+    ) -> Vec<Frame> {
+        let digest = |it: &Self| match it.answer {
+            Answer::Notice(_) => None,
+            Answer::Verdict(verdict) => Some(it.group.digest(&it.committee, verdict, it.members)),
         };
-        Frame { group: self.index, members: self.members, body }
+        let mut signatures = sign(&Vec::from_iter(frames.clone().filter_map(digest))).into_iter();
+        Vec::from_iter(frames.map(|it| {
+            let body = match it.answer {
+                Answer::Notice(notice) => FrameBody::Notice(notice),
+                Answer::Verdict(verdict) => {
+                    FrameBody::Verdict(verdict, signatures.next().expect("each digest is signed"))
+                }
+            };
+            Frame { group: it.index, members: it.members, body }
+        }))
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::reports::{split, write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use gridsum_crypto::dealing::split_clue;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::custody::CustodyTag;
 use gridsum_protocol::keys::Signature;
@@ -104,6 +105,13 @@ impl Members {
         };
         split(&self.0).map(move |it| question(it).unwrap_or_else(|| Forwarded::Report(self.0.slice_ref(it))))
     }
+
+    /// The same without any clues.
+    pub(super) fn bare(&self) -> Self {
+        let mut bytes = Vec::with_capacity(self.0.len());
+        split(&self.0).for_each(|member| write(split_clue(member).0, &mut bytes));
+        Self(bytes.into())
+    }
 }
 
 impl FromIterator<Forwarded> for Members {
@@ -128,7 +136,7 @@ impl FromIterator<Forwarded> for Members {
 /// What is passed on of one meter's request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Forwarded {
-    /// The report.
+    /// The report, and perhaps [its clue](split_clue).
     Report(Bytes),
     /// Only its meter and its id, since the receiver should have it already or the cutoff has passed.
     Question(MeterId, ReportId),

@@ -59,6 +59,9 @@ const SWEEP_MS: u64 = 500;
 /// to catch up with the totals, and would otherwise get half a minute of the whole fleet's questions. Those meters will
 /// ask again.
 const STALE_MS: u64 = 5_000;
+/// A group that has waited this long for a peer's window goes without its clues. They spare the peer's cores, and it is the link
+/// that is short. See `journal/clues.md`.
+const CLUES_MS: u64 = 500;
 /// Beside two liars, a committee that is well answers within this.
 const BEHIND_MS: u64 = 3_000;
 /// The most forwards that one peer is sent in a period. They grow with its window, so these hold more than any window lets out.
@@ -379,11 +382,11 @@ impl<A: Copy> Relay<A> {
             && groups.len() < FORWARD_GROUPS_MAX
             && let Some(serial) = window.unsent.pop_front_if(|it| self.groups.get(it).is_none_or(fits))
         {
-            let Some(group) =
-                self.groups.get_mut(&serial).and_then(|it| it.forward(serial, to, marks.as_deref()))
-            else {
-                continue;
-            };
+            let Some(relayed) = self.groups.get_mut(&serial) else { continue };
+            let Some(mut group) = relayed.forward(serial, to, marks.as_deref()) else { continue };
+            if now_ms >= relayed.since_ms + CLUES_MS {
+                group.members = group.members.bare();
+            }
             bytes += borsh::object_length(&group).unwrap_or(0);
             serials.push(serial);
             groups.push(group);

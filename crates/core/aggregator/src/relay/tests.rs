@@ -15,6 +15,9 @@ use gridsum_protocol::{Hash, Threshold, coap};
 use rand::SeedableRng;
 use std::time::{Duration, UNIX_EPOCH};
 
+/// Only this interval has a round, and so has its reports forwarded.
+const WITH_ROUND: Interval = 5;
+
 struct Town {
     rehearsal: Rehearsal,
     committee: Arc<Committee>,
@@ -43,8 +46,8 @@ impl Host for Town {
         self.committee.clone()
     }
 
-    fn marks(&self, _: Interval) -> Option<Arc<RelayMarks>> {
-        None
+    fn marks(&self, interval: Interval) -> Option<Arc<RelayMarks>> {
+        (interval == WITH_ROUND).then(|| RelayMarks::new(1).into())
     }
 
     fn backlog_ms(&self, _: Interval) -> u64 {
@@ -122,8 +125,9 @@ impl Town {
             open.note(id, vec![(0, Answer::Verdict(verdict))]);
             assert!(open.take_due(UNIX_EPOCH).is_empty(), "it waits for the rest of its group");
             let frames = open.take_due(UNIX_EPOCH + Duration::from_secs(1));
-            let answers =
-                Answers::sign(frames, |it| self.rehearsal.operators[operator.index()].signing.sign(it));
+            let answers = Answers::sign(frames, |all| {
+                all.iter().map(|it| self.rehearsal.operators[operator.index()].signing.sign(it)).collect()
+            });
             relay.take_verdicts(self.link_key(operator.0), &answers.signatures);
         }
         self.check(&mut relay);
@@ -467,4 +471,25 @@ fn lines_are_mixed_only_when_requests_are_few() {
     assert_eq!(lines_after([3, 3], GATHER_MS), [0, 0, 1, 1, 0, 1]);
     assert_eq!(lines_after([5, 5], 2 * GATHER_MS), [0, 0, 0, 0, 1, 1, 1, 1]);
     assert_eq!(lines_after([0, 0], 3 * GATHER_MS), [0, 1]);
+}
+
+#[test]
+fn a_peer_whose_link_is_full_is_sent_reports_without_their_clues() {
+    let town = Town::new(4);
+    let (bare, peer) = (town.parcel.report().clone(), town.link_key(2));
+    let (mut relay, report) =
+        (Relay::new(town.link_key(1), 0, 0), Some((0, Bytes::from([&bare[..], &[7; 32]].concat()))));
+    let with_report =
+        |meter| RelayRequest { interval: WITH_ROUND, report: report.clone(), ..request(meter, 0) };
+    relay.take_requests((0..4_096).map(with_report).collect());
+    let mut lengths = |now_ms| {
+        let forwards = Vec::from_iter(
+            relay.forward(&town, now_ms).into_iter().filter(|it| it.0 == Recipient::Peer(peer)),
+        );
+        forwards.iter().for_each(|(_, forward)| relay.take_received(peer, forward.number, now_ms));
+        let members = forwards.iter().flat_map(|it| &it.1.groups).flat_map(|group| group.members.iter());
+        BTreeSet::from_iter(members.map(|it| if let Forwarded::Report(it) = it { it.len() } else { 0 }))
+    };
+    let sent = [0, CLUES_MS - 1, CLUES_MS].map(|waited_ms| Vec::from_iter(lengths(GATHER_MS + waited_ms)));
+    assert_eq!(sent, [[bare.len() + 32], [bare.len() + 32], [bare.len()]]);
 }

@@ -1,6 +1,7 @@
 //! Reports on disk. A round remembers only where each one is, so a backlog costs disk and not memory.
 
 use bytes::Bytes;
+use gridsum_crypto::dealing::split_clue;
 use gridsum_protocol::report::Stub;
 use std::num::NonZeroU32;
 
@@ -10,7 +11,7 @@ pub(crate) const CHUNK_REPORTS: usize = u32::BITS as usize;
 /// Counts a round's chunks from 0.
 pub type ChunkId = u32;
 
-/// Reports, each behind its length as a `u16`.
+/// Reports, each behind its length as a `u16`. That covers its clue, if it [came with one](split_clue).
 #[derive(Clone, Debug)]
 pub struct Chunk(pub Bytes);
 
@@ -26,7 +27,7 @@ impl Chunk {
         self.encoded().map(|report| self.0.slice_ref(report))
     }
 
-    /// How far apart its reports begin, if they all have one length. That is so unless their classes differ.
+    /// How far apart its reports begin, if they all have one length. That is so unless their classes differ, or only some have clues.
     pub fn stride(&self) -> Option<u32> {
         let length = self.0.first_chunk()?;
         let stride = 2 + usize::from(u16::from_le_bytes(*length));
@@ -43,7 +44,8 @@ impl Chunk {
     pub fn stubs(chunks: &[(Self, u32)]) -> Option<Vec<Stub>> {
         let reports = Vec::from_iter(chunks.iter().flat_map(|(chunk, members)| chunk.select(*members)));
         let wanted: u32 = chunks.iter().map(|(_, members)| members.count_ones()).sum();
-        Some(Stub::of_encoded(reports)).filter(|stubs| stubs.len() == wanted as usize)
+        Some(Stub::of_encoded(reports.into_iter().map(|it| split_clue(it).0)))
+            .filter(|stubs| stubs.len() == wanted as usize)
     }
 
     /// The reports whose positions are the set bits of `members`.

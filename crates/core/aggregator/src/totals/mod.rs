@@ -149,7 +149,7 @@ impl Totals {
         cx: &Context,
     ) -> Option<Vec<(Key, OperatorSet)>> {
         assert!(self.reconciliation.is_none(), "an interval has one list");
-        let sums = self.accumulator.take()?;
+        let sums = self.accumulator.take(cx.threshold)?;
         self.recount = Recount::default();
         let passers =
             lanes.passers_for_list(decided.seals.iter().flat_map(Batch::sealed_heads).copied(), table);

@@ -69,10 +69,10 @@ fn the_list_is_the_decided_one_whatever_was_drafted() {
 
 #[test]
 fn the_sums_are_not_gathered_while_a_job_is_adding_to_them() {
-    let mut accumulator = Accumulator::new(1);
+    let (mut accumulator, threshold) = (Accumulator::new(1), gridsum_crypto::Threshold::new(4).unwrap());
     for lent in [accumulator.clone(), accumulator.clone()] {
-        assert!(accumulator.take().is_none());
-        lent.add(0, &sum(2));
+        assert!(accumulator.take(threshold).is_none());
+        lent.add([(0, gridsum_crypto::dealing::Dealt::public(2))]);
     }
-    assert_eq!(accumulator.take().unwrap()[0].share.value, Scalar::from(4u8));
+    assert_eq!(accumulator.take(threshold).unwrap()[0].share.value, Scalar::from(4u8));
 }

@@ -3,8 +3,8 @@
 
 use crate::totals::{Accumulator, Sum};
 use crate::{Key, Located, Seat};
-use gridsum_crypto::dealing::Submission;
-use gridsum_crypto::{Commitments, Share, scalar_from_i64, schnorr};
+use gridsum_crypto::dealing::{Dealt, DealtBatch, Submission};
+use gridsum_crypto::{Clue, schnorr};
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::report::Report;
 use rand_chacha::ChaCha20Rng;
@@ -31,8 +31,8 @@ impl Finding {
     }
 }
 
-/// A report that has been read back from disk.
-pub(crate) type Loaded = (Located, Report);
+/// A report that has been read back from disk, and the clue that came with it.
+pub(crate) type Loaded = (Located, Report, Option<Clue>);
 
 impl Checks {
     /// Checks those of the reports that could be read, and adds the good ones to the accumulator.
@@ -43,18 +43,18 @@ impl Checks {
         seat: &Seat,
         rng: &mut ChaCha20Rng,
     ) -> Vec<(Key, Finding)> {
-        prefetch(seat, &loaded);
         let (forged, signed) = (take_forged(seat, &mut loaded, rng), loaded);
-        let mut findings: Vec<_> = forged.iter().map(|(located, _)| (located.key, Finding::Forged)).collect();
+        let mut findings: Vec<_> =
+            forged.iter().map(|(located, ..)| (located.key, Finding::Forged)).collect();
         // Passes vouch for the signature alone. A value out of range can be made to fit `f` honest operators, so no
         // count of them short of a quorum says anything about the proof.
-        let sums = sums(seat, &signed, |batch| seat.verifier.check_all(batch, rng));
-        for ((key, sum), (located, _)) in sums.iter().zip(&signed) {
-            findings.push((*key, if sum.is_some() { Finding::Good } else { Finding::Bad }));
-            if let Some(sum) = sum {
-                accumulator.add(seat.district_of(located.entry.slot), sum);
-            }
-        }
+        let batch = Batch::new(seat, &signed, |batch, clues| seat.verifier.check(batch, clues, rng));
+        findings.extend(
+            batch
+                .iter()
+                .map(|(it, dealt)| (it.key, if dealt.is_some() { Finding::Good } else { Finding::Bad })),
+        );
+        batch.add_to(accumulator);
         findings
     }
 }
@@ -62,21 +62,10 @@ impl Checks {
 /// Takes out the reports that their meters did not sign, and returns them. A signature that is already known to be good is
 /// not checked again.
 fn take_forged(seat: &Seat, reports: &mut Vec<Loaded>, rng: &mut ChaCha20Rng) -> Vec<Loaded> {
-    let doubtful = reports.iter().filter(|(located, _)| !located.signed);
-    let doubtful = doubtful.map(|(located, report)| (located.entry.slot, report));
+    let doubtful = reports.iter().filter(|(located, ..)| !located.signed);
+    let doubtful = doubtful.map(|(located, report, _)| (located.entry.slot, report));
     let mut signed = authenticate(seat, doubtful, rng).into_iter();
-    reports.extract_if(.., |(located, _)| !located.signed && signed.next() != Some(true)).collect()
-}
-
-/// Brings the meters' rows and keys into the processor's cache. In a loop this tight, the waits for memory overlap.
-fn prefetch(seat: &Seat, reports: &[Loaded]) {
-    let touch = |(located, _): &Loaded| {
-        let (seat, slot) = seat.row(located.entry.slot);
-        let (row, pads) = (seat.roster.meter(slot), seat.keyring.get(slot).unwrap_or_default());
-        let pads = pads.iter().step_by(4).chain(pads.last()).fold(0, |all, pad| all ^ pad.0[0]);
-        row.class as u8 ^ row.signing_key.0[0] ^ row.exchange_key.0[0] ^ pads
-    };
-    std::hint::black_box(reports.iter().map(touch).fold(0, |all, byte| all ^ byte));
+    reports.extract_if(.., |(located, ..)| !located.signed && signed.next() != Some(true)).collect()
 }
 
 /// Whether each report is signed by the meter in its slot.
@@ -96,38 +85,67 @@ pub(crate) fn authenticate<'a>(
     signed.into_iter().zip(fits).map(|(signed, fits)| signed && fits).collect()
 }
 
-/// Derives this operator's share of each report, and decodes its commitments, with no check. So each report must be listed,
-/// or have this operator's pass. A malformed report gives `None`.
-pub(crate) fn extract_sums(seat: &Seat, reports: &[Loaded]) -> Vec<(Key, Option<Sum>)> {
-    sums(seat, reports, |batch| seat.verifier.extract_all(batch))
+/// What each of some reports adds to the sums.
+pub(crate) struct Batch<'a> {
+    seat: &'a Seat,
+    reports: &'a [Loaded],
+    /// For each report, what is added to its value. It is `None` if its meter has no pads, and so no place in `dealt`.
+    differences: Vec<Option<i64>>,
+    dealt: DealtBatch,
 }
 
-/// What each report adds to the sums, or `None` if `take` gives no share of it.
-fn sums(
-    seat: &Seat,
-    reports: &[Loaded],
-    take: impl FnOnce(&[Submission<'_>]) -> Vec<Option<(Share, Commitments)>>,
-) -> Vec<(Key, Option<Sum>)> {
-    let submissions = reports.iter().enumerate().filter_map(|(index, (located, report))| {
-        let (seat, slot) = seat.row(located.entry.slot);
-        Some((index, seat.submission(slot, report)?))
-    });
-    let mut unzipped = (Vec::with_capacity(reports.len()), Vec::with_capacity(reports.len()));
-    unzipped.extend(submissions);
-    let (indices, batch): (Vec<usize>, Vec<Submission>) = unzipped;
-    let mut sums: Vec<_> = reports.iter().map(|(located, _)| (located.key, None)).collect();
-    // A total is opened less the shifts of the enrolled classes. So a report under a former class gets the difference.
-    let differences = Vec::from_iter(reports.iter().map(|(located, report)| {
-        seat.roster.meter(seat.enrolled(located.entry.slot)).class.shift() - report.header().class.shift()
-    }));
-    // Shares are cloned, and not moved, so that the vector is wiped.
-    for (index, dealt) in indices.into_iter().zip(&mut take(&batch)) {
-        let (difference, Some((share, commitments))) = (differences[index], dealt) else { continue };
-        if difference != 0 {
-            share.value += scalar_from_i64(difference);
-        }
-        let commitments = std::mem::take(commitments).plus(difference.into());
-        sums[index].1 = Some(Sum { share: share.clone(), commitments });
+impl<'a> Batch<'a> {
+    /// Derives this operator's share of each report, and decodes its commitments, with no check. So each report must be listed,
+    /// or have this operator's pass.
+    pub fn extract(seat: &'a Seat, reports: &'a [Loaded]) -> Self {
+        Self::new(seat, reports, |batch, clues| seat.verifier.extract(batch, clues))
     }
-    sums
+
+    fn new(
+        seat: &'a Seat,
+        reports: &'a [Loaded],
+        take: impl FnOnce(&[Submission<'_>], &[Option<&Clue>]) -> DealtBatch,
+    ) -> Self {
+        let (mut batch, mut clues) = (Vec::with_capacity(reports.len()), Vec::with_capacity(reports.len()));
+        let differences = Vec::from_iter(reports.iter().map(|(located, report, clue)| {
+            let (row_seat, slot) = seat.row(located.entry.slot);
+            batch.push(row_seat.submission(slot, report)?);
+            clues.push(clue.as_ref());
+            // A total is opened less the shifts of the enrolled classes. So a report under a former class gets the difference.
+            Some(
+                seat.roster.meter(seat.enrolled(located.entry.slot)).class.shift()
+                    - report.header().class.shift(),
+            )
+        }));
+        Self { seat, reports, differences, dealt: take(&batch, &clues) }
+    }
+
+    /// Each report, with `None` if it has no share.
+    pub fn iter(&self) -> impl Iterator<Item = (&Located, Option<Dealt<'_>>)> {
+        let mut all = self.dealt.iter();
+        let dealt = self
+            .differences
+            .iter()
+            .map(move |it| it.and_then(|difference| Some(all.next()??.plus(difference))));
+        self.reports.iter().map(|(located, ..)| located).zip(dealt)
+    }
+
+    pub fn add_to(&self, accumulator: &Accumulator) {
+        // The districts are looked up in a loop of their own, in which the waits for memory overlap.
+        let districts = Vec::from_iter(self.reports.iter().map(|it| self.seat.district_of(it.0.entry.slot)));
+        accumulator.add(
+            districts
+                .into_iter()
+                .zip(self.iter())
+                .filter_map(|(district, (_, dealt))| Some((district, dealt?))),
+        );
+    }
+
+    pub fn sums(&self) -> Vec<(Key, Option<Sum>)> {
+        let sum = |dealt: Dealt<'_>| {
+            let (share, commitments) = dealt.read(self.seat.threshold());
+            Sum { share, commitments }
+        };
+        self.iter().map(|(located, dealt)| (located.key, dealt.map(sum))).collect()
+    }
 }

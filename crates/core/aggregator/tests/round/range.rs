@@ -4,7 +4,7 @@ use crate::bench::{ALL, Bench};
 use crate::system;
 use gridsum_aggregator::Event;
 use gridsum_aggregator::message::Message;
-use gridsum_crypto::dealing::Part;
+use gridsum_crypto::dealing::{Part, clues};
 use gridsum_fixtures::{Flaw, Reading, altered, flawed};
 use gridsum_protocol::Operator;
 use gridsum_protocol::answer::{Answer, Notice, Verdict};
@@ -53,4 +53,32 @@ fn a_report_with_a_bad_signature_never_meets_the_pads() {
         assert_eq!(node.answers[&forged.id()], Answer::Notice(Notice::BadSignature));
         assert!(node.seat.keyring.get(0).is_none());
     }
+}
+
+/// Operators 6 and 7 get no copy, so they must be served the bare reports.
+#[test]
+fn no_clue_changes_a_verdict_or_a_total() {
+    let mut bench = Bench::new(&[54]);
+    let reading = Reading {
+        meter: 53,
+        class: Class::Household,
+        interval: 0,
+        wh: 1 << 40,
+        flaw: Flaw::Aimed(Default::default()),
+    };
+    let mut reports = Vec::from_iter((0..53).map(|meter| bench.report(meter, meter as i64)));
+    reports.push(flawed(&bench.meters[53], &reading).expect("it is well formed"));
+    let right = clues(reports.iter().map(|it| &it.bytes()[..]), bench.node(1).seat.threshold());
+    for operator in 1..=5 {
+        let mut arrivals = bench.arrivals(&reports, 0);
+        for (at, report) in arrivals.iter_mut().flat_map(|it| &mut it.report).enumerate() {
+            let clue = [&right[at][..], &right[53 - at], &[0; 32], &[0xff; 32], &[]]
+                [(at + usize::from(operator)) % 5];
+            *report = [&report[..], clue].concat().into();
+        }
+        bench.tell(operator, Event::Arrived(arrivals.into(), 0));
+    }
+    assert_eq!(system(&bench.finish()), (Some((0..53).sum()), 53));
+    assert!(reports[..53].iter().all(|it| bench.verdicts(it, Verdict::Saved) == 5));
+    assert_eq!([1, 2, 3, 4, 5, 6, 7].map(|operator| bench.counters(operator).invalid), [1, 1, 1, 1, 1, 0, 0]);
 }

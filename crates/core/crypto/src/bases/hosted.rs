@@ -1,4 +1,4 @@
-//! Tables in RAM, made on first use: up to 10 KiB for each base and each exchange key.
+//! Tables in RAM, made on first use: up to 70 KiB for each base, and 10 for each exchange key.
 
 use crate::Point;
 use crate::group::to_factor;
@@ -7,7 +7,7 @@ use alloc::{boxed::Box, vec::Vec};
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::ristretto::RistrettoBasepointTable;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use gridsum_curve::{Bases, Element, Engine, Factor};
+use gridsum_curve::{Bases, Element, Engine, Factor, FixedBase};
 use once_cell::race::OnceBox;
 use zeroize::Zeroizing;
 
@@ -15,6 +15,13 @@ use zeroize::Zeroizing;
 pub(crate) fn sum(terms: &[(usize, Factor)]) -> Element {
     static BASES: OnceBox<Bases> = OnceBox::new();
     BASES.get_or_init(|| Box::new(Bases::new(Engine::fastest(), elements()))).sum(terms)
+}
+
+/// The same for each pair of factors, which are those of `G` and `H`.
+pub(crate) fn sum_each(factors: &[Factor]) -> Zeroizing<Box<[Element]>> {
+    static BASES: OnceBox<Vec<FixedBase>> = OnceBox::new();
+    Engine::fastest()
+        .secret_sums(BASES.get_or_init(|| Box::new(elements().iter().map(FixedBase::new).collect())), factors)
 }
 
 /// The base at `index`.

@@ -9,9 +9,9 @@ mod hosted;
 mod small;
 
 #[cfg(not(target_os = "none"))]
-pub(crate) use hosted::{ExchangeKeys, commit, element, public_key, sum};
+pub(crate) use hosted::{ExchangeKeys, commit, element, public_key, sum, sum_each};
 #[cfg(target_os = "none")]
-pub(crate) use small::{ExchangeKeys, commit, element, public_key, sum};
+pub(crate) use small::{ExchangeKeys, commit, element, public_key, sum, sum_each};
 
 /// The index of `G`, the group's usual generator.
 pub(crate) const VALUE: usize = 0;

@@ -40,3 +40,9 @@ impl ExchangeKeys {
         Zeroizing::new(self.0.iter().map(shared).collect())
     }
 }
+
+/// A meter has no use for this.
+#[cfg(target_os = "none")]
+pub(crate) fn sum_each(factors: &[Factor]) -> Vec<Element> {
+    factors.chunks(2).map(|pair| sum(&[(VALUE, pair[0]), (BLINDING, pair[1])])).collect()
+}

@@ -28,11 +28,11 @@ pub const LAST: u32 = 2 | 8;
 /// One number in every lane.
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-struct Row<T>([T; LANES]);
+pub struct Row<T>(pub [T; LANES]);
 
 impl<T: Copy + Default> DefaultIsZeroes for Row<T> {}
 
-type Block = [Row<u32>; 16];
+pub type Block = [Row<u32>; 16];
 
 /// Hashes for one group of reports after another, and is wiped once at the end.
 #[derive(ZeroizeOnDrop)]
@@ -76,13 +76,7 @@ impl Hasher {
     pub fn output<'a, const N: usize>(&mut self, message: impl Fn(usize) -> Message<'a>) -> [[u8; N]; LANES] {
         self.load(message);
         self.run(0);
-        let mut hashes = [[0; N]; LANES];
-        for (lane, hash) in hashes.iter_mut().enumerate() {
-            for (word, row) in hash.as_chunks_mut().0.iter_mut().zip(&self.output) {
-                *word = row.0[lane].to_le_bytes();
-            }
-        }
-        hashes
+        digests(&self.output)
     }
 
     /// Adds up the first `blocks` of each pad's stream of masks, for [`Self::read_sums`].
@@ -112,21 +106,22 @@ impl Hasher {
         }
     }
 
+    #[inline(always)]
     fn load<'a>(&mut self, message: impl Fn(usize) -> Message<'a>) {
-        let mut bytes = [0; 64 * MESSAGE_BLOCKS_MAX];
-        for lane in 0..self.count {
+        let mut all = [[0; 64 * MESSAGE_BLOCKS_MAX]; LANES];
+        for (lane, bytes) in all[..self.count].iter_mut().enumerate() {
             let Message { tag, parts } = message(lane);
             bytes[..tag.len()].copy_from_slice(tag.as_bytes());
-            let length = parts.iter().fold(tag.len() + 1, |at, part| {
-                bytes[at..at + part.len()].copy_from_slice(part);
-                at + part.len()
-            });
+            let mut length = tag.len() + 1;
+            for part in parts {
+                bytes[length..][..part.len()].copy_from_slice(part);
+                length += part.len();
+            }
             assert!(lane == 0 || length == self.length, "a group's reports have one shape");
             self.length = length;
-            let words = bytes[..length.next_multiple_of(64)].as_chunks().0;
-            for (row, word) in self.message.as_flattened_mut().iter_mut().zip(words) {
-                row.0[lane] = u32::from_le_bytes(*word);
-            }
+        }
+        for (index, block) in self.message[..self.length.div_ceil(64)].iter_mut().enumerate() {
+            gather(&core::array::from_fn(|lane| &all[lane].as_chunks().0[index]), block);
         }
     }
 
@@ -176,6 +171,38 @@ impl Hasher {
             );
         }
     }
+}
+
+/// Puts one block of bytes in each lane.
+pub fn gather(blocks: &[&[u8; 64]; LANES], into: &mut Block) {
+    Engine::fastest().transpose(
+        #[inline(always)]
+        |lane| {
+            let mut words = [0; 16];
+            for k in 0..16 {
+                words[k] = u32::from_le_bytes(blocks[lane].as_chunks().0[k]);
+            }
+            words
+        },
+        #[inline(always)]
+        |word, lanes| into[word].0 = *lanes,
+    );
+}
+
+/// The first bytes of each lane.
+pub fn digests<const N: usize>(output: &Block) -> [[u8; N]; LANES] {
+    let mut all = [[0; N]; LANES];
+    Engine::fastest().transpose(
+        #[inline(always)]
+        |word| output[word].0,
+        #[inline(always)]
+        |lane, words| {
+            for k in 0..N / 4 {
+                all[lane].as_chunks_mut().0[k] = words[k].to_le_bytes();
+            }
+        },
+    );
+    all
 }
 
 /// The weight is public. Its sign is taken apart, since vectors multiply unsigned words fastest.

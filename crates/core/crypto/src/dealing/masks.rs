@@ -6,8 +6,9 @@
 use super::field::Small;
 use super::layout::DIGITS_MAX;
 use super::weights::{Scale, WEIGHT_SUM_BITS};
+use crate::integers::{Integer, ORDER};
 use gridsum_curve::Factor;
-use zeroize::DefaultIsZeroes;
+use zeroize::{DefaultIsZeroes, Zeroizing};
 
 /// With its zero, a pad and a label, this fills one block.
 pub const MASKS: &str = "gridsum/2 masks";
@@ -64,21 +65,28 @@ pub struct DigitMasks {
 impl Masks {
     /// Takes the sums of as many [`blocks`] as the report has. It works in place, to leave no copy unwiped.
     pub fn set(&mut self, sums: &[BlockSums], scale: &Scale) {
-        let mut value = 0;
-        for (digit, [short, long]) in self.digits.iter_mut().zip(sums[1..].as_chunks().0).rev() {
-            // Each short mask is the sum of two numbers, which hides a shift far better than one does.
-            let short = |k: usize| limb(short, 2 * k) + limb(short, 2 * k + 1);
-            for (k, r) in digit.r.iter_mut().enumerate() {
-                *r = Small::from_limbs(short(k), 0) * scale.small;
-            }
-            let long = |k: usize| long_mask(&long[4 * k..], scale);
-            (digit.g, digit.m, digit.p) = (long(0), long(1), [long(2), long(3)]);
-            value = (value << 16) + short(0);
-        }
-        let blinding = |k| limb(&sums[0], k);
-        self.value = reduce(&[value]) * scale.large;
-        self.blinding = reduce(&[blinding(0), blinding(1), blinding(2), blinding(3)]) * scale.large;
+        let mut numerators = Zeroizing::new([Integer::default(); 2]);
+        set(&mut self.digits, &mut numerators, sums, scale);
+        (self.value, self.blinding) =
+            (numerators[0].reduce() * scale.large, numerators[1].reduce() * scale.large);
     }
+}
+
+/// As [`Masks::set`], but leaves `R` and `s` as the numerators that are still to be scaled.
+pub fn set(digits: &mut [DigitMasks], numerators: &mut [Integer; 2], sums: &[BlockSums], scale: &Scale) {
+    let mut value = 0;
+    for (digit, [short, long]) in digits.iter_mut().zip(sums[1..].as_chunks().0).rev() {
+        // Each short mask is the sum of two numbers, which hides a shift far better than one does.
+        let short = |k: usize| limb(short, 2 * k) + limb(short, 2 * k + 1);
+        for (k, r) in digit.r.iter_mut().enumerate() {
+            *r = Small::from_limbs(short(k), 0) * scale.small;
+        }
+        let long = |k: usize| long_mask(&long[4 * k..], scale);
+        (digit.g, digit.m, digit.p) = (long(0), long(1), [long(2), long(3)]);
+        value = (value << 16) + short(0);
+    }
+    let blinding = |k| limb(&sums[0], k);
+    *numerators = [positive(&[value]), positive(&[blinding(0), blinding(1), blinding(2), blinding(3)])];
 }
 
 /// A long mask or a tag, from the sums of its four words.
@@ -90,15 +98,14 @@ fn limb(words: &[i64], k: usize) -> i128 {
     i128::from(words[2 * k]) + (i128::from(words[2 * k + 1]) << 32)
 }
 
-/// Reduces a signed sum of limbs modulo the group's order. It adds a multiple of the order that outweighs any
-/// negative sum, and so needs no branch on the sign.
-fn reduce(limbs: &[i128]) -> Factor {
-    const ORDER: [u64; 5] = [0x5812_631a_5cf5_d3ed, 0x14de_f9de_a2f7_9cd6, 0, 1 << 60, 0];
-    let (mut bytes, mut carry) = ([0; 40], 0);
-    for (place, word) in bytes.as_chunks_mut().0.iter_mut().enumerate() {
-        carry += limbs.get(place).unwrap_or(&0) + (i128::from(ORDER[place]) << WEIGHT_SUM_BITS);
-        *word = (carry as u64).to_le_bytes();
+/// Carries a signed sum of limbs. It adds a multiple of the group's order that outweighs any negative sum, and so needs no
+/// branch on the sign.
+fn positive(limbs: &[i128]) -> Integer {
+    let (mut number, mut carry) = (Integer::default(), 0);
+    for (place, word) in number.0.iter_mut().enumerate() {
+        carry += limbs.get(place).unwrap_or(&0) + (i128::from(ORDER.0[place]) << WEIGHT_SUM_BITS);
+        *word = carry as u64;
         carry >>= 64;
     }
-    Factor::reduce(&bytes)
+    number
 }

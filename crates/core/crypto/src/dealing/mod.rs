@@ -10,6 +10,8 @@
 //! **This is a new composition of known parts, and has had no outside review.** Names follow `docs/wire-format.md`, and
 //! `docs/cryptography.md` argues that it is safe.
 
+mod clued;
+mod dealt;
 mod field;
 mod lanes;
 mod layout;
@@ -22,8 +24,10 @@ mod tests;
 mod verifier;
 mod weights;
 
+pub use clued::{clues, split_clue};
+pub use dealt::{Dealt, DealtBatch, RunningSum};
 pub use field::Small;
-pub(crate) use lanes::{FIRST, Hasher, IV, LANES, LAST, round};
+pub(crate) use lanes::{Block, FIRST, Hasher, IV, LANES, LAST, Row, digests, gather, round};
 pub use layout::{Dealing, HEADER_BYTES, Header, Nonce, Part, Width};
 pub(crate) use proof::Message;
 pub use proof::MeterKeys;

@@ -1,17 +1,18 @@
 //! The operator's side: the size, then the proof, then the commitments.
 
+use super::dealt::DealtBatch;
 use super::field::Small;
 use super::lanes::{Hasher, LANES};
 use super::layout::{Dealing, Part, Shape, Width};
 use super::masks::{self, BLOCKS_MAX, Masks};
 use super::proof::{Message, MeterKeys};
 use super::weights::{self, Scale, half_bits};
-use crate::check::{self, Item};
-use crate::group::to_scalar;
+use crate::batch::{self, Equation, Fixed};
+use crate::integers::Integer;
 use crate::pad::Pad;
 use crate::{Commitments, Hash, Operator, Share, Threshold};
 use alloc::{vec, vec::Vec};
-use gridsum_curve::Factor;
+use gridsum_curve::{Clue, Engine, prefetch};
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -43,60 +44,96 @@ impl Verifier {
         Self { threshold, keyset, operator, weights, scale: Scale::new(threshold) }
     }
 
-    /// This operator's share of each report that fits it, with the commitments. Which check failed is not told.
+    /// This operator's share of each report that fits it, with the commitments. Which check failed is not told. A report's
+    /// [clue](super::clues) changes only the time taken, and there may be fewer clues than reports.
     ///
     /// **Other operators' passes are no reason to skip this.** Any value can be made to fit `f` honest operators, and so
     /// to gather `2f` passes. A report that fits `f + 1` fits all, and is in range.
+    pub fn check(
+        &self,
+        batch: &[Submission<'_>],
+        clues: &[Option<&Clue>],
+        rng: &mut dyn CryptoRng,
+    ) -> DealtBatch {
+        let mut dealt = self.take(batch, clues, Small::is_zero);
+        let polynomials = Vec::from_iter(dealt.iter().flatten().map(|it| it.commitments));
+        let committed = Engine::fastest().evaluate(&polynomials, self.operator.0);
+        // `C_0 + i C_1 + ... + R(i) G - s(i) H`.
+        let (mut points, scale) = (committed.iter(), self.scale.large);
+        let equations = Vec::from_iter(dealt.iter().map(|it| {
+            let fixed = it?.masks;
+            Some(Equation { point: points.next()?, multiple: None, fixed })
+        }));
+        let fits = batch::solve(Fixed { scales: &[scale, -scale], is_secret: true }, &equations, rng);
+        dealt.rows.iter_mut().zip(fits).for_each(|(row, fits)| *row = row.filter(|_| fits));
+        dealt
+    }
+
+    /// The same without the checks, for reports that this operator has passed before, or that `2f + 1` have.
+    pub fn extract(&self, batch: &[Submission<'_>], clues: &[Option<&Clue>]) -> DealtBatch {
+        self.take(batch, clues, |_| true)
+    }
+
+    /// What [`Self::check`] gives, for each report by itself.
     pub fn check_all(
         &self,
         batch: &[Submission<'_>],
         rng: &mut impl CryptoRng,
     ) -> Vec<Option<(Share, Commitments)>> {
-        let mut dealt = with_commitments(batch, self.proved_shares(batch));
-        let items = dealt.iter().flatten().map(|(share, commitments)| Item { share, commitments });
-        let fits = check::shares(self.operator, &items.collect::<Vec<_>>(), rng);
-        for (dealt, _) in dealt.iter_mut().filter(|it| it.is_some()).zip(fits).filter(|(_, fits)| !fits) {
-            *dealt = None;
-        }
-        dealt
+        self.check(batch, &[], rng).iter().map(|it| Some(it?.read(self.threshold))).collect()
     }
 
-    /// The same without the checks, for reports that this operator has passed before, or that `2f + 1` have.
+    /// The same for [`Self::extract`].
     pub fn extract_all(&self, batch: &[Submission<'_>]) -> Vec<Option<(Share, Commitments)>> {
-        with_commitments(batch, self.shares(batch, |_| true))
+        self.extract(batch, &[]).iter().map(|it| Some(it?.read(self.threshold))).collect()
     }
 
-    fn proved_shares(&self, batch: &[Submission<'_>]) -> Vec<Option<Share>> {
-        self.shares(batch, Small::is_zero)
-    }
-
-    /// The share of each report of the committee's size, if `accepts` takes `V(i)` less what the report claims there.
+    /// The share of each report of the committee's size, if `accepts` takes `V(i)` less what the report claims there, and its
+    /// commitments are points.
     ///
     /// That difference must go no further: two of them can give the reading away.
-    fn shares(&self, batch: &[Submission<'_>], accepts: fn(Small) -> bool) -> Vec<Option<Share>> {
-        let (mut shares, mut hasher) = (vec![None; batch.len()], Hasher::new(self.weights.len()));
+    fn take(
+        &self,
+        batch: &[Submission<'_>],
+        clues: &[Option<&Clue>],
+        accepts: fn(Small) -> bool,
+    ) -> DealtBatch {
+        let mut masks = Zeroizing::new(vec![[Integer::default(); 2]; batch.len()].into_boxed_slice());
+        let (mut accepted, mut hasher) = (Vec::with_capacity(batch.len()), Hasher::new(self.weights.len()));
         for width in [Width::Bits16, Width::Bits32] {
             // With one claim too many, a value out of range would fit `f + 1` operators.
             let shape = Shape::new(width, self.threshold.faults());
-            let (places, alike): (Vec<_>, Vec<_>) =
+            let (places, alike): (Vec<_>, Vec<&Submission<'_>>) =
                 batch.iter().enumerate().filter(|(_, it)| it.dealing.shape == shape).unzip();
-            for (places, group) in places.chunks(LANES).zip(alike.chunks(LANES)) {
-                self.evaluate(group, &mut hasher, |lane, masks, value| {
-                    let dealing = &group[lane].dealing;
-                    let is_accepted = accepts(value - dealing.claimed(self.operator.0));
-                    shares[places[lane]] = is_accepted.then(|| share(dealing, masks));
+            for (index, (places, group)) in places.chunks(LANES).zip(alike.chunks(LANES)).enumerate() {
+                for next in alike.iter().skip(LANES * (index + 1)).take(LANES) {
+                    next.pads.iter().step_by(4).chain(next.pads.last()).for_each(prefetch);
+                    next.dealing.bytes.iter().step_by(64).for_each(prefetch);
+                }
+                self.evaluate(group, &mut hasher, |lane, numerators, value| {
+                    masks[places[lane]] = *numerators;
+                    if accepts(value - group[lane].dealing.claimed(self.operator.0)) {
+                        accepted.push(places[lane]);
+                    }
                 });
             }
         }
-        shares
+        let (width, mut rows) = (self.threshold.witnesses(), vec![None; batch.len()]);
+        let encodings = Vec::from_iter(accepted.iter().map(|&it| batch[it].dealing.commitments())).concat();
+        let clues = Vec::from_iter(accepted.iter().map(|&place| *clues.get(place)?));
+        let (commitments, are_points) = Engine::fastest().decode_rows(&encodings, width, &clues);
+        for (row, (&place, are_points)) in accepted.iter().zip(are_points).enumerate() {
+            rows[place] = are_points.then(|| (batch[place].dealing.offset(), row * width));
+        }
+        DealtBatch { rows, masks, commitments, width }
     }
 
-    /// Hands out this operator's masks and `V(i)` for each of a few reports of one shape.
+    /// Hands out the numerators of `R(i)` and `s(i)`, and `V(i)` for each of a few reports of one shape.
     fn evaluate(
         &self,
         group: &[&Submission<'_>],
         hasher: &mut Hasher,
-        mut take: impl FnMut(usize, &Masks, Small),
+        mut take: impl FnMut(usize, &[Integer; 2], Small),
     ) {
         let (dealing, shape) = (|lane: usize| &group[lane].dealing, group[0].dealing.shape);
         hasher.begin(group.iter().map(|it| it.pads));
@@ -116,33 +153,13 @@ impl Verifier {
 
         let (sums, mut masks) =
             (&mut sums[..masks::blocks(shape.digits())], Zeroizing::new(Masks::default()));
+        let mut numerators = Zeroizing::new([Integer::default(); 2]);
         hasher.sum_masks(&labels, sums.len(), half_bits(self.threshold), &self.weights);
         for lane in 0..group.len() {
             hasher.read_sums(lane, sums);
-            masks.set(sums, &self.scale);
+            masks::set(&mut masks.digits, &mut numerators, sums, &self.scale);
             let challenges = [Small::read(&c[lane].0), Small::read(&u[lane].0)];
-            take(lane, &masks, dealing(lane).evaluate(&challenges, &masks.digits, tags[lane]));
+            take(lane, &numerators, dealing(lane).evaluate(&challenges, &masks.digits, tags[lane]));
         }
     }
-}
-
-/// `(d - R(i), s(i))`.
-fn share(dealing: &Dealing<&[u8]>, masks: &Masks) -> Share {
-    let value = Factor::reduce(&dealing.offset().to_le_bytes()) - masks.value;
-    Share { value: to_scalar(value), blinding: to_scalar(masks.blinding) }
-}
-
-/// Decodes the commitments of the reports that have a share.
-fn with_commitments(
-    batch: &[Submission<'_>],
-    shares: Vec<Option<Share>>,
-) -> Vec<Option<(Share, Commitments)>> {
-    let wanted = batch.iter().zip(&shares).filter(|(_, share)| share.is_some());
-    let encodings: Vec<_> = wanted.map(|(it, _)| it.dealing.commitments()).collect();
-    let mut decoded = Commitments::decode_encodings(&encodings).into_iter();
-    // Shares are cloned, and not moved, so that the vector is wiped.
-    let pair = |(it, share): (&Submission<'_>, &Option<Share>)| {
-        Some((share.clone()?, decoded.next()??.plus(it.dealing.offset().cast_signed())))
-    };
-    batch.iter().zip(&shares).map(pair).collect()
 }

@@ -145,6 +145,41 @@ impl Lanes for FourLanes {
         }
         Quad { cpu: self, limbs }
     }
+
+    /// Each quarter by itself.
+    #[inline(always)]
+    fn transpose_words(self, rows: &[[u32; 16]; 16]) -> [[u32; 16]; 16] {
+        let (avx2, rows): (_, [[Vector; 2]; 16]) = (self.avx2, cast(*rows));
+        let mut columns = rows;
+        for (down, across) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            let mut fours = [[rows[0][0]; 4]; 2];
+            for half in 0..2 {
+                let (first, four) = (8 * down + 4 * half, &mut fours[half]);
+                let [a, b, c, d] = [
+                    rows[first][across],
+                    rows[first + 1][across],
+                    rows[first + 2][across],
+                    rows[first + 3][across],
+                ];
+                let (low, high) = (avx2._mm256_unpacklo_epi32(a, c), avx2._mm256_unpackhi_epi32(a, c));
+                let (next_low, next_high) =
+                    (avx2._mm256_unpacklo_epi32(b, d), avx2._mm256_unpackhi_epi32(b, d));
+                (four[0], four[1]) =
+                    (avx2._mm256_unpacklo_epi32(low, next_low), avx2._mm256_unpackhi_epi32(low, next_low));
+                (four[2], four[3]) = (
+                    avx2._mm256_unpacklo_epi32(high, next_high),
+                    avx2._mm256_unpackhi_epi32(high, next_high),
+                );
+            }
+            for i in 0..4 {
+                columns[8 * across + i][down] =
+                    avx2._mm256_permute2x128_si256::<0x20>(fours[0][i], fours[1][i]);
+                columns[8 * across + 4 + i][down] =
+                    avx2._mm256_permute2x128_si256::<0x31>(fours[0][i], fours[1][i]);
+            }
+        }
+        cast(columns)
+    }
 }
 
 /// Four field elements.

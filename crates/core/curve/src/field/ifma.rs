@@ -117,6 +117,22 @@ impl Lanes for EightLanes {
         let [a, b, c, d] = self.transpose(rows);
         Wide { cpu: self, limbs: [a, b, c, d, cast(last)] }
     }
+
+    /// Four perfect shuffles.
+    #[inline(always)]
+    fn transpose_words(self, rows: &[[u32; 16]; 16]) -> [[u32; 16]; 16] {
+        let lower = cast([0u32, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23]);
+        let upper = self.f._mm512_add_epi32(lower, cast([8u32; 16]));
+        let mut rows: [Vector; 16] = cast(*rows);
+        for _ in 0..4 {
+            let before = rows;
+            for i in 0..8 {
+                rows[2 * i] = self.f._mm512_permutex2var_epi32(before[i], lower, before[i + 8]);
+                rows[2 * i + 1] = self.f._mm512_permutex2var_epi32(before[i], upper, before[i + 8]);
+            }
+        }
+        cast(rows)
+    }
 }
 
 /// Eight field elements.

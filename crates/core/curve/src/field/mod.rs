@@ -49,6 +49,12 @@ pub(crate) trait Lanes: Copy + Send + Sync {
     fn splat(self, value: &Serial) -> Self::Field;
     /// One value for each lane.
     fn gather<'a>(self, lane: impl Fn(usize) -> &'a Serial) -> Self::Field;
+
+    /// Swaps the rows and the columns of a square of words.
+    #[inline(always)]
+    fn transpose_words(self, rows: &[[u32; 16]; 16]) -> [[u32; 16]; 16] {
+        core::array::from_fn(|column| core::array::from_fn(|row| rows[row][column]))
+    }
 }
 
 /// One field element in each lane.

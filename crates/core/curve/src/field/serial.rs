@@ -4,8 +4,8 @@ use super::{Field, LIMB_MASK, Mask, TWICE_P};
 use core::array::from_fn;
 use core::ops::{Add, Mul, Sub};
 use fiat_crypto::curve25519_64::{
-    fiat_25519_carry, fiat_25519_carry_mul, fiat_25519_carry_square, fiat_25519_from_bytes,
-    fiat_25519_loose_field_element as Loose, fiat_25519_tight_field_element as Tight, fiat_25519_to_bytes,
+    fiat_25519_carry, fiat_25519_carry_mul, fiat_25519_carry_square, fiat_25519_loose_field_element as Loose,
+    fiat_25519_tight_field_element as Tight, fiat_25519_to_bytes,
 };
 
 /// One field element.
@@ -19,11 +19,11 @@ impl Serial {
     }
 
     /// Reads 255 bits, and ignores the last.
-    pub fn from_bytes(mut bytes: [u8; 32]) -> Self {
-        bytes[31] &= 0x7f;
-        let mut limbs = Tight([0; 5]);
-        fiat_25519_from_bytes(&mut limbs, &bytes);
-        Self(limbs.0)
+    #[inline]
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        let limb =
+            |start: usize, shift| u64::from_le_bytes(bytes[start..].as_chunks().0[0]) >> shift & LIMB_MASK;
+        Self([limb(0, 0), limb(6, 3), limb(12, 6), limb(19, 1), limb(24, 12)])
     }
 
     /// The least residue, little-endian.

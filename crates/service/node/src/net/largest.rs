@@ -62,7 +62,10 @@ fn largest(kind: Envelope) -> Vec<Envelope> {
 fn largest_of_relay(kind: RelayMessage) -> Vec<RelayMessage> {
     vec![match kind {
         RelayMessage::Forward(forward) => {
-            let member = (Forwarded::Report(vec![0; REPORT_BYTES_MAX].into()), Default::default());
+            let member = (
+                Forwarded::Report(vec![0; REPORT_BYTES_MAX + size_of::<gridsum_crypto::Clue>()].into()),
+                Default::default(),
+            );
             let group = ForwardedGroup::new(Some(0), vec![member; GROUP_REPORTS]);
             RelayMessage::Forward(Forward { groups: vec![group; FORWARD_GROUPS_MAX], ..forward })
         }

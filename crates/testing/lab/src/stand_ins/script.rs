@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use gridsum_aggregator::Seat;
 use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, RelayMessage};
+use gridsum_crypto::{Clue, dealing};
 use gridsum_node::net::Envelope;
 use gridsum_protocol::datagram::relay_group_reports;
 use gridsum_protocol::lane::Slot;
@@ -102,11 +103,16 @@ impl Script {
     }
 
     fn group(&self, serial: u64, slots: &[Slot]) -> ForwardedGroup {
-        let member = |&slot: &Slot| {
+        let reports = slots.iter().map(|&slot| &self.report(slot).parcel.report()[..]);
+        let member = |(&slot, clue): (&Slot, Clue)| {
             let Signed { parcel, keys } = self.report(slot);
-            (Forwarded::Report(parcel.report().clone()), keys[NODE.index()].short_ticket(&parcel.id()))
+            let clued = [&parcel.report()[..], &clue].concat();
+            (Forwarded::Report(clued.into()), keys[NODE.index()].short_ticket(&parcel.id()))
         };
-        ForwardedGroup::new(Some(serial), slots.iter().map(member))
+        ForwardedGroup::new(
+            Some(serial),
+            slots.iter().zip(dealing::clues(reports, self.seat.threshold())).map(member),
+        )
     }
 }
 

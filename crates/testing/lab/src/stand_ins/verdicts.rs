@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use gridsum_aggregator::relay::message::{Forward, Forwarded, GroupSignature, RelayMessage, SIGNATURES_MAX};
+use gridsum_crypto::dealing::split_clue;
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::{Group, Verdict};
 use gridsum_protocol::keys::SigningKey;
@@ -14,7 +15,8 @@ pub(super) fn answer(
     key: &SigningKey,
 ) -> Result<Vec<RelayMessage>> {
     let leaf = |member| match member {
-        Forwarded::Report(bytes) => Report::decode(bytes).map(|it| Group::leaf(it.header().meter, &it.id())),
+        Forwarded::Report(bytes) => Report::decode(bytes.slice_ref(split_clue(&bytes).0))
+            .map(|it| Group::leaf(it.header().meter, &it.id())),
         Forwarded::Question(meter, id) => Ok(Group::leaf(meter, &id)),
     };
     let mut verdicts = Vec::new();

@@ -64,7 +64,8 @@ impl<E: Runtime> Reply<E> {
             }
             let frames = self.framer.flush(self.context.current());
             if !frames.is_empty() {
-                return Some(frames.iter().map(|frame| self.sign(frame)).collect());
+                frames.iter().for_each(|it| self.metrics.note_answers(it.answer, it.members.count_ones()));
+                return Some(UnsignedFrame::sign_all(frames.iter(), |digests| self.signer.sign_all(digests)));
             }
         }
         None
@@ -73,10 +74,5 @@ impl<E: Runtime> Reply<E> {
     /// Whether every report has had its frame.
     pub fn is_finished(&self) -> bool {
         self.framer.is_finished()
-    }
-
-    fn sign(&self, frame: &UnsignedFrame) -> Frame {
-        self.metrics.note_answers(frame.answer, frame.members.count_ones());
-        frame.sign(|digest| self.signer.sign(digest))
     }
 }

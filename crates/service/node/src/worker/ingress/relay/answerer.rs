@@ -86,7 +86,7 @@ async fn answer<E: Runtime>(ingress: &Ingress<E>, relay: PublicKey, frames: Vec<
     for DueFrame { frame, .. } in &frames {
         ingress.services.metrics().note_answers(frame.answer, frame.members.count_ones());
     }
-    let answers = Answers::sign(frames, |digest| ingress.signer.sign(digest));
+    let answers = Answers::sign(frames, |digests| ingress.signer.sign_all(digests));
     if relay == ingress.membership.link_key() {
         let _ = ingress.tell_relay(News::OwnAnswers(answers)).await;
         return;

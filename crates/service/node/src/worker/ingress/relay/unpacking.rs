@@ -1,8 +1,10 @@
 //! Reads a forward. All its groups are hashed together, so small groups fill the lanes as well as large ones.
 
 use crate::worker::ingress::{Incoming, ShownTicket, TicketedArrival};
+use bytes::Bytes;
 use gridsum_aggregator::relay::Asked;
 use gridsum_aggregator::relay::message::{FORWARD_GROUPS_MAX, Forward, Forwarded, ForwardedGroup, Holding};
+use gridsum_crypto::dealing::split_clue;
 use gridsum_protocol::answer::{GROUP_REPORTS, Group};
 use gridsum_protocol::custody::{CustodyTag, Outlook};
 use gridsum_protocol::datagram::Subject;
@@ -16,6 +18,8 @@ pub(super) struct Unpacked<'a> {
     forward: &'a Forward,
     /// What each member of each group is about, and whether it is a report.
     members: Vec<(Subject, bool)>,
+    /// For each member, its bytes if they are a report and its clue.
+    pub clued: Vec<Option<Bytes>>,
     /// Those reports. None is `None`.
     reports: Vec<Option<Report>>,
 }
@@ -30,12 +34,18 @@ impl<'a> Unpacked<'a> {
         }
         let count = sizes.sum();
         let (mut members, mut encoded) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let mut clued = Vec::with_capacity(count);
         for group in groups {
             let end = members.len() + group.tickets.len();
             members.extend(group.members.iter().take(GROUP_REPORTS + 1).map(|member| match member {
-                Forwarded::Question(meter, id) => (Subject { interval, meter, id }, false),
+                Forwarded::Question(meter, id) => {
+                    clued.push(None);
+                    (Subject { interval, meter, id }, false)
+                }
                 Forwarded::Report(bytes) => {
-                    encoded.push(bytes);
+                    let (report, clue) = split_clue(&bytes);
+                    encoded.push(bytes.slice_ref(report));
+                    clued.push(clue.is_some().then_some(bytes));
                     (Subject { interval, meter: 0, id: Default::default() }, true)
                 }
             }));
@@ -47,7 +57,7 @@ impl<'a> Unpacked<'a> {
         for ((subject, _), report) in members.iter_mut().filter(|(_, is_report)| *is_report).zip(&reports) {
             *subject = report.as_ref().filter(|it| it.header().interval == interval)?.into();
         }
-        Some(Self { forward, members, reports })
+        Some(Self { forward, members, clued, reports })
     }
 
     /// Every member, for the door.

@@ -3,8 +3,10 @@
 use super::{OPEN, PAST, Rig, play};
 use crate::net::{DropReason, Envelope};
 use crate::worker::ingress::{AnswerSink, Submission};
+use bytes::Bytes;
 use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, GroupSignature, RelayMessage};
 use gridsum_aggregator::{Phase, Progress, Relaying};
+use gridsum_crypto::dealing;
 use gridsum_meter::exchange::Relayed;
 use gridsum_meter::{Dealer, MeterSecret, Recipient};
 use gridsum_protocol::answer::{Answer, Group, Notice, Verdict};
@@ -105,6 +107,28 @@ fn replays_are_not_relayed_and_use_up_nothing_of_their_meters() {
         rig.send(METER, &rig.relay(OPEN, 2), 1);
         rig.wait(200).await;
         assert_eq!(rig.forwarded(), 1);
+    });
+}
+
+#[test]
+fn a_relayed_report_is_stored_and_forwarded_with_its_clue_and_a_peer_stores_whatever_clue_it_is_sent() {
+    play(async |mut rig| {
+        let (own, other) = (rig.report(0, OPEN), rig.report(1, OPEN));
+        let clue = dealing::clues([&own.bytes()[..]].into_iter(), rig.admission.seat.threshold())[0];
+        let [clued, misleading] = [&own, &other].map(|it| Bytes::from([&it.bytes()[..], &clue].concat()));
+        rig.send(METER, &rig.relay(OPEN, 1), 1);
+        rig.wait(200).await;
+        let [RelayMessage::Forward(sent)] = &rig.relay_messages()[..] else { panic!("one forward") };
+        assert!(sent.groups[0].members.iter().eq([Forwarded::Report(clued.clone())]));
+
+        let ticket = rig.meters[1].ticket_keys()[0].short_ticket(&other.id());
+        let groups = vec![ForwardedGroup::new(None, [(Forwarded::Report(misleading.clone()), ticket)])];
+        let peer = rig.admission.seat.committee.worker(PEER, 0).unwrap().link_key;
+        let forward = RelayMessage::Forward(Forward { number: 1, interval: OPEN, groups });
+        rig.ingress.receive_relayed(peer, forward).await.unwrap();
+        let stored =
+            rig.admission.take().1.unpack().into_iter().filter_map(|it| Some((it.entry.id, it.report?)));
+        assert!(stored.eq([(own.id(), clued), (other.id(), misleading)]));
     });
 }
 

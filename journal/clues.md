@@ -1,0 +1,42 @@
+# Clues: one number in place of three square roots
+
+**Current.** It goes with [the lean verifier](lean-verifier.md).
+
+## The problem
+
+Every operator decodes a report's three commitments, and each takes a square root of 265 products. All seven do the same work, which is a fifth of the check with IFMA and a third with AVX2.
+A root is checked with two products, so the relay could send it. [We had refused that](the-curve-again.md), since four roots add 28% to the bytes between operators.
+
+## The options
+
+Gains are µs a reading at a node, after the relay's seventh of the work, from `costs` on a shared Zen 5.
+
+| option | bytes a report | IFMA | AVX2 | |
+|---|--:|--:|--:|---|
+| The roots of the commitments and of the signature's `R`. | 128 | about 0.8 | about 3.6 | Calculated from the rows below. [The prototype](../experiments/joint-check.patch) has it. |
+| **The sum of the commitments' roots.** | **32** | **0.67** | **2.9** | Built. The check goes from 3.58 to 2.77, or 10.9 to 7.4, and a clue takes 1.0 or 4.4 to make. |
+| A second sum, for `R` and the meter's key. | 32 more | 0.10 | 0.57 | Built and removed. A signature goes from 2.47 to 2.01, or 10.0 to 7.6, but only three in seven check it. Its clue takes 0.67 or 3.2. |
+| The keys' roots kept in memory. | 32 of memory | 0.13 | 0.6 | Calculated. That is 5% of a node's memory, for 1 or 2% of its time. |
+
+The second sum needs no new arithmetic: it is `Engine::clues` and `decode_rows` with a width of two, in `schnorr::verify_all`. It would double the cost on the link, for a sixth more gain.
+
+## How a sum gives the roots
+
+Let `x + y + z = S`, where the squares `a`, `b` and `c` are known. Squaring `S - z = x + y` twice leaves an equation that is linear in `z`. With `k = S^2 + c - a - b`, that gives `z = (k^2 + 4 S^2 c - 4ab) / 4kS`.
+Then `x - y` is `(a - b) / (x + y)`. This is the multiple point compression of Khabbazian, Gulliver and Bhargava (2007), which we know from memory, so the formulas were derived anew. With one inversion for 512 reports it takes about 25 products, for 795.
+Four operators have two commitments. Ten have four, and take the last root themselves.
+
+## Why it is safe
+
+- **A root that passes gives the same point.** The check is `v r^2 = ±1`, which follows the exponentiation too. Only four numbers pass it, and decoding takes all four to one point.
+- **One that fails proves nothing.** That point is decoded as if there had been no clue, so no verdict depends on one. Two liars can bring back the old cost on their two sevenths, and 3% more.
+- **One clue cannot spoil its neighbours'.** A denominator of zero would make the shared inversion zero, so it is replaced by one.
+- **A clue follows from its report,** and goes only where that goes: into forwards and the report log. No id covers it. Meters, gateways and fetches still carry bare reports, and one with a clue is malformed there.
+
+A clue simply follows its report's bytes. Reports' lengths differ by multiples of 48, so the length tells whether there is one, and old logs are read unchanged.
+
+## Where it is left out
+
+- **On a full link.** A group that has waited 500 ms for a peer's window goes without. So a link that can carry bare reports, but not 8% more, keeps a queue of half a second and sends a mixture.
+- **When the socket's reader is behind.** It makes the clues, so that the relay's own log has them too, and reading comes first. At first we skipped them whenever a flush found datagrams still waiting. Under load that was more than half of the time, so now it takes two such flushes in a row.
+- **For uploads, direct reports and fetches,** which have no relay.

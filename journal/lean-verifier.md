@@ -1,0 +1,62 @@
+# A lean verifier
+
+**Current.** [Clues](clues.md) are the other half of this work.
+
+## The problem
+
+A profile of cc2582cd put checking reports at 8.9 of a node's 16.8 µs a reading. Much of that was no arithmetic that the equations need. Each share was reduced, scaled, converted to dalek's `Scalar` and back, and
+had three vectors allocated for it. Points were made affine one at a time, and again for each span of a search. Hashes were loaded into their lanes word by word.
+
+## What we did
+
+The equations, the weights of 120 bits and the search are the same, so no argument in [the cryptography](../docs/cryptography.md) changes.
+
+Single gains are from `cargo run --release -p gridsum-crypto --example costs 512`, on a shared Zen 5 whose speed moves by a third from one minute to the next. Each is a median of nine rounds, in one run.
+
+| change | µs, with IFMA | |
+|---|--:|---|
+| A share stays the integers that its masks add up to, until a batch or a district is summed. Points are made affine in lanes, and once for the whole search. | 5.2 to 3.6 a report | The two were not timed apart. |
+| The same for a signature's response, and its challenge times its weight in one product. | 3.0 to 2.5 a signature | |
+| Eight reports are added to their districts side by side. | 0.27 to 0.11 | The locks are taken in rising order. |
+| An equation that is checked by itself is not multiplied by its weight unless it is false, and the secret multiples of eight are added up side by side. | 15.2 to 7.7 with a tenth false; 14.9 to 8.6 with all | |
+| Blocks go into the lanes of the hashes by vector shuffles. | about 0.15 | This is from shares of a profile. The door's hashes gain too. |
+| Rows and pads are prefetched while the reports are hashed. | about 0.15 | From a node's profile. We had hoped for 0.45. |
+| Verdicts are signed side by side. | about 0.35 a reading | From a node's profile. Fewer than four still go to AWS-LC. |
+
+Shares, their sums, nonces and their multiples are in buffers that never grow, and are wiped. `experiments/secret-timing` finds the same three branches on public outcomes as before, and none in signing.
+
+## What failed
+
+- **A transposition in plain Rust.** We wrote four perfect shuffles as loops, for the compiler to vectorise. That one function then took 16% of the check, four times what it replaced. It now has intrinsics.
+- **The prototype** started again with the old code on a false batch, and was 3% slower beside hacked meters. Here the search sums spans of the same terms.
+- **The proof of the field arithmetic** compiles the engines' files with symbolic vectors, and did not know the shuffles. It now leaves them out.
+
+## What we kept, and did not build
+
+| option | would gain, µs | why not |
+|---|--:|---|
+| No second hashing of a report in its job. | 0.2 | That check of its id is why damage on a disk is never blamed on a meter. The proof and the signature need two of its four hashes anyway. |
+| Verdicts' nonces made while idle. | 0.2 | A resumed or cloned machine would reuse one, and give away its key. |
+| Jobs of 2,048 reports for 512. | 0.15 | They already grow to that in a backlog, which is when it matters. |
+| Accumulating the masks with intrinsics. | 0.1 | It is 0.7% of a node, and would be written three times. |
+
+## The joint check of commitments
+
+Operators need not all decode three points. Shares come from pads, so honest ones lie on one quadratic, and an audit needs only `C_0`.
+Each of a report's three checkers could sum a batch's `C_0` under fresh weights, and ask every operator for one point: the same sum of `commit(-R(i), s(i))`. The batch passes if five lie on a quadratic through the checker's sum.
+
+[The prototype](../experiments/joint-check.patch) applies to cc2582cd, and `cargo run --release -p gridsum-crypto --example lean ifma 2048` runs it. It gave the right verdict for every checker and every pair of liars. These are medians of three runs on a 2.5 GHz Xeon.
+
+| µs a reading | cc2582cd | lean | and all four roots sent | the joint check |
+|---|--:|--:|--:|--:|
+| cryptography alone, IFMA | 10.7 | 8.2 | 6.5 | 4.6 |
+| with AVX2 | 24.8 | 23.2 | 16.1 | 11.2 |
+| a node among stand-ins, IFMA | 21.4 | 17.8 | | 14.4 |
+| with AVX2 | 38.3 | 32.3 | | 24.1 |
+
+It stays an experiment, since too much would need a new proof:
+
+- `C_1` and `C_2` go unchecked, so all operators must switch in one epoch. Otherwise a report could be both rejected and counted.
+- A pass would wait for four peers. The argument that the close cannot be stalled, and the formal model, must be redone.
+- Sums would open on five shares that agree, and not on three that fit, so `BadSums` needs a new form.
+- One false `C_0` spoils a batch, and finding it takes round trips. So hacked meters could bring back the old cost, or more.
