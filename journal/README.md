@@ -139,6 +139,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 ## Speed
 
 - [Where the time goes](where-the-time-goes.md): each phase of the main job on separate machines, beside its limit.
+- [What a node does beside the cryptography](the-flat-profile.md): its profile, the backlog that tags state, and reports kept for absent peers.
 - [The baseline](baseline.md), and what was gained on it.
 - [Checking reports](verifier.md): our own arithmetic and verifier.
 - [Who checks each proof](who-checks-proofs.md), and why nodes checked twice as many as they had to.

@@ -13,6 +13,8 @@
 use crate::custody::CustodyTicket;
 use crate::datagram::{Request, Response};
 use crate::note::UploadTag;
+use crate::report::Report;
+use crate::shared::Bytes;
 use crate::wire;
 use alloc::vec::Vec;
 use coap_lite::{CoapOption, MessageClass, MessageType, Packet, RequestType, ResponseType};
@@ -135,10 +137,25 @@ pub fn message_id(datagram: &[u8]) -> Option<u16> {
 }
 
 /// Reads a request. The error is what CoAP would have a server send back, if anything; it is never longer.
-pub fn read_request(datagram: &[u8]) -> Result<(Caller, Request), Option<Vec<u8>>> {
-    let (caller, custody, payload) = read_usual(datagram).map_or_else(|| read_any(datagram), Ok)?;
+pub fn read_request(datagram: &[u8]) -> Read {
+    read_payload(unwrap(datagram)?, None)
+}
+
+/// The same for many. Their reports are hashed side by side.
+pub fn read_requests<'a>(datagrams: impl Iterator<Item = &'a [u8]>) -> impl Iterator<Item = Read> {
+    let with_report = |it: Unwrapped| (Request::usual_report(&it.2), it);
+    let all = Vec::from_iter(datagrams.map(|datagram| unwrap(datagram).map(with_report)));
+    let mut reports = Report::decode_all(all.iter().flatten().filter_map(|it| it.0.clone())).into_iter();
+    all.into_iter()
+        .map(move |it| it.and_then(|(report, it)| read_payload(it, report.and_then(|_| reports.next()?))))
+}
+
+/// What has come of reading a request.
+pub type Read = Result<(Caller, Request), Option<Vec<u8>>>;
+
+fn read_payload((caller, custody, payload): Unwrapped, known: Option<Report>) -> Read {
     let mut request =
-        Request::decode(&payload.into()).map_err(|_| caller.refuse(ResponseType::BadRequest))?;
+        Request::decode_ending_in(&payload, known).map_err(|_| caller.refuse(ResponseType::BadRequest))?;
     if let Request::Relay(relay) = &mut request {
         relay.custody = custody.filter(|_| caller.observes);
     }
@@ -146,7 +163,11 @@ pub fn read_request(datagram: &[u8]) -> Result<(Caller, Request), Option<Vec<u8>
 }
 
 /// A request's sender, its ticket for custody, and its payload.
-type Unwrapped = (Caller, Option<CustodyTicket>, Vec<u8>);
+type Unwrapped = (Caller, Option<CustodyTicket>, Bytes);
+
+fn unwrap(datagram: &[u8]) -> Result<Unwrapped, Option<Vec<u8>>> {
+    read_usual(datagram).map_or_else(|| read_any(datagram), Ok)
+}
 
 /// Reads what this module writes, as far as its payload.
 fn read_usual(datagram: &[u8]) -> Option<Unwrapped> {
@@ -166,7 +187,7 @@ fn read_usual(datagram: &[u8]) -> Option<Unwrapped> {
     let (confirmable, caller) =
         (datagram[0] & 0xf0 == CONFIRMABLE, Caller::new(datagram, message_id(datagram)?, token));
     let caller = Caller { confirmable, is_fetch: observes, observes, ..caller };
-    (!payload.is_empty()).then(|| (caller, custody.first_chunk().copied(), payload.into()))
+    (!payload.is_empty()).then(|| (caller, custody.first_chunk().copied(), payload.to_vec().into()))
 }
 
 /// The same for any client's request.
@@ -198,7 +219,7 @@ fn read_any(datagram: &[u8]) -> Result<Unwrapped, Option<Vec<u8>>> {
         return Err(refuse(ResponseType::MethodNotAllowed));
     }
     let custody = packet.get_first_option(CUSTODY_OPTION.into()).and_then(|it| it.first_chunk().copied());
-    Ok((caller, custody, packet.payload))
+    Ok((caller, custody, packet.payload.into()))
 }
 
 /// All that it takes to respond to a request, but the address.

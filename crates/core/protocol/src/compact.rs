@@ -201,21 +201,24 @@ impl Grid {
     /// With the known ids taken out, a parity that covers only one gap is that gap's id. Taking that out in turn
     /// may leave another gap on its own.
     fn solve(self, mut parities: Vec<Hash>, passes: &mut [Entry], gaps: &mut Vec<u16>) {
-        let mut covered = vec![Vec::new(); self.len()];
+        // For each parity, how many gaps it covers, and the exclusive or of their positions.
+        let mut covered = vec![(0, 0); self.len()];
         for position in gaps.iter().copied().map(usize::from) {
-            self.cells(position).into_iter().for_each(|cell| covered[cell].push(position));
+            for cell in self.cells(position) {
+                covered[cell] = (covered[cell].0 + 1, covered[cell].1 ^ position);
+            }
         }
-        let mut promising: Vec<_> = (0..self.len()).collect();
+        let (mut promising, mut is_solved) = (Vec::from_iter(0..self.len()), vec![false; passes.len()]);
         while let Some(cell) = promising.pop() {
-            let [position] = covered[cell][..] else { continue };
-            passes[position].id = parities[cell].into();
+            let (1, position) = covered[cell] else { continue };
+            (passes[position].id, is_solved[position]) = (parities[cell].into(), true);
             for cell in self.cells(position) {
                 toggle(&mut parities[cell], passes[position].id);
-                covered[cell].retain(|&other| other != position);
+                covered[cell] = (covered[cell].0 - 1, covered[cell].1 ^ position);
                 promising.push(cell);
             }
         }
-        *gaps = covered[..self.width].iter().flatten().map(|&position| position as u16).collect();
+        gaps.retain(|&position| !is_solved[usize::from(position)]);
     }
 }
 

@@ -33,6 +33,11 @@ pub struct Outlook {
 impl Outlook {
     /// It stands for any longer backlog too.
     pub const BACKLOG_S_MAX: u8 = 63;
+
+    fn said(self) -> [u8; 2] {
+        let news = u8::from(self.is_announced) << 6 | u8::from(self.is_handed_over) << 7;
+        [self.backlog_s.min(Self::BACKLOG_S_MAX) | news, self.second]
+    }
 }
 
 /// One operator's custody of one report, which only the meter can check.
@@ -49,10 +54,14 @@ pub struct CustodyTag {
 impl CustodyTag {
     /// The tag of the operator that shares this key with the meter.
     pub fn new(key: &TicketKey, id: &ReportId, outlook: Outlook) -> Self {
-        let Outlook { backlog_s, second, is_announced, is_handed_over } = outlook;
-        let news = u8::from(is_announced) << 6 | u8::from(is_handed_over) << 7;
-        let said = [backlog_s.min(Outlook::BACKLOG_S_MAX) | news, second];
+        let said = outlook.said();
         Self { said, mac: key.custody_mac(id, said) }
+    }
+
+    /// The same for many reports, side by side.
+    pub fn all(reports: &[(TicketKey, &ReportId)], outlook: Outlook) -> impl Iterator<Item = Self> {
+        let said = outlook.said();
+        TicketKey::custody_macs(reports, said).map(move |mac| Self { said, mac })
     }
 
     /// What it says, if it is that operator's for this report.

@@ -15,7 +15,7 @@ use crate::report::Report;
 use crate::roster::Class;
 use crate::shared::{Bytes, part_of};
 use crate::signed_time::{Challenge, FreshTimes, SignedTime};
-use crate::ticket::{ShortTickets, Ticket, TicketKey};
+use crate::ticket::{ShortTicket, ShortTickets, Ticket, TicketKey};
 use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, Operator, ReportId, Threshold, billing};
 use alloc::vec;
@@ -198,9 +198,29 @@ impl Request {
 
     /// Reads any of them.
     pub fn decode(bytes: &Bytes) -> Result<Self, DecodeError> {
+        Self::decode_ending_in(bytes, None)
+    }
+
+    /// Where the report is, in a request that brings one to a committee of seven.
+    pub(crate) fn usual_report(bytes: &Bytes) -> Option<Bytes> {
+        let tickets = match *bytes.get(1)? {
+            0 => 0,
+            ENVELOPE | ENVELOPE_FOR_NOTE => 6 * size_of::<ShortTicket>(),
+            _ => return None,
+        };
+        Some(part_of(bytes, bytes.get(2 + size_of::<Credential>() + tickets..)?))
+    }
+
+    /// As [`Self::decode`], given a report that has been read from the end of these bytes.
+    pub(crate) fn decode_ending_in(bytes: &Bytes, mut known: Option<Report>) -> Result<Self, DecodeError> {
+        let mut report = |end: &[u8]| {
+            known
+                .take_if(|it| it.bytes().len() == end.len())
+                .map_or_else(|| Report::decode(part_of(bytes, end)), Ok)
+        };
         let rest = &mut wire::after_datagram_version(bytes)?;
         match wire::take::<u8>(rest)? {
-            0 => Ok(Self::Report(wire::take(rest)?, Report::decode(part_of(bytes, rest))?)),
+            0 => Ok(Self::Report(wire::take(rest)?, report(rest)?)),
             1 => Ok(Self::Poll(wire::take(rest)?, wire::take(rest)?)),
             2 => Ok(Self::Parcel(Parcel::decode(&part_of(bytes, rest))?)),
             3 => Ok(Self::ParcelPoll(wire::take(rest)?)),
@@ -225,7 +245,7 @@ impl Request {
                 Ok(Self::FreshTime { is_whole: rest.len() >= PIECE_BYTES_MAX, challenge: wire::take(rest)? })
             }
             kind @ (ENVELOPE | ENVELOPE_FOR_NOTE) => {
-                Relay::open(bytes, kind == ENVELOPE_FOR_NOTE, wire::take(rest)?, rest).map(Self::Relay)
+                Relay::open(report, kind == ENVELOPE_FOR_NOTE, wire::take(rest)?, rest).map(Self::Relay)
             }
             SHORT_PROBE => {
                 let (credential, interval, meter) = wire::take(rest)?;
@@ -256,12 +276,16 @@ pub struct Relay {
 impl Relay {
     /// Reads what follows an envelope's counter. It has no count of tickets, but only one size of committee leaves a report
     /// of a possible length.
-    fn open(bytes: &Bytes, wants_note: bool, counter: u32, body: &[u8]) -> Result<Self, DecodeError> {
+    fn open(
+        mut report: impl FnMut(&[u8]) -> Result<Report, DecodeError>,
+        wants_note: bool,
+        counter: u32,
+        body: &[u8],
+    ) -> Result<Self, DecodeError> {
         let with_peers = |peers| {
             let rest = &mut &body[..];
             let (tickets, ticket) = (ShortTickets::read(peers, rest).ok()?, wire::take(rest).ok()?);
-            let (credential, report) =
-                (Credential { counter, ticket }, Report::decode(part_of(bytes, rest)).ok()?);
+            let (credential, report) = (Credential { counter, ticket }, report(rest).ok()?);
             let subject = (&report).into();
             Some(Self { credential, subject, tickets, report: Some(report), wants_note, custody: None })
         };

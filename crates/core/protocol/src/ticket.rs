@@ -17,6 +17,7 @@ use gridsum_crypto::{hash, hash_each, hash_secret};
 
 const TICKET: &str = "gridsum/1 ticket";
 const SHORT_TICKET: &str = "gridsum/2 ticket";
+const CUSTODY: &str = "gridsum/2 custody";
 
 /// Eight bytes of a keyed hash. Each guess at one costs a message to the operator, so that is plenty.
 #[derive(Clone, Copy, Debug, Default, Eq, BorshSerialize, BorshDeserialize)]
@@ -169,7 +170,13 @@ impl TicketKey {
 
     /// The end of a [`crate::custody::CustodyTag`] that begins with these bytes.
     pub fn custody_mac(&self, id: &ReportId, said: [u8; 2]) -> [u8; 5] {
-        truncate(hash("gridsum/2 custody", &[&self.0, &id.0, &said]))
+        truncate(hash(CUSTODY, &[&self.0, &id.0, &said]))
+    }
+
+    /// [`Self::custody_mac`] for many reports, side by side.
+    pub(crate) fn custody_macs(all: &[(Self, &ReportId)], said: [u8; 2]) -> impl Iterator<Item = [u8; 5]> {
+        let hashes = hash_each(CUSTODY, all, |(key, id), message| message.put_all(&[&key.0, &id.0, &said]));
+        hashes.into_iter().map(truncate)
     }
 
     /// Bits that only the meter and this operator can work out, and that differ for each `purpose` and `input`.

@@ -1,13 +1,17 @@
 //! The threads that run rounds' jobs, which is where all cryptography on reports is done.
 
+use parking_lot::{Condvar, Mutex};
 use rustix::time::ClockId;
+use std::collections::VecDeque;
 use std::num::NonZeroUsize;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::time::Duration;
 
 /// Runs heavy work away from the tasks that move messages.
 pub struct Cores {
     /// One for each [`Priority`]. A simulation has none.
-    pools: Option<[rayon::ThreadPool; 2]>,
+    pools: Option<[Pool; 2]>,
     /// How long a simulated job takes to verify a report.
     pub(crate) report_time: Duration,
 }
@@ -24,8 +28,8 @@ pub(crate) enum Priority {
 
 impl Cores {
     /// Starts this many threads for each priority.
-    pub fn threads(count: NonZeroUsize) -> Result<Self, rayon::ThreadPoolBuildError> {
-        let pools = Some([pool("verify", count, 10)?, pool("overdue", count, 0)?]);
+    pub fn threads(count: NonZeroUsize) -> std::io::Result<Self> {
+        let pools = Some([Pool::start("verify", count, 10)?, Pool::start("overdue", count, 0)?]);
         Ok(Self { pools, report_time: Duration::ZERO })
     }
 
@@ -40,13 +44,13 @@ impl Cores {
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.pools.as_ref().map_or(1, |[pool, _]| pool.current_num_threads())
+        self.pools.as_ref().map_or(1, |[pool, _]| pool.threads)
     }
 
     /// Starts work at once. The worker's scheduler sees to it that a thread is free.
     pub(crate) fn spawn(&self, priority: Priority, work: impl FnOnce() + Send + 'static) {
         match &self.pools {
-            Some(pools) => pools[priority as usize].spawn_fifo(work),
+            Some(pools) => pools[priority as usize].push(Some(Box::new(work))),
             None => work(),
         }
     }
@@ -55,6 +59,47 @@ impl Cores {
     pub(crate) fn process_time(&self) -> Duration {
         let cores = std::thread::available_parallelism().map_or(self.count(), NonZeroUsize::get) as u32;
         self.pools.as_ref().map_or(Duration::ZERO, |_| processor_time(ClockId::ProcessCPUTime) / cores)
+    }
+}
+
+/// Threads that sleep as soon as they have no job. Rayon's spin and wake each other first, which takes longer than a short job.
+struct Pool {
+    threads: usize,
+    queue: Arc<(Mutex<VecDeque<Job>>, Condvar)>,
+}
+
+/// `None` ends a thread.
+type Job = Option<Box<dyn FnOnce() + Send>>;
+
+impl Pool {
+    fn start(name: &str, count: NonZeroUsize, niceness: i32) -> std::io::Result<Self> {
+        let pool = Self { threads: count.get(), queue: Arc::default() };
+        for _ in 0..pool.threads {
+            let queue = pool.queue.clone();
+            let next = move || {
+                let mut jobs = queue.0.lock();
+                queue.1.wait_while(&mut jobs, |jobs| jobs.is_empty());
+                jobs.pop_front().flatten()
+            };
+            std::thread::Builder::new().name(name.into()).spawn(move || {
+                be_nice(niceness);
+                // A round would wait for ever for a job that has panicked.
+                catch_unwind(AssertUnwindSafe(|| std::iter::from_fn(next).for_each(|job| job())))
+                    .unwrap_or_else(|_| std::process::abort());
+            })?;
+        }
+        Ok(pool)
+    }
+
+    fn push(&self, job: Job) {
+        self.queue.0.lock().push_back(job);
+        self.queue.1.notify_one();
+    }
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        (0..self.threads).for_each(|_| self.push(None));
     }
 }
 

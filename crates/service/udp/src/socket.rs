@@ -1,19 +1,20 @@
 //! The socket, its options, and what the kernel knows about it.
 
 use crate::listen::unbound;
-use nix::libc;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{self, SockType, SockaddrStorage, getsockopt, setsockopt, sockopt};
+use nix::{getsockopt_impl, libc, sockopt_impl};
+use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
-use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixDatagram;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fs, io};
 
-/// How often the kernel's table of sockets is read before a socket counts as missing from it.
-const TABLE_READS_MAX: usize = 8;
+sockopt_impl!(
+    /// The kernel's counters of a socket's memory and drops, as in sock_diag(7).
+    MemoryInfo, GetOnly, libc::SOL_SOCKET, libc::SO_MEMINFO, [u32; 1 + libc::SK_MEMINFO_DROPS as usize]
+);
 
 /// How long a child may take to become its program, on a busy machine.
 const CHILD_START_MAX: Duration = Duration::from_secs(10);
@@ -129,23 +130,11 @@ impl Socket {
         while waker.hears.recv(&mut [0]).is_ok() {}
     }
 
-    /// How many datagrams the kernel has dropped on this socket, mostly for want of room. It reads a file in `/proc`.
+    /// How many datagrams the kernel has dropped on this socket, mostly for want of room.
     ///
-    /// `SO_RXQ_OVFL` would be cheaper, but it reports a loss only with the next datagram that gets in.
+    /// `SO_RXQ_OVFL` reports a loss only with the next datagram that gets in, and to read `/proc/net/udp` takes a millisecond.
     pub fn dropped(&self) -> io::Result<u64> {
-        let inode = fs::metadata(format!("/proc/self/fd/{}", self.socket.as_raw_fd()))?.ino().to_string();
-        let table = if self.address.is_ipv4() { "/proc/self/net/udp" } else { "/proc/self/net/udp6" };
-        // The kernel writes the table a page at a time, and skips lines if other sockets close meanwhile.
-        for _ in 0..TABLE_READS_MAX {
-            let drops = fs::read_to_string(table)?.lines().find_map(|line| {
-                let mut columns = line.split_whitespace();
-                (columns.nth(9)? == inode).then(|| columns.nth(2)?.parse().ok())?
-            });
-            if let Some(drops) = drops {
-                return Ok(drops);
-            }
-        }
-        Err(io::Error::other(format!("{table} does not list the socket")))
+        Ok(getsockopt(self, MemoryInfo)?[libc::SK_MEMINFO_DROPS as usize].into())
     }
 }
 

@@ -271,6 +271,11 @@ impl<A: Copy> RelayedGroup<A> {
         self.waiting == 0 && !self.has_reports()
     }
 
+    /// Whether there is nobody left to answer, and a quorum has the reports that are still to be forwarded.
+    pub fn is_kept_for_stragglers(&self) -> bool {
+        self.waiting == 0 && self.has_reports() && !self.is_unspread()
+    }
+
     fn has_reports(&self) -> bool {
         self.cargo.as_ref().is_some_and(Cargo::has_reports)
     }

@@ -110,6 +110,30 @@ fn what_is_no_request_of_ours_gets_coap_s_own_answer_or_none() {
 }
 
 #[test]
+fn datagrams_that_are_read_together_are_read_as_each_is_alone() {
+    let mut all = Vec::new();
+    for (world, meter) in World::each().flat_map(|it| {
+        let it = std::rc::Rc::new(it);
+        [(it.clone(), 1), (it, FACTORY)]
+    }) {
+        let (parcel, credential) =
+            (world.parcel(meter, 1), Credential { counter: 1, ticket: Default::default() });
+        let envelope =
+            Request::envelope(&parcel, world.dealer(meter, class(meter)).ticket_keys(), Operator(1), 1);
+        for payload in [
+            envelope,
+            Request::report(credential, parcel.report()),
+            Request::probe(credential, (&parcel).into()),
+        ] {
+            let whole = coap::observe_custody(1, b"abcd", payload, [7; 4], PADDED_BYTES);
+            all.extend((0..=whole.len()).step_by(3).flat_map(|cut| [whole[..cut].to_vec(), whole.clone()]));
+        }
+    }
+    let alone = all.iter().map(|it| coap::read_request(it));
+    assert!(coap::read_requests(all.iter().map(|it| &it[..])).eq(alone));
+}
+
+#[test]
 fn a_poll_without_its_padding_draws_no_verdict() {
     let world = World::new(7);
     let parcel = world.parcel(1, 1);
@@ -261,6 +285,7 @@ fn tickets_and_datagrams_match_their_vectors() {
         let (key, (is_announced, is_handed_over)) = (world.ticket_key(it, 1), (it.0 == 3, it.0 == 4));
         let outlook = Outlook { backlog_s: 9 * it.0, second: 20 + it.0, is_announced, is_handed_over };
         let tag = CustodyTag::new(&key, &parcel.id(), outlook);
+        assert!(CustodyTag::all(&[(key, &parcel.id()); 20], outlook).eq([tag; 20]));
         assert_eq!([0, 2].map(|at| tag.verify(&key, &parcels[at].id())), [Some(outlook), None]);
         tag
     });

@@ -5,14 +5,15 @@
 
 use crate::worker::clock::MonotonicMs;
 
-/// A little under the number of reports that one core verifies in a second.
-const VERDICTS_PER_CORE_S: u64 = 12_500;
+/// A little under the number of readings that one core with AVX2 takes in a second. A lying relay can keep its meters waiting
+/// for one and a half times the backlog that is stated, so this must follow the node's speed.
+const VERDICTS_PER_CORE_S: u64 = 25_000;
 const SAMPLE_MS: u64 = 500;
 /// The rate is measured only while the backlog is at least this long. With a shorter one the cores may have been idle,
 /// so the rate would be too low.
 const BUSY_REPORTS: u64 = 2_000;
 /// Whatever is measured, the estimate is at most this many times slower than the nominal rate of the cores.
-const SLOWDOWN_MAX: u64 = 32;
+const SLOWDOWN_MAX: u64 = 64;
 /// The rate of arrivals is measured over this time, and expected to last for as long as a meter waits if it is told of no backlog.
 const INFLOW_SAMPLE_MS: u64 = 100;
 const INFLOW_LASTS_MS: u64 = 5_000;
@@ -69,12 +70,12 @@ mod tests {
         let mut pace = Throughput::default();
         let mut after = |now, arrived, backlog| {
             pace.note(now, arrived, backlog);
-            pace.time_ms(100_000, 200_000, 8)
+            pace.time_ms(100_000, 200_000, 4)
         };
         assert_eq!(after(0, 100_000, 100_000), 1000, "nothing is measured yet");
         assert_eq!(after(499, 100_000, 99_000), 1000);
         assert_eq!(after(500, 200_000, 195_000), 10_000, "5,000 in half a second");
-        assert_eq!(after(1000, 200_000, 195_000), 32_000, "a stall is not for ever");
+        assert_eq!(after(1000, 200_000, 195_000), 64_020, "a stall is not for ever");
         assert_eq!(after(1500, 200_000, 5000), 1000, "a lucky half second promises no more");
         assert_eq!(after(9000, 200_000, 0), 1000);
     }
@@ -85,7 +86,7 @@ mod tests {
             let mut pace = Throughput::default();
             pace.note(1000, 0, 0);
             pace.note(1100, arrived, arrived);
-            pace.time_ms(arrived as usize, meters, 8)
+            pace.time_ms(arrived as usize, meters, 4)
         };
         assert_eq!(after_a_tick(7_000, 2_000_000), 70, "the cores keep up with that");
         assert_eq!(after_a_tick(35_000, 2_000_000), 12_500);

@@ -104,6 +104,8 @@ impl<'a> Unpacked<'a> {
     ) -> (Vec<Asked>, Vec<Group>) {
         let tag = |member| key_of(member).map(|key| key.saved_tag(&self.members[member].0.id));
         let (mut asked, mut sizes, mut first) = (Vec::new(), Vec::new(), 0);
+        let (mut kept, mut places) =
+            (Vec::with_capacity(self.members.len()), Vec::with_capacity(self.members.len()));
         for group @ &ForwardedGroup { serial, notes, ref tickets, .. } in &self.forward.groups {
             if let Some(serial) = serial {
                 let tags = noted(group).map(|position| tag(first + position).unwrap_or_default()).collect();
@@ -112,13 +114,18 @@ impl<'a> Unpacked<'a> {
                     let Some(key) = key_of(first + position) else { continue };
                     it.custody |= 1 << position;
                     it.custody_tags.resize(tickets.len(), CustodyTag::default());
-                    it.custody_tags[position] =
-                        CustodyTag::new(&key, &self.members[first + position].0.id, *outlook);
+                    kept.push((key, &self.members[first + position].0.id));
+                    places.push((asked.len(), position));
                 }
                 asked.push(it);
                 sizes.push(tickets.len());
             }
             first += tickets.len();
+        }
+        if !kept.is_empty() {
+            for ((group, position), tag) in places.into_iter().zip(CustodyTag::all(&kept, *outlook)) {
+                asked[group].custody_tags[position] = tag;
+            }
         }
         let members = self.members.iter().zip(self.positions()).filter(|(_, position)| position.is_some());
         let leaves = Group::leaves(members.map(|((subject, _), _)| (subject.meter, subject.id)));

@@ -69,8 +69,8 @@ impl Rig {
             waiting_for: Default::default(),
             may_force: false,
             is_forced: false,
-            backlog: 1_000_000,
-            unanswered: 1_000_000,
+            backlog: 2_000_000,
+            unanswered: 2_000_000,
             lane_entries: Vec::new(),
             counters: Default::default(),
         };
