@@ -2,7 +2,7 @@
 //! (Cramer, Damgård and Ishai, TCC 2005).
 
 use crate::Seat;
-use gridsum_crypto::pad::{Pad, operator_pads};
+use gridsum_crypto::pad::{Pad, operator_pads, operator_pads_all};
 use gridsum_crypto::prefetch;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::ticket::TicketKey;
@@ -89,6 +89,21 @@ impl Keyring {
                 .into()
         });
         self.get(slot).filter(|pads| !pads.is_empty())
+    }
+
+    /// Derives the pads that these meters lack, side by side.
+    pub(crate) fn derive_all(&self, seat: &Seat, slots: impl Iterator<Item = Slot>) {
+        let lacking = Vec::from_iter(slots.filter(|slot| !self.knows(*slot)));
+        if lacking.is_empty() {
+            return;
+        }
+        let rows = lacking.iter().map(|slot| seat.roster.meter(*slot));
+        let meters = Vec::from_iter(rows.map(|row| (row.meter, row.exchange_key)));
+        let all = operator_pads_all(&seat.committee.keyset(), &meters, &seat.secrets.coalitions);
+        lacking
+            .into_iter()
+            .zip(all)
+            .for_each(|(slot, pads)| self.restore(slot, pads.unwrap_or_default().into()));
     }
 
     /// Gives a meter its pads and its ticket key, unless it has them.

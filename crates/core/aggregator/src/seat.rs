@@ -194,6 +194,12 @@ impl Seat {
         self.former_row(slot).into_iter().for_each(|(former, slot)| former.warm(slot));
     }
 
+    /// The same for many, which is quicker for each.
+    pub fn warm_all(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        self.keyring.derive_all(self, slots.clone());
+        slots.for_each(|slot| self.warm(slot));
+    }
+
     /// A signed report, with the keys and pads of the row in this slot. `None` if its exchange key is no group element.
     pub fn submission<'a>(&'a self, slot: Slot, report: &'a Report) -> Option<Submission<'a>> {
         let row = self.roster.meter(slot);

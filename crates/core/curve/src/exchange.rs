@@ -40,7 +40,8 @@ pub(crate) fn secret_doubles<L: Lanes>(
             for (product, choice) in products.0[first..].iter_mut().zip(&choices[step * count..]) {
                 let mut chosen = table[0];
                 for entry in 1..ENTRIES {
-                    chosen = chosen.select(&table[entry], choice[entry]);
+                    // The other way round this is a masked load, and an empty mask might skip a line of the cache.
+                    chosen = table[entry].select(&chosen, choice[entry]);
                 }
                 *product = product.doubled(usize::from(step % TABLES == 0)).add(&chosen, choice[0]);
             }
@@ -72,7 +73,7 @@ pub(crate) fn public_doubles<L: Lanes>(
     encodings
 }
 
-/// For each step and then each factor, the masks that choose an entry. The first says instead whether to negate it.
+/// For each step and then each factor, the masks that pass over each entry. The first says instead whether to negate it.
 fn choices(factors: &[Factor]) -> Zeroizing<Vec<[Mask; ENTRIES]>> {
     // Read with -1 for each 0, the `n` bits of `(k + 2^n - 1) / 2` make `k`.
     let all_ones = (0..TABLES * TEETH * SPACING).fold(Factor::ZERO, |sum, _| sum + sum + Factor::ONE);
@@ -88,7 +89,7 @@ fn choices(factors: &[Factor]) -> Zeroizing<Vec<[Mask; ENTRIES]>> {
             let chosen = core::hint::black_box((teeth ^ negate) % ENTRIES as u8);
             let masks = &mut choices[step * factors.len() + index];
             for (mask, entry) in masks.iter_mut().zip(0u8..) {
-                *mask = ((entry ^ chosen).wrapping_sub(1).cast_signed() >> 7).cast_unsigned();
+                *mask = !((entry ^ chosen).wrapping_sub(1).cast_signed() >> 7).cast_unsigned();
             }
             masks[0] = negate;
         }

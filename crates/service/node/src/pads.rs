@@ -24,6 +24,8 @@ use std::time::{Duration, Instant};
 use zeroize::Zeroizing;
 
 const BLOCK_METERS: usize = 4096;
+/// So many meters' pads are derived side by side. Each thread still gets several batches of a block.
+const BATCH_METERS: usize = 64;
 /// The pads of so few meters are derived at the usual priority. That takes a moment of one core, whereas on a busy machine
 /// a thread of the lowest priority waits seconds for each turn.
 const FEW_METERS: usize = 256;
@@ -184,12 +186,12 @@ impl PadDerivers {
         let is_small = meters <= FEW_METERS && seat.upgrade().is_some_and(|seat| self.allows(&seat));
         for start in (0..meters).step_by(BLOCK_METERS) {
             let Some(seat) = seat.upgrade() else { break };
-            let block = start..meters.min(start + BLOCK_METERS);
-            let warm = |slot| seat.warm(slot as Slot);
+            let block = (start..meters.min(start + BLOCK_METERS)).step_by(BATCH_METERS);
+            let warm = |first: usize| seat.warm_all(first as Slot..meters.min(first + BATCH_METERS) as Slot);
             if is_small {
                 block.for_each(warm)
             } else {
-                self.pool.install(|| block.into_par_iter().for_each(warm))
+                self.pool.install(|| block.par_bridge().for_each(warm))
             }
         }
         let _turn = self.writing.lock();
@@ -282,6 +284,18 @@ mod tests {
         fs::write(cache.path(folder.path()), bytes).unwrap();
         assert!(!cache.load(folder.path(), &seat) && seat.keyring.get(0).is_none());
         assert_eq!(sound(&seat), meters as usize - BLOCK_METERS);
+    }
+
+    #[test]
+    fn pads_that_are_derived_side_by_side_are_each_meters_own_though_some_were_known() {
+        let (meters, folder) = (FEW_METERS as Slot + 3, tempfile::tempdir().unwrap());
+        let seats = seats(meters.into());
+        let (seat, alone) = (Arc::new(seats()), seats());
+        (0..meters).for_each(|slot| alone.warm(slot));
+        (0..meters).step_by(5).for_each(|slot| seat.warm(slot));
+        let derivers = PadDerivers::new(NonZeroUsize::MIN, folder.path().into()).unwrap();
+        assert!(derivers.start(PadCache::of(&seat), &seat).unwrap().join().unwrap());
+        assert!((0..meters).all(|slot| seat.keyring.get(slot) == alone.keyring.get(slot)));
     }
 
     /// Keeps the one thread of lowest priority busy until something is sent.
