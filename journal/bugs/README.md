@@ -792,7 +792,6 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 ### Open
 
 - [clients-accept-unlike-input](bug-clients-accept-unlike-input.md): Python and the command do not take quite the same input.
-- [overdue-interval-holds-up-follow](bug-overdue-interval-holds-up-follow.md): an overdue interval holds up `gridsum totals --follow`.
 - [slowest-links-audit](bug-slowest-links-audit.md): on a link under 2 Mbit/s two liars can still outlast the stubs.
 
 ### Limits
@@ -840,6 +839,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [older-rows-in-pages](bug-older-rows-in-pages.md): pages of totals still gave older rows as the last before a time.
 - [one-other-receipt-fails-audit](bug-one-other-receipt-fails-audit.md): a sound receipt of another interval fails an audit.
 - [other-receipt-fails-audit](bug-other-receipt-fails-audit.md): two sound receipts failed an audit.
+- [overdue-interval-holds-up-follow](bug-overdue-interval-holds-up-follow.md): an overdue interval held up `gridsum totals --follow`.
 - [outage-audit](bug-outage-audit.md): what a stall held up was pruned as it was published.
 - [posing-authority](bug-posing-authority.md): one operator's certificate authority could pose as the others.
 - [proxy-404-ends-history](bug-proxy-404-ends-history.md): a proxy's 404 passed for an operator's denial.

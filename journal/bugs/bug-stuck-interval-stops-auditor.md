@@ -11,4 +11,4 @@
 **Test.** `overdue_intervals_hold_up_no_later_audit_and_get_their_own_even_after_a_restart`. The finder's run was played again, and every interval passed.
 
 **Cost.** Lines and output can be out of order. `GridsumAuditBehind` no longer fires for an interval that has no totals while later ones are audited. A line that is damaged or taken out is audited again at the next start, or recorded as missed. An interval that was passed over before the record's very first line is forgotten by a restart, like all before that line.
-`gridsum totals --follow` [still waits](bug-overdue-interval-holds-up-follow.md).
+`gridsum totals --follow` [had the same fault](bug-overdue-interval-holds-up-follow.md).

@@ -1,7 +1,8 @@
 //! How long a real office takes to verify, store and invoice every meter's statement, and in how much memory.
 //!
-//! `cargo bench -p gridsum --bench office`. `METERS` sets how many, and `GRIDSUM_DATABASE` names an empty PostgreSQL
-//! database to use in place of SQLite. The meters and the operators are played by this process, on the same cores.
+//! `cargo bench -p gridsum --bench office`. `METERS` sets how many, `DISTRICT_METERS` how many are in a district, and
+//! `GRIDSUM_DATABASE` names an empty PostgreSQL database to use in place of SQLite.
+//! The meters and the operators are played by this process, on the same cores.
 
 #![allow(clippy::unwrap_used, reason = "a failure here ends the benchmark")]
 
@@ -17,7 +18,6 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 use town::{Office, Town};
 
-const DISTRICT_METERS: u64 = 5000;
 const POSTS_AT_ONCE: usize = 48;
 const BANDS: &str = "band = [{ name = 'peak', hours = '17:00-21:00' }, { name = 'night', hours = '22:00-07:00' }, { name = 'day' }]";
 const TARIFF: &str = "currency = 'EUR'\nimport = { peak = 0.412, night = 0.185, day = 0.302 }\nexport = { '*' = 0.04 }\n\
@@ -27,12 +27,16 @@ fn main() {
     let stating: u64 = std::env::var("METERS").map_or(2_000_000, |count| count.parse().unwrap());
     // One more in each hundred stays silent, so that there are estimates to make.
     let count = stating + stating / 100;
-    let names = Vec::from_iter((0..count.div_ceil(DISTRICT_METERS)).map(|number| format!("D{number}")));
+    let size = std::env::var("DISTRICT_METERS").map_or(5000, |count| count.parse().unwrap());
+    let names = Vec::from_iter((0..count.div_ceil(size)).map(|number| format!("D{number}")));
     let mut meters = Vec::from_iter((0..count).map(|meter| (&*names[meter as usize % names.len()], meter)));
     let town =
         Town::new(env!("CARGO_TARGET_TMPDIR").as_ref(), std::env::var("GRIDSUM_DATABASE").ok(), &meters);
     let calendar = town.calendar("2025-10-20", "2025-10-26", BANDS);
-    town.publish(calendar.period().end, |_, _| Some(150));
+    town.publish(calendar.period().end, |meter, at| {
+        // Every other district is dark for two hours.
+        Some(150).filter(|_| meter as usize % names.len() % 2 == 1 || !(300..308).contains(&at))
+    });
     town.write("tariff.toml", TARIFF);
     // Meters do not come in the order of their numbers, and that is what an index finds hardest.
     meters.shuffle(&mut rand::rng());
@@ -61,6 +65,7 @@ fn main() {
     step("invoice as CSV", || run(&town, "invoices --tariff tariff.toml", ",total,", count));
     step("invoice as JSON", || run(&town, "invoices --tariff tariff.toml --json", "\"total\"", count));
     step("reconcile", || run(&town, "reconcile --csv", ",closes", 4 * names.len() as u64));
+    step("the final series", || run(&town, "series", ",outage,outage,", 8 * names.len().div_ceil(2) as u64));
     println!("{:32} {:8.1}", "all", start.elapsed().as_secs_f64());
     assert_eq!(town.json(0, "status")[0]["stating_meters"], stating);
 }

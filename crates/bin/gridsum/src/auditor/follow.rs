@@ -12,7 +12,7 @@ use gridsum_audit::record::{Entry, Outcome, Record};
 use gridsum_ceremony::files::establish_key;
 use gridsum_cli::printable;
 use gridsum_client::now_ms;
-use gridsum_client::reader::{NoTotals, Reader, Stale, WAIT_MAX, Which};
+use gridsum_client::reader::{NoTotals, Reader, WAIT_MAX, Which};
 use gridsum_files::{Draft, create_folder};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::totals::Publication;
@@ -169,15 +169,7 @@ impl Follower {
 
     /// The newest interval whose totals verify, whether or not they are fresh.
     fn newest_published(&self) -> Option<Interval> {
-        match self.runtime.block_on(self.reader.publication(Which::Latest, Duration::ZERO)) {
-            Ok(publication) => Some(publication.interval()),
-            Err(NoTotals::Stale(
-                Stale::Overdue { interval, .. }
-                | Stale::Early { interval }
-                | Stale::Unwitnessed { interval, .. },
-            )) => Some(interval),
-            Err(_) => None,
-        }
+        self.runtime.block_on(self.reader.newest_published())
     }
 
     fn rest(&mut self, pause: Duration) {

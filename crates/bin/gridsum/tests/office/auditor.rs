@@ -184,7 +184,6 @@ fn an_auditor_whose_clock_is_a_day_slow_passes_over_an_overdue_interval_too() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: overdue-interval-holds-up-follow")]
 fn nor_do_they_hold_up_the_command_that_follows_the_totals() {
     let town = town_with_holes();
     let _follower = start(&town, "totals --interval 1 --follow");
@@ -192,7 +191,14 @@ fn nor_do_they_hold_up_the_command_that_follows_the_totals() {
     town.eventually("the next, or a warning", || {
         ["Interval 3,", "still waiting"].iter().any(|it| town.log().contains(it))
     });
-    assert!(town.log().contains("Interval 3,"), "known issue: overdue-interval-holds-up-follow");
+    assert!(town.log().contains("Interval 3,"));
+    town.eventually("the last", || town.log().contains("Interval 6,"));
+    town.served.write().unwrap().overdue = vec![4];
+    town.publish(8, |_, _| Some(500));
+    town.eventually("a new one", || town.log().contains("Interval 7,"));
+    let log = town.log();
+    let printed = log.lines().filter_map(|line| line.strip_prefix("Interval ")?.split(',').next());
+    assert_eq!(Vec::from_iter(printed), ["1", "3", "5", "6", "2", "7"]);
 }
 
 struct Killed(std::process::Child);

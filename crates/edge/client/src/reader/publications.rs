@@ -5,7 +5,7 @@
 
 use super::body::Body;
 use super::source::{WAIT_MAX, check_interval};
-use super::{Failure, HEAD_START, NoTotals, ReadError, Reader, Which, WorkerSource};
+use super::{Failure, HEAD_START, NoTotals, ReadError, Reader, Stale, Which, WorkerSource};
 use gridsum_protocol::list::Part;
 use gridsum_protocol::roster::{DISTRICT_NAME_MAX, DISTRICTS_MAX};
 use gridsum_protocol::totals::{Publication, SUMMARY_MEDIA_TYPE, SignedSummary, Summary};
@@ -38,6 +38,19 @@ impl Reader {
     /// The number of an interval that is published, waiting as [`Self::publication`] does. It never fetches much.
     pub async fn published(&self, which: Which, wait: Duration) -> Result<Interval, NoTotals> {
         self.offer(which, wait).await.map(|offer| offer.interval())
+    }
+
+    /// The newest interval that is known to be published, however stale that is.
+    pub async fn newest_published(&self) -> Option<Interval> {
+        match self.published(Which::Latest, Duration::ZERO).await {
+            Ok(interval)
+            | Err(NoTotals::Stale(
+                Stale::Overdue { interval, .. }
+                | Stale::Early { interval }
+                | Stale::Unwitnessed { interval, .. },
+            )) => Some(interval),
+            Err(_) => None,
+        }
     }
 
     /// An interval's totals, waiting up to `wait` (at most [`WAIT_MAX`]) for them to be published.
