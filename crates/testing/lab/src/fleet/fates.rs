@@ -57,18 +57,22 @@ impl Fates {
     ///
     /// `now` is the real time and not the planned one, so that a fleet that falls behind says so.
     pub fn begin(&self, send: Send, now: UnixMs) -> UnixMs {
-        let lag_ms = self.clock.at(now) - send.at_ms;
+        self.note_lag(self.clock.at(now) - send.at_ms);
+        if send.manner != Manner::Persistent {
+            self.unheard.fetch_add(1, Relaxed);
+            self.unfinished.fetch_sub(1, Relaxed);
+        }
+        *self.fates[send.reading].lock().sent_ms.get_or_insert(now)
+    }
+
+    /// Notes how long after its time a meter got to send, at first or again.
+    pub fn note_lag(&self, lag_ms: Ms) {
         if lag_ms > self.lag_ms_max.load(Relaxed)
             && self.lag_ms_max.fetch_max(lag_ms, Relaxed) <= LAG_TOLERATED_MS
             && lag_ms > LAG_TOLERATED_MS
         {
             tracing::warn!("the fleet is {lag_ms} ms behind its timetable");
         }
-        if send.manner != Manner::Persistent {
-            self.unheard.fetch_add(1, Relaxed);
-            self.unfinished.fetch_sub(1, Relaxed);
-        }
-        *self.fates[send.reading].lock().sent_ms.get_or_insert(now)
     }
 
     /// Notes which report a reading's answer was about.

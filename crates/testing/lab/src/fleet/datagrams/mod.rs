@@ -34,8 +34,9 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use verifiers::Verifiers;
 
-/// More than this many would only make batches smaller.
-const SHARDS_MAX: usize = 16;
+/// Each core gets one, up to this many. Meters whose timers run late lose readings that real ones would not, and a sharp burst
+/// before a short cutoff needs the whole machine for some seconds.
+const SHARDS_MAX: usize = 32;
 /// A fleet this small needs one thread of each kind.
 const SENDS_A_THREAD: usize = 1000;
 /// A node's kernel shares senders among its sockets by their ports, so it takes many to share them evenly.
@@ -69,7 +70,7 @@ impl Datagrams {
             anyhow::Ok(wire.behind(links))
         };
         let needed = |most: usize, sends: &[Send]| most.min(sends.len() / SENDS_A_THREAD).max(1);
-        let (most, builder) = ((cores / 2).min(SHARDS_MAX), || thread::Builder::new().name("meters".into()));
+        let (most, builder) = (cores.min(SHARDS_MAX), || thread::Builder::new().name("meters".into()));
         // A small fleet costs the nodes nothing, and on a busy machine would only starve.
         let (count, niceness) = (needed(most, &bare), if bare.len() < SENDS_A_THREAD { 0 } else { 19 });
         for index in 0..count {

@@ -8,8 +8,7 @@ use crate::fleet::fates::Fates;
 use crate::fleet::plan::Send;
 use gridsum_client::now_ms;
 use gridsum_protocol::UnixMs;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -35,8 +34,8 @@ pub(super) struct Shard {
     sends: Vec<Send>,
     /// One for each send that has started.
     slots: Vec<Slot>,
-    /// A transmission may also have stale entries, which are skipped.
-    timers: BinaryHeap<Reverse<(UnixMs, usize)>>,
+    /// The slots that are due in each millisecond. A transmission may also have stale entries, which are skipped.
+    timers: BTreeMap<UnixMs, Vec<usize>>,
     wire: Wire,
     verifiers: Verifiers,
     /// When the last turn began.
@@ -55,7 +54,7 @@ enum Slot {
 
 impl Shard {
     pub fn new(fates: Arc<Fates>, sends: Vec<Send>, wire: Wire, verifiers: Verifiers) -> Self {
-        let (slots, timers) = (Vec::with_capacity(sends.len()), BinaryHeap::new());
+        let (slots, timers) = (Vec::with_capacity(sends.len()), BTreeMap::new());
         Self { fates, sends, slots, timers, wire, verifiers, turned: 0, released: now_ms() }
     }
 
@@ -119,14 +118,19 @@ impl Shard {
 
     fn wake_due(&mut self) -> usize {
         let (now, mut woken) = (now_ms(), 0);
-        while let Some(&Reverse((due, slot))) = self.timers.peek()
+        while let Some(mut first) = self.timers.first_entry()
+            && let due = *first.key()
             && due <= now
             && woken < WAVE_METERS
         {
-            self.timers.pop();
+            let Some(slot) = first.get_mut().pop() else {
+                first.remove();
+                continue;
+            };
             match std::mem::replace(&mut self.slots[slot], Slot::Done) {
                 Slot::Flying(mut transmission, armed) if armed == due => {
                     woken += 1;
+                    self.fates.note_lag((now - due) as Ms);
                     transmission.retransmit(&mut self.wire, now);
                     // One of the answers that it holds may be bad, and then that operator must be asked again.
                     if transmission.has_unverified() && self.verifiers.backlog() < BACKLOG_SHORT {
@@ -176,7 +180,7 @@ impl Shard {
                 // A timer in the past would come first again and again, and keep all other meters waiting.
                 let (slot, due) = (transmission.slot, due.max(now));
                 let armed = armed.filter(|armed| *armed <= due).unwrap_or_else(|| {
-                    self.timers.push(Reverse((due, slot)));
+                    self.timers.entry(due).or_default().push(slot);
                     due
                 });
                 self.slots[slot] = Slot::Flying(transmission, armed);
@@ -194,7 +198,7 @@ impl Shard {
             .sends
             .get(self.slots.len())
             .map(|send| self.fates.clock.zero.saturating_add_signed(send.at_ms));
-        let timer = self.timers.peek().map(|Reverse((due, _))| *due);
+        let timer = self.timers.keys().next().copied();
         let now = now_ms();
         let due = [send, timer, self.wire.next_due()].into_iter().flatten().fold(now + IDLE_MS, UnixMs::min);
         Duration::from_millis(due.saturating_sub(now))
