@@ -46,6 +46,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [The cutoff](the-cutoff.md): exact, or with a drain.
 - [Late through a gateway](late-through-gateways.md): two waits for a core, and a fix that only moved one.
 - [Dating uploads by the kernel's stamps](upload-stamps.md): tried, and not kept.
+- [The order of answers](order-of-answers.md): on a full link, what keeps a meter quiet passes the receipts.
 - [Shedding](shedding.md): what a node drops in an overload, and when its checks yield.
 - [Waits in custody](waits-in-custody.md): why custody made the slowest receipts slower, and what mended it.
 

@@ -136,6 +136,14 @@ pub fn message_id(datagram: &[u8]) -> Option<u16> {
     Some(u16::from_be_bytes(*datagram.get(2..)?.first_chunk()?))
 }
 
+/// How many responses to the same request a [`Caller`] has been sent before this one.
+pub fn earlier_responses(response: &[u8]) -> u8 {
+    match token(response).and_then(|token| response.get(4 + token.len()..)) {
+        Some(&[option, count, ..]) if option == OBSERVE + 1 => count,
+        _ => 0,
+    }
+}
+
 /// Reads a request. The error is what CoAP would have a server send back, if anything; it is never longer.
 pub fn read_request(datagram: &[u8]) -> Read {
     read_payload(unwrap(datagram)?, None)

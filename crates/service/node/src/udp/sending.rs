@@ -2,11 +2,14 @@
 //!
 //! Verdicts come in thousands, with each sync of the disk, and in millions when a stalled round is decided. A datagram
 //! does not wait for room as a stream does. It is dropped, and so are the peers' packets beside it, votes among them.
+//!
+//! When more is to be said than the link carries, what is *urgent* goes first: that which a meter's timer is running for. A meter
+//! that misses it asks again, which needs another answer. One that has been told to wait can wait for its receipt.
 
 use super::piece_queue::PieceQueue;
 use crate::worker::{PieceRequest, Public};
-use gridsum_protocol::UnixMs;
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Response};
+use gridsum_protocol::{UnixMs, coap};
 use gridsum_udp::{Peer, Sender, Socket};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -17,14 +20,19 @@ use std::{io, vec};
 /// What may be sent in a millisecond for each socket, and so for every four cores. On eight, that is nine tenths of the
 /// datagrams and half of the bytes that the sizing table asks of the link. The bytes are the receipts of far more readings
 /// than four cores verify. The datagrams are not, so more may go if the link has been seen to bring more.
-const DATAGRAMS_PER_MS: usize = 45;
+const DATAGRAMS_PER_MS: usize = 56;
 const BYTES_PER_MS: usize = 25_000;
 /// How much of a pause may be made up for at once. An interface's queue holds one or two thousand datagrams.
 const BURST: Duration = Duration::from_millis(8);
-/// What may wait. Meters whose answers are dropped beyond this ask again.
+/// What may wait, beside what is urgent. Meters whose answers are dropped beyond this ask again.
 const QUEUED_BYTES_MAX: usize = 256 << 20;
+/// What has waited this long is no longer urgent, since its meter's timer has run out. It would only make the next late too.
+const URGENT_FOR: Duration = Duration::from_millis(250);
+/// A note is no longer than this, and a receipt is.
+const NOTE_BYTES_MAX: usize = 100;
 
 type Responses = Vec<(Peer, Vec<u8>)>;
+type Batch = vec::IntoIter<(Peer, Vec<u8>)>;
 
 /// The way to the threads that send, one for each socket. They end when the last of these is dropped.
 #[derive(Clone)]
@@ -36,7 +44,9 @@ pub(super) struct PacedSender {
 /// What waits for the link.
 #[derive(Default)]
 struct Waiting {
-    responses: VecDeque<vec::IntoIter<(Peer, Vec<u8>)>>,
+    /// Each batch with when it came.
+    urgent: VecDeque<(Instant, Batch)>,
+    rest: VecDeque<Batch>,
     count: usize,
     bytes: usize,
     /// These get what the responses leave of it.
@@ -66,18 +76,32 @@ impl PacedSender {
 
     /// Queues these without waiting.
     pub fn send(&self, responses: Responses) {
-        let (bytes, mut waiting) = (memory(&responses), self.waiting.lock());
-        if !responses.is_empty() && waiting.bytes < QUEUED_BYTES_MAX {
-            waiting.bytes += bytes;
-            waiting.count += responses.len();
-            waiting.responses.push_back(responses.into_iter());
+        self.send_at(Instant::now(), responses);
+    }
+
+    fn send_at(&self, now: Instant, responses: Responses) {
+        let (urgent, rest): (Responses, _) = responses.into_iter().partition(|(_, bytes)| is_urgent(bytes));
+        let mut waiting = self.waiting.lock();
+        waiting.demote_stale(now);
+        waiting.keep(rest.into_iter());
+        if !urgent.is_empty() {
+            waiting.add(&urgent);
+            waiting.urgent.push_back((now, urgent.into_iter()));
+        }
+        if waiting.count > 0 {
             self.wake(&waiting);
         }
     }
 
     /// Whether no response waits for its turn.
     pub fn has_room(&self) -> bool {
-        self.waiting.lock().responses.is_empty()
+        self.waiting.lock().count == 0
+    }
+
+    /// The least time that a receipt would now wait.
+    pub fn backlog_ms(&self) -> u64 {
+        let (waiting, threads) = (self.waiting.lock(), self.wakers.len().max(1));
+        (waiting.count / (threads * waiting.datagrams_per_ms(threads))) as u64
     }
 
     /// Queues these without waiting, to be answered when nothing else is to be sent.
@@ -104,24 +128,53 @@ impl PacedSender {
 }
 
 impl Waiting {
+    fn demote_stale(&mut self, now: Instant) {
+        while let Some((_, batch)) = self.urgent.pop_front_if(|(since, _)| now >= *since + URGENT_FOR) {
+            self.remove(batch.as_slice());
+            self.keep(batch);
+        }
+    }
+
+    /// Queues what is not urgent, if there is room.
+    fn keep(&mut self, batch: Batch) {
+        if batch.len() > 0 && self.bytes < QUEUED_BYTES_MAX {
+            self.add(batch.as_slice());
+            self.rest.push_back(batch);
+        }
+    }
+
+    fn add(&mut self, responses: &[(Peer, Vec<u8>)]) {
+        (self.count, self.bytes) = (self.count + responses.len(), self.bytes + memory(responses));
+    }
+
+    fn remove(&mut self, responses: &[(Peer, Vec<u8>)]) {
+        (self.count, self.bytes) = (self.count - responses.len(), self.bytes - memory(responses));
+    }
+
     /// What each of so many threads may send in a millisecond.
     fn datagrams_per_ms(&self, threads: usize) -> usize {
         DATAGRAMS_PER_MS.max(self.arrivals_max / 1000 / threads)
     }
 }
 
-/// At most so many of the oldest responses. If there are none, it is the answers to requests for pieces.
+/// Whether it is a request's first response, or a note that follows that one and so may bring the quorum's tags.
+fn is_urgent(response: &[u8]) -> bool {
+    coap::earlier_responses(response) <= u8::from(response.len() <= NOTE_BYTES_MAX)
+}
+
+/// At most so many of the oldest urgent responses, or else of the rest. If there are none, it is the answers to requests for pieces.
 fn next(
     waiting: &Mutex<Waiting>,
     count_max: usize,
     cut: &impl Fn(&[Public]) -> Vec<Response>,
 ) -> Option<Responses> {
     let mut waiting = waiting.lock();
-    if let Some(oldest) = waiting.responses.front_mut() {
+    let Waiting { urgent, rest, .. } = &mut *waiting;
+    if let Some(oldest) = urgent.front_mut().map(|(_, batch)| batch).or(rest.front_mut()) {
         let responses = Vec::from_iter(oldest.take(count_max));
-        waiting.responses.pop_front_if(|oldest| oldest.len() == 0);
-        waiting.count -= responses.len();
-        waiting.bytes -= memory(&responses);
+        urgent.pop_front_if(|(_, oldest)| oldest.len() == 0);
+        rest.pop_front_if(|oldest| oldest.len() == 0);
+        waiting.remove(&responses);
         return Some(responses);
     }
     let requests = Vec::from_iter(std::iter::from_fn(|| waiting.pieces.pop()).take(count_max));
@@ -159,7 +212,7 @@ fn time_to_send(datagrams: usize, bytes: usize, datagrams_per_ms: usize) -> Dura
     Duration::from_micros((datagrams * 1000 / datagrams_per_ms).max(bytes * 1000 / BYTES_PER_MS) as u64)
 }
 
-fn memory(responses: &Responses) -> usize {
+fn memory(responses: &[(Peer, Vec<u8>)]) -> usize {
     responses.iter().map(|response| size_of_val(response) + response.1.capacity()).sum()
 }
 
@@ -167,6 +220,7 @@ fn memory(responses: &Responses) -> usize {
 mod tests {
     use super::super::piece_queue::tests::request;
     use super::*;
+    use gridsum_protocol::datagram::{Request, Wanted};
     use std::net::SocketAddr;
 
     #[test]
@@ -180,6 +234,30 @@ mod tests {
         outbox.send(vec![(meter.into(), vec![0])]);
         assert_eq!([sent(), sent(), sent()], [Some(vec![meter]), Some(vec![stranger]), None]);
         assert_eq!(outbox.waiting.lock().bytes, 0);
+    }
+
+    #[test]
+    fn what_keeps_a_meter_quiet_passes_the_receipts_until_it_is_too_late_for_that() {
+        // Each goes to the port that is its place in the order of sending.
+        let response = |port: u16, earlier: usize, bytes: usize| {
+            let request =
+                coap::observe(1, b"token", Request::handover(Wanted { epoch: 1, offset: 0, bytes: 500 }));
+            let (mut caller, piece) = (coap::read_request(&request).unwrap().0, |bytes| Response::Piece {
+                total: 0,
+                bytes: vec![0; bytes],
+            });
+            (0..earlier).for_each(|_| drop(caller.respond_for_now(&piece(0))));
+            (SocketAddr::from(([192, 0, 2, 1], port)).into(), caller.respond(&piece(bytes)).unwrap())
+        };
+        let (outbox, now) = (PacedSender { waiting: Arc::default(), wakers: Vec::new() }, Instant::now());
+        outbox.send_at(now, vec![response(4, 1, 340), response(5, 2, 50), response(6, 0, 10)]);
+        outbox.send_at(now + URGENT_FOR, vec![response(7, 1, 340), response(1, 0, 340), response(2, 1, 50)]);
+        outbox.send_at(now + URGENT_FOR, vec![response(3, 0, 10)]);
+        let sent = std::iter::from_fn(|| next(&outbox.waiting, 2, &|_| Vec::new())).flatten();
+        assert_eq!(Vec::from_iter(sent.map(|it| it.0.remote.port())), [1, 2, 3, 4, 5, 6, 7]);
+
+        outbox.send(vec![response(1, 1, 340); 100 * DATAGRAMS_PER_MS]);
+        assert_eq!(outbox.backlog_ms(), 100);
     }
 
     #[test]

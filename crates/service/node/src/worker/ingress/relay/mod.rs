@@ -54,6 +54,7 @@ pub(super) struct RelayHandle {
     /// By the link key of each committee member that has forwarded anything.
     answerers: Mutex<BTreeMap<PublicKey, Arc<Answerer>>>,
     lag_ms: AtomicU64,
+    sending_ms: AtomicU64,
     is_behind: AtomicBool,
 }
 
@@ -197,6 +198,11 @@ impl<E: Runtime, A: Copy> Relay<E, A> {
 }
 
 impl<E: Runtime> Ingress<E> {
+    /// Notes how long receipts wait for the link, which meters must be told too.
+    pub(crate) fn note_sending_backlog(&self, backlog_ms: u64) {
+        self.relay.sending_ms.store(backlog_ms, Relaxed);
+    }
+
     fn run_checks(&self, checks: &[Check]) -> Vec<bool> {
         let mut results = Vec::with_capacity(checks.len());
         for checks in checks.chunk_by(|a, b| a.interval == b.interval) {
@@ -229,7 +235,8 @@ impl<E: Runtime> relay::Host for Ingress<E> {
     }
 
     fn backlog_ms(&self, interval: Interval) -> u64 {
-        self.rounds.get(interval).map_or(0, |round| round.admission.backlog_ms()).max(self.relay.lag_ms())
+        let checking_ms = self.rounds.get(interval).map_or(0, |round| round.admission.backlog_ms());
+        checking_ms.max(self.relay.lag_ms()) + self.relay.sending_ms.load(Relaxed)
     }
 
     fn is_in_backlog(&self, interval: Interval, slot: Slot) -> bool {
