@@ -4,7 +4,6 @@ Each of these bugs still needs its own entry and its expected failure.
 
 | bug | how it showed | cause, and a fix to try |
 |---|---|---|
-| polls-starve-small-nodes | The promise check's `backlog-12` and `backlog-wiped` had no totals 190 s after the return, which breaks B15. That is by their logs, since neither run was played to its end. | Under 25,000 meters a core a node neither parks nor drops polls, and checks now yield to them. [The scheduler's entry](scheduling-rounds.md#the-stall-again) names a fix. |
 | receipts-starve-on-cells | During a handover, 2,253 of 4,160 readings on 37.5 kbit/s had no final answer 900 s after the last cutoff, and 31 of 7,460 on 50. [The bad day](the-bad-day.md#the-figures) has the runs. | It was not traced. The handover's pieces fill the quiet time. |
 
 These are leads, and were not shown twice:

@@ -97,6 +97,13 @@ The fix to try is to park or shed every poll about an uncertified report of a de
 `backlog-wiped` probably had the same cause at first, and left three more leads. The live round missed its deadline, and so went behind all the old ones. The wiped node ended its admission 87 s late, probably since pads are derived at the lowest priority, which the backlog starves.
 And the shared core was 30% idle while old intervals waited, so beside that liar something other than the cores sets the pace.
 
+### Polls after a stall
+
+1. **No poll about an uncertified report is forwarded once its round is 2 s overdue,** whatever the node's own backlog.
+2. **An operator abstains after 2 s, and not 30, if a round cannot open without that.**
+3. **A round that is decided goes first, if this worker has checked nine tenths of it.**
+4. **A round that is being certified counts as busy,** so operators that stayed up shed polls too. While they do, all but the next two rounds of the backlog tick every 1.5 s.
+
 ## What we got wrong
 
 - **Idle rounds took the cores.** With the order right, the backlog cleared more slowly than before: 155 s against 126. Jobs had a quarter of the processor. The rest went to 84 waiting rounds, each with 50 ticks and 60 statuses a second. From 20 s after its cutoff a round now ticks ten times a second, and repeats an unchanged status twice. With little else changed, that gave 78 s.

@@ -55,6 +55,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [outage-memory](bug-outage-memory.md): a round for each interval of an outage.
 - [overload-starves-checks](bug-overload-starves-checks.md): in a lasting overload, meters' questions took the cores from the checks.
 - [padded-replies](bug-padded-replies.md): a liar's replies could hold four times the memory that was reckoned.
+- [polls-starve-small-nodes](bug-polls-starve-small-nodes.md): after a long stall, meters' polls took the cores from the backlog.
 - [reset-taken-for-death](bug-reset-taken-for-death.md): a live peer whose connection was cut was not waited for.
 - [route-grows-long](bug-route-grows-long.md): an operator that had once been near was never taken to be far.
 - [shuttle](bug-shuttle.md): tiny forks cost a far operator three round trips each.
@@ -251,6 +252,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [next-report-drops-receipt](bug-next-report-drops-receipt.md): the next report displaces the poll for the last one's receipt.
 - [no-rejection-after-handover](bug-no-rejection-after-handover.md): with private lists, a reading from before a handover gets no rejection.
 - [note-keeps-round](bug-note-keeps-round.md): one meter that asks for a note can keep each round for ten minutes.
+- [notes-behind-receipts](bug-notes-behind-receipts.md): what would have kept meters quiet waited behind their receipts.
 - [old-device-takes-place](bug-old-device-takes-place.md): a report that waits under old terms keeps out one under the new.
 - [overload-loses-readings](bug-overload-loses-readings.md): meters that waited for receipts kept others' first copies off the operators' links.
 - [overtaking-copies](bug-overtaking-copies.md): a stranger's copies denied a meter its receipt.

@@ -29,7 +29,8 @@ const LONG_QUEUE: usize = 8_192;
 /// polls more often.
 const POLL_SPACING_MS: u64 = 250;
 
-/// A round counts as behind if it needs this long to answer all who wait. One that keeps up needs about a second.
+/// A round counts as behind if it needs this long to answer all who wait, or has no list this long after its cutoff. One that
+/// keeps up needs about a second.
 const BEHIND_MS: u64 = 2_000;
 
 /// The channel on which a submission's answers are sent, each with the position of its report in that submission. It is
@@ -57,6 +58,7 @@ pub(crate) struct AdmissionQueue {
     late_arrivals: AtomicU64,
     pace: Mutex<Throughput>,
     backlog_ms: AtomicU64,
+    is_behind: AtomicBool,
     has_list: AtomicBool,
 }
 
@@ -114,6 +116,7 @@ impl AdmissionQueue {
             late_arrivals: 0.into(),
             pace: Mutex::default(),
             backlog_ms: 0.into(),
+            is_behind: false.into(),
             has_list: false.into(),
             is_crowded: false.into(),
         }
@@ -222,10 +225,12 @@ impl AdmissionQueue {
     }
 
     /// Takes the round's progress, from which the reading threads learn its backlog and whether it has its list.
-    pub fn note_progress(&self, progress: &Progress, now: MonotonicMs, cores: usize) {
+    pub fn note_progress(&self, progress: &Progress, now: MonotonicMs, time_of_day: UnixMs, cores: usize) {
         let mut pace = self.pace.lock();
         pace.note(now, progress.counters.admitted + progress.counters.fetched, progress.backlog as u64);
         self.backlog_ms.store(pace.time_ms(progress.unanswered, self.reported.len(), cores), Relaxed);
+        self.is_behind
+            .store(self.backlog_ms().max(time_of_day.saturating_sub(self.cutoff)) >= BEHIND_MS, Relaxed);
         self.has_list.store(progress.phase > Phase::Counting, Relaxed);
     }
 
@@ -234,9 +239,10 @@ impl AdmissionQueue {
         self.backlog_ms.load(Relaxed)
     }
 
-    /// Whether a meter's report is waiting in a backlog, so that no operator could answer a question about it yet.
+    /// Whether a meter's report is waiting in a backlog, so that no operator could answer a question about it yet. After a stall
+    /// that backlog is the returning operators', and this worker may have nothing to check.
     pub fn is_in_backlog(&self, slot: Slot) -> bool {
-        self.backlog_ms() >= BEHIND_MS && !self.has_list() && !self.relayed.is_certified(slot)
+        self.is_behind.load(Relaxed) && !self.has_list() && !self.relayed.is_certified(slot)
     }
 
     /// Whether a request that no reading depends on is to be dropped unanswered, and counts it if so.

@@ -21,8 +21,8 @@ use std::collections::BTreeMap;
 /// An overdue interval is stuck once nothing has been settled for this long. After an outage many are overdue, and they
 /// only wait their turn.
 const STUCK_MS: u64 = 30_000;
-/// The same, if a later interval has its totals.
-const OVERTAKEN_MS: u64 = 2_000;
+/// The same, if a later interval has its totals, or can get no round.
+const IN_THE_WAY_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub(super) struct Abstaining {
@@ -78,13 +78,16 @@ impl<E: Runtime> Reconfiguration<E> {
 
     /// Whether the first interval that may yet adopt a change is worth abstaining in. No safety rests on this.
     fn is_stuck(&mut self) -> bool {
-        let Configuration { history, settled, .. } = self.membership.configuration();
+        let configuration = self.membership.configuration();
+        let is_beyond_horizon =
+            self.membership.last_opened(self.services.now()) >= Some(configuration.horizon());
+        let Configuration { history, settled, .. } = configuration;
         let (interval, now) = (self.abstaining.gathered.interval, self.services.monotonic_ms());
         self.abstaining.front.take_if(|(front, _)| *front != settled);
         let (_, since) = *self.abstaining.front.get_or_insert((settled, now));
         let is_overtaken = self.services.archive.held().borrow().latest() > Some(interval);
         self.services.clock.trusted_ms() >= Some(history.committee_chain().adoption_deadline(interval))
-            && now >= since + if is_overtaken { OVERTAKEN_MS } else { STUCK_MS }
+            && now >= since + if is_overtaken || is_beyond_horizon { IN_THE_WAY_MS } else { STUCK_MS }
             && self.abstaining.quorums.len() < OPEN_INTERVALS_MAX as usize
             && !self.services.archive.is_published(interval)
             && !self.heartbeats.is_published_elsewhere(interval, now)

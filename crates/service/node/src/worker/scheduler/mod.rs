@@ -10,7 +10,7 @@ mod ranking;
 mod tests;
 
 pub(in crate::worker) use load::Effort;
-pub(in crate::worker) use ranking::Demand;
+pub(in crate::worker) use ranking::{Demand, Turn};
 
 use crate::Cores;
 use crate::cores::Priority;
@@ -68,9 +68,9 @@ impl Scheduler {
         }
     }
 
-    /// As [`Ranking::is_crowded`].
-    pub fn is_crowded(&self, interval: Interval) -> bool {
-        self.state.lock().ranking.is_crowded(interval)
+    /// As [`Ranking::turn`].
+    pub fn turn(&self, interval: Interval) -> Turn {
+        self.state.lock().ranking.turn(interval)
     }
 
     /// Forgets a round that has ended.

@@ -1,4 +1,5 @@
-//! Which round goes first: the *live* ones, then the other unpublished ones, then the rest, and of each kind the oldest.
+//! Which round goes first: those that are nearly done, the *live* ones, the other unpublished ones, and then the rest. Of
+//! each kind the oldest goes first.
 //!
 //! A round is live until its deadline, or until the next cutoff if that is sooner. So after a stall the present interval
 //! passes the backlog, which then clears one interval at a time.
@@ -17,6 +18,8 @@ use std::time::Duration;
 const OVERDUE_MS: u64 = 2_000;
 /// An overload is over once an interval's work would take at most this part of an interval.
 const FITS: f64 = 0.75;
+/// So many rounds of a backlog go at full pace: the one that is being checked, and the next, which peers may have reached.
+const AWAKE_ROUNDS: usize = 2;
 
 /// What a round last said of itself.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,11 +28,15 @@ pub(in crate::worker) struct Demand {
     pub interval_ms: u64,
     /// It was opened after its close, as at a return from an outage.
     pub is_late: bool,
+    /// It is decided, and this worker has checked nine tenths of its reports. Liars can help to decide any number that it has not.
+    pub is_nearly_done: bool,
     pub is_published: bool,
     pub meters: u64,
     /// How many reports meters have brought, and whether many new ones, or relayed questions, have just come.
     pub admitted: u64,
     pub is_receiving: bool,
+    /// Many have just been certified. An operator that has stayed up through a stall sees its peers' backlog only by that.
+    pub is_certifying: bool,
     /// Many reports wait to be checked.
     pub has_bulk: bool,
     /// The peers from which it is fetching many, and whether an honest one must be among them.
@@ -38,11 +45,21 @@ pub(in crate::worker) struct Demand {
     pub fetched_per_s: f64,
 }
 
+/// How a round stands beside the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::worker) enum Turn {
+    Free,
+    Crowded,
+    /// It is crowded, and in a backlog behind [`AWAKE_ROUNDS`] others. Merely to tick, a dozen would take the cores from those.
+    FarOff,
+}
+
 /// The lowest goes first.
 pub(super) type Rank = (Class, Interval);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Class {
+    NearlyDone,
     Live,
     /// It was opened late, and may yet meet its deadline. An interval that the outage has not touched goes before it.
     Late,
@@ -71,6 +88,7 @@ impl Ranking {
             let may_finish = (it.has_bulk || it.has_honest_supplier) && !has_missed(it);
             *class = match *class {
                 _ if it.is_published => Class::Published,
+                _ if it.is_nearly_done => Class::NearlyDone,
                 _ if is_lasting => Class::Live,
                 _ if is_in_time(it) && it.is_late => Class::Late,
                 _ if is_in_time(it) => Class::Live,
@@ -112,10 +130,22 @@ impl Ranking {
     /// Whether a round is *crowded*: its cutoff has passed and another is busy, or it waits for a busy one whose cutoff has.
     /// That takes an overload or a stall.
     pub fn is_crowded(&self, interval: Interval) -> bool {
-        let is_busy = |it: &Demand| (it.has_bulk || it.has_honest_supplier) && !it.is_published;
+        let is_busy =
+            |it: &Demand| (it.has_bulk || it.has_honest_supplier || it.is_certifying) && !it.is_published;
         match self.rounds.get(&interval).is_some_and(|(_, it)| self.now > it.cutoff) {
             true => self.rounds.iter().any(|(other, (_, it))| *other != interval && is_busy(it)),
             false => self.ahead_of(interval).any(|it| is_busy(it) && self.now > it.cutoff),
+        }
+    }
+
+    pub fn turn(&self, interval: Interval) -> Turn {
+        let earlier = self.rounds.range(..interval).filter(|(_, (class, _))| *class == Class::Backlog);
+        match self.is_crowded(interval) {
+            false => Turn::Free,
+            true if self.rank(interval).0 == Class::Backlog && earlier.count() >= AWAKE_ROUNDS => {
+                Turn::FarOff
+            }
+            true => Turn::Crowded,
         }
     }
 

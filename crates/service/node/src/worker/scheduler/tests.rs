@@ -64,6 +64,30 @@ fn a_worker_that_restarts_in_an_overload_turns_to_the_oldest_once_two_live_round
 }
 
 #[test]
+fn a_round_that_is_decided_after_its_deadline_waits_for_neither_the_backlog_nor_the_next_live_one() {
+    let mut ranking = Ranking::default();
+    for interval in 0..3 {
+        let it = Demand { is_nearly_done: interval == 1, has_bulk: true, ..demand(interval) };
+        ranking.note(demand(2).cutoff, interval, it, Duration::ZERO);
+    }
+    assert!(ranking.rank(1) < ranking.rank(2) && ranking.rank(2) < ranking.rank(0));
+}
+
+#[test]
+fn a_backlog_that_only_peers_are_checking_crowds_its_rounds_and_all_but_its_next_two_are_far_off() {
+    let turns = |is_certifying| {
+        let mut ranking = Ranking::default();
+        for interval in 0..5 {
+            let it = Demand { is_certifying: is_certifying && interval == 0, ..demand(interval) };
+            ranking.note(demand(4).cutoff + 1, interval, it, Duration::ZERO);
+        }
+        [0, 1, 2, 3, 4].map(|it| ranking.turn(it))
+    };
+    assert_eq!(turns(false), [Turn::Free; 5]);
+    assert_eq!(turns(true), [Turn::Free, Turn::Crowded, Turn::FarOff, Turn::FarOff, Turn::Crowded]);
+}
+
+#[test]
 fn a_round_that_opens_late_goes_before_the_backlog_and_after_one_that_opened_in_time() {
     let mut ranking = Ranking::default();
     for (interval, is_late) in [(0, true), (1, true), (2, false)] {

@@ -63,18 +63,22 @@ impl Rig {
     }
 
     fn fall_behind_in(&self, phase: Phase) {
+        self.progress_to(phase, 2_000_000, 0);
+    }
+
+    fn progress_to(&self, phase: Phase, backlog: usize, time_of_day: u64) {
         let progress = Progress {
             is_restrained: false,
             phase,
             waiting_for: Default::default(),
             may_force: false,
             is_forced: false,
-            backlog: 2_000_000,
-            unanswered: 2_000_000,
+            backlog,
+            unanswered: backlog,
             lane_entries: Vec::new(),
             counters: Default::default(),
         };
-        self.admission.note_progress(&progress, 0, 8);
+        self.admission.note_progress(&progress, 0, time_of_day, 8);
     }
 
     /// Takes what has been sent to a peer, and counts the members of its forwards.
@@ -151,6 +155,28 @@ fn in_a_backlog_a_repeated_request_is_relayed_only_once_its_report_is_certified(
         rig.wait(200).await;
         assert_eq!(rig.forwarded(), 1);
     });
+}
+
+/// Its peers have been down, so the backlog is theirs.
+#[test]
+fn a_stalled_round_with_nothing_to_check_relays_no_poll_until_it_could_be_answered() {
+    for (phase, is_certified) in [(Phase::Settling, true), (Phase::Opening, false)] {
+        play(async move |mut rig| {
+            let late = rig.admission.cutoff + 2_000;
+            rig.send(STRANGER, &rig.copy(&rig.report(0, OPEN), 1), 1);
+            rig.progress_to(Phase::Settling, 0, late);
+            rig.send_at(late, METER, &rig.for_custody(false, 2, 2), 1);
+            rig.send_at(late + 500, STRANGER, &rig.relay(OPEN, 3), 1);
+            rig.wait(5_000).await;
+            assert_eq!(rig.forwarded(), 0);
+            assert!(matches!(rig.responses(METER)[..], [Response::Notice { notice: Notice::Pending, .. }]));
+
+            is_certified.then(|| rig.admission.relayed.note_certified(0));
+            rig.progress_to(phase, 0, late);
+            rig.wait(1_900).await;
+            assert_eq!(rig.forwarded(), 1);
+        });
+    }
 }
 
 #[test]
@@ -256,6 +282,15 @@ fn a_tag_waits_for_the_rounds_word_and_states_the_backlog() {
         assert_eq!((groups[0].serial, groups[0].members), (9, 0b10));
         let outlook = groups[0].tags[0].verify(&key, &report.id()).unwrap();
         assert_eq!((outlook.backlog_s, outlook.is_announced, outlook.is_handed_over), (10, false, false));
+    });
+}
+
+#[test]
+fn the_backlog_that_a_tag_states_includes_the_receipts_that_wait_for_the_link() {
+    play(async |rig| {
+        rig.fall_behind();
+        rig.ingress.note_sending_backlog(3_000);
+        assert_eq!(rig.ingress.outlook(OPEN).backlog_s, 13);
     });
 }
 

@@ -20,6 +20,19 @@ fn one_undecided_interval_does_not_hold_up_those_beyond_the_notice() {
     });
 }
 
+#[test]
+fn a_worker_that_returns_after_a_whole_notice_does_not_keep_the_live_interval_waiting_for_its_abstention() {
+    Runner::default().start(async |context| {
+        let record = Participation::default();
+        let with_record = |parts| Parts { participation: record.clone(), ..parts };
+        let it = Scene::start_with(context, rehearsal(1), with_record).await;
+        it.tasks.abort();
+        let beyond = it.committee.terms().notice_intervals;
+        it.wait(it.committee.schedule().opening(beyond) - it.worker.now()).await;
+        assert!(it.restart(with_record).await.has_abstained());
+    });
+}
+
 /// No peer confirms its log of interval 0.
 #[test]
 fn a_worker_that_restarts_beside_a_stuck_interval_is_ready() {
