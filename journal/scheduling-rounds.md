@@ -101,7 +101,7 @@ And the shared core was 30% idle while old intervals waited, so beside that liar
 
 1. **No poll about an uncertified report is forwarded once its round is 2 s overdue,** whatever the node's own backlog.
 2. **An operator abstains after 2 s, and not 30, if a round cannot open without that.**
-3. **A round that is decided goes first, if this worker has checked nine tenths of it.**
+3. **A round that is decided goes first, if this worker has checked nine tenths of it.** And a live round stays live until its deadline if most of its reports are certified.
 4. **A round that is being certified counts as busy,** so operators that stayed up shed polls too. While they do, all but the next two rounds of the backlog tick every 1.5 s.
 
 ## What we got wrong

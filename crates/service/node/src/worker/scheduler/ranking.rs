@@ -37,6 +37,8 @@ pub(in crate::worker) struct Demand {
     pub is_receiving: bool,
     /// Many have just been certified. An operator that has stayed up through a stall sees its peers' backlog only by that.
     pub is_certifying: bool,
+    /// How many are, in all. If that is most, the round has not stalled, though it may have little left to do.
+    pub certified: u64,
     /// Many reports wait to be checked.
     pub has_bulk: bool,
     /// The peers from which it is fetching many, and whether an honest one must be among them.
@@ -85,7 +87,8 @@ impl Ranking {
         let behind = || self.live().filter(|it| it.has_bulk && !is_in_time(it));
         let is_lasting = is_overloaded && behind().count() > 1 && behind().any(has_missed);
         for (class, it) in self.rounds.values_mut() {
-            let may_finish = (it.has_bulk || it.has_honest_supplier) && !has_missed(it);
+            let may_finish =
+                (it.has_bulk || it.has_honest_supplier || 2 * it.certified > it.admitted) && !has_missed(it);
             *class = match *class {
                 _ if it.is_published => Class::Published,
                 _ if it.is_nearly_done => Class::NearlyDone,

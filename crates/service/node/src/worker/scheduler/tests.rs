@@ -88,6 +88,19 @@ fn a_backlog_that_only_peers_are_checking_crowds_its_rounds_and_all_but_its_next
 }
 
 #[test]
+fn a_live_round_that_lacks_only_its_last_certificates_at_the_next_cutoff_stays_before_the_backlog() {
+    let is_first = |certified| {
+        let (mut ranking, cutoff) = (Ranking::default(), demand(1).cutoff);
+        for (now, interval) in [(cutoff, 0), (cutoff, 1), (cutoff + 15_000, 1)] {
+            let it = Demand { interval_ms: 15_000, certified, ..demand(interval) };
+            ranking.note(now, interval, it, Duration::ZERO);
+        }
+        ranking.rank(1) < ranking.rank(0)
+    };
+    assert_eq!([0, 990].map(is_first), [false, true]);
+}
+
+#[test]
 fn a_round_that_opens_late_goes_before_the_backlog_and_after_one_that_opened_in_time() {
     let mut ranking = Ranking::default();
     for (interval, is_late) in [(0, true), (1, true), (2, false)] {
