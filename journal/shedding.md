@@ -66,6 +66,6 @@ An internal review read the design. It found that one report a second would have
 ## What is left
 
 Once the meters had stopped, the checks still had only a quarter of the core. Half went to the links, the anchors and the rounds' own threads, of which seven nodes on one core have seven times as many as a real machine.
-A round sheds only if its backlog would take 2 s, and a worker that has measured nothing reckons with 12,500 reports a second for each core. So a small roster on a shared core sheds little, and its checks yield to polls that should have been dropped. [Two cases of the promise check fail so](scheduling-rounds.md#the-stall-again).
+A round sheds only if its backlog would take 2 s, and a worker that has measured nothing reckons with 12,500 reports a second for each core. So a small roster on a shared core sheds little, and its checks yield to polls that should have been dropped. Two cases of the promise check failed so, and [an overdue round now sheds whatever its backlog](scheduling-rounds.md#polls-after-a-stall).
 Where meters send without a break, or a liar keeps forwarding, a crowded round's checks stay at the low priority, and busy programs on the same cores can then hold them up.
 Dropped polls are still read, which took a tenth of the core with five intervals waiting. Only the meters can end that. Uploads are not shed, and no overload was played through gateways.

@@ -71,7 +71,7 @@ Recounts after the cutoff cost four polls, and could be halved for a meter in cu
 | cutoff to the last total, s | 35, 32, 37 | 39, 33 |
 | the slowest receipt, s | 72, 75, 77 | 78, 121 |
 
-Custody hardly reduces the copies here. The last resort begins 3 to 5 s before the cutoff, when most of the burst has only just been sent, and each copy delays the tags further. That is read from the small run's traces, and the losses themselves were not traced.
+Custody hardly reduces the copies here. The last resort begins 3 to 5 s before the cutoff, when most of the burst has only just been sent, and each copy delays the tags further. That is read from the small run's traces, and [the losses themselves were traced later](a-short-cutoff.md).
 Six times fewer drops saved few readings, so the sockets may not be where they are lost. With 100,000 meters on two slow cores, 12,494 were not saved for cc2582cd's 14,528, and there the fleet itself sent its copies seconds late.
 
 **A wrong guess:** that forwarding every parked poll was a large cost. By arithmetic it is a tenth of a report's checks, and a meter seldom parks two outside an overload.

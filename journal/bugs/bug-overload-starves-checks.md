@@ -10,6 +10,6 @@
 
 **Tests.** `a_crowded_round_sheds_only_what_can_neither_count_nor_be_answered_and_a_flood_uses_nothing_up` and `in_an_overload_rounds_are_crowded_and_the_oldest_yields_to_the_meters_of_a_later_one`. The pace itself is a matter of speed, so only the journal's runs show it.
 
-**What is left.** With cc2582cd's meters the pace is about 60% of a calm day's, since their probes must be answered. And [after a long stall](../scheduling-rounds.md#the-stall-again), polls can still starve the checks of a node with under 25,000 meters for each core, if it has only a small part of those cores.
+**What is left.** With cc2582cd's meters the pace is about 60% of a calm day's, since their probes must be answered. [After a long stall](bug-polls-starve-small-nodes.md) it took more rules.
 
 **Cost.** In a stall or an overload, a receipt can come up to 18 s after its report is certified, where a parked poll would have brought it at once.
