@@ -24,8 +24,9 @@ use gridsum_protocol::roster::DISTRICTS_MAX;
 use jiff::Timestamp;
 use network::Branch;
 use placing::{Joining, Places};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::io::{Seek, Write};
 
 /// How large a district must be.
 #[derive(Clone, Copy, Debug)]
@@ -97,11 +98,17 @@ impl<'a> Plan<'a> {
     pub fn write_roster(&self, out: impl Write) -> csv::Result<()> {
         let (mut csv, network) = (gridsum_sheet::writer(out, false), self.network);
         csv.write_record(["meter", "district"].iter().chain(&network.carried_columns))?;
-        let mut carried = network.carried.iter();
+        let Some(mut file) = network.carried.as_ref().map(RefCell::borrow_mut) else {
+            return Ok(csv.flush()?);
+        };
+        file.rewind()?;
+        let mut carried = csv::ReaderBuilder::new().has_headers(false).from_reader(&mut *file);
+        let mut cells = csv::ByteRecord::new();
         for (meter, &district) in network.meters.iter().zip(&self.district_of) {
             csv.write_field(Label(meter.id).to_string())?;
             csv.write_field(&self.names[district])?;
-            csv.write_record(carried.by_ref().take(network.carried_columns.len()))?;
+            carried.read_byte_record(&mut cells)?;
+            csv.write_record(cells.iter().skip(1))?;
         }
         Ok(csv.flush()?)
     }

@@ -2,17 +2,21 @@
 
 use crate::Level;
 use crate::tree::Spellings;
-use anyhow::{bail, ensure};
-use csv::StringRecord;
+use anyhow::{Context, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use gridsum_protocol::MeterId;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::roster::METERS_MAX;
 use gridsum_sheet::{Row, Sheet, SheetError, Status, composed};
+use std::cell::RefCell;
 use std::io::Read;
+use tempfile::SpooledTempFile;
 
 /// The roster's other columns. An export that has them gives a whole roster.
 const CARRIED: [&str; 3] = ["class", "signing_key", "exchange_key"];
+/// Beyond a million meters or so, their cells wait in a temporary file.
+const CARRIED_BYTES_IN_MEMORY: usize = 160 << 20;
+const NO_ROOM: &str = "cannot keep its keys in a temporary file; set TMPDIR to a folder with more room";
 
 /// Meters on transformers, in sections, on feeders, in substations, in regions.
 #[derive(Default)]
@@ -27,8 +31,8 @@ pub struct Network {
     /// An export that names none has one, with no name.
     pub(super) regions: Layer,
     pub(super) carried_columns: Vec<&'static str>,
-    /// Those columns' cells, meter after meter.
-    pub(super) carried: StringRecord,
+    /// Those columns' cells as CSV. Each meter's row begins with an empty cell, so that none is blank.
+    pub(super) carried: Option<RefCell<SpooledTempFile>>,
     /// The roster's.
     pub(super) districts: Vec<String>,
     /// How many of the roster's meters the export lacks.
@@ -69,6 +73,7 @@ impl Network {
         for name in CARRIED {
             carried.extend(header.column(name)?.inspect(|_| network.carried_columns.push(name)));
         }
+        let mut cells = csv::Writer::from_writer(SpooledTempFile::new(CARRIED_BYTES_IN_MEMORY));
         for row in sheet {
             let row = row?.under(&header)?;
             let status = status.map_or("", |column| &row.cells[column]);
@@ -109,9 +114,13 @@ impl Network {
                 is_industrial: is_industrial(&row, class),
             });
             ensure!(network.meters.len() <= METERS_MAX, "a roster holds at most {METERS_MAX} meters");
-            network.carried.extend(carried.iter().map(|&column| &row.cells[column]));
+            cells
+                .write_record([""].into_iter().chain(carried.iter().map(|&column| &row.cells[column])))
+                .context(NO_ROOM)?;
             progress(network.meters.len());
         }
+        network.carried =
+            Some(cells.into_inner().map_err(|error| error.into_error()).context(NO_ROOM)?.into());
         ensure!(!network.meters.is_empty(), "it names no meter");
         if status.is_none() {
             let read =
