@@ -64,3 +64,15 @@ In the series it replaces the line as the starting figure. The bills still decid
 
 Live, nothing tells a dead backhaul from a blackout. So it has a series of its own, never beside the quality `good`, and is off unless asked for. The feed keeps no past on disk, so its state's format is the same: it fetches a week in the background at each start, and then gives the present figures again. Intervals that it has leapt over are gaps like any other.
 Fetching only a dark district's past on demand would save that, but would take 17,000 downloads in a storm.
+
+## Time
+
+These are single runs of release builds, on four cores of a busy machine, with totals made up over loopback. The office's come from `cargo bench -p gridsum --bench office` with `DISTRICT_METERS=64`, in which every other district is dark for two hours.
+
+| districts | the feed's first figures | its week of totals | its memory | `office series` for a week | of which `reconcile` takes |
+|--:|--:|--:|--:|--:|--:|
+| 400 | 0.1 s | 0.8 s | 43 MB | 2.5 s | 1.5 s |
+| 3,400 | | | | 24 s | 19 s |
+| 34,000 | 0.4 s | 28 s | 238 MB | | |
+
+A real link adds the download of that week.

@@ -42,3 +42,12 @@ Points are eight registers with no room between them.
 | a second row for each figure in the file of points | a program that reads the file by level and name gets the estimate's address |
 | a column with a second address | every file must be written again, and doubles the list that a master is given |
 | **the same address, on the unit 128 away** | A file that uses both units has no estimate there. Its own point wins, and the feed warns. |
+
+## Time
+
+`scripts/benchmark-control-room feed`, in release builds on four cores of a busy machine, without margins. Each is the worst of three intervals, in seconds from the cutoff, before and after the estimates.
+
+| districts | Modbus | a whole scrape | the last MQTT topic |
+|--:|--:|--:|--:|
+| 400 | 0.011, 0.010 | 0.015, 0.018 | 0.011, 0.012 |
+| 34,000 | 0.14, 0.16 | 0.21, 0.25 | 0.35, 0.40 |

@@ -28,3 +28,18 @@ The export names each meter's `section`. The nearest switch would not do as a na
 Districts are packed within each section, then small sections on their feeder, and then small feeders as before. A section that shares a district is named in a warning, since switching it alone would need moves. The export does not say which sections touch, so small ones are joined in the order of their names.
 
 A later run keeps the earlier rows, and dates what differs. Without `--from` it takes the present, so that no run rewrites history by an omission. It refuses a time before the file's last change, and replaces the rows of that very time, so a run can be repeated.
+
+## Time
+
+These are single runs of release builds, on four cores of a busy machine, against `gridsum-lab past`. The dated file has four switches a day for a year. The earlier programs read one with no dates.
+
+| | districts | before | with dates |
+|---|--:|--:|--:|
+| `totals --areas --per day`, for a day | 400 | 0.13 s | 0.16 s |
+| for a year | 400 | 43 s | 46 s |
+| for a day | 34,000 | 7.5 s | 8.6 s |
+| Python's `energy`, for a day | 400 | | 1.7 s |
+| | 34,000 | 34 s of CPU, and 1.9 GB | 34 s, and 2.1 GB |
+
+A year of 34,000 was not run, and would take about 50 minutes. Python took 2.6 GB at first, until it joined only the rows' positions.
+The planner takes 0.1 s for 28,000 meters. For 2.4 million in 11,900 sections it takes 5.6 s, and 7.6 s to switch 2% of those, with no move.

@@ -32,7 +32,7 @@ _Area = tuple[str, str]
 """A level and a name."""
 
 
-_ALWAYS = -(2**63)
+_ALWAYS, _NEVER = -(2**63), 2**63 - 1
 
 
 class _Row(NamedTuple):
@@ -60,12 +60,13 @@ class Areas:
         until_ms: dict[str, int] = {}
         members = []
         for row in reversed(rows):
-            times = row.from_ms, until_ms.get(row.district, -_ALWAYS - 1)
+            times = row.from_ms, until_ms.get(row.district, _NEVER)
             until_ms[row.district] = row.from_ms
             parents = [None, *(name for _, name in row.areas)]
             members += [(row.district, numbers[it], up, *times) for it, up in zip(row.areas, parents, strict=False)]
         # Until the last step an area is known by its number, since two levels may share a name.
         self._members = pd.DataFrame(members, columns=["name", "number", "parent", "from_ms", "until_ms"])
+        self._members["parent"] = self._members.parent.astype("string").astype("category")
         self._areas = pd.DataFrame(ordered, columns=["level", "district"], dtype="string")
 
     def totals(self, districts: pd.DataFrame) -> pd.DataFrame:
@@ -92,14 +93,19 @@ class Areas:
         """
         names = {name: normalize("NFC", name) for name in districts.district.dropna().unique()}
         named = districts.dropna(subset="district").assign(name=lambda it: it.district.map(names).astype(str))
-        named = named.assign(start_ms=named.start_utc.dt.as_unit("ms").astype("int64"), row=range(len(named)))
-        members = self._members
-        members = members[(members.from_ms <= named.start_ms.max()) & (members.until_ms > named.start_ms.min())]
+        starts, members = named.start_utc.dt.as_unit("ms").astype("int64").to_numpy(), self._members
+        members = members[
+            (members.from_ms <= starts.max(initial=_ALWAYS)) & (members.until_ms > starts.min(initial=_NEVER))
+        ]
         if names and (unknown := set(members["name"]) - set(names.values())):
             raise UnknownDistrict(min(unknown), names)
-        parts = named.merge(members, on="name")
-        parts = parts[(parts.from_ms <= parts.start_ms) & (parts.start_ms < parts.until_ms)]
-        unplaced = named[~named["row"].isin(parts["row"]) & (named.enrolled_meters > 0)]
+        # A day has millions of rows, so only their positions are joined.
+        pairs = named[["name"]].assign(row=range(len(named))).merge(members, on="name").drop(columns="name")
+        pairs = pairs[(pairs.pop("from_ms") <= starts[pairs["row"]]) & (starts[pairs["row"]] < pairs.pop("until_ms"))]
+        parts = (
+            named.drop(columns="name").iloc[pairs["row"]].assign(number=pairs.number.array, parent=pairs.parent.array)
+        )
+        unplaced = named[~pd.RangeIndex(len(named)).isin(pairs["row"]) & (named.enrolled_meters > 0)]
         unplaced = unplaced.sort_values("district").groupby("interval").head(_UNPLACED_NAMED_MAX)
         groups = parts.assign(summed=parts.counted_meters.where(parts.net_wh.notna(), 0)).groupby(
             ["interval", "start_utc", "end_utc", "number"]
