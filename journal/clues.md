@@ -40,3 +40,18 @@ A clue simply follows its report's bytes. Reports' lengths differ by multiples o
 - **On a full link.** A group that has waited 500 ms for a peer's window goes without. So a link that can carry bare reports, but not 8% more, keeps a queue of half a second and sends a mixture.
 - **When the socket's reader is behind.** It makes the clues, so that the relay's own log has them too, and reading comes first. At first we skipped them whenever a flush found datagrams still waiting. Under load that was more than half of the time, so now it takes two such flushes in a row.
 - **For uploads, direct reports and fetches,** which have no relay.
+
+## On full and on roomy links
+
+Seven nodes and 60,000 relayed meters shared two cores, and all traffic between the nodes shared one capped link. Each row is one run of 87f39672 beside one with the clues and the lean verifier, so the two are not told apart.
+The meters sent within 8 s, or 5 s in the third row. No run lost an early reading.
+
+| link, Mbit/s | engine | MB between nodes | CPU, µs a reading | receipts' p99, s | cutoff to totals, s |
+|---|---|--:|--:|--:|--:|
+| 10,000 | IFMA | 186 to 193 | 43 to 43 | 6.0 to 6.1 | 0.20 to 0.17 |
+| 170, which is full | IFMA | 243 to 254 | 71 to 65 | 23 to 16 | 0.17 to 0.21 |
+| 100, far too little | IFMA | not read | 92 to 87 | 42 to 40 | 5.4 to 5.8 |
+| 10,000 | AVX2 | 219 to 202 | 60 to 48 | 12 to 8 | 0.24 to 0.21 |
+| 170 | AVX2 | 233 to 236 | 92 to 83 | 36 to 32 | 0.36 to 0.32 |
+
+These are noisy, since the cores were nearly full too, and repeats make up much of the bytes. They show no loss on a full link beyond that noise. Clues that are never left out were not measured.

@@ -23,6 +23,17 @@ Single gains are from `cargo run --release -p gridsum-crypto --example costs 512
 | Rows and pads are prefetched while the reports are hashed. | about 0.15 | From a node's profile. We had hoped for 0.45. |
 | Verdicts are signed side by side. | about 0.35 a reading | From a node's profile. Fewer than four still go to AWS-LC. |
 
+With the clues, and before the rest of the data path was trimmed, a node among stand-ins gave these figures. The two programs ran at the same time, with one core for each node and 400,000 meters.
+
+| µs a reading, in three runs | cc2582cd | after | ratio |
+|---|--:|--:|--:|
+| the whole node, IFMA | 14.4, 14.7, 14.9 | 11.5, 11.0, 11.9 | 0.80, 0.75, 0.80 |
+| its verifying thread | 8.0, 8.3, 8.1 | 5.4, 5.2, 5.2 | 0.67, 0.62, 0.65 |
+| the whole node, AVX2 | 27.4, 26.0, 24.6 | 20.5, 18.0, 19.5 | 0.75, 0.69, 0.79 |
+| its verifying thread | 18.7, 17.9, 16.8 | 12.5, 10.8, 11.7 | 0.67, 0.61, 0.69 |
+
+Small committees gain next to nothing, since fixed costs are most of their time. In single runs, 20,000 meters took 86 µs for 89. With 50,000, of which a tenth were hacked, both took 57, and the totals came after 1.2 s for 1.8.
+
 Shares, their sums, nonces and their multiples are in buffers that never grow, and are wiped. `experiments/secret-timing` finds the same three branches on public outcomes as before, and none in signing.
 
 ## What failed
