@@ -3,8 +3,10 @@
 #   LITTLEFS   littlefs's sources
 #   OUT        the folder for what is built
 #   BILLING    1 if the library can make statements
+#   POLLED     1 if a head-end carries everything
 CPU ?= cortex-m4
 BILLING ?= 0
+POLLED ?= 0
 IMAGE ?= $(CPU)
 STACK_BYTES = 18432
 
@@ -22,7 +24,7 @@ FILE_SYSTEM = src/storage.c $(LITTLEFS)/lfs.c
 HEADERS = $(wildcard src/*.h) ../crates/edge/meter-c/include/gridsum.h Makefile
 
 $(OUT)/$(IMAGE).elf: src/main.c src/board.c $(FILE_SYSTEM) $(LIBRARY) $(HEADERS)
-	arm-none-eabi-gcc -mcpu=$(CPU) -mthumb -Os -ffunction-sections -fdata-sections $(CFLAGS) -DBILLING=$(BILLING) \
+	arm-none-eabi-gcc -mcpu=$(CPU) -mthumb -Os -ffunction-sections -fdata-sections $(CFLAGS) -DBILLING=$(BILLING) -DPOLLED=$(POLLED) \
 	    --specs=picolibc.specs --crt0=minimal -Wl,--gc-sections,-z,noexecstack $(LAYOUT:%=-Wl,--defsym=%) \
 	    $(filter %.c,$^) $(SMALLER_$(CPU)) $(filter %.a,$^) -o $@
 

@@ -27,3 +27,6 @@ The program is *held up* at its start, when nothing has read its clocks for 3 s,
 | a pipe | once two gaps in a row between signs are half their old length at least, or after as long as the hold-up lasted, and 10 s at least. Signs that are [still a little quick](bugs/bug-slow-backlog-in-mid-run.md) must first make up for it. At a start, [old rows prolong that](bugs/bug-slow-backlog-at-start.md). |
 
 Up to three empty lines that come together are one sign. Signs that [keep coming in bunches](bugs/bug-uneven-signs-silence-meter.md), at most the tolerance or 12 s apart, have their mean gap for a pace. A pipe is also held up at its first sign, and by one that is later than its pace by the tolerance, or by an eighth of the interval if that is less, and by 2 s in any case. After [a shorter hold-up](bugs/bug-short-hold-up-moves-sample.md), a sign or a telegram counts, but stands for no boundary that it may be too old for. A writer that lets old signs through at a steady pace goes unnoticed: the meter's host is trusted.
+
+A telegram that was held up would make a short reading. A meter sends them at a known rate, so counting them since the input was opened bounds each one's age. If that may be over the tolerance (15 s at least), the input is reopened, and at twice that the telegram is skipped. One that is behind its pace stands for no boundary that it may be too old for.
+A dongle that skips telegrams is thus reconnected often, which costs no reading.

@@ -71,3 +71,9 @@ The aim of 0.7 units was met only against actors, from 50,000 a second. A waitin
 
 `SO_RXQ_OVFL` reports a loss only with the next datagram that gets in, so a socket's count is read from `/proc/self/net/udp`. For listen queues `/proc` has only
 the whole machine's sum, which would blame a node for its neighbours. Each listener's own count comes from `sock_diag`, as `ss` gets it.
+
+## Reference
+
+A gateway cannot check a ticket, and each parcel leaves it seven times. So it passes on only 4,096 *unvetted*, and regains one place for each that is saved, and 100 a second. For the rest it first sends the operators a [manifest](../docs/wire-format.md#manifests), and uploads only what three of them recognise, or all that answer in time for the cutoff, up to three parcels a meter in an interval. Addresses play no part, so a shared NAT does no harm.
+
+Under load, new parcels and their receipts come before polls and handovers. At `--reports-max`, it forgets the oldest upload that five operators have taken, whose readings still count. For a parcel that is on time, it next forgets those whose cutoff has passed, and then those that three operators have, or all that it can reach. Only if there is none does it turn parcels away.

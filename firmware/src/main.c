@@ -12,10 +12,13 @@
 static uint8_t memory[GRIDSUM_MEMORY_BASE_BYTES + GRIDSUM_MEMORY_PER_HANDOVER_BYTE * HANDOVER_BYTES_MAX +
                       GRIDSUM_MEMORY_BILLING_BYTES * BILLING];
 
+// With POLLED, the socket stands for a DLMS server: this byte reads the requests, and anything else is the answers.
+#define GET 0xc0
+
 // How often the clock is read while it has not settled.
 #define UNSETTLED_MS 1000
 
-static uint8_t datagram[GRIDSUM_DATAGRAM_BYTES_MAX];
+static uint8_t datagram[POLLED ? GRIDSUM_MAILBOX_BYTES_MIN : GRIDSUM_DATAGRAM_BYTES_MAX];
 
 static GridsumTime read_clock(void) {
     static GridsumClock clock;
@@ -98,7 +101,16 @@ static void receive(GridsumMeter *meter, uint64_t until_ms, uint64_t period_ms) 
     size_t length = network_receive(datagram, sizeof datagram, timeout_ms < longest_ms ? timeout_ms : longest_ms);
     if (length == 0) return;
     uint64_t now_ms = read_clock().now_ms, uptime_ms = board_uptime_ms();
-    LOGGED(CALL_DATAGRAM, gridsum_handle_datagram(meter, now_ms, uptime_ms, datagram, length));
+    if (!POLLED) {
+        LOGGED(CALL_DATAGRAM, gridsum_handle_datagram(meter, now_ms, uptime_ms, datagram, length));
+    } else if (datagram[0] != GET) {
+        LOGGED(CALL_DATAGRAM, gridsum_mailbox_write(meter, now_ms, uptime_ms, datagram, length));
+    } else {
+        GridsumTransmit reply = {.to.host = "head-end", .datagram.bytes = datagram};
+        size_t *filled = &reply.datagram.length;
+        LOGGED(CALL_TRANSMIT, gridsum_mailbox_read(meter, now_ms, uptime_ms, datagram, sizeof datagram, filled));
+        network_send(&reply);
+    }
 }
 
 void gridsum_fatal(void) { board_reset(); }
@@ -115,7 +127,7 @@ int main(void) {
         uint64_t now_ms = read_clock().now_ms, slot = now_ms / period_ms;
         if (slot != sampled) take_sample(meter, now_ms);
         sampled = slot;
-        uint64_t due_ms = send_what_is_due(meter), next_sample_ms = (slot + 1) * period_ms;
+        uint64_t due_ms = POLLED ? UINT64_MAX : send_what_is_due(meter), next_sample_ms = (slot + 1) * period_ms;
         log_events(meter);
         receive(meter, due_ms < next_sample_ms ? due_ms : next_sample_ms, period_ms);
     }

@@ -1,16 +1,14 @@
 """The firmware against seven real nodes, on this machine's clock."""
 
 import json
-import os
-import subprocess
 import time
 from contextlib import ExitStack
 from datetime import UTC, datetime
 
 import pytest
 from bridge import Board, Outside, provision
-from ports import reserve_port
-from world import BUILT, M4
+from town import Town
+from world import M4
 
 INTERVAL_S = 4
 # A total needs 50 meters. The others run on Linux, and each uses 1 Wh in an interval.
@@ -29,44 +27,6 @@ class Home(Outside):
         return 0, 321 * ((self.now_ms() - self.start_ms) // (INTERVAL_S * 1000))
 
 
-class Town:
-    """Runs the programs in one folder."""
-
-    def __init__(self, folder, stack):
-        self.folder, self.stack = folder, stack
-        # Uploads are taken 1,000 above the port for peers.
-        ports = [reserve_port() for _ in range(7)] + [reserve_port([0, 1000]) for _ in range(7)]
-        self.addresses = [f"127.0.0.1:{port}" for port in ports]
-
-    def run(self, line):
-        program, *words = line.split()
-        done = subprocess.run([BUILT / "debug" / program, *words], cwd=self.folder, capture_output=True, text=True)
-        assert done.returncode == 0, f"{line}\n{done.stdout}{done.stderr}"
-        return done.stdout
-
-    def start(self, name, line, text=""):
-        program, *words = line.split()
-        log = self.stack.enter_context((self.folder / f"{name}.log").open("w"))
-        streams = {"stdin": subprocess.PIPE, "stdout": log, "stderr": log, "text": True}
-        env = os.environ | {"RUNTIME_DIRECTORY": f"run/{name}"}
-        process = self.stack.enter_context(
-            subprocess.Popen([BUILT / "debug" / program, *words], cwd=self.folder, env=env, **streams)
-        )
-        self.stack.callback(process.kill)
-        process.stdin.write(text)
-        process.stdin.flush()
-
-    def ceremony(self, exchange, plan):
-        for i in range(7):
-            addresses = f"--url http://{self.addresses[i]} --peer-address {self.addresses[7 + i]}"
-            self.run(f"gridsum ceremony card --dir operator{i} --exchange {exchange} --name Operator{i} {addresses}")
-        planned = self.run(f"gridsum ceremony plan --exchange {exchange} --utility-key utility.key {plan}")
-        fingerprint = planned.split("fingerprint ")[1].split()[0]
-        for step in (f"contribute --register meters.csv --fingerprint {fingerprint}", "sign", "finish --no-anchor"):
-            for i in range(7):
-                self.run(f"gridsum ceremony {step} --dir operator{i} --exchange {exchange}")
-
-
 @pytest.fixture
 def town(tmp_path):
     with ExitStack() as stack:
@@ -82,11 +42,7 @@ def test_a_reading_is_saved_and_found_by_the_audit_before_and_after_a_handover(t
     town.ceremony("epoch0", f"--meters meters.csv {timetable} --first-close {start}")
     trust = "--committee epoch0/committee.toml"
     town.run(f"gridsum-meter committee {trust} --out committee.bin")
-    for i in range(7):
-        with (town.folder / f"operator{i}" / "node.toml").open("a") as config:
-            config.write("threads = 1\n")
-        town.start(f"operator{i}", f"gridsum node --config operator{i}/node.toml")
-        town.start(f"mirror{i}", f"gridsum mirror --config operator{i}/node.toml")
+    town.start_operators()
     samples = (f"{first_close + k * INTERVAL_S},{k + 1},0\n" for k in range(-1, PATIENCE_S // INTERVAL_S))
     registers = "time,import_wh,export_wh\n" + "".join(samples)
     for m in range(1, OTHERS + 1):

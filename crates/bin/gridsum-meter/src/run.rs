@@ -56,6 +56,9 @@ pub struct Args {
     /// The utility's office (https://, http:// or coap://), to send statements straight to. It implies --billing
     #[arg(long, value_name = "URL", env = "GRIDSUM_OFFICE")]
     office: Option<String>,
+    /// Use no network, and let a head-end that polls the meter carry everything. It reaches the mailboxes at a Unix socket that is made here
+    #[arg(long, value_name = "SOCKET", conflicts_with_all = ["gateway", "office", "link_kbit_s", "transport"])]
+    mailbox: Option<PathBuf>,
     #[command(flatten)]
     reporting: crate::Reporting,
     #[command(flatten)]
@@ -140,7 +143,7 @@ impl Sensors {
     }
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(mut args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
     let source = match args.input {
         Input { serial: Some(path), .. } => SampleSource::Serial { path, baud: args.baud },
@@ -178,10 +181,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         winter_offset_hours: args.utc_offset,
         tolerance_ms: u64::from(args.tolerance) * 1000,
     };
+    if args.mailbox.is_some() {
+        // The head-end stands for a gateway, and nothing is sent to this name.
+        (args.reporting.gateway, args.reporting.no_direct) = (vec!["coap://head-end.invalid".into()], true);
+    }
     let bills = args.billing || args.office.is_some();
     anyhow::ensure!(
         !bills || args.office.is_some() || !args.reporting.gateway.is_empty(),
-        "--billing needs a way to the utility: give --gateway or --office"
+        "--billing needs a way to the utility: give --gateway, --office or --mailbox"
     );
     let daemon = args.reporting.daemon(args.office, |config, cutoff_ms| {
         config.has_ratio = args.ratio != Ratio::default();
@@ -192,6 +199,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut worst = 0;
     crate::runtime()?.block_on(async {
         let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let daemon = match &args.mailbox {
+            Some(path) => daemon.polled_at(path)?,
+            None => daemon,
+        };
         tracing::info!("reading {source}");
         tokio::select! {
             ended = daemon.run(source, timing, args.ratio, |outcome| worst = worst.max(args.reporting.announce(&outcome))) => ended?,

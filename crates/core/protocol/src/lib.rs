@@ -78,6 +78,7 @@ pub mod label;
 #[cfg(feature = "std")]
 pub mod lane;
 pub mod list;
+pub mod mailbox;
 #[cfg(feature = "std")]
 pub mod manifest;
 pub mod note;

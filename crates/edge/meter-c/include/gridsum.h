@@ -19,6 +19,9 @@
 // The most gateways that a meter can have.
 #define GRIDSUM_GATEWAYS_MAX 4
 
+// The least room for a mailbox. Each further 1,154 bytes carry one more request at a time, up to eight.
+#define GRIDSUM_MAILBOX_BYTES_MIN 1155
+
 // `gridsum_init` needs this much, and `GRIDSUM_MEMORY_PER_HANDOVER_BYTE` times `handover_bytes_max`.
 #define GRIDSUM_MEMORY_BASE_BYTES 16384
 
@@ -275,6 +278,25 @@ GridsumStatus gridsum_clock_read(struct GridsumClock *clock,
 
 // Derives the public keys from a secret. It needs no `gridsum_init`.
 GridsumStatus gridsum_public_keys(const uint8_t (*secret)[32], struct GridsumPublicKeys *keys);
+
+// For a meter with no network: does what is due, and fills `buffer` with the requests for the head-end. Their `length` is 0
+// once there are none to wait for. The answers will be no longer than `capacity`.
+//
+// Call it only when the head-end reads the mailbox, and never call `gridsum_poll_transmit`. It may make two reports.
+// Open the meter with one gateway, of any name.
+GridsumStatus gridsum_mailbox_read(struct GridsumMeter *meter,
+                                   uint64_t now_ms,
+                                   uint64_t uptime_ms,
+                                   uint8_t *buffer,
+                                   size_t capacity,
+                                   size_t *length);
+
+// Takes the answers that the head-end has written. Whatever in them is damaged, old or false is passed over.
+GridsumStatus gridsum_mailbox_write(struct GridsumMeter *meter,
+                                    uint64_t now_ms,
+                                    uint64_t uptime_ms,
+                                    const uint8_t *answers,
+                                    size_t length);
 
 // Lends the library all the memory that it will use, for good or until the next such call. Call it before
 // `gridsum_format` or `gridsum_open`. What the library frees there, it wipes.

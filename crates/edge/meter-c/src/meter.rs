@@ -16,7 +16,7 @@ const _: () = assert!(GRIDSUM_DATAGRAM_BYTES_MAX == gridsum_protocol::datagram::
 
 /// An open meter.
 pub struct GridsumMeter {
-    device: Device<Flash>,
+    pub(crate) device: Device<Flash>,
     /// What the last call's result points into.
     lent: Vec<u8>,
 }
@@ -255,7 +255,7 @@ pub extern "C" fn gridsum_receipt(
 }
 
 /// Takes back what the last call lent.
-fn enter(meter: Option<&mut GridsumMeter>) -> Result<&mut GridsumMeter> {
+pub(crate) fn enter(meter: Option<&mut GridsumMeter>) -> Result<&mut GridsumMeter> {
     let meter = required(meter)?;
     meter.lent = Vec::new();
     Ok(meter)

@@ -30,6 +30,9 @@ pub enum DaemonError {
     /// A recording, or the token for Home Assistant, cannot be read.
     #[error("cannot read {0}: {1}")]
     Input(String, std::io::Error),
+    /// The socket for a head-end cannot be made.
+    #[error("cannot make the mailbox {0}: {1}")]
+    Mailbox(PathBuf, std::io::Error),
     /// The CSV lacks a column.
     #[error("cannot use the CSV: {0}")]
     Header(#[from] gridsum_sheet::SheetError),

@@ -22,6 +22,7 @@ mod lines;
 #[cfg(test)]
 mod load_tests;
 mod lull;
+mod mailbox;
 mod mqtt;
 pub mod p1;
 mod pace;

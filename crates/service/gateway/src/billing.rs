@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use std::time::Duration;
 
 /// How long requests gather. One batch is under way at a time.
-const LINGER: Duration = Duration::from_millis(100);
+pub(crate) const LINGER: Duration = Duration::from_millis(100);
 /// The most requests that may wait. With [`LINGER`] that allows 2,560 a second, so a flood takes no more than 11 Mbit/s
 /// of the outgoing link.
 const QUEUE_MAX: usize = 256;
@@ -34,6 +34,17 @@ impl Billing {
             queue.push((request, Box::new(reply)));
         }
         has_room
+    }
+
+    /// The same for a caller that waits. The request is queued at once.
+    pub fn ask(&self, request: Request) -> impl Future<Output = Response> + use<> {
+        let (reply, response) = tokio::sync::oneshot::channel();
+        self.relay(request, move |response| drop(reply.send(response)));
+        async { response.await.unwrap_or(UNRELAYED) }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queue.lock().len() >= QUEUE_MAX
     }
 
     /// Sends the queued requests to the office in batches, for ever. It sends nothing while the outgoing link is

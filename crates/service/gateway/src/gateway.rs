@@ -8,10 +8,11 @@ use crate::{Limits, ParcelFile, Uploaders};
 use gridsum_client::{SignedTimes, UploadTags, Uploader, now_ms};
 use gridsum_http::Counts;
 use gridsum_protocol::answer::{Notice, Verdict};
+use gridsum_protocol::datagram::HOLD_MS;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::signed_time::{Challenge, FreshTimes};
+use gridsum_protocol::signed_time::{Challenge, FreshTimes, SignedTime};
 use gridsum_protocol::status::GatewayStatus;
 use gridsum_protocol::{Interval, MeterId, ReportId};
 use parking_lot::Mutex;
@@ -22,6 +23,8 @@ use std::time::{Duration, Instant};
 
 /// How soon a parcel from the file is tried again, since its meter will not.
 const RESUME_PAUSE: Duration = Duration::from_secs(1);
+/// How often a request for the time looks whether the operators have answered.
+const TIME_TICK: Duration = Duration::from_millis(20);
 
 pub(crate) struct Gateway {
     pub uploaders: Uploaders,
@@ -127,6 +130,18 @@ impl Gateway {
     pub fn successors_times(&self) -> Option<SignedTimes> {
         let chain = self.uploaders.follower.committee_chain();
         Some(self.uploaders.to(chain.announced()?.1).ok()?.signed_times())
+    }
+
+    /// Both committees' times, for which it waits as long as a datagram would.
+    pub async fn await_times(&self) -> Option<(Vec<SignedTime>, Vec<SignedTime>)> {
+        let end = Instant::now() + Duration::from_millis(HOLD_MS);
+        loop {
+            let (times, successors) = (self.signed_times()?, self.successors_times());
+            if times.is_fresh || Instant::now() >= end {
+                return Some((times.latest, successors.map(|it| it.latest).unwrap_or_default()));
+            }
+            tokio::time::sleep(TIME_TICK).await;
+        }
     }
 
     /// Has a meter's nonce signed with the time, in an answer of at most `room` bytes. `reply` is dropped if it is turned away.

@@ -1,6 +1,5 @@
 //! HTTP: the way in where UDP is blocked, and the place to ask for handovers, the time and the gateway's status.
 
-use crate::billing::UNRELAYED;
 use crate::gateway::Gateway;
 use axum::body::Body;
 use axum::extract::{Path, State};
@@ -8,26 +7,24 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Json, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
+use futures::future::join_all;
 use gridsum_client::uplink::RELAY_PATH;
 use gridsum_http::Caller;
 use gridsum_http::Problem;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::billing::batch;
-use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, HOLD_MS};
+use gridsum_protocol::datagram::DATAGRAM_BYTES_MAX;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::signed_time::FreshTimes;
-use gridsum_protocol::{signed_time, wire};
+use gridsum_protocol::{mailbox, signed_time, wire};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
-
-/// How often a request for the time looks whether the operators have answered.
-const TIME_TICK: Duration = Duration::from_millis(20);
+use tokio::time::timeout;
 
 pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
     Router::new()
         .route(RELAY_PATH, post(relay))
+        .route(mailbox::PATH, post(crate::mailboxes::exchange))
         .route(batch::PATH, post(billing))
         .route(signed_time::PATH, post(time))
         .route("/v1/epochs/{epoch}", get(handover))
@@ -68,19 +65,11 @@ async fn billing(
 ) -> Result<Vec<u8>, Problem> {
     let requests = batch::decode_requests(&caller.receive(body, batch::REQUEST_BYTES_MAX).await?.bytes)
         .map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error.to_string()))?;
-    let relay = |request| {
-        let (reply, response) = oneshot::channel();
-        gateway.billing.relay(request, move |response| drop(reply.send(response)));
-        response
-    };
-    let mut responses = Vec::new();
-    for response in Vec::from_iter(requests.into_iter().map(relay)) {
-        responses.push(response.await.unwrap_or(UNRELAYED));
-    }
+    let responses = join_all(requests.into_iter().map(|it| gateway.billing.ask(it))).await;
     Ok(batch::encode(&responses))
 }
 
-/// The operators' signed times: with the body's nonce if it has one. For plain ones it waits as long as a datagram would.
+/// The operators' signed times: with the body's nonce if it has one.
 async fn time(
     State(gateway): State<Arc<Gateway>>,
     Extension(caller): Extension<Caller>,
@@ -95,15 +84,8 @@ async fn time(
         );
         return Ok(wire::encode_versioned(&answer.await.map_err(|_| problem(Notice::Busy))?));
     }
-    let end = Instant::now() + Duration::from_millis(HOLD_MS);
-    loop {
-        let times = gateway.signed_times().ok_or_else(|| problem(Notice::Busy))?;
-        let successors = gateway.successors_times().map(|it| it.latest).unwrap_or_default();
-        if times.is_fresh || Instant::now() >= end {
-            return Ok(wire::encode_versioned(&[times.latest, successors].concat()));
-        }
-        sleep(TIME_TICK).await;
-    }
+    let (times, successors) = gateway.await_times().await.ok_or_else(|| problem(Notice::Busy))?;
+    Ok(wire::encode_versioned(&[times, successors].concat()))
 }
 
 async fn handover(State(gateway): State<Arc<Gateway>>, Path(epoch): Path<u32>) -> Result<Response, Problem> {

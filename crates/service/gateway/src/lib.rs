@@ -3,7 +3,8 @@
 //! It holds no secret of a meter's. A meter keeps its report until it has verified the receipt, so a gateway that crashes
 //! or lies can cost time and nothing else. Where thin links leave no time to send again, it has a `parcel_file`.
 //!
-//! Parcels arrive at the `coap_server`, or by `http` where UDP is blocked. Either way `gateway` admits them within the
+//! Parcels arrive at the `coap_server`, by `http` where UDP is blocked, or in a head-end's `mailboxes`.
+//! Each way, `gateway` admits them within the
 //! `quotas`, and passes them to an uploader. Requests about `billing` are relayed to the utility's office.
 
 mod admin;
@@ -13,6 +14,7 @@ mod gateway;
 mod handover_file;
 mod http;
 mod listeners;
+mod mailboxes;
 mod mesh;
 mod metrics;
 mod parcel_file;

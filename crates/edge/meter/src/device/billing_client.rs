@@ -59,6 +59,11 @@ impl BillingClient {
         self.open.is_some() || self.turns_left > 0 || self.next_routine == Some(0)
     }
 
+    /// Forgets the session that is open. Returns whether one is needed.
+    pub fn drop_session(&mut self, now: UnixMs) -> bool {
+        self.open.take().is_some() || self.turns_left > 0 || self.next_routine.is_none_or(|due| due <= now)
+    }
+
     pub fn handle_unreachable(&mut self, server: &Address) {
         self.give_up(|open| open.to == *server);
     }

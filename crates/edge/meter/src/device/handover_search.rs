@@ -292,6 +292,11 @@ impl HandoverSearch {
         self.heard.iter_mut().filter(|it| it.said == Said::Offer).for_each(|it| it.said = Said::Yes);
     }
 
+    /// Whether it has a part of a handover, and is fetching the rest.
+    pub fn has_pieces(&self) -> bool {
+        self.fetch.turn.is_some() && !self.fetch.bytes.is_empty()
+    }
+
     pub fn has_brought_offer(&self) -> bool {
         self.count(Said::Offer) > 0
     }

@@ -129,7 +129,8 @@ impl<S: Storage> Device<S> {
 
     /// When to begin to ask for the time, if the next reading would otherwise have to wait for it.
     pub(super) fn time_wanted_from(&self) -> Option<UnixMs> {
-        self.meter.time_wanted_from(self.now, self.network.is_tight(self.meter.schedule()))
+        let from = self.meter.time_wanted_from(self.now, self.network.is_tight(self.meter.schedule()))?;
+        Some(if self.is_polled { 0 } else { from })
     }
 
     /// When the budget lets this reading's first request leave. One that lacks the time needs that first.
@@ -215,7 +216,7 @@ impl<S: Storage> Device<S> {
 
     #[inline(never)]
     fn opens(&self) -> Opens {
-        self.budget.opens(self.now, &self.share())
+        if self.is_polled { Opens::default() } else { self.budget.opens(self.now, &self.share()) }
     }
 
     #[inline(never)]

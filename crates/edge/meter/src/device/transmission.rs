@@ -142,6 +142,11 @@ impl Transmission {
                 >= self.committee.threshold().witnesses()
     }
 
+    /// What the first gateway last said.
+    pub fn gateways_notice(&self) -> Option<Notice> {
+        self.via_gateway.first()?.1.notice()
+    }
+
     pub fn answer(&self) -> Option<(Verdict, Receipt)> {
         self.via_gateway.iter().find_map(|(_, exchange)| exchange.outcome().cloned()).or_else(|| {
             let (_, exchange) = self.relayed.as_ref().filter(|(_, it)| it.poll_timeout().is_none())?;

@@ -363,7 +363,7 @@ impl CoapServer {
     }
 }
 
-fn hint(notice: Notice) -> Response {
+pub(crate) fn hint(notice: Notice) -> Response {
     let wait_ms = if matches!(notice, Notice::Busy | Notice::Future) { RETRY_MS } else { 0 };
     Response::Hint { notice, wait_ms }
 }

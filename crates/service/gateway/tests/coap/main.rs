@@ -398,3 +398,32 @@ fn parcels_that_need_vetting_reach_the_only_two_operators_that_run() {
     until(|| site.events("relayed") + site.events("busy") == sent);
     assert_eq!(site.events("busy"), 0);
 }
+
+#[test]
+fn a_head_ends_mailboxes_are_answered_in_order_and_a_bad_one_spoils_no_other() {
+    use gridsum_protocol::{coap, mailbox};
+    let site = Site::new([Role::Dead, Role::Paused, ACKS, ACKS, ACKS, ACKS, ACKS]);
+    let post = |mailboxes: &[Vec<u8>]| {
+        site::post(
+            site.address,
+            mailbox::PATH,
+            &Vec::from_iter(mailboxes.iter().flat_map(|it| mailbox::part(it))),
+        )
+    };
+    let parcels = Vec::from_iter((0..3).map(report));
+    let mut mailboxes = Vec::from_iter(parcels.iter().map(|parcel| {
+        let requests = [b"junk".into(), coap::observe(1, b"test", Request::parcel(parcel))];
+        Vec::from_iter([4].into_iter().chain(requests.iter().flat_map(|it| mailbox::part(it))))
+    }));
+    mailboxes[1].pop();
+    until(|| {
+        let (status, body) = post(&mailboxes);
+        let mut rest = &body[..];
+        let verdicts = parcels.iter().map(|parcel| {
+            let answer = mailbox::datagrams(mailbox::take_part(&mut rest).unwrap()).next()?;
+            verdict(&site, parcel, coap::read_response(answer)?.1)
+        });
+        (status, Vec::from_iter(verdicts)) == (200, vec![SAVED, None, SAVED])
+    });
+    assert_eq!([1_000, 1_001].map(|count| post(&vec![vec![4]; count]).0), [200, 400]);
+}

@@ -202,6 +202,16 @@ pub fn get(address: SocketAddr, path: &str) -> String {
     response.split_once("\r\n\r\n").unwrap().1.into()
 }
 
+/// The status and the body of the response.
+pub fn post(address: SocketAddr, path: &str, body: &[u8]) -> (u16, Vec<u8>) {
+    let (mut socket, mut response) = (TcpStream::connect(address).unwrap(), Vec::new());
+    write!(socket, "POST {path} HTTP/1.1\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len())
+        .unwrap();
+    socket.write_all(body).and_then(|()| socket.read_to_end(&mut response)).unwrap();
+    let head = response.windows(4).position(|it| it == b"\r\n\r\n").unwrap();
+    (str::from_utf8(&response[9..12]).unwrap().parse().unwrap(), response.split_off(head + 4))
+}
+
 pub fn until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + PATIENCE;
     while !condition() {
