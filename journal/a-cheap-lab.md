@@ -22,7 +22,7 @@ Every byte stays as it was. The files of 200,000 meters have the same hashes bef
 | a report | 398 | 152 |
 | the roster and one operator's pads | 124 | 26 |
 
-We had guessed that this would be enough, but a report was at 0.38. So **signatures** come from the same table too, for which the lab repeats four lines of the signer.
+We had guessed that this would be enough, but a report was at 0.38. So **signatures** come from the same table too, for which the lab repeats four lines of the signer. A report then took 107 µs against 394, which is **0.27**, and the roster with one operator's pads 25 against 124.
 
 Flawed reports, and all of the simulator's, still get their pads from the meter library's `Dealer`.
 
@@ -47,3 +47,27 @@ Now a verifier takes up to 64 receipts that are waiting, and checks their unknow
 The fleet's memory is unchanged, at about 1 kB for a reading and 110 bytes for each meter of the whole scenario.
 
 The stand-ins of `scripts/benchmark-cores` used to verify one receipt in 251. They now verify all.
+
+## A node's pads
+
+`operator_pads` doubles one meter's key in one lane, shares that among 15 secrets, and takes a square root for each pad. `operator_pads_all` has a *meter* in each lane.
+
+| for eight meters and 15 secrets | steps | |
+|---|---|---|
+| Yao's method, as for one meter | 252 doublings, and 78 additions for each secret. Each reads and writes eight buckets under masks. | The profile's prototype, which took 0.38 of the time. |
+| **A signed comb, with four tables of 16** | 260 doublings and 80 additions for the tables, and 52 additions and 13 doublings for each secret. Each addition only reads. | Chosen, on the count of steps. We did not time the two against each other. |
+
+| a wiped node with 300,000 meters, on four cores, two runs each in turn | cc2582cd | now | ratio |
+|---|--:|--:|--:|
+| it is ready, s | 8.3, 7.9 | 3.3, 3.2 | **0.40** |
+| all its CPU until then, µs a meter | 98, 94 | 36, 34 | 0.37 |
+
+The target was 0.5 and the aim 0.3, for a million meters. **The aim is missed,** and neither a million nor AVX2 was timed. Tables with `z = 1` would save another 7% of the products, by our count.
+A meter whose report comes before its pads still takes the old path, since one key would leave seven lanes idle. So do the rows of a former roster.
+
+Two traps turned up.
+
+- **One meter could have spoiled its neighbours' pads.** A roster may have the identity as a key. In the prototype its zero went into the shared inversion, and so into every result in its lane. It is now replaced under a mask, and `doubles_of_products_in_every_lane` fails without that.
+- **The compiler made the choice from a table into masked loads.** All lanes have the same secret, so each mask is full or empty, and a processor might skip an empty one's line of the cache. With the blend's operands exchanged, every entry is loaded whole. That costs 7% more instructions, and the times above are from before it.
+
+`experiments/secret-steps` finds the same instructions and addresses for three sets of secrets with IFMA. Before that exchange, `experiments/secret-timing` found no secret branch or address with AVX2 or in the portable code. Digits, products, inverses and encodings are in buffers that are wiped.
