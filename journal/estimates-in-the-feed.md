@@ -30,7 +30,7 @@ The margin held in 96% of all those intervals, but in under 9 of 10 for one haml
 
 A margin needs `--homes-only`, and the roster must bear that out for the figure's own districts. To stop, as the command does, would take a control room's figures away for one new factory.
 The first roster is scanned once from a temporary file, and then only changes are fetched. The command now shares that code, and no longer downloads the whole roster at each change.
-The present figures wait 0.3 s for a new roster. They then go out without margins, and again when it has been read. A historian's wait 10 s, since they are sent once.
+The present figures wait 0.3 s for a new roster. They then go out without margins, and again when it has been read. A historian's wait 10 s, since they are sent once. After a failed read nothing waits, or a day's backlog would take 16 minutes.
 
 ## Modbus
 

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::sync::watch;
 
@@ -38,6 +39,8 @@ pub(crate) struct Context {
     /// The file, and the last sound areas that it had.
     areas: Mutex<Option<AreasFile>>,
     mixed: watch::Sender<Option<Mixed>>,
+    /// While the roster cannot be had, nothing waits for it.
+    roster_fails: AtomicBool,
     past: Option<Mutex<Past>>,
     /// The newest interval that has been seen, with its roster.
     seen: watch::Sender<Option<(Interval, Hash)>>,
@@ -76,6 +79,7 @@ impl Context {
                 options.areas.map(read).transpose().map_err(|it| it.context("cannot use --areas"))?,
             ),
             mixed: watch::Sender::new(None),
+            roster_fails: AtomicBool::new(false),
             past: options.assume_power_on.then(|| Mutex::new(Past::new(interval_ms))),
             seen: watch::Sender::new(None),
             learned: watch::Sender::new(()),
@@ -111,6 +115,7 @@ impl Context {
             .send_modify(|seen| *seen = (*seen).filter(|it| it.0 > interval).or(Some((interval, roster))));
         let (mut mixed, mut names) = (self.mixed.subscribe(), None);
         if self.homes_only {
+            let patience = if self.roster_fails.load(Relaxed) { Duration::ZERO } else { patience };
             let read = mixed.wait_for(|it| it.as_ref().is_some_and(|it| it.covers(interval, roster)));
             let read = tokio::time::timeout(patience, read).await.ok().and_then(Result::ok);
             names = read.and_then(|it| Some(it.as_ref()?.names.clone()));
@@ -123,7 +128,7 @@ impl Context {
 
     /// Keeps up with the roster, if margins are wanted.
     pub async fn read_roster(&self, reader: impl Fn() -> Reader) -> anyhow::Result<()> {
-        let (mut industry, mut seen, mut has_failed) = (Industry::default(), self.seen.subscribe(), false);
+        let (mut industry, mut seen) = (Industry::default(), self.seen.subscribe());
         let is_read = |&(interval, roster): &_| {
             self.mixed.borrow().as_ref().is_some_and(|it| it.covers(interval, roster))
         };
@@ -136,10 +141,10 @@ impl Context {
                     let names = Arc::new(names.iter().map(|name| composed(name).into_owned()).collect());
                     self.mixed.send_replace(Some(Mixed { interval, roster, names }));
                     self.learned.send_replace(());
-                    has_failed = false;
+                    self.roster_fails.store(false, Relaxed);
                 }
                 Err(error) => {
-                    if !std::mem::replace(&mut has_failed, true) {
+                    if !self.roster_fails.swap(true, Relaxed) {
                         tracing::warn!(
                             "no margins until the roster is read: {:#}",
                             anyhow::Error::from(error)
