@@ -8,6 +8,7 @@ DLMS server would. It needs what dlms_head_end.py needs.
 """
 
 import asyncio
+import resource
 import sys
 from contextlib import closing, suppress
 from functools import partial
@@ -68,4 +69,6 @@ async def serve(meters: dict[int, str]) -> None:
 if __name__ == "__main__":
     if len(sys.argv) < 3:
         sys.exit(__doc__)
+    # Each meter takes three files, and a process starts with about a thousand.
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     asyncio.run(serve(dict(enumerate(sys.argv[2:], int(sys.argv[1])))))

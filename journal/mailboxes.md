@@ -50,6 +50,15 @@ Four hours would need a declared drift for the ceiling too. That is a new rule, 
 
 The two calls take 1,024 bytes of a Cortex-M4's flash, net of the three that they replace. An image that does not call them has under 200 bytes more. A Cortex-M0 that bills has no room for them.
 
+These are visits by `examples/dlms_head_end.py` to meters on Linux, three intervals of 5 s apart, under a long cutoff. All parts shared four cores of a busy machine, in the tests' build. Each size had one run, whose two checked totals were exact.
+
+| meters | the first visit after a boot, s | two later visits, s | the slowest `POST`, s | the gateway's core-seconds in a later visit |
+|--:|--:|--:|--:|--:|
+| 200 | 6.5 | 1.3, 1.3 | 0.5 | 0.04, 0.02 |
+| 1,000 | 15.0 | 5.2, 3.7 | 0.5 | 0.09, 0.07 |
+
+So the time is the meters' and Python's, and not the gateway's. A later visit took two or three rounds, and under 900 bytes each way for a meter. The first takes more, since the clock is confirmed only by a second signed time.
+
 ## Tests
 
 `tests/test_polled.py` has 206 meters on Linux behind DLMS over TCP, with seven nodes, a gateway and an office, for a rehearsal's week and a rotation. The firmware's test is in `firmware/tests/test_routes.py`.
@@ -57,4 +66,4 @@ The two calls take 1,024 bytes of a Cortex-M4's flash, net of the three that the
 The library is dlms-cosem 21.3.2, which is under the MIT licence and which `dsmr-parser` already pins for the tests. Its later versions are under the Business Source Licence. It has no server, so `examples/dlms_meter.py` is ours, from its encoders.
 **No real meter or head-end has been tried,** nor HDLC, ciphered associations or block transfer.
 
-That test demands each invoice's exact energy, and allows the mark `spread`, which 46 of 205 had in one run. A week of quarter hours in process has no mark.
+That test demands each invoice's exact energy, and allows the mark `spread`, which 46 of 205 had in one run and none in the next. By reading, a clock is confirmed only once a signed time overtakes the floor, which takes 32 times as long as its answer was slower than the first. Where an interval lasts a second that is many intervals. A week of quarter hours in process has no mark.

@@ -56,3 +56,5 @@ To store the count was not enough: a run ends with its receipt, long before a se
 
 **Test.** `even_if_it_has_just_started` was expected to fail, and no fix could have passed it: it did not send the reading again after a handover, as `submit` does. It now does, and hands the count on, with the same cutoff, intervals and demands.
 A second case has the handover come only after the first three runs. `a_near_gateway_does_not_outrun_operators_on_a_slow_link` now starts with two unheard runs. A reviewer who did not write these changes checked them.
+
+**On real processes,** once: the cutoff was 9 s, and datagrams to the operators vanished. Two meters had two runs each, and then slept through a rotation. One was saved in 2.4 s. The other's `unheard.json` was deleted, and it was `late` after 30.1 s.
