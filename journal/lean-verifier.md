@@ -20,7 +20,7 @@ Single gains are from `cargo run --release -p gridsum-crypto --example costs 512
 | Eight reports are added to their districts side by side. | 0.27 to 0.11 | The locks are taken in rising order. |
 | An equation that is checked by itself is not multiplied by its weight unless it is false, and the secret multiples of eight are added up side by side. | 15.2 to 7.7 with a tenth false; 14.9 to 8.6 with all | |
 | Blocks go into the lanes of the hashes by vector shuffles. | about 0.15 | This is from shares of a profile. The door's hashes gain too. |
-| Rows and pads are prefetched while the reports are hashed. | about 0.15 | From a node's profile. We had hoped for 0.45. |
+| Rows and pads are prefetched while the reports are hashed. | about 0.15 | From a node's profile. We had hoped for 0.45, but the pads still miss the cache when they are used, and we did not find why. |
 | Verdicts are signed side by side. | about 0.35 a reading | From a node's profile. Fewer than four still go to AWS-LC. |
 
 With the clues, and before the rest of the data path was trimmed, a node among stand-ins gave these figures. The two programs ran at the same time, with one core for each node and 400,000 meters.
@@ -35,6 +35,23 @@ With the clues, and before the rest of the data path was trimmed, a node among s
 Small committees gain next to nothing, since fixed costs are most of their time. In single runs, 20,000 meters took 86 µs for 89. With 50,000, of which a tenth were hacked, both took 57, and the totals came after 1.2 s for 1.8.
 
 Shares, their sums, nonces and their multiples are in buffers that never grow, and are wiped. `experiments/secret-timing` finds the same three branches on public outcomes as before, and none in signing.
+`experiments/secret-steps` finds no difference between three sets of secrets in checking, taking shares or multiplying nonces. Neither traces the search of a false batch, or the SHA-512 of a nonce, which is AWS-LC's.
+
+## What is left to the floor
+
+The floors are calculated from counts of vector operations, at 0.20 ns for 512 bits and 0.14 ns for 256, as measured on a 2.5 GHz Xeon. The last two rows are that machine's profile of cc2582cd, and then times the ratio above.
+
+| µs a reading in the jobs, with the making of clues | IFMA | AVX2 |
+|---|--:|--:|
+| roots: the relay's seventh, three sevenths of a signature's two, and the clue | 0.8 | 2.4 |
+| 47 additions of points | 1.0 | 3.3 |
+| 84 blocks of masks and tags | 0.8 | 1.5 |
+| the proof, the report's hashes and memory | 0.6 | 0.7 |
+| **the floor** | **3.2** | **7.9** |
+| cc2582cd | 10.7 | 22.1 |
+| now, calculated | 7.4 | 15.7 |
+
+So the jobs are at twice their floor with AVX2, and 2.3 times with IFMA. Half of their time is now in vector code. The rest is flat: no function has over 4% of it, and the largest wait for memory. The floor counts neither the tails and sorting of a long sum, nor moving points into lanes.
 
 ## What failed
 
