@@ -28,7 +28,7 @@ equal to the last digit across a change of the clocks, which is why coverage is 
 
 ## A verified month in Python
 
-`scripts/benchmark-month`: 31 days of 400 districts, 1,193,376 rows, from `gridsum-lab past` over loopback, in the dev profile. That server signs each interval
+`experiments/month_of_totals.py`: 31 days of 400 districts, 1,193,376 rows, from `gridsum-lab past` over loopback, in the dev profile. That server signs each interval
 as it is asked for, where a node would read it from disk. The 32-core machine was overloaded throughout (load 32 to 63), which slows every row: the
 newcomer had timed the first at 42 s.
 

@@ -91,7 +91,7 @@ Beside two liars that is a third fault. Nothing on its disk could safely say tha
 
 ## Under load
 
-The target was that two million meters under load lose no reading to 100,000 rows and a rotation, and that no total is over 2 s later. `scripts/benchmark-changes` plays that on one machine, and
+The target was that two million meters under load lose no reading to 100,000 rows and a rotation, and that no total is over 2 s later. `scripts/benchmark changes` plays that on one machine, and
 [performance](earlier-performance.md#changes-under-load) has its table. Two million did not fit: reports for the new keys can only be made after the ceremony, and the same 32 cores must derive seven nodes' pads meanwhile.
 So there were three smaller runs, once each, on an idle machine, with a notice of two intervals.
 

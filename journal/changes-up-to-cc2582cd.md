@@ -136,6 +136,6 @@ Meters:
 
 The lab:
 
-- It plays and judges [`links.csv`](../docs/scenarios.md#shared-links). The file of that name which `scripts/burst` wrote is now `node-links.csv`.
+- It plays and judges [`links.csv`](../docs/scenarios.md#shared-links). The file of that name which `scripts/load burst` wrote is now `node-links.csv`.
 - Meters send through relays by default, and `--batched` selects shared uploads. `fleet --linger-ms` needs it. Each operator has an anchor.
 - `tests/promises/run 'campaign-*'` plays the scenarios of `scripts/campaign`, and judges them from the wire.

@@ -30,7 +30,7 @@ Not done: nothing reads old totals unprompted, so rot there is found only by a r
 
 ## The soak
 
-`scripts/soak` played 200 intervals of 2 s on seven nodes, with 500 meters of every behaviour, keeping 24 lists. The figures
+`scripts/load soak` played 200 intervals of 2 s on seven nodes, with 500 meters of every behaviour, keeping 24 lists. The figures
 are medians over the nodes, from a development build. `gridsum-lab check` passed.
 
 | up to interval | 25 | 50 | 75 | 100 | 125 | 150 | 175 | 200 |

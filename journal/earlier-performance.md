@@ -124,7 +124,7 @@ and can delay the first packets between two of so many machines by seconds. We c
 | 200,000, with packets of 1,500 bytes | a half | **48%: missed** | 2.5 s | 33 |
 | the same | a quarter | **55%: missed** | 49.3 s | 155 |
 
-The deadline held in each, and in the three records every living meter was saved. The last two rows are from `scripts/burst`, on one machine. [The journal](relaying.md#what-is-not-good-yet) says where the rest of the link goes, and why one run has no record.
+The deadline held in each, and in the three records every living meter was saved. The last two rows are from `scripts/load burst`, on one machine. [The journal](relaying.md#what-is-not-good-yet) says where the rest of the link goes, and why one run has no record.
 
 ### What relaying costs when there is no burst
 
@@ -232,7 +232,7 @@ The ranges of CPU overlap, so there is no gain to claim. Memory is a fifth highe
 
 ### One node under a flood
 
-Three runs each. The first two rows are from `scripts/benchmark-node`, with the node on 8 cores, and the others from `scripts/benchmark --meters 200000 --paths direct --flood 5`.
+Three runs each. The first two rows are from `experiments/one_node.py`, with the node on 8 cores, and the others from `scripts/benchmark --meters 200000 --paths direct --flood 5`.
 
 | | must / aim | measured |
 |---|--:|--:|
@@ -257,4 +257,4 @@ Intervals were 50 s long, with a cutoff of 30 s, a sharp burst and a notice of t
 
 The two intervals that adopted a change carried no readings, so that the meters' machines had time to make reports. Deriving pads slowed the burst's receipts from about 12 s to 16 s (p99). A node's memory peaked at 3.4 GiB, with two epochs' pads.
 
-`scripts/benchmark-changes` plays the same on one machine. [The journal](certified-changes.md#under-load) has two runs of it with 300,000 meters that failed, one of them before changes waited for their pads.
+`scripts/benchmark changes` plays the same on one machine. [The journal](certified-changes.md#under-load) has two runs of it with 300,000 meters that failed, one of them before changes waited for their pads.

@@ -9,7 +9,7 @@ At that time a reading was on time if it had been *sent* by the cutoff, nodes we
 ## The campaign
 
 At commit d47ba84, the final code, each run was played once, by someone who wrote none of it. **All 87 passed.** Every total was exact, and
-all 12.5 million saved readings were on their lists. `scripts/full-links` then passed at 200, 70 and 45 Mbit/s, with totals 11, 34 and 53 s after the cutoff.
+all 12.5 million saved readings were on their lists. `scripts/load full-links` then passed at 200, 70 and 45 Mbit/s, with totals 11, 34 and 53 s after the cutoff.
 [The journal](fault-campaign.md) has each failure of earlier commits, and what was done about it.
 
 These remained open then:
@@ -22,7 +22,7 @@ These remained open then:
 - **One node wiped and two dead** can leave an interval without totals until one of the two returns. That is three faults, and [a stated edge](../docs/threat-model.md#where-the-promises-end).
 - **Very slow links use up much of the deadline.** With a cutoff of 60 s, two liars and a second each way between all honest nodes, the totals of 50,000 meters came 94 s after
   the close, at 9368f83. That was not tried with two million.
-- **Below 30 Mbit/s,** which `scripts/full-links` does not play, [promises break](full-links.md#an-eighth-the-slowest-node). In the developer's own runs of an earlier commit, all six at 35 and 30 passed. At 25, one of four missed the
+- **Below 30 Mbit/s,** which `scripts/load full-links` does not play, [promises break](full-links.md#an-eighth-the-slowest-node). In the developer's own runs of an earlier commit, all six at 35 and 30 passed. At 25, one of four missed the
   deadline. At 20 and 15, all four called 24,000 to 35,000 on-time readings late; 20 Mbit/s carries 1% of these meters a second, which is [the stated edge](../docs/threat-model.md#where-the-promises-end).
 
 Below are the longest time from a cutoff to its totals, and the largest peak of memory for each process (with three workers, their mean), at commit 054bbf5, where all 87 passed too.
@@ -183,7 +183,7 @@ The figures below are from a 32-core AMD EPYC virtual machine with 125 GB of mem
 meters is from `dd804d1`). The machine has no AVX-512 IFMA, so they are for the **AVX2 engine**.
 On a Xeon, its cryptography costs 1.9 units a reading against 0.7 with IFMA
 ([the journal](verifier.md)). The unit was 47 to 53 µs. [benchmark.csv](../docs/benchmark.csv) has each run with its seed, and
-`scripts/plot-benchmark` draws it.
+`experiments/plot_benchmark.py` draws it.
 
 ![CPU and time to the fifth ack against the baseline, and CPU at three sizes](../docs/images/benchmark.svg)
 

@@ -45,7 +45,7 @@ Points are eight registers with no room between them.
 
 ## Time
 
-`scripts/benchmark-control-room feed`, in release builds on four cores of a busy machine, without margins. Each is the worst of three intervals, in seconds from the cutoff, before and after the estimates.
+`scripts/benchmark control-room feed`, in release builds on four cores of a busy machine, without margins. Each is the worst of three intervals, in seconds from the cutoff, before and after the estimates.
 
 | districts | Modbus | a whole scrape | the last MQTT topic |
 |--:|--:|--:|--:|

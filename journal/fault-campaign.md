@@ -122,7 +122,7 @@ Six scenarios were added after the first pass. In the three passes, of 32 millio
 | e07d672 | the simulator and other work | 76.7 s | 64 of 65 | `eight-undecided` lost 2 readings |
 | 2f48d36 | the same | 57.7 s | 71 of 77 | `ack-and-drop-kill-three` and `equivocate-kill-five` lost 2 and 5; two late strikes; `patchy-wiped-needed` twice |
 | d605101 | a build, and three small runs | 1.9 s | 75 of 77 | one late strike; `patchy-wiped-needed` once |
-| 5e01d5d, [a fourth](#the-last-pass) | `scripts/full-links` | 2.3 s | 76 of 77 | `rush-phantom-slow` published nothing |
+| 5e01d5d, [a fourth](#the-last-pass) | `scripts/load full-links` | 2.3 s | 76 of 77 | `rush-phantom-slow` published nothing |
 
 **The third pass was the easiest,** so it says little about the fixes. The load average hides that: it passed 340 in each.
 
@@ -157,13 +157,13 @@ be out before it returns, so they still depend on node 1. Both runs passed. With
 Someone who did not write the replacement checked it, and asked for one change. It had killed nodes 4 and 6 in two steps, and now they die together, as in the
 original. Both runs of that form passed at 5e01d5d, and in both the first total waited for node 4.
 
-**`scripts/full-links` failed at 45 Mbit/s** at d605101, on a nearly idle machine: 142 on-time readings were left out. Nearly all were sent at two instants, so probably
+**`scripts/load full-links` failed at 45 Mbit/s** at d605101, on a nearly idle machine: 142 on-time readings were left out. Nearly all were sent at two instants, so probably
 in two stalled uploads. The doors shut 54 to 75 s after the cutoff with the link still full. That fits the limit and not a lull, though the log does not say
 which. Totals took 90 s, where they [had taken 79](full-links.md). This rate lies at the limit's edge, and one run cannot say whether a later change or chance tipped it. 5e01d5d [gives the door more time](full-links.md#a-sixth).
 
 ## The last pass
 
-The campaign and `scripts/full-links` were each played once at 5e01d5d, side by side, at a load that passed 300. Each failed once, and neither was run again.
+The campaign and `scripts/load full-links` were each played once at 5e01d5d, side by side, at a load that passed 300. Each failed once, and neither was run again.
 
 **Two liars stopped the totals** in `rush-phantom-slow` with one worker. That is within the two faults, so P6 is broken, and so is the checker's `final-answer`:
 144,285 saved readings got no total, and 1,881 others no answer.
@@ -208,7 +208,7 @@ already send twice a second. A message of its own would have suited older builds
 
 ## Every run passes
 
-Another outsider listed the promises again, added three scenarios, and played everything once at 9368f83. **All 83 runs passed, and so did `scripts/full-links`,** which
+Another outsider listed the promises again, added three scenarios, and played everything once at 9368f83. **All 83 runs passed, and so did `scripts/load full-links`,** which
 ran afterwards and not beside them. The load was about 210, and totals with no faults took 1.2 s at worst, so like the
 third pass this was an easy one. It does not show that starved nodes have stopped losing unsaved readings.
 
@@ -229,7 +229,7 @@ after the close. With [timeouts that double sooner](agreement.md#how-soon-to-len
 ## After the last change to the door
 
 At 6c1604e another outsider listed the promises, added five lesser ones, and played everything once.
-`scripts/full-links` passed, and so did four runs of two million meters under power cuts, a split and a lost disk. Two runs failed, and neither was played again.
+`scripts/load full-links` passed, and so did four runs of two million meters under power cuts, a split and a lost disk. Two runs failed, and neither was played again.
 
 **The fleet sent late** in `patchy-equivocate-cut` with three workers, so the campaign ended at 82 of 83. At a load of 210, readings due at 7.58 s left at 8.03 s, after the cutoff.
 Every honest, living meter whose reading left in time had it saved. The timetable is one thread, which competed with the nodes of eight runs; 30acd61 lets it go first, where the system allows.
@@ -254,7 +254,7 @@ One of the fleet's four machines was lost before it handed in its record. Its me
 
 ## After narrow links were mended
 
-At 054bbf5 another outsider listed the promises, added three lesser ones, and played the campaign, `scripts/full-links` and 14 runs of two million meters. **Nothing failed.**
+At 054bbf5 another outsider listed the promises, added three lesser ones, and played the campaign, `scripts/load full-links` and 14 runs of two million meters. **Nothing failed.**
 [Earlier results](earlier-results.md#on-separate-machines) has the figures. The run that had missed the deadline was played three times, a number fixed beforehand: 54.9, 54.4 and 57.8 s, where 60 are allowed.
 Six other strategies then met the same links, once each, in case the cure fitted only `phantom`. They took 43.5 to 53.8 s. In none of these nine runs did the narrow node seal within 42 s,
 so most of the time is the link's.
@@ -274,7 +274,7 @@ for its first interval, against 52.0 s before. All seven are faulty in that inte
 
 ## After the limit on unanswered requests
 
-At d47ba84 another outsider played the campaign, `scripts/full-links` and [five of those 14 runs](earlier-results.md#on-separate-machines), once each. **Nothing failed,** and the five times were within 1.2 s of the
+At d47ba84 another outsider played the campaign, `scripts/load full-links` and [five of those 14 runs](earlier-results.md#on-separate-machines), once each. **Nothing failed,** and the five times were within 1.2 s of the
 first ones before. In the `phantom` run 189 honest readings were late, rightly: they left 7 ms after the cutoff. The five runs used gateways, so they show that the limit
 does no harm there, and not that it helps two million meters that send directly.
 
@@ -297,7 +297,7 @@ In the first, 19,698 readings sent from 36 to 37 s were told `late`, rightly: th
 **Two more runs were spoilt by their timetable,** a split on the direct path and the first run again with uploads. The later began while the earlier's meters still waited for answers, and handed its outcomes to the wrong observer.
 The checker failed that record on six rules, as it should. We know that it was mixed because it counts no datagram, and ended 184 s after its close, when the later run did. Neither says anything about the committee.
 
-**`scripts/full-links`** passed all 12 runs at 7cf1c20. With the cutoff that the rate calls for, no reading was late, and totals came within 0.4 s. The floor on saved readings was added meanwhile; each rushed run saved at least 1.8 times as many.
+**`scripts/load full-links`** passed all 12 runs at 7cf1c20. With the cutoff that the rate calls for, no reading was late, and totals came within 0.4 s. The floor on saved readings was added meanwhile; each rushed run saved at least 1.8 times as many.
 
 | rushed: saved of 50,075, and cutoff to total | 200 Mbit/s | 70 Mbit/s | 45 Mbit/s |
 |---|--:|--:|--:|
@@ -466,5 +466,5 @@ The first two rows are of that commit, and the next three name theirs. The rest 
 | [`tests/promises/run`](../tests/promises/README.md) | real processes that fail under load, judged from the wire | [All 130 cases](promise-check.md#all-130-cases-on-the-rebuilt-data-path) were played with seed 0, spread over three builds up to b8f8705c, and 13 with a fresh seed. After the last fixes only `liars`, `liars-haul` and `relayed-busy` were played, and they kept every rule. No saved reading was lost, no total was wrong, and no two differed. One found on-time readings left out, and one counted meters without a receipt; both are fixed. **Four cases broke a rule that is not mended.** In one, totals were late: five nodes first started within an interval, while two were away. In three, faulty relays cost a mesh's meters over half of their time. [Without anchors](promise-check.md#all-104-cases-with-seed-701), an older build gave two totals beside two liars, after a resumed machine, three restored ones or an early spare. |
 | `gridsum-lab simulate`, `scripts/mutants` | fresh seeds; planted bugs | Of 20,000 fresh seeds on b25503ae, one failed, by [a late receipt](bugs/bug-copy-gives-liars-second-turns.md), which is now fixed. On a4440235, 2,000 more passed, and seeds caught 62 of the 67 mutants. [Direct tests catch the others](where-things-stood-at-cc2582cd.md#not-run). |
 | `scripts/campaign` | every fault and lie, with 50,000 meters | At e8343995, [99 of the 380 runs](fault-campaign.md#on-version-03-after-the-fixes) were played, on all four paths, with one worker and with three, and every scenario at least twice. No saved reading was lost, and no total was wrong. 96 passed. **Three missed the deadline,** by up to 41 s, while five runs shared nine cores. One of them also left out 150 unsaved readings that were sent in the last 3 s. Each passed when played once more with fewer beside it. Earlier, through relays, two of 46 runs failed on a machine whose disk was busy: restarts took up to 18 s, and on-time readings were told `late`. At a4440235, [three runs that kill five or more](fault-campaign.md#on-a-busy-disk) passed on a disk that was kept busy. |
-| `scripts/full-links` | links that are too slow for their burst | All 12 runs passed on version 0.2. The three through relays pass on version 0.3. Still narrower, [links](earlier-performance.md#links-that-are-too-narrow) met the deadline, but lost some dying meters' readings. |
+| `scripts/load full-links` | links that are too slow for their burst | All 12 runs passed on version 0.2. The three through relays pass on version 0.3. Still narrower, [links](earlier-performance.md#links-that-are-too-narrow) met the deadline, but lost some dying meters' readings. |
 | separate machines | two million meters, with liars and power cuts | No saved reading was lost, and no total was wrong. [Ten independent runs](fault-check-relayed.md) of the sharp burst pass `gridsum-lab check`. So do [three more](fault-check-relayed.md#again-after-the-slower-ticks-the-slices-and-the-mirror) on the later code, though in one of them a fault came before any receipt. With the power cut to all seven across the cutoff, totals came after 15 s. |

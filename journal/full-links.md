@@ -6,7 +6,7 @@
 processors were the limit. With two `probe` liars and two million meters in the last 5 s, two nodes were still reading at 16 s and
 hit the 20 s. Nothing was lost, but a little slower and on-time readings would have been called late.
 
-So we slowed the network. `scripts/full-links` sends 50,000 readings in the last 5 s, with everything through one queue that drops what
+So we slowed the network. `scripts/load full-links` sends 50,000 readings in the last 5 s, with everything through one queue that drops what
 does not fit. The uploads alone need 10, 28 and 44 s at its three rates.
 
 | on-time readings called late or left unanswered, of 47,245 | 200 Mbit/s | 70 | 45 |

@@ -62,7 +62,7 @@ A reader of all districts asks several operators at once. With long totals each 
 
 ## Measured
 
-`scripts/benchmark-streets` played 2.4 million meters three times on a quiet EPYC with 32 cores, in a release build of 9b55ccbe. Reports came in uploads over 48 s, and two liars spoilt every sum.
+`scripts/benchmark --streets` played 2.4 million meters three times on a quiet EPYC with 32 cores, in a release build of 9b55ccbe. Reports came in uploads over 48 s, and two liars spoilt every sum.
 Every district had a total, and every run passed the checker. The must is 10 s. The aim, 82,000 districts with five million meters, was not run.
 
 | districts | cutoff to a reader's last verified total, s | an operator's CPU, s | its memory, MB |

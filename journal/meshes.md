@@ -43,7 +43,7 @@ A deferral is a `wait_ms` above any that a meter obeyed, so earlier meters take 
 
 ## On real nodes
 
-These are debug builds on four shared cores, with up to five committees at a time. Several trials of `scripts/benchmark-mesh` were joined into one town, so that each run had many links.
+These are debug builds on four shared cores, with up to five committees at a time. Several trials of `scripts/benchmark mesh` were joined into one town, so that each run had many links.
 Unless a row says otherwise, two operators lied in one run and were dead in another. A figure is the living meters' readings that one link lost.
 
 | 2,000 meters over 96 s, queue of 2 s | with liars | with two dead | with no fault |

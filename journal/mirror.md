@@ -29,7 +29,7 @@ A second copy of the lists would have taken 20 GB, and moving them out of the st
 
 ## The siege
 
-`scripts/siege --meters 20000 --cutoff-s 20`, with four threads a node and data in memory. One run of each, on 32 cores shared with other work (load 75 to 150). Each cell is calm, then besieged.
+`scripts/load siege --meters 20000 --cutoff-s 20`, with four threads a node and data in memory. One run of each, on 32 cores shared with other work (load 75 to 150). Each cell is calm, then besieged.
 The second column is also besieged at its port for uploads, so it takes twice the attack.
 
 | | before | node and mirror | a plain mirror | a plain mirror with 512 requests at once |

@@ -65,5 +65,5 @@ so the margin is thin ([the promises](earlier-results.md#on-separate-machines)).
 A peer can keep 25 MB waiting, where it was 9. A node that is behind sees its peers' passes later, so it may check proofs that it could have skipped; but the narrow node
 checked 1.6 and 1.7 million, against 1.8 before. With no faults and no caps, three pairs of runs showed no cost: 47 µs for a reading, against 48 ([performance](../docs/performance.md)).
 
-At 25 Mbit/s, [the very edge](full-links.md#an-eighth-the-slowest-node) of `scripts/full-links`, on-time readings were called late in 1 run of 7 before. With the statuses' counts in place
+At 25 Mbit/s, [the very edge](full-links.md#an-eighth-the-slowest-node) of `scripts/load full-links`, on-time readings were called late in 1 run of 7 before. With the statuses' counts in place
 of the passes it was 3 of 8, and with both 1 of 4. Those runs cannot tell the three apart. We kept both, as that never shuts the door sooner than either.

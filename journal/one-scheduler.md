@@ -101,7 +101,7 @@ Weighed on paper only:
 
 ## Polls starved the close
 
-`scripts/full-links` runs real processes, with 50,000 meters that send in the last 5 s through one link of 45 Mbit/s. With uploads the totals now came 5.5 s after the cutoff. With datagrams they
+`scripts/load full-links` runs real processes, with 50,000 meters that send in the last 5 s through one link of 45 Mbit/s. With uploads the totals now came 5.5 s after the cutoff. With datagrams they
 took **172 s**, where the model said 1 s. The nodes had asked for nothing twice. But every meter without a verdict polled all seven operators, at least every 24 s, and those polls alone were more than the link carries.
 TCP gives way to such traffic, so the close crawled, and so the polls went on. The model has no polls, and shares a link fairly.
 

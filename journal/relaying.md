@@ -7,7 +7,7 @@ then sent 23 to 40 datagrams where seven would do. In one run from 400 machines,
 
 ## Why it failed
 
-`scripts/burst` gives each node a limited link of its own on one machine. We played the failed run on version 0.2 with 100,000 meters, on links of a twentieth of the size: 40 Mbit/s and 5,000 packets a second.
+`scripts/load burst` gives each node a limited link of its own on one machine. We played the failed run on version 0.2 with 100,000 meters, on links of a twentieth of the size: 40 Mbit/s and 5,000 packets a second.
 
 | at node 1, a second | 0 to 8 s | 8 to 56 s | after the cutoff, 72 to 80 s |
 |---|--:|--:|--:|

@@ -15,7 +15,7 @@ it compared the old tests and judges with the new, and asked of each: was the ol
 | test | what it no longer noticed | now |
 |---|---|---|
 | The checker's margin, widened from 250 ms to 3 s | The lab's tests have a cutoff of 3 s, and the campaign's `rush-*` and `patchy-*` send everything in the last 2 s. There, no reading was owed a place unless three honest nodes had acked it. A node that stopped admitting 2 s early would have passed. | 3 s is right between machines. On one machine a send is an arrival, so those runs are judged with `--local-links`, which is the old rule. It now holds through gateways too. |
-| `scripts/full-links`, the rushed runs | `--slow-links` excuses every `late`, so a committee that counted nothing passed. | At least half of what the link can carry in the burst must be saved. |
+| `scripts/load full-links`, the rushed runs | `--slow-links` excuses every `late`, so a committee that counted nothing passed. | At least half of what the link can carry in the burst must be saved. |
 | The `stall` liar | It held reports for 750 ms and ids for 187, where it had held them for 1,500 and 375. But what only the liar has is awaited until the request is lost, after 2,000 and 1,000 ms. | 1,500 and 750 ms. |
 | `wrong_tags_parities_and_ids_never_change_what_is_followed`, and the mutant `batches-are-never-asked-for-whole` | The test stopped demanding a pull after a wrong reconstruction, and the mutant was dropped before any seed had been found for it. | The test demands a pull that asks for the batch whole. With that bug planted by hand, it and two other tests of the round fail. |
 | Four tests that no longer require `gridsum status` to exit with 0 | An idle committee is now rightly in outage. But three of them then took any exit code, and "a late total gives 1" was satisfied by the outage. | The code must agree with the text, and a new test has a late total with no outage. The fourth only asks that a closed pipe is no error, and still does. |
@@ -28,7 +28,7 @@ and lost what `rush-*` is for, which is a node that is still busy at the cutoff.
 
 | test | was the old one wrong or obsolete? | the new one |
 |---|---|---|
-| `scripts/full-links` | Obsolete: it demanded that readings count which arrive after the cutoff. | Plays the same burst at the same rates, on two paths. It adds runs with the cutoff that the sizing rule gives, in which nothing may be lost. |
+| `scripts/load full-links` | Obsolete: it demanded that readings count which arrive after the cutoff. | Plays the same burst at the same rates, on two paths. It adds runs with the cutoff that the sizing rule gives, in which nothing may be lost. |
 | `deadline-unmoved`, `uncounted-is-told`, `dark-is-refused` | New rules. | `deadline` still applies beside them. `large-is-published` excuses only a district under its coverage, which is 0 in the campaign. |
 | `epochs/liars.rs` and its town | Obsolete: new meters give no cover until the operators consent. | The same kills and liars. It works out each refusal for itself, and the last interval must count every meter as vouched. |
 | `epochs/refusals.rs` | Obsolete: a move waits for consent, and a forgery fails at its ticket. | Still pins every refusal and the exact sum. Good tickets on bad signatures are tried in the round's `admission` tests and by the simulator. |
@@ -656,7 +656,7 @@ Someone who wrote none of these has compared each with its old text, by reading 
 
 | weaker | what it no longer demands |
 |---|---|
-| `scripts/full-links`, since the relay became the lab's default | **Its `batched` runs go through relays.** It gives no option for that path, and was not given `--batched`. So no upload meets a full link, and those runs give relays a cutoff and a window that were meant for uploads. It must pass `--batched`, and now does. It was not played again. |
+| `scripts/load full-links`, since the relay became the lab's default | **Its `batched` runs go through relays.** It gives no option for that path, and was not given `--batched`. So no upload meets a full link, and those runs give relays a cutoff and a window that were meant for uploads. It must pass `--batched`, and now does. It was not played again. |
 | `a_meter_with_no_sign_of_life…`, and the made-up homes of Home Assistant | The test demanded that a busy meter with no clock is refused. It now demands that it is read until it first stands still, which is [a limit](bugs/bug-untold-pace-shows-load.md). That is by design, and the lasting refusal is one more demand. But the homes gained their clocks while such a meter was refused, and kept them when it was let back. So **none of them shows that a low and wavering load is read steadily with no clock,** as one did for an hour at 1bd5d95f. |
 | The judge's time for a handover | It is due a notice after its announcement, and a notice after the last fault. That is the design's cost. The announcement has the handover's old deadline, and the handover can no longer plead a newcomer's faults. |
 | The judge's count of those that keep reports | Since d599de85 a cloned operator counts among the `f + 1` honest ones that must serve each listed report. That loosens only plans with clones. |
@@ -664,7 +664,7 @@ Someone who wrote none of these has compared each with its old text, by reading 
 | as strict | why |
 |---|---|
 | `a_client_that_stalls_all_its_memory_and_connections…` | The old wait was a race. The new one demands more: six refusals, and all 64 places held. The same answers must follow. Neither shows that a client is served at a flood's own address while that is still unread. |
-| The tests that gained `--batched` | Every test of faults or liars in the lab, `scripts/soak`, `scripts/campaign` and the check of the promises keep their paths. The tests in `errors.rs` that kill a run or a node now use relays, and demand nothing of readings. `scripts/siege` now uses relays unless given `-- --batched`. |
+| The tests that gained `--batched` | Every test of faults or liars in the lab, `scripts/load soak`, `scripts/campaign` and the check of the promises keep their paths. The tests in `errors.rs` that kill a run or a node now use relays, and demand nothing of readings. `scripts/load siege` now uses relays unless given `-- --batched`. |
 | `a_handover_moves_the_cutoff…` | Obsolete: a cutoff of 15 s needs a notice of 8 intervals of 2 s. Its times and demands are the same, and other tests keep their 6. |
 | `a_return_from_a_spare…` | Stricter. The plan that had to give two totals must now keep every rule, with 19 others, and nobody is excused. |
 | `neither_clock_hides…` | Its function is gone. The inputs are the same, and the greater of each new pair is the old answer. The pair is now weighed by its callers, which this test does not reach. |

@@ -125,7 +125,7 @@ A second review read the code, and found three more. One liar could put off anot
 A worker's *load* is the largest of three shares: the time of its checks, and that of its whole process, against the time from a close to its deadline or the next close; and its own lag after the cutoff against 60 s. It shows the median of five intervals.
 Checks alone would miss sockets and receipts, which are half of the cost. Processor time alone would miss other programs. The time to the totals would blame a node for its peers' faults. Links and memory are not in it.
 
-`scripts/growing-fleet` adds a tenth to the meters in each interval. In one run, with seven nodes and their meters on one core:
+`experiments/growing_fleet.py` adds a tenth to the meters in each interval. In one run, with seven nodes and their meters on one core:
 
 | meters | 6,500 | 7,900 | 9,600 | 11,600 | 15,400 | 16,900 |
 |---|--:|--:|--:|--:|--:|--:|

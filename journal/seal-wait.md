@@ -30,7 +30,7 @@ In seconds from the cutoff to the totals. The simulator of load has two million 
 
 A pass whose meter has another report certified is no longer waited for either. Only a unit test shows that: the trial with two-faced meters took 0.32 s both ways.
 
-On real nodes, `scripts/close-times` plays 20,000 meters, of which a twentieth are hostile beside liars. All seven nodes shared three cores, mostly with a build or the simulator at a low priority.
+On real nodes, `experiments/close_times.py` plays 20,000 meters, of which a twentieth are hostile beside liars. All seven nodes shared three cores, mostly with a build or the simulator at a low priority.
 Each figure is one interval. The old programs are release builds and the new one is a debug build. No run met every order of leaders.
 
 | case | before | after |

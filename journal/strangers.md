@@ -42,7 +42,7 @@ tickets would leave replays, which have good ones. Tickets now bound what is adm
 
 ## The siege
 
-`scripts/siege`: seven nodes, and 1,000 addresses that each send 16 requests a second to each. One run each, on 32 cores that were
+`scripts/load siege`: seven nodes, and 1,000 addresses that each send 16 requests a second to each. One run each, on 32 cores that were
 shared with other work (load 60 to 125), with data in memory. Both came before the change in the next section.
 
 | calm, then besieged | 20,000 meters, first version | 100,000 meters |

@@ -32,7 +32,7 @@ What a meter sends while it is cut off is in no figure. `sent_ms` is when a read
 
 ## The scenarios
 
-`scripts/benchmark-mesh --trials carrier storm cell-50 cell-37 --seeds N` measures them, and `tests/promises/run 'bad-day-*' --seed N` judges them from the wire. Neither runs in CI. Intervals last 300 s. One operator lies throughout, and another is dead from the second interval on.
+`scripts/benchmark mesh --trials carrier storm cell-50 cell-37 --seeds N` measures them, and `tests/promises/run 'bad-day-*' --seed N` judges them from the wire. Neither runs in CI. Intervals last 300 s. One operator lies throughout, and another is dead from the second interval on.
 
 | event | meters | what happens |
 |---|---|---|

@@ -41,7 +41,7 @@ The feed now uses only its packets and codec, over the TLS that the program has.
 
 ## Measured
 
-`scripts/benchmark-control-room feed`, in a debug build, with the server, the feed, Mosquitto and the clients on four cores of a busy machine. Time runs from the cutoff, so it includes making and signing the totals. The tree has 14% as many areas as there are districts.
+`scripts/benchmark control-room feed`, in a debug build, with the server, the feed, Mosquitto and the clients on four cores of a busy machine. Time runs from the cutoff, so it includes making and signing the totals. The tree has 14% as many areas as there are districts.
 
 | districts | Modbus | a whole scrape | the last MQTT topic |
 |--:|--:|--:|--:|

@@ -56,7 +56,7 @@ We had guessed that the committees were the long pole. It was the emulator: 29 t
 ## What went wrong
 
 - Making the relay the lab's default renamed a group of options that another option named. clap checks such names only in its own debug build, which ours is not, so [the release could not be packed](bugs/bug-release-cannot-be-packed.md).
-- `scripts/full-links` relied on the old default, and played relays where it meant uploads, until [a second reader](replaced-tests.md) saw it.
+- `scripts/load full-links` relied on the old default, and played relays where it meant uploads, until [a second reader](replaced-tests.md) saw it.
 - `cargo build --workspace --bins` after `cargo test` costs 15 core-minutes, since the dependencies' features differ, and it replaces programs under running tests. So CI gives the firmware's tests the tests' own programs.
 - **The second try failed four tests and the firmware's committee, and was stopped.** With their times known, the 16 heaviest committees started together, beside six emulators, the simulator and the proofs. The load average passed 230, and the disk was saturated.
   In each of the four a change of the committee or the roster was not adopted in its time. We take the cause to be overload, since pads are derived at the lowest priority, but did not trace it. No test was changed.

@@ -28,4 +28,4 @@ conflicts, fails, evidence and serving peers. [A review](attacking-admission.md)
 
 A gateway cannot check tickets, and so [needed a defence of its own](outside-attack.md#junk-at-a-gateway).
 
-`scripts/benchmark-node` measures what a forged datagram costs, and [performance](../docs/performance.md) has the figures.
+`experiments/one_node.py` measures what a forged datagram costs, and [performance](../docs/performance.md) has the figures.

@@ -3,11 +3,11 @@
 **Current.** What users call was timed at two sizes, ten times apart, to find what grows faster than its input. Only the download of the first roster clearly does.
 
 These are single runs of release programs of 3acd3b40, on four cores of a busy machine, with files in memory. Servers shared those cores, and often other runs did too, so trust sizes more than times.
-`scripts/benchmark-features` checks counts of rows, audits' verdicts, and that all readers give the same sum.
+`scripts/benchmark features` checks counts of rows, audits' verdicts, and that all readers give the same sum.
 
 ## The roster
 
-`scripts/benchmark-features roster METERS` has four operators with 64 workers each, of which only the first runs.
+`scripts/benchmark features roster METERS` has four operators with 64 workers each, of which only the first runs.
 
 | | 240,000 meters, s | MiB | 2.4 million, s | MiB |
 |---|--:|--:|--:|--:|
@@ -26,7 +26,7 @@ These are single runs of release programs of 3acd3b40, on four cores of a busy m
 
 ## One interval
 
-`scripts/benchmark-features interval METERS`, with four real operators, in seconds:
+`scripts/benchmark features interval METERS`, with four real operators, in seconds:
 
 | | 20,000 meters | 200,000 |
 |---|--:|--:|
@@ -42,7 +42,7 @@ These are single runs of release programs of 3acd3b40, on four cores of a busy m
 
 ## History
 
-`scripts/benchmark-features history DISTRICTS`, in seconds. `gridsum-lab past` makes a whole interval for each answer, and that is in these times.
+`scripts/benchmark features history DISTRICTS`, in seconds. `gridsum-lab past` makes a whole interval for each answer, and that is in these times.
 
 | API, command, Python | 400 districts | 4,000 |
 |---|--:|--:|
@@ -61,7 +61,7 @@ An earlier read, beside a build, gave all its rows too but took **510 MB**. That
 
 ## The control room
 
-`scripts/benchmark-control-room`, the worst of two to four runs, in seconds:
+`scripts/benchmark control-room`, the worst of two to four runs, in seconds:
 
 | | 3,400 districts | 34,000 | 34,000, beside a test's committee |
 |---|--:|--:|--:|

@@ -15,7 +15,7 @@ The smallest set-up that answers it is the main job's own: seven machines of 8 c
 
 Each column is **one run** of cc2582cd: two million relayed meters in a sharp burst, with seed 70110 and a cutoff of 60 s, by [the lab's steps](../docs/testing.md#on-many-machines). All machines were virtual AMD EPYCs with AVX-512 IFMA.
 Operators were 50 ms apart. Half of the meters had sent by 2.8 s, 90% by 9.0 s, and the last by 30 s. The liars were 2 and 5, with the strategy `all`, and are left out of the figures.
-`scripts/timeline` sampled each machine and its node five times a second. With seven machines, "90%" is the second last.
+`scripts/benchmark timeline` sampled each machine and its node five times a second. With seven machines, "90%" is the second last.
 
 | | the limit, on 800 and 3,200 Mbit/s | calm, 800 | calm, 3,200 | two liars, 800 | two liars, 3,200 |
 |---|--:|--:|--:|--:|--:|

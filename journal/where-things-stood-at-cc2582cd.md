@@ -263,7 +263,7 @@ These could give away a reading, lose one, stop totals or make a bill wrong.
 - A long search for five of the 67 mutants. [Direct tests catch them](replaced-tests.md#what-was-left-weaker-or-never-read), and none of 300 seeds did.
 - An attack by running code on about 140 of the 330 fixes. Those were only read by someone else, and a few not even that. Each entry says which.
 - 281 of the campaign's 380 runs, all but three on a busy disk, and any run at full size, since the fixes. [The promises](../docs/promises.md#latest-results) say which runs were played.
-- `scripts/full-links` on any path but relays. Those results are of version 0.2.
+- `scripts/load full-links` on any path but relays. Those results are of version 0.2.
 - A sharp burst with more than two million meters for each worker, and an audit of twenty million.
 - A stall that fills the disk at full size. The disks in the sizing table are calculated.
 - A million seeds of the simulator, and long runs of the fuzzers.

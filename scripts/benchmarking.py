@@ -1,31 +1,42 @@
 """What the benchmarks have in common."""
 
+import importlib
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 
 
-def add_programs(parser):
+def modules(folder: str) -> list[str]:
+    return sorted(path.stem.replace("_", "-") for path in (ROOT / "scripts" / folder).glob("*.py"))
+
+
+def run_named(folder: str) -> None:
+    """If the first argument names a module of this folder, runs that with the other arguments, and exits."""
+    if sys.argv[1:] and sys.argv[1] in modules(folder):
+        name = sys.argv.pop(1)
+        sys.argv[0] += f" {name}"
+        sys.exit(importlib.import_module(f"{folder}.{name.replace('-', '_')}").main())
+
+
+def add_programs(parser, scratch="target"):
     add = parser.add_argument
     add("--gridsum", default=os.environ.get("GRIDSUM_LAB"), help="time this gridsum-lab (default: build it)")
-    add("--unit", default=os.environ.get("GRIDSUM_UNIT"), help="the program that times the unit (default: build it)")
     add("--features", default="", help="build with these; gridsum-curve/no-avx512 leaves the AVX2 engine")
-    add("--dir", type=Path, default=ROOT / "target", help="scratch space, on a real disk (default: target/)")
+    add("--dir", type=Path, default=ROOT / scratch, help=f"scratch space, on a real disk (default: {scratch})")
 
 
 def build_lab(args):
     packages = ["-p", "gridsum-lab-cli", "-p", "gridsum-curve"]
     args.gridsum = args.gridsum or build("gridsum-lab", *packages, "--features", args.features)
-
-
-def build_programs(args):
-    build_lab(args)
-    args.unit = args.unit or build("unit", "-p", "gridsum-crypto", "--example", "unit")
+    args.gridsum = os.path.abspath(shutil.which(args.gridsum) or args.gridsum)
+    args.dir.mkdir(parents=True, exist_ok=True)
 
 
 def build(name, *options):
@@ -35,6 +46,47 @@ def build(name, *options):
     )
     built = [json.loads(line).get("executable") for line in output.splitlines()]
     return next(path for path in built if path and Path(path).name == name)
+
+
+class Processes(ExitStack):
+    """Named processes, whose output goes to a folder. Leaving the block kills them."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__()
+        self.folder = folder
+        self.named: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start(self, name: str, *command: object) -> subprocess.Popen[bytes]:
+        with (self.folder / f"{name}.out").open("w") as out, (self.folder / f"{name}.log").open("a") as log:
+            process = self.enter_context(subprocess.Popen(list(map(str, command)), stdout=out, stderr=log))
+        self.callback(process.kill)
+        self.named[name] = process
+        return process
+
+    def start_node(self, home: Path, *command: object) -> subprocess.Popen[bytes]:
+        """Starts the node that `gridsum-lab lab prepare` has put in a folder, under that folder's name."""
+        return self.start(
+            home.name, "env", f"RUNTIME_DIRECTORY={home / 'run'}", *command, "--config", home / "node.toml"
+        )
+
+    def finish(self, name: str) -> str:
+        """Waits for a process, and returns its output."""
+        if self.named[name].wait() != 0:
+            sys.exit(f"{(self.folder / f'{name}.log').read_text()[-1000:]}\n{name} failed. See {self.folder}.")
+        return (self.folder / f"{name}.out").read_text()
+
+
+def peak_bytes(pid: int | str) -> int:
+    return 1024 * int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0])
+
+
+def last_total_ms(record: Path, interval: int = 0) -> int:
+    """When a reader had every district's total, from whichever aggregator served it first."""
+    first: dict[str | None, int] = {}
+    for total in map(json.loads, (record / "totals.jsonl").read_text().splitlines()):
+        if total["interval"] == interval:
+            first[total["district"]] = min(total["seen_ms"], first.get(total["district"], total["seen_ms"]))
+    return max(first.values())
 
 
 def leave_key_as_a_ceremony_does(folder: Path) -> None:

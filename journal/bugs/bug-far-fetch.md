@@ -23,5 +23,5 @@ Also `a_window_is_stretched_by_the_round_trip_and_only_while_replies_do_not_queu
 At a second each way the first case takes 39 s, so with the bulkiest liars it is still late: see [farther-haul](bug-farther-haul.md).
 
 **Attack.** Each of the four tests fails with its part of the fix switched off. Two things broke, and are fixed: [route-grows-long](bug-route-grows-long.md) and [padded-replies](bug-padded-replies.md).
-Eight simulated trials on links of 70 to 300 Mbit/s were run with and without the three fixes of the [fresh attack](../fresh-attack-on-the-deadline.md), and none was over 0.3 s slower with them. `scripts/full-links` was not run.
+Eight simulated trials on links of 70 to 300 Mbit/s were run with and without the three fixes of the [fresh attack](../fresh-attack-on-the-deadline.md), and none was over 0.3 s slower with them. `scripts/load full-links` was not run.
 By reading, a liar can earn a stretch by answering late, but it could always send as much unasked, and what it sits on is asked of others after the same patience.

@@ -19,7 +19,7 @@ the books at once but freed only in its next turn. A besieger's turn comes last.
 **Fix.** A response or a chunk is charged on the thread that makes it, in a buffer of its own length. A closed connection's tasks are dropped before anyone's turn, and an abandoned job at once.
 
 **Test.** `a_response_is_charged_as_soon_as_it_is_made_and_not_in_its_callers_next_turn`, `a_closed_connection_gives_up_its_memory_before_anyone_has_another_turn` and
-`a_job_that_nobody_awaits_holds_nothing_while_it_waits_for_its_turn` each fail without their part. The table has the reproduction. `scripts/siege` itself was not run again.
+`a_job_that_nobody_awaits_holds_nothing_while_it_waits_for_its_turn` each fail without their part. The table has the reproduction. `scripts/load siege` itself was not run again.
 
 **Cost.** One more copy of each whole response. Closed connections give up their places sooner, so a crowd gets in faster, which made [crowd-outnumbers-places](bug-crowd-outnumbers-places.md) worse.
 

@@ -29,4 +29,4 @@ charged about 1 KiB more. A token may hold three eighths of its share, and 6 MiB
 against a real mirror: curl with 15,000 bytes of headers, 30,000 requests from Node.js on one connection with changing paths and cookies, and 20,000 through Go's reverse proxy
 over HTTP/2. None was cut off. Headers of 17,000 bytes, which were never allowed, end the connection. A stranger's trailers did not cut off another reader behind that proxy. One that
 passed them on would lose its shared connection, so docs/mirror.md says what to set. No browser was run over HTTP/2.
-A small `scripts/siege`, with 2,000 meters and 100 addresses, lost no reading, and the largest mirror took 235 MB.
+A small `scripts/load siege`, with 2,000 meters and 100 addresses, lost no reading, and the largest mirror took 235 MB.

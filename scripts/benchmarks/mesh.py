@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Plays meters on shared links against seven real aggregators, checks each record, and prints a row for each link.
 
 Unless a trial says otherwise, 2,000 meters share each link and send over 96 s, the cutoff is 110 s, and two operators
@@ -18,12 +17,10 @@ import sys
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-sys.dont_write_bytecode = True
-from benchmarking import ROOT, build, leave_key_as_a_ceremony_does, run, table
+from benchmarking import Processes, add_programs, build_lab, leave_key_as_a_ceremony_does, run, table
 
 USUAL = {"--interval-s": "900", "--cutoff-s": "110", "--burst": "spread", "--window-s": "96"}
 UNEVEN = "--meters 6000 --districts 9 --district-max 2000 --link-queue-ms 2000,30000,1000 --link-kbit-s"
@@ -92,10 +89,10 @@ def main() -> None:
     add("--jobs", type=int, default=1, help="runs at a time, which need most of a core each (default: 1)")
     add("--notice", type=int, default=12, help="intervals, of which a handover takes twice as many (default: 12)")
     add("--shrink", type=int, default=1, help="divides the cells' meters and times, which take an hour (default: 1)")
-    add("--lab", type=Path, help="this gridsum-lab (default: build it)")
-    add("--dir", type=Path, default=ROOT / "target/mesh", help="keeps the records (default: target/mesh)")
+    add_programs(parser, "target/mesh")
     args = parser.parse_args()
-    lab, first = args.lab or Path(build("gridsum-lab", "--bin", "gridsum-lab")), random.randrange(10**6)
+    build_lab(args)
+    lab, first = args.gridsum, random.randrange(10**6)
     os.environ["GRIDSUM_ALLOW_LAB_KEYS"] = "1"
     runs = [(name, seed) for name in args.trials for seed in args.seeds or [first, first + 1]]
     with ThreadPoolExecutor(args.jobs) as pool:
@@ -164,34 +161,22 @@ def hand_over(lab: Path, folder: Path, path: str, notice: int) -> None:
     gatherer = f"127.0.0.1:{ports.pop()}"
     hosts = ",".join(":".join(map(str, ["127.0.0.1", *ports[3 * index : 3 * index + 3]])) for index in range(7))
     state = ["--state", folder / "state"]
-    with ExitStack() as cleanup:
-
-        def start(name: str, *command: object) -> subprocess.Popen[bytes]:
-            with (folder / f"{name}.log").open("w") as log:
-                process = cleanup.enter_context(subprocess.Popen(list(map(str, command)), stdout=log, stderr=log))
-            cleanup.callback(process.kill)
-            return process
-
+    with Processes(folder) as processes:
         homes, nodes = [folder / f"node{index}" for index in range(7)], []
         for index, home in enumerate(homes):
             place = ["--hosts", hosts, "--index", index, "--dir", home]
             run(lab, "lab", "prepare", town, *place, *state, "--zero-at", 1000 * zero_s, "--threads", 1)
             leave_key_as_a_ceremony_does(home)
-            node = [lab, "lab-node", "--config", home / "node.toml"]
-            nodes.append(start(home.name, "env", f"RUNTIME_DIRECTORY={home / 'run'}", *node))
+            nodes.append(processes.start_node(home, lab, "lab-node"))
         watch = ["--out", folder / "record", "--gather", gatherer, "--parts", 1]
         send = ["--out", folder / "fleet", "--upload", f"http://{gatherer}", *state, *path.split()]
-        awaited = [start("observer", lab, "lab", "observe", town, "--committee", committee, *watch)]
-        awaited.append(start("fleet", lab, "fleet", town, "--committee", committee, *send))
+        processes.start("observer", lab, "lab", "observe", town, "--committee", committee, *watch)
+        processes.start("fleet", lab, "fleet", town, "--committee", committee, *send)
         time.sleep(max(0, zero_s - time.time()))
         for home in homes:
-            awaited.append(start(f"rotate-{home.name}", lab, "ceremony", "rotate", "--dir", home, "--wait", "2m"))
+            processes.start(f"rotate-{home.name}", lab, "ceremony", "rotate", "--dir", home, "--wait", "2m")
         for fault in (it for it in script.get("fault", []) if it["kind"] == "kill"):
             time.sleep(max(0, zero_s + fault["at_s"] - time.time()))
             nodes[fault["nodes"][0] - 1].kill()
-        if any(process.wait() for process in reversed(awaited)):
-            sys.exit(f"A process failed. See the logs in {folder}.")
-
-
-if __name__ == "__main__":
-    main()
+        for name in [*(f"rotate-{home.name}" for home in homes), "fleet", "observer"]:
+            processes.finish(name)

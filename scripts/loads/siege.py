@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Plays one scenario twice on this machine, the second time while strangers flood every mirror and every port for
 uploads with requests whose responses they do not take, and prints what that cost.
 
@@ -9,7 +8,6 @@ lists and reports to ask for. Linux only; see docs/scaling.md.
 import argparse
 import contextlib
 import json
-import os
 import resource
 import shutil
 import socket
@@ -23,16 +21,13 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+from benchmarking import add_programs, build_lab, last_total_ms, peak_bytes, run
 
 
 def main():
     args = parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    if not args.gridsum:
-        run("cargo", "build", "--release", "--locked", "--manifest-path", ROOT / "Cargo.toml", "--bin", "gridsum-lab")
-        args.gridsum = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release/gridsum-lab"
-    args.dir.mkdir(parents=True, exist_ok=True)
+    build_lab(args)
     folder = Path(tempfile.mkdtemp(prefix="siege-", dir=args.dir))
     options = ["--meters", args.meters, "--intervals", args.intervals, "--dying", 0]
     options += ["--interval-s", 2 * args.cutoff_s, "--cutoff-s", args.cutoff_s, "--window-s", min(10, args.cutoff_s / 2)]
@@ -53,8 +48,7 @@ def parse_args():
     add("--addresses", type=int, default=1000, help="how many besiege each port (default: 1000)")
     add("--intervals", type=int, default=2)
     add("--cutoff-s", type=float, default=60, help="an interval lasts twice as long (default: 60)")
-    add("--gridsum", default=os.environ.get("GRIDSUM_LAB"), help="use this gridsum-lab (default: build it)")
-    add("--dir", type=Path, default=ROOT / "target", help="scratch space, on a real disk (default: target/)")
+    add_programs(parser)
     add("run_options", nargs="*", help="for `gridsum-lab run`, after --")
     return parser.parse_args()
 
@@ -90,11 +84,10 @@ def play(args, folder, name):
 def note_peaks(folder, peaks_mb):
     """The record adds up each node and its mirror, so their processes are looked at here."""
     for process in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError, ValueError):
+        with contextlib.suppress(OSError, ValueError, IndexError):
             _, command, _, config, _ = (process / "cmdline").read_text().split("\0")
             if Path(config).is_relative_to(folder):
-                (line,) = (line for line in (process / "status").read_text().splitlines() if line.startswith("VmHWM"))
-                peaks_mb[command] = max(peaks_mb.get(command, 0), int(line.split()[1]) // 1024)
+                peaks_mb[command] = max(peaks_mb.get(command, 0), peak_bytes(process.name) >> 20)
 
 
 def wait_for_committee(playing, path):
@@ -129,27 +122,13 @@ def is_listening(url):
 
 
 def figures(args, record, waits_ms, peaks_mb):
-    summary, last, seen = json.loads((record / "summary.json").read_text()), args.intervals - 1, {}
-    for total in map(json.loads, (record / "totals.jsonl").read_text().splitlines()):
-        if total["interval"] == last:
-            seen[total["district"]] = min(total["seen_ms"], seen.get(total["district"], total["seen_ms"]))
+    summary = json.loads((record / "summary.json").read_text())
     return {
         "readings not saved": summary["readings"] - summary["saved"],
         "peak memory of the largest node, MB": peaks_mb.get("node", 0),
         "and of the largest mirror": peaks_mb.get("mirror", 0),
-        "cutoff to last total, ms": max(seen.values()) - round(args.cutoff_s * 1000),
+        "cutoff to last total, ms": last_total_ms(record, args.intervals - 1) - round(args.cutoff_s * 1000),
         "slowest 1% of acks, ms": summary["ack_ms"]["p99"],
         "an honest reader's median wait, ms": waits_ms[len(waits_ms) // 2],
         "and its longest, ms": waits_ms[-1],
     }
-
-
-def run(*command):
-    words = [str(word) for word in command]
-    done = subprocess.run(words, stdout=subprocess.PIPE, text=True, check=False)
-    if done.returncode != 0:
-        sys.exit(f"{done.stdout}`{' '.join(words)}` exited with {done.returncode}")
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Times what users call, by the command, the API, Python and the page, and checks each answer.
 
     roster      a made-up network: its districts, a ceremony of four, and the commands that read the whole roster
@@ -31,7 +30,7 @@ import pandas as pd
 import requests
 from playwright.sync_api import sync_playwright
 
-BIN = Path(os.environ.get("BIN", Path(__file__).parent.parent / "target/release")).resolve()
+BIN = Path(os.environ.get("BIN", Path(__file__).parents[2] / "target/release")).resolve()
 OPERATORS = range(4)
 # Only each operator's first worker runs, so that one machine can hold a committee with a long roster.
 WORKERS = 64
@@ -319,7 +318,3 @@ def eventually(attempt: Callable[[], T]) -> T:
 def count_rows(path: str | Path) -> int:
     with open(path, "rb") as file:
         return sum(1 for _ in file) - 1
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Times the feed's outputs, and the page, on made-up totals from the real read API.
 
 Run it with the Python of .tools/venv. BIN names the folder of the programs (default: target/release).
@@ -26,7 +25,7 @@ import requests
 from playwright.sync_api import sync_playwright
 from pymodbus.client import ModbusTcpClient
 
-BIN = Path(os.environ.get("BIN", Path(__file__).parent.parent / "target/release")).resolve()
+BIN = Path(os.environ.get("BIN", Path(__file__).parents[2] / "target/release")).resolve()
 TRUST = ["--committee=committee.toml", "--allow-lab-keys", "--areas=areas.csv"]
 INTERVAL_S = 6
 
@@ -124,7 +123,3 @@ def time_page(start: Start, names: list[str], runs: int) -> dict[str, list[float
 def free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as server:
         return int(server.getsockname()[1])
-
-
-if __name__ == "__main__":
-    main()

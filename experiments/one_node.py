@@ -19,7 +19,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from benchmarking import add_programs, build_programs, processor, run, table
+sys.path.append(str(Path(__file__).resolve().parent.parent / "scripts"))
+from benchmarking import add_programs, build, build_lab, processor, run, table
 
 ADMITTED = 'gridsum_round_events_total{event="admitted"}'
 FLOOD_S = 5
@@ -47,8 +48,8 @@ def main():
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) <= args.cores:
         parser.error(f"this machine has {len(cores)} cores, and the senders need some; give fewer --cores")
-    build_programs(args)
-    args.dir.mkdir(parents=True, exist_ok=True)
+    build_lab(args)
+    args.unit = build("unit", "-p", "gridsum-crypto", "--example", "unit")
     with tempfile.TemporaryDirectory(prefix="benchmark-", dir=args.dir) as folder:
         bench = Bench(args, Path(folder), cores[: args.cores])
         unit_us = float(run(args.unit))

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Changes the roster and rotates the keys of seven real aggregators, while meters report through relays.
 
 With a notice of two intervals, a run goes like this at the soonest. Each of these intervals carries the whole load.
@@ -27,11 +26,9 @@ import sys
 import time
 import urllib.request
 from collections import Counter
-from contextlib import ExitStack
 from pathlib import Path
 
-sys.dont_write_bytecode = True
-from benchmarking import ROOT, build, leave_key_as_a_ceremony_does, run, table
+from benchmarking import ROOT, Processes, build, leave_key_as_a_ceremony_does, peak_bytes, run, table
 
 OPERATORS = range(7)
 ROWS_ADOPTED, KEYS_ADOPTED = 1, 2
@@ -179,14 +176,13 @@ def together(commands):
         sys.exit("A node could not be prepared.")
 
 
-class Run:
+class Run(Processes):
     """One play of the town, with the changes or without."""
 
     def __init__(self, args, has_changes):
         self.args, self.has_changes = args, has_changes
-        self.folder = args.dir / ("changes" if has_changes else "calm")
+        super().__init__(args.dir / ("changes" if has_changes else "calm"))
         self.record, self.committee = (self.folder / "record", self.folder / "node0/committee.toml")
-        self.processes, self.cleanup = {}, ExitStack()
         self.first_roster = args.dir / ("first-roster" if has_changes else "town")
         self.gatherer = f"127.0.0.1:{args.port + 3 * len(OPERATORS)}"
         self.zero_s = None
@@ -201,7 +197,7 @@ class Run:
         args = self.args
         longest = write_scenario(self.folder / "longest", args.dir / "town", args.keys_hold + SPARE_INTERVALS, {})
         self.zero_s = int(time.time()) + self.args.lead_s
-        with self.cleanup:
+        with self:
             self.start_nodes()
             watch = ["--committee", self.committee, "--out", self.record, "--gather", self.gatherer, "--parts", 3]
             self.start("observer", args.lab, "lab", "observe", longest, *watch, "--end-with-parts")
@@ -217,7 +213,8 @@ class Run:
                 figures = json.loads(self.finish(name))
                 self.note(f"{name}: ack p99 {figures['ack_ms']['p99']} ms, send lag {figures['send_lag_ms_max']} ms")
             self.finish("observer")
-            self.note(f"the largest node's memory peaked at {self.peak_memory_mb()} MB")
+            peak = max(peak_bytes(self.named[f"node{index}"].pid) for index in OPERATORS)
+            self.note(f"the largest node's memory peaked at {peak >> 20} MB")
         return self.check()
 
     def start_nodes(self):
@@ -231,8 +228,7 @@ class Run:
             more = f'register = "../../register.csv"\nadmin_listen = "127.0.0.1:{args.port + 3 * index + 2}"\n'
             (folder / "node.toml").write_text(more + settings)
             # The lab's program runs the same node, and starts its mirror too.
-            memory = ["env", f"RUNTIME_DIRECTORY={folder / 'run'}"]
-            self.start(f"node{index}", *memory, args.lab, "node", "--config", folder / "node.toml")
+            self.start_node(folder, args.lab, "node")
 
     def await_ready(self):
         for index in OPERATORS:
@@ -284,8 +280,8 @@ class Run:
             )
             if self.adopts_handover(interval - args.notice):
                 break
-            self.processes["proofs"].kill()
-            self.processes["proofs"].wait()
+            self.named["proofs"].kill()
+            self.named["proofs"].wait()
         else:
             sys.exit(f"The handover was not adopted. See {self.folder}.")
         self.note(f"the new keys hold from interval {interval}")
@@ -335,22 +331,6 @@ class Run:
 
         return [figures(checked) for checked in verdict["figures"]["intervals"]]
 
-    def peak_memory_mb(self):
-        statuses = [Path(f"/proc/{self.processes[f'node{index}'].pid}/status").read_text() for index in OPERATORS]
-        return max(int(status.split("VmHWM:")[1].split()[0]) for status in statuses) // 1024
-
-    def start(self, name, *command):
-        with open(self.folder / f"{name}.out", "w") as out, open(self.folder / f"{name}.log", "w") as log:
-            self.processes[name] = subprocess.Popen(list(map(str, command)), stdout=out, stderr=log)
-        self.cleanup.callback(self.processes[name].wait)
-        self.cleanup.callback(self.processes[name].kill)
-
-    def finish(self, name):
-        """Waits for a process, and returns its output."""
-        if self.processes[name].wait() != 0:
-            sys.exit(f"{(self.folder / f'{name}.log').read_text()[-1000:]}\n{name} failed. See {self.folder}.")
-        return (self.folder / f"{name}.out").read_text()
-
     def note(self, text):
         print(f"{time.time() - self.zero_s:5.0f} s  {text}", flush=True)
 
@@ -361,7 +341,3 @@ def answers(url):
     except OSError:
         return False
     return True
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Shows where the machines' time goes in one interval. Each node needs a Linux machine of its own.
 
 Run `record` beside each node, from before the close until after the totals. Give `table` the honest nodes' records.
@@ -140,7 +139,3 @@ def reason(sample: Sample, step: Sample, link_bytes_s: float) -> str:
     if sample["backlog_reports"] >= LONG_QUEUE:
         return "with reports unchecked"
     return "for peers' passes" if sample["stored"] - sample["certified"] >= LONG_QUEUE else "for meters"
-
-
-if __name__ == "__main__":
-    main()

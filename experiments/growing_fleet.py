@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Plays a fleet that grows by a tenth an interval, until a total is late. Exits with 1 unless the alert came first.
 
-    taskset -c 0 scripts/growing-fleet [MOST_METERS]
+    taskset -c 0 experiments/growing_fleet.py [MOST_METERS]
 
 The default suits seven nodes and their meters on one core. `BIN` names the folder of the release programs.
 """

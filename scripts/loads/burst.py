@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Plays a scenario on this machine, with a separate limited link for each aggregator, and checks its record.
 
 Each node gets a network namespace, joined to a bridge by a link that carries packets of 1,500 bytes at a fixed rate
@@ -7,7 +6,7 @@ The rate is the one that docs/scaling.md asks for, in proportion to the number o
 congest a tenth of the link just as two million do the whole.
 
     gridsum-lab scenario --out town --meters 200000 --interval-s 900 --cutoff-s 60 --burst sharp
-    scripts/burst town --out record --relayed
+    scripts/load burst town --out record --relayed
 
 It strikes the scenario's `kill` and `partition` faults, and nodes act out `lie` and `skew`. Besides the record it
 writes node-links.csv, which says for each second what each link carried and dropped. It needs Linux, root and iproute2.
@@ -24,7 +23,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from benchmarking import ROOT, run
+from benchmarking import Processes, add_programs, build_lab, run
 
 NODES = range(1, 8)
 # The sizing table gives 800 Mbit/s to two million meters.
@@ -38,9 +37,9 @@ START_UP_S = 10
 def main():
     args = parse_arguments()
     if not args.inside:
-        os.execvp(
-            "unshare", ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", *sys.argv, "--inside"]
-        )
+        build_lab(args)
+        apart = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+        os.execvp("unshare", [*apart, *sys.orig_argv, "--inside", "--gridsum", args.gridsum])
     os.environ["PATH"] += ":/usr/sbin:/sbin"
     args.out.mkdir()
     (args.out / "logs").mkdir()
@@ -50,7 +49,9 @@ def main():
     faults = tomllib.loads((args.scenario / "scenario.toml").read_text()).get("fault", [])
 
     make_bridge()
-    nodes = [Node(number, args, state, bits_per_s) for number in NODES]
+    # All of them end with this process, which is the first of its namespace.
+    processes = Processes(args.out / "logs")
+    nodes = [Node(number, args, processes, state, bits_per_s) for number in NODES]
     fleet = [args.gridsum, "fleet", args.scenario, "--state", state, *(["--hacked"] * args.hacked)]
     run(*fleet, "--prepare-only")
     zero = time.time() + START_UP_S
@@ -59,10 +60,8 @@ def main():
         node.start()
     common = ["--committee", nodes[0].folder / "committee.toml", "--out", args.out]
     observe = [args.gridsum, "lab", "observe", args.scenario, *common, "--gather", "127.0.0.1:7500", "--parts", 1]
-    observer = spawn(observe, args.out / "logs/observer.log")
-    spawn(
-        [*fleet, *common, "--part", "0/1", "--upload", "http://127.0.0.1:7500", args.route], args.out / "logs/fleet.log"
-    )
+    observer = processes.start("observer", *observe)
+    processes.start("fleet", *fleet, *common, "--part", "0/1", "--upload", "http://127.0.0.1:7500", args.route)
     with (args.out / "node-links.csv").open("w") as file:
         watch(observer, nodes, faults, zero, csv.DictWriter(file, ["time_s", "node", *Node.COUNTERS]))
     for node in nodes:
@@ -80,11 +79,7 @@ def parse_arguments():
     add("scenario", type=Path)
     add("--out", type=Path, required=True, help="a new folder for the record")
     add("--state", type=Path, help="keep keys and reports here, so that later runs start sooner")
-    add(
-        "--gridsum",
-        default=os.environ.get("GRIDSUM_LAB", ROOT / "target/release/gridsum-lab"),
-        help="the lab's program",
-    )
+    add_programs(parser)
     add("--share", type=float, default=1, help="the part of the sizing table's rate that each link has (default: 1)")
     add("--packets", action="store_true", help="limit packets too: a small one costs as much as 1,000 bytes")
     add("--threads", type=int, default=2, help="for each node (default: 2)")
@@ -101,9 +96,9 @@ class Node:
 
     COUNTERS = ("bytes_in", "dropped_in", "bytes_out", "dropped_out", "datagrams_in", "segments_in", "segments_resent")
 
-    def __init__(self, number, args, state, bits_per_s):
+    def __init__(self, number, args, processes, state, bits_per_s):
         self.number, self.args, self.process, self.unreachable = number, args, None, set()
-        self.folder = args.out / f"node-{number}"
+        self.folder, self.processes = args.out / f"node-{number}", processes
         hosts = ",".join(map(address, NODES))
         self.prepare = [args.gridsum, "lab", "prepare", args.scenario, "--hosts", hosts, "--index", number - 1]
         self.prepare += ["--state", state, "--threads", args.threads]
@@ -131,9 +126,8 @@ class Node:
         run(*self.prepare, "--zero-at", round(zero * 1000), "--dir", self.folder)
 
     def start(self):
-        memory = ["env", f"RUNTIME_DIRECTORY={self.folder / 'run'}"]
-        command = [*self.inside, *memory, self.args.gridsum, "lab-node", "--config", self.folder / "node.toml"]
-        self.process = self.process or spawn(command, self.args.out / f"logs/node-{self.number}.log")
+        if not self.process:
+            self.process = self.processes.start_node(self.folder, *self.inside, self.args.gridsum, "lab-node")
 
     def kill(self):
         if self.process:
@@ -184,11 +178,6 @@ def make_bridge():
     run("ip", "link", "set", "lan", "up")
 
 
-def spawn(command, log):
-    with log.open("a") as file:
-        return subprocess.Popen([str(word) for word in command], stdout=file, stderr=file)
-
-
 def watch(observer, nodes, faults, zero, table):
     """Strikes the faults and notes the links' counters, until the observer has written the record."""
     table.writeheader()
@@ -214,7 +203,3 @@ def print_figures(summary, bits_per_s):
     print(
         f"for a reading: {summary['datagrams']['sent'] / readings:.2f} datagrams sent, {wire_bytes / readings:.0f} bytes on the wire"
     )
-
-
-if __name__ == "__main__":
-    main()

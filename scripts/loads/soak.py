@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Plays many short intervals on seven real nodes, and checks that memory, disk and open files level off.
 
 It compares the second quarter of the run, when the nodes are warm and pruning, with the last. Linux only.
@@ -13,7 +12,8 @@ import tempfile
 import time
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
+from benchmarking import add_programs, build_lab
+
 # What each figure may grow by between the two quarters.
 GROWTH_MAX = 0.10
 # The default keeps 192 intervals' lists, which would level off only as this run ends.
@@ -24,14 +24,15 @@ INTERVALS_MIN = 4 * LISTS_KEPT
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--gridsum", default=os.environ.get("GRIDSUM_LAB", ROOT / "target/release/gridsum-lab"))
+    add_programs(parser)
     parser.add_argument("--intervals", type=int, default=200)
     parser.add_argument("--interval-s", type=float, default=2)
     parser.add_argument("--meters", type=int, default=500)
     args = parser.parse_args()
     if args.intervals < INTERVALS_MIN:
         parser.error(f"nothing levels off in so short a run; give --intervals {INTERVALS_MIN} or more")
-    with tempfile.TemporaryDirectory(prefix="gridsum-soak-") as folder:
+    build_lab(args)
+    with tempfile.TemporaryDirectory(prefix="soak-", dir=args.dir) as folder:
         samples = play(args, Path(folder))
         passed = subprocess.run([args.gridsum, "check", "scenario", "record"], cwd=folder, capture_output=True)
     level = report(samples, args.intervals)
@@ -41,7 +42,6 @@ def main():
 
 def play(args, folder):
     """Returns one sample for each node and half second."""
-    args.gridsum = Path(args.gridsum).resolve()
     scenario = f"scenario --out scenario --all-behaviours --meters {args.meters} --intervals {args.intervals}"
     timing = f" --interval-s {args.interval_s} --cutoff-s {args.interval_s * 0.75}"
     subprocess.run([args.gridsum, *(scenario + timing).split()], cwd=folder, check=True, stdout=subprocess.DEVNULL)
@@ -104,7 +104,3 @@ def report(samples, intervals):
         cells = "".join(f"{median(figure, eighth / 8, (eighth + 1) / 8):8.0f}" for eighth in range(8))
         print(f"{figure:18}{cells}  {growth:+.0%}{'  GROWS' if grows else ''}")
     return level
-
-
-if __name__ == "__main__":
-    sys.exit(main())

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times reading a month of 400 districts, as an analyst would. Run it with a Python that has the gridsum package.
 
-usage: scripts/benchmark-month [FOLDER_OF_PROGRAMS]
+usage: experiments/month_of_totals.py [FOLDER_OF_PROGRAMS]
 """
 
 import datetime
