@@ -73,6 +73,8 @@ At other moments the old page took up to 2.48 s, and the new one 2.19 s beside t
 
 ## What is left
 
+The first two of these, and the fourth, have [since been mended](a-national-fleet.md).
+
 - **A first roster of over 2,097,152 meters is downloaded several times:** 850 MB for 175. Nothing signed gives its length, so a reader raises its limit only after the operators have overrun it.
 - **Roster commands hold the whole roster,** at 240 bytes a meter for one row. A backup or restore takes 750, which would be 26 GB for 35 million.
 - **The page reads a district's month as JSON,** in 7.3 MB with 400 districts, where the command takes 2.3.

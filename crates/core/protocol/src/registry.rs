@@ -10,8 +10,8 @@ use std::sync::Arc;
 #[derive(Clone, Debug)]
 pub struct Registry<'a> {
     first: &'a Roster,
-    /// The first roster's meters in rising order, each with the index of its district.
-    index: Arc<Vec<(MeterId, usize)>>,
+    /// The first roster's meters in rising order, each with the index of its district and its position there.
+    index: Arc<Vec<(MeterId, u32, u32)>>,
     /// The numbers that an amendment has named.
     records: BTreeMap<MeterId, Record<'a>>,
     /// How many meters each district has. One that has none is left out.
@@ -30,9 +30,13 @@ pub struct Record<'a> {
 impl<'a> Registry<'a> {
     /// The registry before any amendment.
     pub fn new(first: &'a Roster) -> Self {
-        let districts = first.districts().iter().enumerate();
+        let districts = first.districts().iter().zip(0..);
         let mut index = Vec::with_capacity(first.districts().iter().map(|d| d.meters.len()).sum());
-        index.extend(districts.flat_map(|(at, d)| d.meters.iter().map(move |e| (e.meter, at))));
+        index.extend(
+            districts.flat_map(|(d, at)| {
+                d.meters.iter().zip(0..).map(move |(e, position)| (e.meter, at, position))
+            }),
+        );
         index.sort_unstable();
         let peopled = first.districts().iter().filter(|d| !d.meters.is_empty());
         let sizes = peopled.map(|d| (d.name.as_str(), d.meters.len() as u64)).collect();
@@ -81,9 +85,19 @@ impl<'a> Registry<'a> {
 
     /// Finds a number as the first roster has it.
     pub fn find_first(&self, meter: MeterId) -> Option<Record<'a>> {
-        let position = self.index.binary_search_by_key(&meter, |(meter, _)| *meter).ok()?;
-        let home = &self.first.districts()[self.index[position].1];
-        Some(Record { district: &home.name, row: home.find(meter) })
+        let found = self.index.binary_search_by_key(&meter, |(meter, ..)| *meter).ok()?;
+        let (district, row) = self.first_row(self.index[found]);
+        Some(Record { district, row: Some(row) })
+    }
+
+    /// The first roster's rows in order of meter. Looking millions up in that order spares most misses of the cache.
+    pub fn first_rows(&self) -> impl Iterator<Item = (&'a str, &'a Enrolment)> {
+        self.index.iter().map(|entry| self.first_row(*entry))
+    }
+
+    fn first_row(&self, (_, district, position): (MeterId, u32, u32)) -> (&'a str, &'a Enrolment) {
+        let home = &self.first.districts()[district as usize];
+        (&home.name, &home.meters[position as usize])
     }
 
     /// The numbers that an amendment has named.

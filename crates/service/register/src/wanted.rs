@@ -97,7 +97,9 @@ impl<'a> Plan<'a> {
         let lines = Vec::from_iter(unmet.iter().filter_map(next));
         let replanned = Vec::from_iter(unmet.iter().filter_map(|lines| replanned(lines, registry, &past)));
         lines.iter().try_for_each(|line| line.refuse_unread_date(at.now))?;
-        let absent = at.ever_enrolled().map(|(meter, _)| meter).filter(|meter| !wanted.names(*meter));
+        let ever_enrolled =
+            registry.first_rows().map(|(_, row)| row.meter).chain(registry.amended().keys().copied());
+        let absent = ever_enrolled.filter(|meter| !wanted.names(*meter));
         let absent = BTreeSet::from_iter(absent.filter(|it| !RowChange::Remove(*it).is_met(registry)));
         let absent = absent.into_iter().map(|meter| (Need::Undated, RowChange::Remove(meter)));
         let mut rows =
