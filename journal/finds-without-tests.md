@@ -15,6 +15,7 @@ These are leads, and were not shown twice:
 - With six of seven operators dropped and a cutoff of 130 s, one `submit` of three had no answer in 40 s, on loaded cores and with a prototype in the build.
 - A stranger's junk can put a queue of 3 s before every first copy, now that sockets are larger. It was 0.4 s.
 - In an overload with intervals of 2 s, an old interval sat in `Counting` for 48 s while later ones were published, and nodes skipped different rounds. By reading, `Ranking::note` demotes a live round when the overload ends for a moment. The scenario is `--meters 6000 --seed 9108 --intervals 14 --interval-s 2 --cutoff-s 5 --burst sharp --window-s 1.5 --late 0.02 --hostile 0.01`, with `--threads 1` and everything on one core. Totals took 66 to 81 s, and 82 to 110 with cc2582cd.
+- With ten million meters beside two liars, a slow honest node [stopped following its peers' lanes](the-flat-profile.md#a-slow-node-stops-following) for 45 s, and readings were lost.
 - A record of clients that shared that overload had 21 audits end with exit 3.
 - `mesh-liars` broke M2 on bee6d361, and [kept it in one later run](the-bad-day.md#what-went-wrong).
 

@@ -36,6 +36,7 @@ Of the other nine, no function but signing has over 0.35. Nearly half of the fix
 |---|--:|
 | A socket's drops come from `SO_MEMINFO`. The kernel's whole table of sockets had been read for each, every second. | 0.24 s an interval |
 | The jobs' threads sleep at once. Rayon's spin and wake each other first. | 0.10 to 0.12 s; 0.27 with 20,000 meters |
+| The last of them to fall asleep is woken first. In turn, all eight had kept pages of the allocator's. | 7 MiB, back to the heap of cc2582cd, with 20,000 meters |
 | A forward's tags of custody are hashed in lanes. | 0.2 µs a reading |
 | So are the reports of the datagrams that one call has read. | 0.13 µs |
 | Parities are solved with a count and an exclusive or for each, and not with lists. | 0.06 s beside liars |
@@ -63,7 +64,9 @@ Two unit tests now have four cores for eight, the longest stated stall doubles, 
 
 A relay kept each group until every peer had confirmed it. So one dead peer left a fifth of all reports there until the cutoff, with their questions, at about 650 bytes each. That is most of what faults added to the memory.
 
-Now at most 65,536 requests are kept whose meters need nothing more and whose reports a quorum has. They are the oldest, since a peer that returns fetches the newest first. A shorter absence, or a smaller roster, sees no change.
+Now peers that have confirmed nothing for 2 s are kept at most 65,536 requests whose meters need nothing more and whose reports a quorum has. They are the oldest, since a peer that returns fetches the newest first. A shorter absence, or a smaller roster, sees no change.
+
+The first version applied to any peer, so that a liar could not keep the memory by confirming a trickle. But a dead peer's share then filled the limit, and a live one that lagged by half a second would have had to fetch. [The run below](#a-slow-node-stops-following) shows what lacking reports can cost. So the worst case beside liars is as it was. The figures here are of that first version.
 
 To try it at this size the limit was 8,192. One operator was killed, and another paused for the first 35 s. There was one run each, of one build.
 
@@ -74,7 +77,22 @@ To try it at this size the limit was 8,192. One operator was killed, and another
 | its CPU, s, and the MiB that it took in | 5.9; 183 | 6.5; 133 |
 | its totals after the cutoff, ms | 153 | 142 |
 
-By the sizes, that is 170 to 220 MB at two million meters, and 1.2 GB at ten. We did not choose to keep nothing for a peer that is silent or cut off. A liar could confirm a trickle, so the worst case would stay, and every short pause would cost fetches.
+By the sizes, that is 170 to 220 MB at two million meters, and 1.2 GB at ten. To keep nothing for a silent peer would make every short pause cost fetches.
+
+## With the lean verifier
+
+These are two runs each of cc2582cd and c7d6a0b5, which has the lean verifier and the cheap lab too. The second runs were taken in turn. Beside liars the nodes had `--threads 1`.
+
+| | cc2582cd | c7d6a0b5 | ratio of means | must |
+|---|--:|--:|--:|--:|
+| a node's CPU, s | 9.8, 9.4 | 9.0, 8.4 | **0.91** | 0.7 |
+| beside two liars | 12.9, 11.6 | 11.4, 10.2 | **0.88** | 0.7 |
+| receipts' p99, s | 9.6, 10.4 | 7.0, 6.4 | 0.67 | 0.7 |
+| beside two liars | 27.2, 16.3 | 19.2, 17.7 | **0.85** | 0.7 |
+| 20,000 meters: CPU, s | 4.04, 4.03 | 4.05, 4.12 | 1.01 | 1.05 |
+| cutoff to the last total, ms | 153, 112 | 135, 113 | 0.94 | 1.05 |
+
+Nearly half of a node's CPU is fixed at this size, and an eighth in the main job. For each further reading it is 24.2 µs and 20.2, or 0.83. So these runs do not promise 0.7 at full size.
 
 ## What gained nothing
 
@@ -95,6 +113,22 @@ Peers' budgets are not tied to the median's. They bound seconds and not readings
 
 With ten million meters beside two liars on separate machines, 87f39672 took in about 260,000 readings a second at first. Its round used 0.43 to 0.56 of a thread, and its relay 0.23 to 0.38. That is 1.7 to 2.2 µs and 0.9 to 1.5, under the 2.5 that 400,000 a second allow.
 In that run the datagrams filled first. The idle cores were not short of jobs: the checks kept pace with what the links brought.
+
+## A slow node stops following
+
+c205d171, which has all of this but the narrower limit, played the same ten million and **lost 7.8%. The nodes of 87f39672 lost 2.9%** with the same fleet. Each is one run. In the first the host withheld 30% of one honest machine, and in the second no more than 17% of any at the start.
+
+| thousands of reports | at 4 s | 8 | 16 | 32 | 45 | 58 |
+|---|--:|--:|--:|--:|--:|--:|
+| admitted at that machine | 716 | 1,458 | 2,771 | 5,170 | 7,281 | 8,371 |
+| certified there | 194 | 285 | 353 | 393 | 409 | 1,574 |
+| certified at operator 1 | 258 | 574 | 1,587 | 3,520 | | |
+
+It went on verifying, so its peers had their certificates. But it hardly followed their lanes, and so gave no acks, and beside two liars an honest receipt needs it. Meters then asked until the network dropped first copies. From 8 s to 45 it fetched 10 reports a second, asked for 400 ids, and pulled four times.
+
+By reading, and **not reproduced:** late lanes count as a congested link, which cuts all fetches to one trickle and stops pulls from others than the author. Ids are asked of one author at a time, liars included, and of one batch at a time while the debt is large. So the lanes stay late until the arrivals end. That code is the same in both builds.
+
+The limit above did not cause it. The trouble began before any relay had 65,536 answers, and that node fetched 350,000 in all, where the others fetched 212,000 to 368,000. We cannot rule out that the clues' bytes helped to tip it.
 
 ## Why totals came later beside liars
 

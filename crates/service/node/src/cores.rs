@@ -1,11 +1,12 @@
 //! The threads that run rounds' jobs, which is where all cryptography on reports is done.
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use rustix::time::ClockId;
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::thread::Thread;
 use std::time::Duration;
 
 /// Runs heavy work away from the tasks that move messages.
@@ -65,7 +66,14 @@ impl Cores {
 /// Threads that sleep as soon as they have no job. Rayon's spin and wake each other first, which takes longer than a short job.
 struct Pool {
     threads: usize,
-    queue: Arc<(Mutex<VecDeque<Job>>, Condvar)>,
+    queue: Arc<Mutex<Queue>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Job>,
+    /// The last to fall asleep is woken first. Each thread that works keeps megabytes of the allocator's.
+    asleep: Vec<Thread>,
 }
 
 /// `None` ends a thread.
@@ -76,10 +84,16 @@ impl Pool {
         let pool = Self { threads: count.get(), queue: Arc::default() };
         for _ in 0..pool.threads {
             let queue = pool.queue.clone();
-            let next = move || {
-                let mut jobs = queue.0.lock();
-                queue.1.wait_while(&mut jobs, |jobs| jobs.is_empty());
-                jobs.pop_front().flatten()
+            let next = move || loop {
+                let (me, mut queue) = (std::thread::current(), queue.lock());
+                // It may have woken by itself.
+                queue.asleep.retain(|it| it.id() != me.id());
+                if let Some(job) = queue.jobs.pop_front() {
+                    return job;
+                }
+                queue.asleep.push(me);
+                drop(queue);
+                std::thread::park();
             };
             std::thread::Builder::new().name(name.into()).spawn(move || {
                 be_nice(niceness);
@@ -92,8 +106,11 @@ impl Pool {
     }
 
     fn push(&self, job: Job) {
-        self.queue.0.lock().push_back(job);
-        self.queue.1.notify_one();
+        let mut queue = self.queue.lock();
+        queue.jobs.push_back(job);
+        let sleeper = queue.asleep.pop();
+        drop(queue);
+        sleeper.iter().for_each(Thread::unpark);
     }
 }
 
@@ -123,4 +140,30 @@ pub(crate) fn pool(
 pub(crate) fn be_nice(_niceness: i32) {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(_niceness);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::{Barrier, mpsc};
+
+    #[test]
+    fn jobs_that_come_together_get_a_thread_each_and_lone_ones_all_get_the_same() {
+        let pool = Pool::start("test", NonZeroUsize::new(4).unwrap(), 0).unwrap();
+        let threads_of = |count| {
+            while pool.queue.lock().asleep.len() < pool.threads {
+                std::thread::yield_now();
+            }
+            let (barrier, (done, threads)) = (Arc::new(Barrier::new(count)), mpsc::channel());
+            for (barrier, done) in vec![(barrier, done); count] {
+                pool.push(Some(Box::new(move || {
+                    barrier.wait();
+                    done.send(std::thread::current().id()).unwrap();
+                })));
+            }
+            Vec::from_iter(threads)
+        };
+        assert_eq!(threads_of(4).len(), 4);
+        assert_eq!(threads_of(1), threads_of(1));
+    }
 }

@@ -70,8 +70,8 @@ const FORWARDS_PER_PERIOD_MAX: usize = 16;
 /// relays, whereas the newest must get their notices, or they would ask again all the sooner. Their reports are still
 /// forwarded, since the roster bounds those.
 const REQUESTS_MAX: usize = 1 << 20;
-/// So many requests that have had their answers, some 40 MB, are kept for peers that lag or are away. Those fetch the newer
-/// reports, as they would begin to in any case. Otherwise one dead peer would have every report stay here until the cutoff.
+/// So many requests that have had their answers, some 40 MB, are kept for peers that are silent. Those fetch the newer reports,
+/// as they would begin to in any case. Otherwise one dead peer would have every report stay here until the cutoff.
 const ANSWERED_MAX: usize = 1 << 16;
 
 /// What a relay reads of its worker. None of it waits.
@@ -420,7 +420,7 @@ impl<A: Copy> Relay<A> {
     fn sweep(&mut self, host: &impl Host, now_ms: u64, time_of_day: UnixMs) {
         let ready = self.parking.take_ready(host, now_ms);
         self.take_requests(ready);
-        let mut answered = 0;
+        let (mut answered, awaited) = (0, self.windows.values().filter_map(Window::oldest_awaited).min());
         self.groups.retain(|serial, group| {
             let is_in_the_way = self.requests > REQUESTS_MAX && *serial < self.next_notice;
             let age_ms = now_ms.saturating_sub(group.since_ms);
@@ -431,7 +431,7 @@ impl<A: Copy> Relay<A> {
             if time_of_day > group.committee.schedule().cutoff(group.signed.interval) {
                 group.drop_reports(age_ms >= STALE_MS);
             }
-            if group.is_kept_for_stragglers() {
+            if group.is_kept_for_stragglers() && awaited.is_none_or(|oldest| *serial < oldest) {
                 answered += group.len();
                 if answered > ANSWERED_MAX {
                     group.drop_reports(true);

@@ -451,24 +451,24 @@ fn a_relay_is_behind_while_none_of_its_meters_has_an_answer() {
 }
 
 #[test]
-fn only_so_many_answered_reports_are_kept_for_an_absent_peer_but_all_that_a_quorum_lacks() {
+fn only_so_many_answered_reports_are_kept_for_a_silent_peer_but_all_for_a_slow_one_or_for_a_quorum() {
     let (town, count) = (Town::new(7), ANSWERED_MAX + 160);
-    let kept = [6, 4].map(|present| {
+    let kept = [(6, 5_000), (6, 900), (4, 5_000)].map(|(present, last_ms)| {
         let mut relay = Relay::new(town.link_key(1), 0, 0);
         let with_report = |meter| RelayRequest { report: Some((0, vec![0; 9].into())), ..request(meter, 0) };
         relay.take_requests((0..count as u64).map(with_report).collect());
-        for now_ms in (GATHER_MS..900).step_by(PERIOD_MS as usize) {
+        for now_ms in (GATHER_MS..900).step_by(PERIOD_MS as usize).chain([last_ms]) {
             for (to, forward) in relay.forward(&town, now_ms) {
                 let peer = (2..=present).map(|it| town.link_key(it)).find(|it| to == Recipient::Peer(*it));
                 peer.into_iter().for_each(|peer| relay.take_received(peer, forward.number, now_ms));
             }
         }
-        [1_000, 61_000].map(|now_ms| {
+        [6_000, 61_000].map(|now_ms| {
             relay.respond(&town, now_ms, town.now);
             (relay.requests, relay.groups.contains_key(&0))
         })
     });
-    assert_eq!(kept, [[(count, true), (ANSWERED_MAX, true)], [(count, true); 2]]);
+    assert_eq!(kept, [[(count, true), (ANSWERED_MAX, true)], [(count, true); 2], [(count, true); 2]]);
 }
 
 #[test]

@@ -115,6 +115,12 @@ impl Window {
         }
     }
 
+    /// The oldest group that the peer has yet to confirm, unless it has fallen silent.
+    pub fn oldest_awaited(&self) -> Option<u64> {
+        let sent = self.in_flight.iter().flat_map(|sent| &sent.serials);
+        sent.chain(self.unsent.front()).copied().min().filter(|_| self.silences == 0)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.unsent.is_empty() && self.in_flight.is_empty()
     }
