@@ -130,6 +130,8 @@ By reading, and **not reproduced:** late lanes count as a congested link, which 
 
 The limit above did not cause it. The trouble began before any relay had 65,536 answers, and that node fetched 350,000 in all, where the others fetched 212,000 to 368,000. We cannot rule out that the clues' bytes helped to tip it.
 
+A run over 50 s lost 18%, while the host withheld 45% of one machine. That is only partly the same fault. Until 24 s the slow node had certified about as many as its peers, who all waited for its passes. From 32 s to 58 it certified 0.6 million, and they 1.5 to 1.7.
+
 ## Why totals came later beside liars
 
 [Three runs](waits-in-custody.md#figures) had taken 330 to 426 ms, against 272 to 294 at cc2582cd. **We found no cause in the node.**
