@@ -1,14 +1,9 @@
 # Finds that have no test yet
 
-Each of these bugs still needs its own entry and its expected failure.
-
-| bug | how it showed | cause, and a fix to try |
-|---|---|---|
-| receipts-starve-on-cells | During a handover, 2,253 of 4,160 readings on 37.5 kbit/s had no final answer 900 s after the last cutoff, and 31 of 7,460 on 50. [The bad day](the-bad-day.md#the-figures) has the runs. | It was not traced. The handover's pieces fill the quiet time. |
-
 These are leads, and were not shown twice:
 
 - With two hung operators and an overdue interval, an auditor takes 20 to 30 s for each interval.
+- `next_handover_poll` takes a remainder of a sum with the meter's phase, which comes from its secret. The firmware's traces show no difference, and its moment shows the phase anyway.
 - A journal of the office that is begun again can reuse a generation that an older backup names.
 - Python's `follow(after=K)` may lose an interval that it had passed over, at a restart.
 - A proxy that refuses `GET` by itself passes for one with a node behind it. Readers take up to 30 s to leave a dead address.
@@ -17,6 +12,7 @@ These are leads, and were not shown twice:
 - In an overload with intervals of 2 s, an old interval sat in `Counting` for 48 s while later ones were published, and nodes skipped different rounds. By reading, `Ranking::note` demotes a live round when the overload ends for a moment. The scenario is `--meters 6000 --seed 9108 --intervals 14 --interval-s 2 --cutoff-s 5 --burst sharp --window-s 1.5 --late 0.02 --hostile 0.01`, with `--threads 1` and everything on one core. Totals took 66 to 81 s, and 82 to 110 with cc2582cd.
 - With ten million meters beside two liars, a slow honest node [stopped following its peers' lanes](the-flat-profile.md#a-slow-node-stops-following) for 45 s, and readings were lost.
 - A record of clients that shared that overload had 21 audits end with exit 3.
-- `mesh-liars` broke M2 on bee6d361, and [kept it in one later run](the-bad-day.md#what-went-wrong).
 
 One lead is struck. A record of 101 intervals on 6d60d3e3 saved only 3,770 of 15,225 reports, under a load of over 240. With 16 cores of its own, the same seed on 5c04a172 saved 11,263 of 15,602, and kept every rule. Many of its meters are late or cheat on purpose.
+
+`mesh-liars` broke M2 on bee6d361 when a liar showed three holders on 150 kbit/s for 2,000 meters. That is [held-meter-gives-way](bugs/bug-held-meter-gives-way.md), whose entry has the attempts.

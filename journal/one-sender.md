@@ -59,6 +59,8 @@ One test changed, and an internal review checked it. It had pinned that a gatewa
 
 ## Figures
 
+[A cell's quiet time](a-cells-quiet-time.md) has later ones, and the return with the power [now loses none](bugs/bug-power-and-backhaul-return-together.md).
+
 These are whole devices in one process (`the_same_at_full_size` in `bad_day.rs`), one seed each: 1,000 meters, intervals of five minutes, two dead operators, 2% loss and a queue of 2 s. The servers and the gateway's pacer are models. [The bad day](the-bad-day.md) has real processes, and cc2582cd.
 
 | a backhaul of 5,000 bytes a meter returns | lost | datagrams a reading |

@@ -851,7 +851,7 @@ A reader who wrote none of them compared the tests and the promises.
 
 | test | what became of it |
 |---|---|
-| `however_tags_are_timed_the_last_is_told_within_four_notes_and_the_receipt_still_fits` | It tried only the shortest receipt, and none after a notice, and so missed [that notes pushed receipts out](waits-in-custody.md). Its successor demands the receipt after every timing, and plays requests that want none too. It gives up the tags after the quorum's where the receipt needs their room. An internal review accepted that, and had it demand that no note is left out for any other reason. **For ten operators it is weaker:** it demands only the quorum's, whatever the room. That was added after the review, and should be worked out from the request's length. |
+| `however_tags_are_timed_the_last_is_told_within_four_notes_and_the_receipt_still_fits` | It tried only the shortest receipt, and none after a notice, and so missed [that notes pushed receipts out](waits-in-custody.md). Its successor demands the receipt after every timing, and plays requests that want none too. It gives up the tags after the quorum's where the receipt needs their room. An internal review accepted that, and had it demand that no note is left out for any other reason. For ten operators it then demanded only the quorum's, whatever the room. It now works the room out from the request's length, for every size: a tag may go untold only if its note would take the room of a receipt that still fits. A reviewer who did not write that checked it. |
 
 ## With the single sender
 

@@ -64,7 +64,9 @@ cc2582cd was played by its own fleet. Lost are living meters' readings that fell
 
 Without the handover's pieces, questions are 33% of the bytes on both cells. The one loss on 50 kbit/s was not traced.
 
-**Receipts starve on the cells.** When the runs gave up, 900 s after the last cutoff, 2,253 of 4,160 readings on 37.5 kbit/s had no final answer. On 50, 31 of 7,460 living meters' readings had none. Both records fail the lab's check.
+[The cells have been mended in part since](a-cells-quiet-time.md).
+
+**Receipts starved on the cells.** When the runs gave up, 900 s after the last cutoff, 2,253 of 4,160 readings on 37.5 kbit/s had no final answer. On 50, 31 of 7,460 living meters' readings had none. Both records fail the lab's check.
 
 **The cells were played for four or five intervals and not twelve,** so the handover was under way and not finished.
 

@@ -188,7 +188,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 
 - [burst-on-full-cell](bug-burst-on-full-cell.md): a burst on a full link loses readings if its gateway is cut off.
 - [flood-delays-node-without-pads](bug-flood-delays-node-without-pads.md): a stranger can put off the end of admission at a node that lacks pads.
-- [full-cell-needs-right-clock](bug-full-cell-needs-right-clock.md): on a full link behind a gateway, a slow clock can make a meter late.
+- [full-cell-loses-to-bunching](bug-full-cell-loses-to-bunching.md): a cell with room for little but parcels loses some of them in each interval.
 - [held-meter-gives-way](bug-held-meter-gives-way.md): on a full link, two liars can keep a meter from asking anyone else.
 - [long-pause-overflows-socket](bug-long-pause-overflows-socket.md): datagrams that outgrow a paused node's socket are lost.
 - [mesh-of-older-plan](bug-mesh-of-older-plan.md): a mesh that was planned by the figures of 3acd3b40 still loses readings.
@@ -229,6 +229,7 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [forged-time-keeps-off-http](bug-forged-time-keeps-off-http.md): a forged answer about the time kept a meter from HTTP.
 - [former-key-buys-tries](bug-former-key-buys-tries.md): a former row's key gave free tries at a short ticket.
 - [former-key-takes-waiting-place](bug-former-key-takes-waiting-place.md): in a stall, a former key's report kept out the report to the announced committee.
+- [full-cell-needs-right-clock](bug-full-cell-needs-right-clock.md): on a full link behind a gateway, a slow clock made a meter late.
 - [full-mesh-needs-late-cutoff](bug-full-mesh-needs-late-cutoff.md): a full mesh loses readings, or has late totals.
 - [gateway-clock-fails-tls](bug-gateway-clock-fails-tls.md): a gateway whose clock is outside the operators' certificates loses every reading.
 - [gateway-clock](bug-gateway-clock.md): a gateway whose clock is ahead has on-time readings told `late`.
@@ -263,13 +264,16 @@ Before you change a subject's code, read its fixed bugs: a new design often brin
 - [pieces-crowd-out-uploads](bug-pieces-crowd-out-uploads.md): a stranger could fill a gateway's link with pieces of a handover.
 - [piped-tokens-are-lost](bug-piped-tokens-are-lost.md): a gateway lost the tokens that came through a pipe.
 - [plain-gateway-drops-parcel-file](bug-plain-gateway-drops-parcel-file.md): a gateway without a mesh's settings dropped the parcels that it had taken over.
+- [power-and-backhaul-return-together](bug-power-and-backhaul-return-together.md): meters that booted late in a window flooded their link with requests for the time.
 - [presumed-link-delays-receipts](bug-presumed-link-delays-receipts.md): a presumed link delays receipts.
 - [private-lists-give-no-rejection](bug-private-lists-give-no-rejection.md): with private lists, a change of any row took the late rejection from every meter.
 - [ready-verdict-is-called-busy](bug-ready-verdict-is-called-busy.md): an operator whose verdict was ready told a probe that it was busy.
 - [recanted-tags](bug-recanted-tags.md): two liars made a mesh's meters all send at once.
+- [receipts-starve-on-cells](bug-receipts-starve-on-cells.md): during a handover, half of a full cell's readings had no receipt.
 - [replaced-report-not-repeated](bug-replaced-report-not-repeated.md): where the cutoff is longer than an interval, a lost datagram could cost a reading.
 - [rest-outlasts-promise](bug-rest-outlasts-promise.md): on a lossy mesh the last receipts are late.
 - [second-route-never-starts](bug-second-route-never-starts.md): a silent gateway cost every reading where the cutoff is long.
+- [silent-meter-sleeps-past-its-time](bug-silent-meter-sleeps-past-its-time.md): a meter that skipped a reading asked for the time in the next window.
 - [slow-gateway-refuses-all](bug-slow-gateway-refuses-all.md): a gateway that started with a slow clock refused every reading.
 - [slow-lossy-mesh-in-split](bug-slow-lossy-mesh-in-split.md): a slow and lossy mesh can lose a reading in a partition.
 - [slow-rejection](bug-slow-rejection.md): two lying relays kept a meter from its answer for over a minute.

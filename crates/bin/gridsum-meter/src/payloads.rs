@@ -209,7 +209,9 @@ fn verify(file: &Path, committee: &Committee, subject: Subject) -> anyhow::Resul
         Response::Note(_) | Response::Holders(_) | Response::Custody(_) => {
             anyhow::bail!("no verdict: it is a note; a relay poll brings the receipt")
         }
-        Response::Times(_) | Response::FreshTimes(_) => anyhow::bail!("no verdict: it tells the time"),
+        Response::Times(_) | Response::FreshTimes(_) | Response::JoinedTimes(_) => {
+            anyhow::bail!("no verdict: it tells the time")
+        }
         Response::Piece { .. } => anyhow::bail!("no verdict: it is a piece of a handover"),
     }
     found.placements.retain(|placement| placement.verify(committee, subject).is_ok());

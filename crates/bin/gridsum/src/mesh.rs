@@ -98,6 +98,18 @@ impl Mesh {
         Ok(())
     }
 
+    /// Fails if the time and handovers would have to share the link with readings.
+    pub fn check_quiet_time(self, schedule: &Schedule) -> anyhow::Result<()> {
+        ensure!(
+            !SharedLink { kbit_s: self.kbit_s, meters: self.meters }.lacks_quiet_time(schedule),
+            "a cutoff of {} s leaves this mesh no quiet time before the next close, so a rotation would cost it readings; \
+             end the cutoff over 10 s and an eighth of an interval before that close, or {}",
+            schedule.cutoff_ms / 1000,
+            self.remedy()
+        );
+        Ok(())
+    }
+
     /// Fails if the link could not carry a handover to every meter before it holds.
     pub fn check_notice(self, schedule: &Schedule, notice: u64) -> anyhow::Result<()> {
         let link = SharedLink { kbit_s: self.kbit_s, meters: self.meters };

@@ -14,7 +14,7 @@ use crate::receipt::{Placement, Receipt, ShortReceipt, SignedVerdict};
 use crate::report::Report;
 use crate::roster::Class;
 use crate::shared::{Bytes, part_of};
-use crate::signed_time::{Challenge, FreshTimes, SignedTime};
+use crate::signed_time::{Challenge, FreshTimes, JoinedTimes, SignedTime};
 use crate::ticket::{ShortTicket, ShortTickets, Ticket, TicketKey};
 use crate::wire::{self, DecodeError};
 use crate::{Hash, Interval, MeterId, Operator, ReportId, Threshold, billing};
@@ -76,6 +76,8 @@ pub enum Request {
     Time {
         /// Whether it is as long as a request for a whole piece of a handover, which a flooded server prefers.
         is_whole: bool,
+        /// Whether the padding begins with 1, which asks a gateway for [`JoinedTimes`].
+        joins: bool,
     },
     /// To either: `epoch || nonce || padding`. It asks what the time is now.
     FreshTime {
@@ -190,6 +192,12 @@ impl Request {
         padded(wire::encode_datagram(&8u8), length)
     }
 
+    /// The same, asking for them joined. Unless it `is_short`, it has room for whole ones, which an older gateway sends.
+    pub fn joined_time(count: usize, is_short: bool) -> Vec<u8> {
+        let length = if is_short { 2 + JoinedTimes::bytes(count) } else { 6 + count * SignedTime::BYTES };
+        padded(vec![wire::DATAGRAM_VERSION, 8, 1], length)
+    }
+
     /// Writes a [`Self::FreshTime`], padded to the size of an answer whose times so many `nonces` share, or else in full.
     pub fn fresh_time(challenge: Challenge, count: usize, nonces: usize, is_whole: bool) -> Vec<u8> {
         let length = 2 + if is_whole { PIECE_BYTES_MAX } else { FreshTimes::bytes_max(nonces, count) };
@@ -240,7 +248,7 @@ impl Request {
                     custody: None,
                 }))
             }
-            8 => Ok(Self::Time { is_whole: rest.len() >= PIECE_BYTES_MAX }),
+            8 => Ok(Self::Time { is_whole: rest.len() >= PIECE_BYTES_MAX, joins: rest.first() == Some(&1) }),
             FRESH_TIME => {
                 Ok(Self::FreshTime { is_whole: rest.len() >= PIECE_BYTES_MAX, challenge: wire::take(rest)? })
             }
@@ -427,6 +435,8 @@ pub enum Response {
     Custody(CustodyNote),
     /// From either, for a [`Request::FreshTime`].
     FreshTimes(FreshTimes),
+    /// From a gateway that was asked for them, in place of [`Self::Times`].
+    JoinedTimes(JoinedTimes),
 }
 
 impl From<Receipt> for Response {

@@ -8,6 +8,7 @@
 
 use crate::committee::Committee;
 use crate::keys::{PublicKey, Signature, SigningKey};
+use crate::receipt::joined::{self, Signed};
 use crate::{Hash, Operator, UnixMs, wire};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -52,6 +53,61 @@ impl SignedTime {
         let all = || hash("gridsum/2 verified time", &[&signed.0, &wire::encode(self)]);
         let holds = |by| committee.verify_once(all, || committee.signed_by(by, &signed, &self.signature));
         committee.operator_of(&self.key).filter(|&it| holds(it))
+    }
+}
+
+/// Plain times whose signatures are joined as a short receipt's are, which halves their length.
+///
+/// It holds `operator || time_ms || R` for each, and then the sum. As a list of structures it would cost a meter 500 bytes of flash.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct JoinedTimes(#[borsh(deserialize_with = "wire::read_list")] pub Vec<u8>);
+
+impl JoinedTimes {
+    const TIME_BYTES: usize = 41;
+
+    /// Joins times that this committee's members have signed.
+    pub fn new(committee: &Committee, whole: &[SignedTime]) -> Option<Self> {
+        let (mut joined, half) =
+            (Self(Vec::new()), |it: &SignedTime, index: usize| it.signature.0.as_chunks().0[index]);
+        for it in whole {
+            joined.0.extend(wire::encode(&(committee.operator_of(&it.key)?, it.time_ms, half(it, 0))));
+        }
+        joined.0.extend(joined::sum(&joined.signed(committee)?, whole.iter().map(|it| half(it, 1))));
+        Some(joined)
+    }
+
+    /// The length of its encoding with so many times.
+    pub fn bytes(count: usize) -> usize {
+        4 + count * Self::TIME_BYTES + 32
+    }
+
+    /// One signer and its time, which are yet to be verified.
+    pub fn get(&self, index: usize) -> Option<(Operator, UnixMs)> {
+        self.part(index).map(|(operator, time_ms, _)| (operator, time_ms))
+    }
+
+    /// Whether each of them, and there are `f + 1` at most, was signed by the member with its number.
+    pub fn verify(&self, committee: &Committee) -> bool {
+        let Some(signed) = self.signed(committee) else { return false };
+        let sum = self.0.get(signed.len() * Self::TIME_BYTES..).and_then(|it| it.try_into().ok());
+        sum.is_some_and(|sum| joined::verify(committee, &signed, sum))
+    }
+
+    #[inline(never)]
+    fn part(&self, index: usize) -> Option<(Operator, UnixMs, &[u8; 32])> {
+        let [operator, rest @ ..] =
+            self.0.get(index.checked_mul(Self::TIME_BYTES)?..)?.first_chunk::<{ Self::TIME_BYTES }>()?;
+        Some((Operator(*operator), UnixMs::from_le_bytes(*rest.first_chunk()?), rest.last_chunk()?))
+    }
+
+    fn signed(&self, committee: &Committee) -> Option<Vec<Signed>> {
+        let mut signed = Vec::new();
+        while signed.len() < committee.threshold().witnesses()
+            && let Some((operator, time_ms, r)) = self.part(signed.len())
+        {
+            signed.push([*r, committee.member(operator)?.key.0, digest(committee, time_ms, None).0]);
+        }
+        Some(signed)
     }
 }
 

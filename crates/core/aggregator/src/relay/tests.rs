@@ -8,6 +8,7 @@ use gridsum_protocol::answer::{Answer, Group, Verdict};
 use gridsum_protocol::custody::{CustodyTag, PADDED_BYTES};
 use gridsum_protocol::datagram::{Request, Response, Subject};
 use gridsum_protocol::note::{NOTES_MAX, SavedTag};
+use gridsum_protocol::receipt::ShortReceipt;
 use gridsum_protocol::rehearsal::Rehearsal;
 use gridsum_protocol::roster::Class;
 use gridsum_protocol::ticket::TicketKey;
@@ -180,13 +181,14 @@ impl Town {
         (checks, receipts.inspect(|it| assert_eq!(it.verify(&self.committee), Ok(Verdict::Saved))).count())
     }
 
+    fn custody_request(&self, wants_note: bool) -> Vec<u8> {
+        let envelope = Request::envelope_for(wants_note, &self.parcel, &self.keys, Operator(1), 1);
+        coap::observe_custody(1, b"12345678", envelope, [0; 4], PADDED_BYTES)
+    }
+
     /// The same as [`Self::relay_with_group`], where each member has sent an envelope that asks for custody.
     fn relay_for_custody(&self, wants_note: bool) -> Relay<u64> {
-        let envelope = Request::envelope_for(wants_note, &self.parcel, &self.keys, Operator(1), 1);
-        let caller =
-            coap::read_request(&coap::observe_custody(1, b"12345678", envelope, [0; 4], PADDED_BYTES))
-                .unwrap()
-                .0;
+        let caller = coap::read_request(&self.custody_request(wants_note)).unwrap().0;
         let request = |meter| {
             let plain = request(meter, 0);
             RelayRequest {
@@ -354,16 +356,18 @@ fn however_tags_are_timed_the_last_is_told_within_four_notes_unless_the_receipt_
     for (town, wants_note) in
         [4, 7, 10].into_iter().flat_map(|it| [false, true].map(|note| (Town::new(it), note)))
     {
-        let (size, quorum) = (town.keys.len() as u8, town.committee.threshold().quorum());
+        let (threshold, request_bytes) = (town.committee.threshold(), town.custody_request(wants_note).len());
+        let (size, quorum) = (town.keys.len() as u8, threshold.quorum());
+        let longest = 17 + ShortReceipt::bytes_max(threshold, relay_group_reports(threshold).min(16));
         for pauses in 0..1u32 << size {
             let (relay, mut now_ms, mut sent) = (&mut town.relay_for_custody(wants_note), 200, Vec::new());
             let is_told = |sent: &[usize], tags: u8| {
-                let (told, bytes) =
-                    (sent.iter().sum::<usize>(), sent.iter().map(|it| 19 + 7 * it.max(&1)).sum::<usize>());
-                // Seven operators' longest receipt has 361 bytes, and a note of two tags 33.
-                let lacks_room =
-                    !wants_note && (size == 10 || (size == 7 && bytes + 33 + 361 > PADDED_BYTES));
-                told >= if lacks_room { quorum } else { tags.into() }
+                let (told, note_bytes) = (sent.iter().sum::<usize>(), |tags: usize| 19 + 7 * tags);
+                let left = request_bytes - sent.iter().map(|&it| note_bytes(it)).sum::<usize>();
+                let untold = usize::from(tags).saturating_sub(told);
+                // The shortest receipt lists no members. If not even that fits, there is no room to keep.
+                let keeps_room = (longest - 4 * quorum..longest + note_bytes(untold)).contains(&left);
+                untold == 0 || (!wants_note && told >= quorum && keeps_room)
             };
             for operator in 1..=size {
                 now_ms += if pauses >> (operator - 1) & 1 == 1 { 1_000 } else { 0 };

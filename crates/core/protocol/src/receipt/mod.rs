@@ -1,5 +1,6 @@
 //! A receipt: proof, for anyone with the committee file, of what became of one report.
 
+pub(crate) mod joined;
 mod multiscalar;
 mod short;
 

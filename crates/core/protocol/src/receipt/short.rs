@@ -1,20 +1,14 @@
-//! The short receipt: a quorum's acks of one group, with their Ed25519 signatures half-aggregated.
-//!
-//! Each signature `(R, S)` keeps its `R`, and the `S` are added up under weights that depend on every `R`, key and message
-//! (Chalkias and others, CT-RSA 2021). Joining takes no secret, so a relay or a gateway does it.
+//! The short receipt: a quorum's acks of one group, with their signatures [joined].
 
-use super::{ReceiptError, SignedVerdict, multiscalar, place};
+use super::joined::{self, Signed};
+use super::{ReceiptError, SignedVerdict, place};
 use crate::answer::{Group, Verdict};
 use crate::committee::Committee;
 use crate::datagram::Subject;
 use crate::{Hash, Operator, OperatorSet, Threshold};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::{EdwardsPoint, Scalar};
-use ed25519_dalek::{Digest, Sha512};
-use gridsum_crypto::{canonical_scalar, hash, merkle, product, reduced_scalar};
+use gridsum_crypto::merkle;
 
 /// In the encoded set of signers, this bit says that each one's `members` follow. No operator has its number.
 const HAS_MEMBERS: u16 = 1 << 15;
@@ -65,13 +59,12 @@ impl JoinedAcks {
         let ack_of = |by| verdicts.iter().find(|it| it.operator == by && it.verdict == Verdict::Saved);
         let split = |&SignedVerdict { operator, members, signature, .. }: &SignedVerdict| {
             let halves = signature.0.as_chunks().0;
-            (Ack { operator, members, r: halves[0] }, Scalar::from_bytes_mod_order(halves[1]))
+            (Ack { operator, members, r: halves[0] }, halves[1])
         };
         let (acks, halves): (Vec<_>, Vec<_>) =
             threshold.operators().filter_map(ack_of).take(threshold.quorum()).map(split).unzip();
-        let signed = signed(committee, group, &acks).ok()?;
-        let sum: Scalar = weights(&signed).zip(halves).map(|(weight, half)| weight * half).sum();
-        Some(Self { count: group.count, acks, sum: sum.to_bytes() })
+        let sum = joined::sum(&signed(committee, group, &acks).ok()?, halves);
+        Some(Self { count: group.count, acks, sum })
     }
 
     /// The receipt of one member of the group with this tree.
@@ -94,19 +87,19 @@ impl ShortReceipt {
             return Err(ReceiptError::Signature(ack.operator));
         }
         let signed = signed(committee, &group, &self.acks)?;
-        let check = || self.remainder(&signed).is_some_and(|remainder| remainder.is_small_order());
-        committee.verify_once(|| self.digest(&signed), check).then_some(()).ok_or(ReceiptError::Joined)
+        joined::verify(committee, &signed, &self.sum).then_some(()).ok_or(ReceiptError::Joined)
     }
 
     /// Verifies the signatures of many in one weighted sum, for a committee that [remembers](Committee::remember_receipts)
     /// them. If any is bad, it remembers none and returns `false`. Each receipt must still go to [`Self::verify`].
     #[cfg(feature = "std")]
     pub fn verify_ahead(committee: &Committee, receipts: impl Iterator<Item = (Self, Subject)>) -> bool {
-        use gridsum_crypto::{Engine, Factor};
+        use ed25519_dalek::{Digest, Sha512};
+        use gridsum_crypto::{Engine, Factor, hash};
         let unknown = receipts.filter_map(|(it, subject)| {
             let signed =
                 signed(committee, &place(subject, it.position, it.count, &it.path).ok()?, &it.acks).ok()?;
-            let (digest, sum) = (it.digest(&signed), Factor::decode(&it.sum)?);
+            let (digest, sum) = (joined::digest(&signed, &it.sum), Factor::decode(&it.sum)?);
             (!committee.verify_once(|| digest, || false)).then_some((digest, (sum, signed)))
         });
         let unknown = alloc::collections::BTreeMap::from_iter(unknown);
@@ -116,7 +109,7 @@ impl ShortReceipt {
         for (digest, (sum, signed)) in &unknown {
             let scale = Factor::reduce(&hash("gridsum/2 receipt weight", &[&salt.0, &digest.0]).0);
             add(curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED.0, -scale * *sum);
-            for (it @ &[r, key, _], weight) in signed.iter().zip(weights(signed)) {
+            for (it @ &[r, key, _], weight) in signed.iter().zip(joined::weights(signed)) {
                 let weight = scale * Factor::reduce(weight.as_bytes());
                 add(r, weight);
                 add(key, weight * Factor::reduce::<64>(&Sha512::digest(it.as_flattened()).into()));
@@ -126,27 +119,7 @@ impl ShortReceipt {
         let holds = unknown.is_empty() || Engine::fastest().edwards_cancel(&points, &factors);
         unknown.into_keys().all(|digest| committee.verify_once(|| digest, || holds))
     }
-
-    /// Covers all that the check of its signatures reads.
-    fn digest(&self, signed: &[Signed]) -> Hash {
-        hash("gridsum/2 verified acks", &[&self.sum, signed.as_flattened().as_flattened()])
-    }
-
-    /// The sum of `weight (R + k A)` over the signers, less `sum` times the base point.
-    fn remainder(&self, signed: &[Signed]) -> Option<EdwardsPoint> {
-        let mut terms = multiscalar::Sum::with_capacity(1 + 2 * signed.len());
-        terms.add(&canonical_scalar(&self.sum)?, &-ED25519_BASEPOINT_POINT);
-        for (it @ [r, key, _], weight) in signed.iter().zip(weights(signed)) {
-            let k = Scalar::from_bytes_mod_order_wide(&Sha512::digest(it.as_flattened()).into());
-            terms.add(&weight, &decompress(r)?);
-            terms.add(&product(&weight, &k), &decompress(key)?);
-        }
-        Some(terms.finish())
-    }
 }
-
-/// A signature's `R`, its key and its message, in the order in which Ed25519 hashes them.
-type Signed = [[u8; 32]; 3];
 
 /// What each ack signs, if they are those of exactly a quorum of the committee, in rising order.
 fn signed(committee: &Committee, group: &Group, acks: &[Ack]) -> Result<Vec<Signed>, ReceiptError> {
@@ -159,20 +132,6 @@ fn signed(committee: &Committee, group: &Group, acks: &[Ack]) -> Result<Vec<Sign
         signed.push([r, key.0, group.digest(&committee.fingerprint(), Verdict::Saved, members).0]);
     }
     Ok(signed)
-}
-
-/// 128 bits for each signature.
-fn weights(signed: &[Signed]) -> impl Iterator<Item = Scalar> {
-    let all = hash("gridsum/2 acks", &[signed.as_flattened().as_flattened()]);
-    (0..signed.len() as u8).map(move |index| {
-        let mut bytes = hash("gridsum/2 ack weight", &[&all.0, &[index]]).0;
-        bytes[16..].fill(0);
-        reduced_scalar(&bytes)
-    })
-}
-
-fn decompress(bytes: &[u8; 32]) -> Option<EdwardsPoint> {
-    CompressedEdwardsY(*bytes).decompress_rfc8032().filter(|point| !point.is_small_order())
 }
 
 impl BorshSerialize for ShortReceipt {

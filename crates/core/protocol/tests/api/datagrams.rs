@@ -10,7 +10,7 @@ use gridsum_protocol::datagram::{
 use gridsum_protocol::note::Note;
 use gridsum_protocol::parcel::{PARCEL_BYTES_MAX, Parcel};
 use gridsum_protocol::report::Report;
-use gridsum_protocol::signed_time::{Challenge, Nonces, SignedTime};
+use gridsum_protocol::signed_time::{Challenge, JoinedTimes, Nonces, SignedTime};
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, MeterId, Operator, coap, wire};
 use hex::encode as hex;
@@ -277,6 +277,16 @@ fn tickets_and_datagrams_match_their_vectors() {
         (Some(Operator(1)), SignedTime::BYTES)
     );
     assert_eq!(SignedTime { time_ms: time_ms + 1, ..time }.verify(&world.committee), None);
+    let times = [2, 5, 7]
+        .map(|it| SignedTime::sign(&world.committee, world.key(Operator(it)), time_ms + u64::from(it)));
+    let joined = JoinedTimes::new(&world.committee, &times).unwrap();
+    assert!(joined.verify(&world.committee));
+    assert_eq!((joined.get(2), joined.get(3)), (Some((Operator(7), time_ms + 7)), None));
+    for index in 0..joined.0.len() {
+        let (mut spoilt, cut) = (joined.clone(), JoinedTimes(joined.0[..index].into()));
+        spoilt.0[index] ^= 1;
+        assert!(!spoilt.verify(&world.committee) && !cut.verify(&world.committee), "{index}");
+    }
     let mut note = Note::new(world.threshold());
     for operator in world.threshold().operators().take(5) {
         note.set(operator, world.ticket_key(operator, 1).saved_tag(&parcel.id()));
@@ -341,6 +351,7 @@ fn tickets_and_datagrams_match_their_vectors() {
         ),
         ("time", 900, Request::time(1, false), Response::Times(vec![time])),
         ("fresh time", 900, Request::fresh_time(challenge, 1, 2, false), Response::FreshTimes(fresh)),
+        ("joined times", 900, Request::joined_time(3, true), Response::JoinedTimes(joined)),
     ];
     let exchanges = exchanges.map(|(kind, counter, payload, response)| {
         let request = match response {

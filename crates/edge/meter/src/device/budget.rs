@@ -22,6 +22,11 @@ const EXCHANGE_BYTES_MAX: u32 = 2_200;
 const START_BYTES: u32 = 700;
 /// What a meter may owe there and still go on, so that two dead operators cost it no rest.
 const OVERDRAFT_BYTES: u32 = 2_000;
+/// Behind a gateway, old receipts may take the budget divided by this whatever is owed. A piece of a handover can take
+/// many intervals to pay for.
+const RECEIPTS_PARTS: u64 = 2;
+/// The most that is paid ahead for a handover. It is more than a piece, since the time takes part of the same budget.
+const ADVANCE_BYTES_MAX: u32 = 3_300;
 const PROMPT_MS: u64 = 1_000;
 /// A request stays open while the link could carry so many bytes for each meter, within these bounds.
 const OPEN_BYTES: u32 = 100;
@@ -32,6 +37,10 @@ const OPEN_MS_MAX: u64 = 16_000;
 pub(super) struct Budget {
     /// When all that has been sent is paid for, on a clock that runs only in the quiet time.
     paid: u64,
+    /// The same for old receipts alone, from their own part of the budget.
+    receipts_paid: u64,
+    /// What has been paid ahead for the next requests.
+    advance: u64,
     /// When the request that is open was sent, what a prompt answer refunds, and how its token begins.
     open: Option<(UnixMs, u64, Option<Token>)>,
     seed: u32,
@@ -41,6 +50,8 @@ pub(super) struct Budget {
 pub(super) struct Share {
     link: SharedLink,
     is_known: bool,
+    /// Whether it is known, and a gateway pushes receipts into the room that the meters leave.
+    pub is_paced: bool,
     tenths: u64,
     /// Each interval's quiet time begins so long before a multiple of the interval's length.
     lead_ms: u64,
@@ -76,6 +87,7 @@ impl Share {
         Self {
             link: link.unwrap_or(SharedLink::fullest(schedule)),
             is_known: link.is_some(),
+            is_paced: link.is_some() && !gateways.is_empty(),
             lead_ms: interval_ms
                 - schedule.cutoff(0).saturating_add(QUIET_MARGIN_MS + polls_ms) % interval_ms,
             close_lead_ms: interval_ms - schedule.first_close_ms % interval_ms,
@@ -106,11 +118,16 @@ impl Budget {
 
     /// Forgets what is owed, after the clock has gone back.
     pub fn restart(&mut self) {
-        (self.paid, self.open) = (0, None);
+        *self = Self::new(self.seed);
     }
 
     pub fn opens(&self, now: UnixMs, share: &Share) -> Opens {
         Opens { paid: self.opens_at(now, share, self.paid), on_credit: self.opens_at(now, share, 0) }
+    }
+
+    /// When a request for an old receipt may leave.
+    pub fn opens_for_receipt(&self, now: UnixMs, share: &Share) -> UnixMs {
+        self.opens_at(now, share, if share.is_paced { self.paid.min(self.receipts_paid) } else { self.paid })
     }
 
     #[inline(never)]
@@ -130,16 +147,28 @@ impl Budget {
     }
 
     /// Pays for a request. The price varies by a half either way, so that meters drift apart.
-    pub fn pay(&mut self, now: UnixMs, share: &Share, request: &[u8]) {
+    pub fn pay(&mut self, now: UnixMs, share: &Share, request: &[u8], is_for_receipt: bool) {
         let (cost, passed) = (share.cost(2 * (HEADER_BYTES + request.len() as u32)), share.passed(now));
+        let price = cost / 2 + jitter(cost, self.seed ^ now as u32);
         self.paid = self.paid.clamp(passed, passed + share.cost(2 * EXCHANGE_BYTES_MAX))
-            + cost / 2
-            + jitter(cost, self.seed ^ now as u32);
+            + price.saturating_sub(self.advance);
+        self.advance = self.advance.saturating_sub(price);
+        if is_for_receipt {
+            self.receipts_paid = self.paid.min(self.receipts_paid).max(passed) + RECEIPTS_PARTS * price;
+        }
         // A short queue answers promptly while it drops, which must not cost first copies.
         let is_refunded =
             !share.is_known && now.saturating_add(share.close_lead_ms) % share.interval_ms > share.window_ms;
         // A prompt answer makes up for half of a lost one too.
         self.open = Some((now, if is_refunded { cost + cost / 2 } else { 0 }, token(request)));
+    }
+
+    /// Pays a random part of a handover ahead. Meters that hear of a handover together would otherwise all borrow for it.
+    pub fn pay_ahead(&mut self, now: UnixMs, share: &Share) {
+        if share.is_paced && self.advance == 0 {
+            self.advance = jitter(share.cost(ADVANCE_BYTES_MAX), !self.seed);
+            self.paid = self.paid.max(share.passed(now)) + self.advance;
+        }
     }
 
     /// Takes any datagram, in case it answers the open request.

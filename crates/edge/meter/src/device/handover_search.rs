@@ -315,7 +315,8 @@ impl HandoverSearch {
     }
 
     /// Whether all that has been asked has been denied, or may yet be.
-    fn is_calm(&self) -> bool {
+    #[inline(never)]
+    pub fn is_calm(&self) -> bool {
         self.round == 0 && self.offers.is_empty() && self.heard.iter().all(|it| it.total == 0)
     }
 

@@ -115,16 +115,19 @@ impl Address {
         let mut schemes = [("https://", 443), ("http://", 80), ("coap://", 5683)].into_iter();
         let (rest, usual_port) =
             schemes.find_map(|(scheme, port)| Some((url.strip_prefix(scheme)?, port)))?;
-        Self::from_authority(rest.split('/').next()?, usual_port)
+        // Searching for a character takes more flash than for a byte.
+        let end = rest.bytes().position(|it| it == b'/').unwrap_or(rest.len());
+        Self::from_authority(rest.get(..end)?, usual_port)
     }
 
     /// Reads `host` or `host:port`. An IPv6 address stands in brackets.
     pub fn from_authority(authority: &str, usual_port: u16) -> Option<Self> {
-        let (host, port) = match authority.rsplit_once(':').filter(|_| !authority.ends_with(']')) {
-            Some((host, port)) => (host, port.parse().ok()?),
-            None => (authority, usual_port),
-        };
-        let host = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')).unwrap_or(host);
+        let (host, port) =
+            match authority.bytes().rposition(|it| it == b':').filter(|_| !authority.ends_with("]")) {
+                Some(colon) => (authority.get(..colon)?, authority.get(colon + 1..)?.parse().ok()?),
+                None => (authority, usual_port),
+            };
+        let host = host.strip_prefix("[").and_then(|host| host.strip_suffix("]")).unwrap_or(host);
         (!host.is_empty()).then(|| Self { host: host.into(), port })
     }
 

@@ -39,9 +39,7 @@ impl<S: Storage> Device<S> {
     pub fn poll_timeout(&self) -> UnixMs {
         let (opens, mut next) = (self.opens(), Earliest(UnixMs::MAX));
         if let Some(it) = &self.transmission {
-            next.note(
-                it.poll_timeout(&self.network, if self.is_old(it.interval()) { opens.paid } else { 0 }),
-            );
+            next.note(it.poll_timeout(&self.network, self.receipt_opens(it.interval())));
         }
         for it in self.replaced.iter().chain(&self.standby.transmissions) {
             next.note(it.poll_timeout(&self.network, 0));
@@ -60,6 +58,11 @@ impl<S: Storage> Device<S> {
         next.note_any(self.undated.map(|(_, since)| since.saturating_add(self.network.patience_ms)));
         let time_opens = self.time_opens(opens);
         next.note_any(self.time_poller.poll_timeout(time_opens).or_else(|| self.time_wanted_from()));
+        // An interval with no reading brings no other call, and the next would have to ask in the window.
+        let schedule = self.meter.schedule();
+        next.note_any(
+            self.network.is_tight(schedule).then(|| schedule.close(self.meter.time_to_ask(self.now).0)),
+        );
         let successors_time = self.standby.time_poller.poll_timeout(time_opens);
         next.note_any(successors_time.or_else(|| self.meter.successors_time_wanted_from(self.now)));
         next.note_any(self.meter.sample_deadline);
@@ -121,10 +124,13 @@ impl<S: Storage> Device<S> {
         {
             return Ok(Some(self.pay_unless(is_hasty, request)));
         }
-        let is_old = self.transmission.as_ref().is_some_and(|it| self.is_old(it.interval()));
-        let transmission = self.transmission.as_mut().filter(|_| is_open || !is_old);
+        let opens = self.transmission.as_ref().map_or(0, |it| self.receipt_opens(it.interval()));
+        let transmission = self.transmission.as_mut().filter(|_| opens <= now);
         let request = transmission.and_then(|it| it.poll_transmit(now, &self.network, &mut self.tokens));
-        Ok(request.map(|it| self.pay_unless(!is_old, it)))
+        if let Some(it) = request.as_ref().filter(|_| opens > 0) {
+            self.budget.pay(now, &self.share(), &it.datagram, true);
+        }
+        Ok(request)
     }
 
     /// When to begin to ask for the time, if the next reading would otherwise have to wait for it.
@@ -136,7 +142,13 @@ impl<S: Storage> Device<S> {
     /// When the budget lets this reading's first request leave. One that lacks the time needs that first.
     #[inline(never)]
     pub(super) fn opens_for(&self, interval: Interval) -> UnixMs {
-        if self.is_old(interval) && !self.meter.lacks_time(interval) { self.opens().paid } else { 0 }
+        if self.meter.lacks_time(interval) { 0 } else { self.receipt_opens(interval) }
+    }
+
+    /// When it lets any request about this reading leave.
+    #[inline(never)]
+    fn receipt_opens(&self, interval: Interval) -> UnixMs {
+        if self.is_old(interval) { self.budget.opens_for_receipt(self.now, &self.share()) } else { 0 }
     }
 
     /// Makes the report that is due, and returns whether there was one.
@@ -150,11 +162,16 @@ impl<S: Storage> Device<S> {
             self.policy = SendPolicy::Nothing;
         }
         let is_in_time = is_in_time(&self.meter, now, interval);
+        // A search that has used up its credit begins anew, or a later reading would ask in the window.
+        if is_in_time && self.time_poller.deadline.is_none() && self.share().is_paced {
+            self.time_poller.rest();
+        }
         let posted = self.meter.report(interval).inspect_err(|error| match error {
             Error::Storage if is_in_time => self.storage_retry = now + STORAGE_RETRY_MS,
             _ => self.meter.defer(now, interval),
         })?;
-        let transmission = Transmission::new(self.meter.committee_at(interval).clone(), posted, now);
+        let mut transmission = Transmission::new(self.meter.committee_at(interval).clone(), posted, now);
+        transmission.clock_behind_ms = self.time_poller.clock_behind_ms;
         match is_repeat {
             true => self.keep_replaced(transmission),
             false => self.transmission = Some(transmission),
@@ -222,12 +239,13 @@ impl<S: Storage> Device<S> {
     #[inline(never)]
     fn pay_unless(&mut self, is_exempt: bool, request: Transmit) -> Transmit {
         if !is_exempt {
-            self.budget.pay(self.now, &self.share(), &request.datagram);
+            self.budget.pay(self.now, &self.share(), &request.datagram, false);
         }
         request
     }
 
-    fn share(&self) -> Share {
+    #[inline(never)]
+    pub(super) fn share(&self) -> Share {
         let (schedule, poller) = (self.meter.schedule(), &self.handover_poller);
         let is_pressed =
             poller.search.is_some() && poller.began + PRESSED_INTERVALS * schedule.interval_ms < self.now;

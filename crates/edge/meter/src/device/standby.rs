@@ -27,9 +27,10 @@ pub(super) struct Standby {
 }
 
 impl Default for Standby {
+    #[inline(never)]
     fn default() -> Self {
         let (first_reports, transmissions) = Default::default();
-        Self { first_reports, transmissions, time_poller: TimePoller::of_successor(), storage_retry: 0 }
+        Self { first_reports, transmissions, time_poller: TimePoller::new(true), storage_retry: 0 }
     }
 }
 

@@ -29,6 +29,10 @@ const SHORT_ROUNDS: u8 = 2;
 /// operator, unless it is flooded. Every other request to a gateway fits a small modem.
 const OPERATOR_ROOM: [usize; 2] = [FreshTimes::OPERATOR_NONCES_MAX, 1];
 const GATEWAY_ROOM: [usize; 2] = [64, FreshTimes::GATEWAY_NONCES_MAX];
+/// How old a gateway's times usually are when they come. That is added to what they show a clock to be behind.
+const AGE_MS: u16 = 1_500;
+/// A search may borrow for so many requests, or one to each source. If all are lost, the next reading asks in the window.
+const TRIES_ON_CREDIT: usize = 4;
 /// On a link that is spared, a further source is asked once every meter could have had a request and its answer carried.
 const EXCHANGE_BYTES: u32 = 300;
 
@@ -48,14 +52,18 @@ pub(super) struct TimePoller {
     next_round: UnixMs,
     /// The cutoff that it was last hurrying for.
     pub deadline: Option<UnixMs>,
-    /// Whether a search has needed a second round while no reading was in a hurry. Only success ends that.
+    /// Whether a search has needed a second round, unless a reading was in a hurry on a link that is known. Only success ends that.
     pub is_protracted: bool,
+    /// How far the clock was behind when `f + 1` operators were last heard.
+    pub clock_behind_ms: u16,
     /// Whether `f + 1` operators have been heard in this search.
     has_witnesses: bool,
     /// Whether the last request was padded, and whether an answer has followed such a one, as under a flood.
     padding: (bool, bool),
     /// Whether an operator has sent only its own time, so that room for more would be wasted.
     comes_singly: bool,
+    /// Whether the last times were not joined, as an older gateway's are not. A request must then have room for such.
+    come_whole: bool,
     /// Whether the source that was asked last is to be asked again.
     is_repeating: bool,
     /// How many more requests of this search may borrow from the budget.
@@ -79,8 +87,9 @@ struct Nonce {
 }
 
 impl TimePoller {
-    pub fn of_successor() -> Self {
-        Self { of_successor: true, ..Self::default() }
+    #[inline(never)]
+    pub fn new(of_successor: bool) -> Self {
+        Self { of_successor, ..Self::default() }
     }
 
     pub fn is_busy(&self) -> bool {
@@ -88,6 +97,7 @@ impl TimePoller {
     }
 
     /// Ends the search, since nothing more is needed.
+    #[inline(never)]
     pub fn rest(&mut self) {
         (self.rounds, self.deadline, self.doubt) = Default::default();
     }
@@ -140,7 +150,7 @@ impl TimePoller {
             (self.has_witnesses, self.padding, self.comes_singly) = Default::default();
             (self.token, self.heard) = (Some(tokens.draw()), (epoch, vec![None; threshold.size()]));
             self.first_operator = self.token?[0];
-            (self.nonce, self.credit) = (None, network.sources(committee).all.max(2));
+            (self.nonce, self.credit) = (None, network.sources(committee).all.max(TRIES_ON_CREDIT));
         }
         if (core::mem::replace(&mut self.deadline, deadline) != deadline && deadline.is_some()) || is_new {
             (self.rounds, self.sources_left, self.next_round) = (0, 0, now);
@@ -156,7 +166,7 @@ impl TimePoller {
             self.end_round_after(now, longest_ms, tokens);
             self.next_source = if self.is_protracted { self.next_source.min(now + longest_ms) } else { 0 };
         }
-        self.is_protracted |= self.rounds > 1 && deadline.is_none();
+        self.is_protracted |= self.rounds > 1 && (deadline.is_none() || network.link.is_none());
         // A gateway may be the only route that works, and must not wait for the turns of all the operators.
         let is_patient =
             self.is_protracted && (network.link.is_some() || network.gateways.is_empty() || !network.direct);
@@ -239,6 +249,14 @@ impl TimePoller {
                     None if self.lacks_uptime && !is_office && self.rounds <= SHORT_ROUNDS => {
                         Request::handover(Wanted { epoch: epoch.saturating_add(1), offset: 0, bytes: 0 })
                     }
+                    None if index < network.gateways.len()
+                        && self.rounds <= SHORT_ROUNDS
+                        && !is_padded
+                        && !self.of_successor
+                        && network.is_tight(committee.schedule()) =>
+                    {
+                        Request::joined_time(count, self.rounds == 1 && !self.come_whole)
+                    }
                     None => Request::time(count, is_padded || (self.of_successor && index < relay_count)),
                 };
                 let message_id = u32::from_le_bytes(tokens.draw()) as u16;
@@ -318,13 +336,14 @@ impl TimePoller {
             // A new search begins at once, with the uptime that this answer has brought.
             self.rest();
         }
-        let (times, root) = match (coap::read_response(datagram), &self.nonce) {
-            (Some((_, Response::Times(times))), _) => (times, None),
+        let (times, root, joined) = match (coap::read_response(datagram), &self.nonce) {
+            (Some((_, Response::Times(times))), _) => (times, None, None),
             (Some((_, Response::FreshTimes(fresh))), Some(nonce))
                 if let Some(root) = fresh.root(&nonce.bytes) =>
             {
-                (fresh.times.iter().map(|it| it.expand(&committee)).collect(), Some(root))
+                (fresh.times.iter().map(|it| it.expand(&committee)).collect(), Some(root), None)
             }
+            (Some((_, Response::JoinedTimes(joined))), _) => (Vec::new(), None, Some(joined)),
             _ => return Reception::Doubted,
         };
         let (epoch, heard) = &mut self.heard;
@@ -333,9 +352,17 @@ impl TimePoller {
         let mut reception = if is_doubted { Reception::Doubted } else { Reception::Believed };
         let witnesses = committee.threshold().witnesses();
         self.comes_singly |= times.len() == 1;
+        self.come_whole = joined.is_none();
         let skipped = if self.of_successor { times.len().saturating_sub(witnesses) } else { 0 };
-        for signed in times[skipped..].iter().take(witnesses) {
-            let Some(signer) = signed.verify_with(&committee, root.as_ref()) else {
+        let is_verified = joined.as_ref().is_some_and(|it| it.verify(&committee));
+        for index in 0..witnesses {
+            let (signer, time_ms) =
+                match (times.get(skipped + index), joined.as_ref().and_then(|it| it.get(index))) {
+                    (Some(it), _) => (it.verify_with(&committee, root.as_ref()), it.time_ms),
+                    (_, Some((signer, time_ms))) => (is_verified.then_some(signer), time_ms),
+                    _ => break,
+                };
+            let Some(signer) = signer else {
                 (reception, self.doubt.0) = (Reception::Doubted, true);
                 break;
             };
@@ -345,9 +372,9 @@ impl TimePoller {
                 .as_mut()
                 .and_then(|it| it.times_ms.get_mut(signer.index()).filter(|_| root.is_some()))
             {
-                *lowest = signed.time_ms.min(*lowest);
+                *lowest = time_ms.min(*lowest);
             }
-            let floor = TimeFloor { time_ms: signed.time_ms, uptime_ms };
+            let floor = TimeFloor { time_ms, uptime_ms };
             if floor.is_above(*known) {
                 *known = Some(floor);
                 self.next_source = if self.is_repeating { self.next_source } else { 0 };
@@ -361,6 +388,8 @@ impl TimePoller {
         if let Some(time_ms) = vouched(&|index| Some(heard.get(index)?.as_ref()?.at(uptime_ms)), witnesses) {
             let floor = TimeFloor { time_ms, uptime_ms };
             (self.is_protracted, self.has_witnesses) = (false, true);
+            let behind_ms = time_ms.saturating_sub(now).min(u16::MAX.into()) as u16;
+            self.clock_behind_ms = behind_ms.saturating_add(behind_ms.min(AGE_MS));
             if self.of_successor {
                 meter.successor.floor =
                     Some(floor).filter(|it| it.is_above(meter.successor.floor)).or(meter.successor.floor);

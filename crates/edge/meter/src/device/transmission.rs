@@ -28,6 +28,8 @@ pub(super) struct Transmission {
     /// When the next route is to start.
     next_route: UnixMs,
     has_doubted: bool,
+    /// What the last signed times showed of the clock.
+    pub clock_behind_ms: u16,
     /// The link that it spares, if the device was told of none.
     presumed_link: Option<SharedLink>,
 }
@@ -44,6 +46,7 @@ impl Transmission {
             relayed: None,
             next_route: now,
             has_doubted: false,
+            clock_behind_ms: 0,
             presumed_link: None,
         }
     }
@@ -235,7 +238,9 @@ impl Transmission {
             self.via_gateway.reserve_exact(1);
             self.via_gateway.push((
                 token,
-                ViaGateway::new(committee, self.parcel.clone(), &self.ticket_keys, token, now).on_link(link),
+                ViaGateway::new(committee, self.parcel.clone(), &self.ticket_keys, token, now)
+                    .on_link(link)
+                    .with_clock_behind(self.clock_behind_ms.into()),
             ));
         } else {
             let (parcel, keys) = (self.parcel.clone(), &self.ticket_keys);

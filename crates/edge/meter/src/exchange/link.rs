@@ -92,6 +92,11 @@ impl SharedLink {
         quiet_ms(schedule).filter(|_| self.is_tight(schedule)).unwrap_or(schedule.interval_ms)
     }
 
+    /// Whether its meters would have to fetch the time and handovers while readings need it.
+    pub fn lacks_quiet_time(self, schedule: &Schedule) -> bool {
+        self.is_tight(schedule) && quiet_ms(schedule).is_none()
+    }
+
     /// The time over which its meters spread their polls for receipts.
     pub fn receipts_ms(self) -> u64 {
         self.time_ms(RECEIPT_BYTES)

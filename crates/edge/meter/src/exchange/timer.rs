@@ -125,6 +125,7 @@ impl Timer {
     }
 
     /// The counter of the unanswered request that has this message id. On a slow link it may not be the last.
+    #[inline(never)]
     pub fn request(&self, message_id: u16) -> Option<u32> {
         let counter = self.counter.checked_sub((self.counter as u16).wrapping_sub(message_id).into())?;
         (self.unanswered > 0 && counter >= self.oldest_counter).then_some(counter)
@@ -157,6 +158,7 @@ impl Timer {
     }
 
     /// Cuts a wait to half of the time that is left to the cutoff, since the server lacks the report, or may lose it.
+    #[inline(never)]
     pub fn ask_again_in_time(&mut self, now: UnixMs, times: &ExchangeTimes) {
         let half_ms = times.cutoff.saturating_sub(now) / 2;
         if half_ms >= TIMEOUT_MS_MIN {
@@ -173,6 +175,7 @@ pub(crate) fn jitter(most: u64, jitter_seed: u32) -> u64 {
 
 /// A seed for [`jitter`] that differs by report and by server. It is taken from the report's id, which is a hash, so
 /// the meter needs no source of randomness.
+#[inline(never)]
 pub(super) fn jitter_seed(id: &ReportId, server: usize) -> u32 {
     u32::from_le_bytes(core::array::from_fn(|index| id.0[(3 * server + index) % id.0.len()]))
 }

@@ -105,11 +105,18 @@ impl ViaGateway {
             let &Schedule { window_ms, cutoff_ms, .. } = self.committee.schedule();
             let span_ms = link.time_ms(DEFERRED_READING_BYTES).min(cutoff_ms.saturating_sub(FULL_MARGIN_MS));
             let into_ms = self.times.began.saturating_add(cutoff_ms).saturating_sub(self.times.cutoff);
-            if (window_ms / 4..window_ms).contains(&into_ms) {
-                self.timer.due += (into_ms - window_ms / 4) * span_ms.saturating_sub(window_ms)
-                    / (window_ms - window_ms / 4);
+            // Dividing `into_ms` would take a time that depends on the meter's own moment, and so on its secret.
+            let ratio = (span_ms.saturating_sub(window_ms) << 16) / (window_ms - window_ms / 4).max(1);
+            if into_ms < window_ms {
+                self.timer.due += (into_ms.saturating_sub(window_ms / 4) * ratio) >> 16;
             }
         }
+        self
+    }
+
+    /// Tells it, after [`Self::on_link`], that the clock is behind by so much. A first copy is then put off by that much less.
+    pub fn with_clock_behind(mut self, behind_ms: u64) -> Self {
+        self.timer.due = self.timer.due.saturating_sub(behind_ms).max(self.times.began);
         self
     }
 
@@ -119,8 +126,9 @@ impl ViaGateway {
         self.poll_timeout().filter(|due| *due <= now)?;
         let (link, left_ms) = (self.thin_link(), self.times.cutoff.checked_sub(now));
         self.is_doubted &= left_ms.is_some();
-        // Polls have room for a receipt, and would fill a thin link before the cutoff. If one is ready, a probe's answer says so.
-        let is_early = link.and(left_ms).is_some() && self.is_told_to_wait;
+        // Polls have room for a receipt, and would fill a thin link before the cutoff, or while receipts queue. If one is
+        // ready, a probe's answer says so.
+        let is_early = (link.and(left_ms).is_some() && self.is_told_to_wait) || self.is_deferred;
         let is_probe = (self.is_doubted || link.and(self.timer.request(self.timer.counter as u16)).is_some())
             && !self.hints_at_refusal()
             && left_ms.is_none_or(|it| it > PROBE_LEFT_MS_MIN);
@@ -247,6 +255,7 @@ impl ViaGateway {
     }
 
     /// Whether the link can carry so much for each meter by the cutoff.
+    #[inline(never)]
     fn has_room(&self, bytes: u32) -> bool {
         self.times.link.is_none_or(|link| link.time_ms(bytes) <= self.committee.schedule().cutoff_ms)
     }
@@ -260,6 +269,7 @@ impl ViaGateway {
         self.has_room(PARCEL_BYTES) && !self.has_room(TAGGED_READING_BYTES)
     }
 
+    #[inline(never)]
     fn thin_link(&self) -> Option<SharedLink> {
         self.times.link.filter(|link| link.is_thin(self.committee.schedule()))
     }

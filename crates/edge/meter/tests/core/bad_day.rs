@@ -7,6 +7,7 @@ use gridsum_meter::{Address, Dealer, Device, Event, Meter, MeterSecret, Network}
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::roster::Class;
+use gridsum_protocol::signed_time::JoinedTimes;
 use gridsum_protocol::{Interval, UnixMs, coap};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -23,14 +24,23 @@ struct Case {
     meters: usize,
     /// What the link carries for each 1,000 meters.
     bit_s: u64,
+    /// What it carries beyond that, which its meters are not told.
+    untold_bit_s: u64,
+    loss_percent: u32,
+    /// One meter in so many has no reading in an interval. In the lab's towns that is 200.
+    silent_one_in: u32,
     /// A cell's meters know their link, and use a gateway that paces receipts. The others know nothing, and use relays.
     is_cell: bool,
     has_crystal: bool,
+    /// So many meters' clocks are so far behind.
+    slow_clocks: (usize, u64),
     /// The link is down from the first of these times to the second.
     outage: (UnixMs, UnixMs),
     /// Whether the meters boot when it returns.
     loses_power: bool,
     hands_over: bool,
+    /// Whether all meters begin at the first close, with a time of any age, and find an announcement. So the lab's do.
+    begins_together: bool,
     last: Interval,
     seed: u64,
 }
@@ -38,11 +48,16 @@ struct Case {
 const CELL: Case = Case {
     meters: 200,
     bit_s: 37_500,
+    untold_bit_s: 0,
+    loss_percent: 2,
+    silent_one_in: 25,
     is_cell: true,
     has_crystal: false,
+    slow_clocks: (0, 0),
     outage: (0, 0),
     loses_power: false,
     hands_over: true,
+    begins_together: false,
     last: FIRST + 11,
     seed: 0,
 };
@@ -76,7 +91,8 @@ enum Step {
     Alarm,
     Request(u16, Vec<u8>),
     Response(Vec<u8>),
-    /// The gateway sends a receipt, if the link is under nine tenths full.
+    /// The gateway sends a receipt, if the link is under nine tenths full. After the cutoff, receipts get a quarter of it
+    /// anyway. Before it, a link with no room for tags gets none.
     Pace,
 }
 
@@ -86,26 +102,36 @@ fn play(case: Case) -> Outcome {
     let mut world = World::with_timetable((INTERVAL_MS, window_ms, cutoff_ms), 36);
     let mut rng = StdRng::seed_from_u64(case.seed);
     let link = is_cell.then_some(SharedLink { kbit_s: (case.bit_s / 100) as u32, meters: 10_000 });
+    let link_bit_ks = (case.bit_s + case.untold_bit_s) * meters as u64;
     let gateways = Vec::from_iter(is_cell.then(|| Address { host: "gateway".into(), port: GATEWAY }));
     let network = Network { link, gateways, direct: !is_cell, ..Network::default() };
     let mut homes = Vec::from_iter((0..meters).map(|_| Home::new(&world, None, &mut rng)));
     let (mut agenda, mut readings) = (BinaryHeap::from([Reverse((0, 0, Step::Pace))]), 0);
+    let behind_ms = |index| if index < case.slow_clocks.0 { case.slow_clocks.1 } else { 0 };
     for (index, home) in homes.iter_mut().enumerate() {
-        let boots = [INTERVAL_MS + rng.random_range(0..3 * INTERVAL_MS)]
-            .into_iter()
-            .chain(case.loses_power.then_some(outage.1));
+        let boots = [(INTERVAL_MS + rng.random_range(0..3 * INTERVAL_MS))
+            .max(u64::from(case.begins_together) * FIRST * INTERVAL_MS)]
+        .into_iter()
+        .chain(case.loses_power.then_some(outage.1));
         agenda.extend(boots.map(|at| Reverse((at, index, Step::Boot))));
-        // As in the lab's towns, one meter in 25 is silent in each interval.
-        let (silent, reporting): (Vec<_>, _) = (FIRST..=last).partition(|_| rng.random_ratio(1, 25));
+        let (silent, reporting): (Vec<_>, _) =
+            (FIRST..=last).partition(|_| rng.random_ratio(1, case.silent_one_in));
         readings += reporting.len();
         home.counted.extend(silent);
-        agenda.extend(reporting.into_iter().map(|it| Reverse((it * INTERVAL_MS, index, Step::Close))));
+        agenda.extend(
+            reporting
+                .into_iter()
+                .map(|it| Reverse((it * INTERVAL_MS + behind_ms(index), index, Step::Close))),
+        );
     }
-    let (mut free_us, mut receipts, mut bytes) = (0, VecDeque::<(usize, Vec<u8>)>::new(), [0; 2]);
-    let (mut dealers, mut paced_us) = (BTreeMap::new(), 0);
+    let (mut free_us, mut receipts, mut bytes) = (0, VecDeque::<(usize, Interval, Vec<u8>)>::new(), [0; 2]);
+    let (mut dealers, mut paced_us, mut pushed) = (BTreeMap::new(), 0, 0);
     let (mut parcels, mut sent, mut settled, mut settled_before) = (BTreeMap::new(), 0, 0, 0);
     while let Some(Reverse((now, index, step))) = agenda.pop().filter(|it| it.0.0 < (last + 1) * INTERVAL_MS)
     {
+        if case.begins_together && now / INTERVAL_MS == FIRST && world.committee_chain.announced().is_none() {
+            world.announce(FIRST);
+        }
         if case.hands_over
             && now > (FIRST + 1) * INTERVAL_MS + cutoff_ms
             && world.committee_chain.newest().terms().epoch == 0
@@ -113,26 +139,30 @@ fn play(case: Case) -> Outcome {
             world.hand_over(FIRST + 1);
         }
         let (is_idle, entropy) = (paced_us <= (now + 50) * 1000, rng.random());
-        // The link queues for 2 s, loses 2%, and takes 0.3 s each way on a cell.
+        // The link queues for 2 s, and takes 0.3 s each way on a cell.
         let mut carry = |datagram: &[u8], is_upkeep: bool| {
             let length = 28 + datagram.len() as u64;
             bytes[usize::from(is_upkeep)] += length * u64::from(now >= FIRST * INTERVAL_MS);
             let has_room = free_us <= (now + 2_000) * 1000 && !(outage.0..outage.1).contains(&now);
             has_room
                 .then(|| {
-                    let takes_us = length * 8_000_000_000 / (case.bit_s * meters as u64);
+                    let takes_us = length * 8_000_000_000 / link_bit_ks;
                     free_us = free_us.max(now * 1000) + takes_us;
                     paced_us = (paced_us.max(now * 1000) + takes_us * 10 / 9).min((now + 3_000) * 1000);
                     free_us / 1000 + if is_cell { 300 } else { 50 }
                 })
-                .filter(|_| !rng.random_ratio(2, 100))
+                .filter(|_| !rng.random_ratio(case.loss_percent, 100))
         };
-        let home = &mut homes[index];
+        let (home, clock) = (&mut homes[index], now.saturating_sub(behind_ms(index)));
         match step {
             Step::Pace => {
-                let receipt = receipts.pop_front_if(|_| is_idle);
+                let is_held = case.bit_s < 42_000 && now % INTERVAL_MS < cutoff_ms;
+                let is_starved = now % INTERVAL_MS > cutoff_ms && now > pushed + 14_000_000_000 / link_bit_ks;
+                let receipt = receipts.pop_front_if(|_| (is_idle && !is_held) || is_starved);
+                pushed = if receipt.is_some() { now } else { pushed };
                 agenda.extend(
-                    receipt.and_then(|(to, it)| Some(Reverse((carry(&it, false)?, to, Step::Response(it))))),
+                    receipt
+                        .and_then(|(to, _, it)| Some(Reverse((carry(&it, false)?, to, Step::Response(it))))),
                 );
                 agenda.push(Reverse((now + 20_000 / meters as u64, 0, Step::Pace)));
                 continue;
@@ -142,16 +172,19 @@ fn play(case: Case) -> Outcome {
                 let mut meter = Meter::open(home.flash.clone(), config, world.trusted()).unwrap();
                 meter.declare_drift(if case.has_crystal { 100 } else { 31_250 });
                 let sample = gridsum_meter::Sample {
-                    at_ms: now,
+                    at_ms: clock,
                     uptime_ms: now,
                     import_wh: 0,
                     export_wh: 0,
                     device: 1,
                 };
-                meter.sample(now, sample).unwrap();
+                meter.sample(clock, sample).unwrap();
+                if case.begins_together {
+                    meter.rehearse_time(now, Some(now - index as u64 * 960_000 / meters as u64));
+                }
                 home.device = Device::new(meter, network.clone(), entropy);
             }
-            Step::Close => _ = home.device.meter().post_by_clock(now, now, now / INTERVAL_MS, 420).unwrap(),
+            Step::Close => _ = home.device.meter().post_by_clock(clock, now, now / INTERVAL_MS, 420).unwrap(),
             Step::Alarm if now != home.alarm => continue,
             Step::Alarm => {}
             Step::Request(1 | 2, _) => {}
@@ -179,19 +212,33 @@ fn play(case: Case) -> Outcome {
                         });
                         let tags =
                             Vec::from_iter(dealer.ticket_keys().iter().map(|it| it.upload_tag(&parcel.id())));
-                        let backlog_s =
-                            receipts.len() as u64 * 2 * 400 * 8_000 / (case.bit_s * meters as u64);
-                        let deferral = caller.defer(
-                            cutoff_ms.saturating_sub(now % INTERVAL_MS) / 1000 + backlog_s + 30,
-                            &tags,
-                        );
+                        let (interval, backlog) = (parcel.interval(), receipts.len() as u64);
+                        let backlog_s = backlog * 2 * 442 * 8_000 / link_bit_ks;
+                        let invited = caller;
+                        let wait_s = cutoff_ms.saturating_sub(now % INTERVAL_MS) / 1000 + backlog_s + 30;
+                        let deferral = caller.defer(wait_s, if caller.wants_tags() { &tags } else { &[] });
                         let receipt =
                             world.respond(&caller, &world.answer(port, &Request::Parcel(parcel.clone())));
-                        receipts.extend(receipt.map(|it| (index, it)));
-                        deferral
+                        receipts
+                            .retain(|it| it.0 != index || it.1 >= interval || interval < now / INTERVAL_MS);
+                        match receipt {
+                            _ if receipts.iter().any(|it| (it.0, it.1) == (index, interval)) => deferral,
+                            Some(receipt) => {
+                                receipts.push_back((index, interval, receipt));
+                                deferral
+                            }
+                            None => invited.respond(&Response::Hint { notice: Notice::Pending, wait_ms: 0 }),
+                        }
                     }
                     None if matches!(request, Request::ParcelPoll(_)) => {
                         caller.respond(&Response::Hint { notice: Notice::Missing, wait_ms: 0 })
+                    }
+                    None if let (Request::Time { joins: true, .. }, Response::Times(times)) =
+                        (&request, world.times(GATEWAY, now - now % 1_000)) =>
+                    {
+                        let joined =
+                            JoinedTimes::new(world.committee_chain.committee_at(now / INTERVAL_MS), &times);
+                        caller.respond(&Response::JoinedTimes(joined.unwrap()))
                     }
                     None if matches!(request, Request::Time { .. }) => caller
                         .respond(&world.times(GATEWAY, now))
@@ -204,10 +251,10 @@ fn play(case: Case) -> Outcome {
                         .map(|at| Reverse((at, index, Step::Response(response)))),
                 );
             }
-            Step::Response(datagram) => _ = home.device.handle_datagram(now, now, &datagram).unwrap(),
+            Step::Response(datagram) => _ = home.device.handle_datagram(clock, now, &datagram).unwrap(),
         }
-        while home.device.poll_timeout() <= now {
-            if let Some(it) = home.device.poll_transmit(now).unwrap() {
+        while home.device.poll_timeout() <= clock {
+            if let Some(it) = home.device.poll_transmit(clock).unwrap() {
                 sent += usize::from(now >= outage.1.max(FIRST * INTERVAL_MS));
                 let at = carry(&it.datagram, is_upkeep(&coap::read_request(&it.datagram).unwrap().1));
                 agenda.extend(at.map(|at| Reverse((at, index, Step::Request(it.to.port, it.datagram)))));
@@ -217,7 +264,9 @@ fn play(case: Case) -> Outcome {
             settled += usize::from(matches!(event, Event::Settled { .. }));
         }
         settled_before = if now < outage.1 { settled } else { settled_before };
-        if std::mem::replace(&mut home.alarm, home.device.poll_timeout()) != home.alarm {
+        if std::mem::replace(&mut home.alarm, home.device.poll_timeout().saturating_add(behind_ms(index)))
+            != home.alarm
+        {
             agenda.push(Reverse((home.alarm, index, Step::Alarm)));
         }
     }
@@ -255,6 +304,35 @@ fn a_cell_loses_no_reading_to_a_handover_and_spends_little_on_the_time() {
 }
 
 #[test]
+fn a_backhaul_that_returns_with_the_power_35_seconds_before_the_cutoff_loses_no_reading() {
+    for seed in 1..4 {
+        assert_eq!(play(Case { meters: 1_000, loses_power: true, last: 10, seed, ..CARRIER }).lost, [0]);
+    }
+}
+
+/// A receipt that is lost at the end of the last interval has no time to come again.
+#[test]
+fn a_full_cell_that_meets_a_handover_all_at_once_loses_one_reading_in_200_at_most_and_gets_its_receipts() {
+    let outcome = play(Case { meters: 1_000, begins_together: true, last: FIRST + 5, ..CELL });
+    assert!(outcome.lost.iter().all(|&it| it <= 5) && outcome.upkeep <= 0.2, "{outcome:?}");
+    assert!(outcome.unanswered <= 20, "{outcome:?}");
+}
+
+/// Its link is wider than it is told and loses nothing, so that only the clock can make a reading late.
+#[test]
+fn the_last_meter_of_a_full_link_is_in_time_though_its_clock_is_five_seconds_behind() {
+    let case = Case {
+        untold_bit_s: 100_000,
+        loss_percent: 0,
+        slow_clocks: (200, 5_000),
+        hands_over: false,
+        last: FIRST + 2,
+        ..CELL
+    };
+    assert_eq!(play(case).lost, [0; 3]);
+}
+
+#[test]
 #[ignore = "a benchmark"]
 fn the_same_at_full_size() {
     let returns = |intervals: u64, after_ms| Case {
@@ -263,6 +341,7 @@ fn the_same_at_full_size() {
     };
     let cases = [
         ("37.5 kbit/s", CELL),
+        ("as in the lab", Case { begins_together: true, silent_one_in: 200, ..CELL }),
         ("with a crystal", Case { has_crystal: true, ..CELL }),
         ("50 kbit/s", Case { bit_s: 50_000, ..CELL }),
         ("to the notice's end", Case { bit_s: 50_000, last: FIRST + 36, ..CELL }),

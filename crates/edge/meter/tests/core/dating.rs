@@ -326,7 +326,7 @@ fn a_reading_is_on_time_if_the_network_comes_back_before_its_cutoff() {
 fn a_flood_that_crowds_out_short_requests_makes_no_reading_late() {
     let mut life = Life::new(ROUTES[0]);
     life.run(close(3), |it| match it.request {
-        Request::Time { is_whole: false } => None,
+        Request::Time { is_whole: false, .. } => None,
         Request::Handover(wanted) if wanted.bytes < PIECE_BYTES_MAX => None,
         _ => honest(it),
     });
@@ -621,7 +621,7 @@ fn a_meter_that_reaches_only_two_operators_is_counted() {
     let mut life = Life::new(ROUTES[0]);
     life.run(close(2) + 60_000, |it| match it.request {
         _ if it.port > 2 => None,
-        Request::Time { is_whole: true } => {
+        Request::Time { is_whole: true, .. } => {
             let times = [it.port, 6, 7].map(|operator| it.world.signed_time(0, operator, it.true_ms));
             Some((0, Response::Times(times.into())))
         }

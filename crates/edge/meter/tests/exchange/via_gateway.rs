@@ -282,11 +282,3 @@ fn a_gateway_that_forgets_a_parcel_after_the_first_check_loses_it_only_on_a_link
         assert_eq!(verdict(&meter), Some(if is_saved { Verdict::Saved } else { Verdict::Late }));
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: full-cell-needs-right-clock")]
-fn the_last_meter_of_a_full_link_is_in_time_though_its_clock_is_five_seconds_behind() {
-    let (world, link) = (World::on_timetable(110_000, 96_000), SharedLink { kbit_s: 75, meters: 2_000 });
-    let first = world.via_gateway(CLOSE + 95_900).on_link(Some(link)).poll_timeout().unwrap();
-    assert!(first + 5_000 < CLOSE + 110_000, "known issue: full-cell-needs-right-clock");
-}

@@ -23,11 +23,13 @@ use gridsum_protocol::answer::Notice;
 use gridsum_protocol::datagram::{HOLD_MS, PIECE_BYTES_MAX, Request, Response, SMALL_PIECE_BYTES, Wanted};
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::receipt::Receipt;
+use gridsum_protocol::signed_time::JoinedTimes;
 use gridsum_protocol::{Hash, billing, coap};
 use gridsum_udp::{BATCH_DATAGRAMS, Datagram, Peer, Receiver, Sender, Socket};
 use parking_lot::Mutex;
 use piece_share::PieceShare;
 use request_table::Requester;
+use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -56,8 +58,8 @@ pub(crate) struct CoapServer {
     pieces: PieceShare,
     /// The bytes that the batch at hand costs each sender's link, if the gateway paces any.
     charges: Vec<(Peer, usize)>,
-    /// The requests for the time, while they wait for the operators' answers.
-    time_requests: VecDeque<(Instant, Requester)>,
+    /// The requests for the time, while they wait for the operators' answers, and whether each wants them joined.
+    time_requests: VecDeque<(Instant, Requester, bool)>,
     /// The channel on which the uploader returns the result of each parcel that this thread took. It is emptied between
     /// reads, which bounds it.
     results: (mpsc::Sender<ParcelResult>, mpsc::Receiver<ParcelResult>),
@@ -79,7 +81,7 @@ enum Deferred {
     Poll(Requester, Hash),
     Hint(Requester, Notice),
     Piece(Requester, Wanted),
-    Time(Requester),
+    Time(Requester, bool),
     /// A refusal that is ready to send, such as CoAP's own to something that is no request of ours.
     Error(Peer, Vec<u8>),
 }
@@ -168,11 +170,11 @@ impl CoapServer {
                 return None;
             }
             Ok((requester, Request::Handover(wanted))) => Deferred::Piece(requester, wanted),
-            Ok((requester, Request::Time { is_whole: true })) => {
-                self.await_time(at, requester);
+            Ok((requester, Request::Time { is_whole: true, joins })) => {
+                self.await_time(at, requester, joins);
                 return None;
             }
-            Ok((requester, Request::Time { .. })) => Deferred::Time(requester),
+            Ok((requester, Request::Time { joins, .. })) => Deferred::Time(requester, joins),
             Ok((requester, Request::FreshTime { challenge, .. })) => {
                 self.gateway.fresh_times(
                     challenge,
@@ -289,7 +291,7 @@ impl CoapServer {
                     caller.respond(&hint(notice)).into_iter().for_each(|bytes| self.sender.push(peer, bytes));
                 }
                 Deferred::Piece(requester, wanted) => self.send_piece(requester, wanted),
-                Deferred::Time(requester) => self.await_time(since, requester),
+                Deferred::Time(requester, joins) => self.await_time(since, requester, joins),
                 Deferred::Error(peer, bytes) => self.sender.push(peer, bytes),
             }
         }
@@ -298,8 +300,8 @@ impl CoapServer {
         });
     }
 
-    fn await_time(&mut self, since: Instant, requester: Requester) {
-        self.time_requests.push_back((since, requester));
+    fn await_time(&mut self, since: Instant, requester: Requester, joins: bool) {
+        self.time_requests.push_back((since, requester, joins));
         if self.time_requests.len() >= DEFERRED_MAX {
             self.tell_time();
         }
@@ -316,13 +318,17 @@ impl CoapServer {
             .gateway
             .successors_times()
             .map(|it| Response::Times([&times.latest[..], &it.latest].concat()));
-        let (now, response) = (Instant::now(), Response::Times(times.latest));
-        while let Some(&(since, Requester { peer, caller })) = self.time_requests.front()
+        let joined = LazyCell::new(|| {
+            JoinedTimes::new(&self.gateway.uploaders.committee_in_charge(), &times.latest)
+                .map(Response::JoinedTimes)
+        });
+        let (now, whole) = (Instant::now(), Response::Times(times.latest.clone()));
+        while let Some(&(since, Requester { peer, caller }, joins)) = self.time_requests.front()
             && (is_due || now - since >= Duration::from_millis(HOLD_MS))
         {
             // Only a request that is padded in full has room for both committees' times.
-            let answer =
-                both.as_ref().and_then(|both| caller.respond(both)).or_else(|| caller.respond(&response));
+            let best = if joins { &*joined } else { &both };
+            let answer = best.as_ref().and_then(|it| caller.respond(it)).or_else(|| caller.respond(&whole));
             answer.into_iter().for_each(|bytes| self.sender.push(peer, bytes));
             self.time_requests.pop_front();
         }

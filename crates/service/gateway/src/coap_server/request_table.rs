@@ -114,7 +114,7 @@ impl RequestTable {
         cutoff: impl FnOnce() -> Instant,
     ) {
         if let Some(pacer) = requester.pacer(&mut self.pacers) {
-            pacer.note_parcel(arrived, cutoff());
+            pacer.note_parcel(arrived, cutoff(), !requester.caller.wants_tags());
         }
         let tags = tags.filter(|_| requester.caller.wants_tags());
         self.waiting.insert(digest, Waiter { requester, arrived, told_to_wait: false, tags });
@@ -141,14 +141,14 @@ impl RequestTable {
     /// Returns whether the receipt has to wait for room on its meter's link.
     pub fn handle_receipt(&mut self, now: Instant, digest: Hash, receipt: Receipt) -> bool {
         let Some(waiter) = self.waiting.remove(&digest) else { return false };
-        let (requester, response) = (waiter.requester, Response::from(receipt));
+        let (requester, subject, response) = (waiter.requester, receipt.subject(), Response::from(receipt));
         let Some(pacer) = requester.pacer(&mut self.pacers) else {
             self.outbox.extend(requester.answer(&response).map(|bytes| (requester.peer, bytes)));
             self.receipts.insert(now, now, digest, &response);
             return false;
         };
         self.receipts.insert(now, now + 2 * pacer.wait(now), digest, &response);
-        pacer.note_decided();
+        pacer.note_receipt(subject, digest);
         pacer.offer(now, requester, digest, &response, waiter.tags(), &mut self.outbox)
     }
 

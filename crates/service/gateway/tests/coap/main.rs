@@ -128,6 +128,19 @@ fn a_parcel_that_only_a_fast_clock_lets_in_puts_off_no_other_meters_receipt() {
 }
 
 #[test]
+fn times_come_joined_only_to_a_meter_that_asks_for_that() {
+    let site = Site::with_a_clock_ahead_by(0, [ACKS; 7]);
+    let ask = |request| Wire::to(site.address).ask(request);
+    until(|| matches!(ask(Request::time(3, false)), Response::Times(it) if it.len() == 3));
+    for is_short in [true, false] {
+        let Response::JoinedTimes(joined) = ask(Request::joined_time(3, is_short)) else {
+            panic!("not joined")
+        };
+        assert!(joined.get(2).is_some() && joined.verify(&site.stage.committee));
+    }
+}
+
+#[test]
 fn one_with_a_fast_clock_marks_no_report_as_late_that_is_on_time() {
     let site = Site::with_a_clock_ahead_by(DAY_MS, [ACKS; 7]);
     // A connection that has had no upload knows nothing of its operator's clock.

@@ -150,6 +150,7 @@ impl Terms {
     }
 
     fn retime(&self, mut schedule: Schedule, notice: Interval) -> anyhow::Result<Schedule> {
+        let running_cutoff_ms = self.after.is_some().then_some(schedule.cutoff_ms);
         if let Some(cutoff) = self.cutoff {
             schedule = Schedule::new(schedule.first_close_ms, schedule.interval_ms, ms(cutoff)?);
         }
@@ -157,6 +158,10 @@ impl Terms {
         let Some((kbit_s, meters)) = self.link_kbit_s.zip(self.link_meters) else { return Ok(schedule) };
         let mesh = Mesh { kbit_s, meters, has_gateway: self.link_gateway, sending: self.link_sending };
         let schedule = mesh.fit(schedule, self.window.is_some(), self.cutoff.is_some())?;
+        // A committee that runs with such a cutoff must still be able to replace its keys.
+        if running_cutoff_ms != Some(schedule.cutoff_ms) {
+            mesh.check_quiet_time(&schedule)?;
+        }
         mesh.check_notice(&schedule, notice)?;
         Ok(schedule)
     }

@@ -5,9 +5,9 @@
 
 use super::request_table::{Outbox, Requester};
 use crate::Mesh;
-use gridsum_protocol::Hash;
-use gridsum_protocol::datagram::Response;
+use gridsum_protocol::datagram::{Response, Subject};
 use gridsum_protocol::note::UploadTag;
+use gridsum_protocol::{Hash, Interval, MeterId};
 use gridsum_udp::Peer;
 use ipnet::IpNet;
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
@@ -80,19 +80,34 @@ pub(super) struct Pacer {
     /// The latest of any parcel that has come.
     cutoff: Instant,
     last_receipt: Instant,
+    /// Whether the last parcel's meter had no room for tags. Its link then has none for receipts before the cutoff either.
+    is_full: bool,
     /// How many parcels have no answer yet.
     undecided: usize,
     receipts: VecDeque<(Hash, Peer, Vec<u8>)>,
     /// The parcels that those are for, with the operators' tags.
     queued: HashMap<Hash, Vec<UploadTag>>,
+    /// Each meter's newest parcel that has had a receipt since none waited.
+    newest: HashMap<MeterId, (Interval, Hash)>,
 }
 
 impl Pacer {
     fn new(kbit_s: f64, now: Instant) -> Self {
-        let (undecided, receipts, queued) = Default::default();
+        let (undecided, receipts, queued, newest, is_full) = Default::default();
         let [free, free_if_polled, cutoff, last_receipt] = [now; 4];
         let bytes_per_s = kbit_s * 125.0 * FULL_SHARE;
-        Self { bytes_per_s, free, free_if_polled, cutoff, last_receipt, undecided, receipts, queued }
+        Self {
+            bytes_per_s,
+            free,
+            free_if_polled,
+            cutoff,
+            last_receipt,
+            undecided,
+            receipts,
+            queued,
+            newest,
+            is_full,
+        }
     }
 
     /// Notes a datagram of this length, in either direction.
@@ -100,10 +115,20 @@ impl Pacer {
         self.free = self.after(self.free, now, bytes);
     }
 
-    pub fn note_parcel(&mut self, now: Instant, cutoff: Instant) {
+    pub fn note_parcel(&mut self, now: Instant, cutoff: Instant, is_full: bool) {
+        self.is_full = is_full;
         self.free_if_polled = self.after(self.free_if_polled, now, POLLED_READING_BYTES);
         self.cutoff = self.cutoff.max(cutoff);
         self.undecided += 1;
+    }
+
+    /// Gives up the receipt that waits for a meter's earlier parcel. The meter no longer listens for it, and will ask again.
+    pub fn note_receipt(&mut self, Subject { meter, interval, .. }: Subject, digest: Hash) {
+        let newest = self.newest.entry(meter).or_insert((interval, digest));
+        if newest.0 < interval {
+            self.queued.remove(&std::mem::replace(newest, (interval, digest)).1);
+        }
+        self.note_decided();
     }
 
     pub fn note_decided(&mut self) {
@@ -117,7 +142,7 @@ impl Pacer {
 
     /// How long it may take until all receipts that are owed have been sent.
     pub fn wait(&self, now: Instant) -> Duration {
-        let ahead = self.receipts_time(self.receipts.len() + self.undecided).min(BACKLOG_MAX);
+        let ahead = self.receipts_time(self.queued.len() + self.undecided).min(BACKLOG_MAX);
         self.cutoff.saturating_duration_since(now) + 2 * ahead + MARGIN
     }
 
@@ -143,7 +168,9 @@ impl Pacer {
         tags: Vec<UploadTag>,
         outbox: &mut Outbox,
     ) -> bool {
-        if self.receipts.is_empty() && self.has_room(now) {
+        // An invitation to poll is no longer than a deferral.
+        let is_invitation = !self.queued.contains_key(&digest) && requester.caller.respond(receipt).is_none();
+        if (self.receipts.is_empty() && self.has_room(now)) || (is_invitation && now > self.cutoff) {
             requester.answer(receipt).into_iter().for_each(|it| self.send(now, requester.peer, it, outbox));
             return false;
         }
@@ -152,7 +179,7 @@ impl Pacer {
             self.defer(now, &mut requester, &tags, outbox);
         }
         if let Some(bytes) = requester.answer(receipt)
-            && self.receipts_time(self.receipts.len()) < BACKLOG_MAX
+            && self.receipts_time(self.queued.len()) < BACKLOG_MAX
             && self.queued.insert(digest, tags).is_none()
         {
             self.receipts.push_back((digest, requester.peer, bytes));
@@ -165,14 +192,21 @@ impl Pacer {
         while self.has_room(now)
             && let Some((digest, peer, bytes)) = self.receipts.pop_front()
         {
-            self.queued.remove(&digest);
-            self.last_receipt = now;
-            self.send(now, peer, bytes, outbox);
+            if self.queued.remove(&digest).is_some() {
+                self.last_receipt = now;
+                self.send(now, peer, bytes, outbox);
+            }
+        }
+        if self.receipts.is_empty() {
+            self.newest = HashMap::new();
         }
         !self.receipts.is_empty()
     }
 
     fn has_room(&self, now: Instant) -> bool {
+        if self.is_full && now < self.cutoff {
+            return false;
+        }
         let starved = self.last_receipt.max(self.cutoff) + self.time(RECEIPT_BYTES) * RECEIPTS_PARTS;
         self.free <= now + BURST || (now > starved && !self.receipts.is_empty())
     }

@@ -265,6 +265,27 @@ fn a_lossy_cell_with_room_for_little_but_parcels_loses_under_one_in_200_on_avera
 }
 
 #[test]
+#[should_panic(expected = "known issue: full-cell-loses-to-bunching")]
+fn and_a_cell_of_half_the_size_loses_no_more_than_that_in_any_interval() {
+    let cell = Trial { meters: 480, kbit_s: 18, loss: 0.02, delay_ms: 300, is_planned: true, ..USUAL };
+    let worst = (0..10).map(|seed| Trial { seed, ..cell }.play().lost).max().unwrap();
+    assert!(worst * 200 <= cell.meters, "known issue: full-cell-loses-to-bunching, {worst}");
+}
+
+#[test]
+fn a_link_with_no_room_for_tags_gets_no_receipt_before_the_cutoff() {
+    let (start, peer) = (Instant::now(), Peer::from(SocketAddr::from(([10, 0, 0, 1], 1))));
+    for is_full in [false, true] {
+        let (mut pacer, mut outbox) = (Pacer::new(100.0, start), Vec::new());
+        pacer.note_parcel(start, start + Duration::from_secs(10), is_full);
+        pacer.receipts.push_back((Hash::default(), peer, Vec::new()));
+        pacer.queued.insert(Hash::default(), Vec::new());
+        let is_left = [9, 10].map(|second| pacer.release(start + Duration::from_secs(second), &mut outbox));
+        assert_eq!(is_left, [is_full, false]);
+    }
+}
+
+#[test]
 fn meters_that_all_send_within_eight_seconds_lose_nothing() {
     for queue_ms in [1_000, 30_000] {
         assert_eq!(Trial { meters: 800, kbit_s: 150, window_ms: 8_000, queue_ms, ..USUAL }.play().lost, 0);
@@ -302,8 +323,9 @@ fn an_address_is_on_the_link_of_the_smallest_network_that_has_it() {
 fn junk_that_fills_a_link_holds_receipts_back_only_until_the_cutoff() {
     let (start, peer) = (Instant::now(), Peer::from(SocketAddr::from(([10, 0, 0, 1], 1))));
     let (mut pacer, mut outbox) = (Pacer::new(100.0, start), Vec::new());
-    pacer.note_parcel(start, start + Duration::from_secs(10));
-    pacer.receipts.extend(vec![(Hash::default(), peer, vec![0; RECEIPT_BYTES]); 50]);
+    pacer.note_parcel(start, start + Duration::from_secs(10), false);
+    pacer.receipts.extend((0..50).map(|it| (Hash([it; 32]), peer, vec![0; RECEIPT_BYTES])));
+    pacer.queued.extend((0..50).map(|it| (Hash([it; 32]), Vec::new())));
     let sent = [0..100, 100..200].map(|tenths| {
         for now in tenths.map(|it| start + Duration::from_millis(100 * it)) {
             pacer.charge(now, 2_000);
@@ -312,4 +334,18 @@ fn junk_that_fills_a_link_holds_receipts_back_only_until_the_cutoff() {
         outbox.len()
     });
     assert!(sent[0] == 0 && sent[1] >= 45, "{sent:?}");
+}
+
+#[test]
+fn a_receipt_that_waits_gives_way_to_its_meters_next() {
+    let (start, peer) = (Instant::now(), Peer::from(SocketAddr::from(([10, 0, 0, 1], 1))));
+    let (mut pacer, mut outbox) = (Pacer::new(1_000.0, start), Vec::new());
+    for (number, (meter, interval)) in (0..).zip([(1, 5), (2, 5), (1, 6), (2, 4)]) {
+        let digest = Hash([number; 32]);
+        pacer.note_receipt(Subject { interval, meter, id: Default::default() }, digest);
+        pacer.receipts.push_back((digest, peer, vec![number]));
+        pacer.queued.insert(digest, Vec::new());
+    }
+    pacer.release(start, &mut outbox);
+    assert_eq!(Vec::from_iter(outbox.iter().map(|it| it.1[0])), [1, 2, 3]);
 }
