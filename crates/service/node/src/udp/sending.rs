@@ -17,10 +17,10 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, vec};
 
-/// What may be sent in a millisecond for each socket, and so for every four cores. On eight, that is nine tenths of the
+/// What may be sent in a millisecond for each socket, and so for every four cores. On eight, that is seven tenths of the
 /// datagrams and half of the bytes that the sizing table asks of the link. The bytes are the receipts of far more readings
 /// than four cores verify. The datagrams are not, so more may go if the link has been seen to bring more.
-const DATAGRAMS_PER_MS: usize = 56;
+const DATAGRAMS_PER_MS: usize = 45;
 const BYTES_PER_MS: usize = 25_000;
 /// How much of a pause may be made up for at once. An interface's queue holds one or two thousand datagrams.
 const BURST: Duration = Duration::from_millis(8);
