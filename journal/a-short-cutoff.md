@@ -36,7 +36,7 @@ Every meter begins its last resort because tags come late. The nodes share the m
 
 ## Figures
 
-The builds took turns on a quiet machine with 32 cores, on seed 9031, with `--relayed --threads 8`. *Now* has the new fleet and [the order of answers](order-of-answers.md), and none of the later speed work.
+The builds took turns on a quiet machine with 32 cores, on seed 9031, with `--relayed --threads 8`. *Now* has the new fleet and [the order of answers](order-of-answers.md) with its higher pace, and none of the later speed work.
 
 | | cc2582cd | now |
 |---|--:|--:|
@@ -50,4 +50,4 @@ The builds took turns on a quiet machine with 32 cores, on seed 9031, with `--re
 A fifth of cc2582cd's losses was allowed, and each pair has less. **But take the gain for the lab's, and not the product's:** cc2582cd was played by its own fleet, and would probably gain as much from the new one. It also lost nearly twice what it had on an earlier day.
 
 **The aim of none is missed,** and all six runs fail the check. The fleet is still seconds late, and the sockets now drop more, so what is left may have either cause. It was not traced.
-This burst brings each operator over 700,000 datagrams a second, where the sizing table asks a link to carry 125,000. One machine cannot play it faithfully, and no promise covers it.
+This burst brings each operator about 400,000 datagrams a second before any is repeated, where the sizing table asks a link to carry 125,000. One machine cannot play it faithfully, and no promise covers it.

@@ -9,7 +9,7 @@ These are leads, and were not shown twice:
 - A proxy that refuses `GET` by itself passes for one with a node behind it. Readers take up to 30 s to leave a dead address.
 - With six of seven operators dropped and a cutoff of 130 s, one `submit` of three had no answer in 40 s, on loaded cores and with a prototype in the build.
 - A stranger's junk can put a queue of 3 s before every first copy, now that sockets are larger. It was 0.4 s.
-- In an overload with intervals of 2 s, an old interval sat in `Counting` for 48 s while later ones were published, and nodes skipped different rounds. By reading, `Ranking::note` demotes a live round when the overload ends for a moment. The scenario is `--meters 6000 --seed 9108 --intervals 14 --interval-s 2 --cutoff-s 5 --burst sharp --window-s 1.5 --late 0.02 --hostile 0.01`, with `--threads 1` and everything on one core. Totals took 66 to 81 s, and 82 to 110 with cc2582cd.
+- In an overload with intervals of 2 s, an old interval sat in `Counting` for 48 s while later ones were published, and nodes skipped different rounds. By reading, `Ranking::note` demoted a live round when the overload ended for a moment. [Such a round now goes first](scheduling-rounds.md#polls-after-a-stall), but this was not played again. The scenario is `--meters 6000 --seed 9108 --intervals 14 --interval-s 2 --cutoff-s 5 --burst sharp --window-s 1.5 --late 0.02 --hostile 0.01`, with `--threads 1` and everything on one core. Totals took 66 to 81 s, and 82 to 110 with cc2582cd.
 - With ten million meters beside two liars, a slow honest node [stopped following its peers' lanes](the-flat-profile.md#a-slow-node-stops-following) for 45 s, and readings were lost.
 - A record of clients that shared that overload had 21 audits end with exit 3.
 

@@ -65,7 +65,7 @@ Oldest first is the same order in an overload, and cleared the stall's backlog s
 
 ### What was missed
 
-[Shedding](shedding.md) has since mended the first of these, and [the next section](#the-stall-again) has the others.
+[Shedding](shedding.md) has since mended the first of these, and [the next](#the-stall-again) [two sections](#polls-after-a-stall) have the others.
 
 - **An overload keeps its totals coming, but at 17 to 42% of what the core can check, and not 80%.** The order is right, and the checks get only a tenth of the core. Sockets and relaying outrank them, and waiting meters send 22 datagrams a reading. Receipts then take so long that each is asked for three to eight times, at seven signatures each. The lab's meters were also near the end of their own core.
   To stop relaying repeated questions in an overload changed nothing in one run, which was cut short. What is left to try is to shed repeats at the socket, before their tickets are checked. The simulator has no polls, so it does not show this.
@@ -92,17 +92,52 @@ The promise check's cases were played unchanged, on a machine with a load of 100
 
 In `backlog-12` the checks had 1% of the core. Each node relayed 1,400 polls a second about reports that were not certified, and gave 10,000 notices a second to its peers' relays.
 A node neither parks nor sheds a poll unless its backlog would take 2 s, and 16,000 reports on the two cores that it thinks it has would take 0.6 s. Those questions also keep a crowded round's checks at the low priority, so [the rule of yielding](shedding.md#the-rules) makes this case worse.
-The fix to try is to park or shed every poll about an uncertified report of a delayed round, whatever its backlog, and to yield only to questions that get verdicts. It was not built.
+The fix to try is to park or shed every poll about an uncertified report of a delayed round, whatever its backlog, and to yield only to questions that get verdicts. [That came later](#polls-after-a-stall).
 
 `backlog-wiped` probably had the same cause at first, and left three more leads. The live round missed its deadline, and so went behind all the old ones. The wiped node ended its admission 87 s late, probably since pads are derived at the lowest priority, which the backlog starves.
 And the shared core was 30% idle while old intervals waited, so beside that liar something other than the cores sets the pace.
 
 ### Polls after a stall
 
-1. **No poll about an uncertified report is forwarded once its round is 2 s overdue,** whatever the node's own backlog.
-2. **An operator abstains after 2 s, and not 30, if a round cannot open without that.**
-3. **A round that is decided goes first, if this worker has checked nine tenths of it.** And a live round stays live until its deadline if most of its reports are certified.
-4. **A round that is being certified counts as busy,** so operators that stayed up shed polls too. While they do, all but the next two rounds of the backlog tick every 1.5 s.
+We had blamed small rosters, whose backlog never takes 2 s. But the operators that stay up through a stall have no backlog at any size: they have checked everything, and wait for a fifth pass. They forwarded every poll. These rules followed, each from a run's logs or its profile.
+
+1. **No poll about an uncertified report is forwarded once its round is 2 s overdue,** whatever the node's own backlog. It is parked, or answered by the relay alone.
+2. **An operator abstains after 2 s, and not 30, if a round cannot open without that.** After a whole notice the live round had opened 14 s late. No safety rests on this wait.
+3. **A round that is decided goes first, if this worker has checked nine tenths of it.** One had waited 88 s behind the backlog, just to add up its sums. By reading, so did the oldest round when an overload paused, but that case was not played again.
+4. **A round that is being certified counts as busy,** so operators that stayed up shed polls too. While they do, all but the next two rounds of the backlog tick every 1.5 s. After the first three rules the checks still had only 8% of the core. The links had 33% and the rounds' threads 23%, with 91 rounds open.
+5. **A live round stays live until its deadline if most of its reports are certified.** Rule 4 had made this worse. A round that lacked twenty certificates at the next cutoff was sent behind the backlog, and so to sleep.
+
+These are single runs, on a machine with a load of 100 to 260. The cases allow the live interval 15 s, and all others 120 s from the return.
+
+| build | `backlog-12`: live, s | all, s | `backlog-wiped`: live, s | all, s |
+|---|--:|--:|--:|--:|
+| 87f39672 | over 120 | over 120 | **over 120** | **159** |
+| rules 1 and 2, and any decided round first | 12 | **124** | **20.5** | 123 |
+| rules 1 to 4 | 9 | 93 | **31** | 97 |
+| **all five, with the quicker checks of c205d171** | 7 | 79 | 14 | 76 |
+
+The first two runs of `backlog-12` were spoilt, by packets that the switch missed and by the 720 s that a case has, so their figures are from the logs. The other two kept every promise, and so did the last of `backlog-wiped`, **with only a second to spare.** The aim of 5 s is missed in both.
+A wiped node's pads still come last: they took 68 s under rules 1 to 4, and until then it derives each when it is needed. No case needs that node for the live interval.
+
+| option | why not |
+|---|---|
+| Every decided round first. | A reviewer who did not write it showed that two liars and three honest operators can decide a whole backlog, which a returning operator must then fetch before the live interval. |
+| Drop all polls about an overdue round, crowded or not. | In a stall nothing competes for the cores, and a meter could not tell a stalled committee from a dead one. |
+| Slow every delayed round. | The one that is being checked needs its ticks, and small towns clear all their rounds at once. |
+| Judge "nearly done" by the lanes, before the decision. | A returning operator follows a lane only a little ahead of what it has fetched, so each round would seem nearly done. |
+
+**The two scripts, on c205d171.** These are single runs, with a load of 100 to 190. The checks had become quicker too, so the gain is not these rules' alone.
+
+| | cc2582cd | c205d171 |
+|---|--:|--:|
+| the stall: the live interval after its cutoff, s | 109 and 145, earlier | 0.5 |
+| the stall: from the return to the last total, s | 126 and 162, earlier | 37 |
+| the overload: the last of eight totals, s | 270 | 143 |
+| the overload: the latest total after its cutoff, s | 203 | 30 |
+| the overload: datagrams for a reading | 17.5 | 4.6 |
+
+A delayed interval took 2.2 s, so by the rule of one and a half times twelve of those and 10 s, 50 s are allowed. The overload took 147 core-seconds, and the same readings on a calm day 175, so it kept the calm pace, within the noise. But at that speed it is only 1.1 to 1.4 times the capacity.
+It was not played again with cc2582cd's meters, whose 60% therefore stands.
 
 ## What we got wrong
 

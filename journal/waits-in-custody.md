@@ -59,6 +59,8 @@ The run with 10.5 missed its deadline by 3 s, and the others passed the check. *
 **13 datagrams in `overload.sh`.** It was played once, before these changes: 19.8, with no totals after 240 s. Datagrams waited 20 to 40 s at the nodes, so tags came too late to stop anything. A meter sent 3.5 envelopes and 2.5 questions before the cutoff, and 13.8 polls after it.
 M3 needs an honest operator to be asked in each minute, and so at least nine polls in those three minutes. Only earlier totals can bring the sum under 13. Parked polls would allow turns of 27 s, but a node that restarts forgets them, and M3 would then fail.
 Recounts after the cutoff cost four polls, and could be halved for a meter in custody. That was not tried.
+**It is still missed, and by more:** c205d171 took 26.0 and 87f39672 took 20.7, in one run each on the same two cores of a busy machine. Neither had totals after 240 s, when 359,000 and 251,000 readings were saved.
+The fleet shares those cores, and [now has a thread on each](a-short-cutoff.md). So it probably sends copies that it used to be too late for, and leaves the nodes less. That was not traced.
 
 **A cutoff of 10 s.** This is the large run with that cutoff, three times on seed 9031. A fifth of cc2582cd's losses is allowed, and **three quarters or more remain.** The five runs whose output was kept fail the check for those readings, and meet the deadline.
 
