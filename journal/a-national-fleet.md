@@ -35,11 +35,11 @@ A command that needs the roster now downloads 258 MB of it for 3.5 million meter
 | Python's audit | 29 s for 200,000, so 85 minutes by extrapolation. Its memory is not known. |
 | a gateway | It holds no roster, and grows only with the meters behind it. |
 | invoices | [Two million](office.md#size) took 14 to 55 s, in pages. |
-| rosters with changes | Those above had none. `roster show` then makes a second copy, by calculation 7.5 to 9 GB in all, so it may miss. Changes are held in memory too. |
+| rosters with changes | Those above had none. `roster show` would have made a second copy, so it now makes one district at a time. It needs the index for that, and so by calculation the memory of `roster change`. Changes are held in memory too. |
 
 ## What was changed
 
-One copy of the roster takes 80 bytes a meter, and we allowed that. A roster mapped from its file would take none, but every user of `Roster` would have changed. Each row of the table has its own cause:
+One copy of the roster takes 80 bytes a meter, and we allowed that. A roster mapped from its file would take none, but every user of `Roster` would have changed. These are the causes:
 
 | cause | change |
 |---|---|
@@ -53,7 +53,8 @@ One copy of the roster takes 80 bytes a meter, and we allowed that. A roster map
 
 We expected 2.8 GB for the roster, and `roster show` takes 4.4. The allocator's rounding of 87,500 districts may be why, but we did not trace it.
 
-**Checking a register was the worst gap in time.** At 35 million, 90% of that step was a binary search that missed the cache. It now goes in order of meter, as does the search of `roster sync` for absent meters, and the index gives a row's position in its district. The table is from before this.
+**Checking a register is the worst gap in time, and an attempt failed.** A profile of its second half showed 90% in a search that misses the cache. So `ceremony join` went through the rows in order of meter. With 35 million that took 305 s and 5,551 MiB, in a debug build that was a third slower elsewhere. That is no clear gain for 550 MiB, so it was taken back. Parsing the register is on one thread too.
+Two small changes stayed, and were not timed: `roster sync` looks for absent meters in that order, and the index gives a row's position in its district. The table is from before them.
 
 ## Limits that stay
 

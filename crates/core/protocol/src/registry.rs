@@ -59,23 +59,28 @@ impl<'a> Registry<'a> {
     /// No honest operator signs for rows past the limits on districts and meters. Should a history hold some all the
     /// same, whatever comes last in the roster's order is left out.
     pub fn roster(&self) -> Roster {
-        let room = |(&name, &size): (&&'a str, &u64)| (name, Vec::with_capacity(size as usize));
-        let mut by_name = BTreeMap::from_iter(self.sizes.iter().map(room));
-        for district in self.first.districts() {
-            let untouched = district.meters.iter().filter(|e| !self.records.contains_key(&e.meter));
-            by_name.entry(district.name.as_str()).or_default().extend(untouched);
-        }
+        Roster::named(self.districts().collect())
+    }
+
+    /// That roster's districts, each made only when it is asked for.
+    pub fn districts(&self) -> impl Iterator<Item = District> {
+        let mut amended = BTreeMap::<_, Vec<&Enrolment>>::new();
         for record in self.records.values() {
-            by_name.entry(record.district).or_default().extend(record.row);
+            amended.entry(record.district).or_default().extend(record.row);
         }
-        let mut room = METERS_MAX;
-        let finish = |(name, mut meters): (&str, Vec<Enrolment>)| {
+        let (first, mut room) = (self.first.districts(), METERS_MAX);
+        let make = move |(&name, &size): (&&str, &u64)| {
+            let old =
+                first.binary_search_by_key(&name, |it| &it.name).map_or(&[][..], |at| &first[at].meters);
+            let mut meters = Vec::<Enrolment>::with_capacity(size as usize);
+            meters.extend(old.iter().filter(|e| !self.records.contains_key(&e.meter)));
+            meters.extend(amended.get(name).into_iter().flatten().copied());
             meters.sort_by_key(|enrolment| enrolment.meter);
             meters.truncate(room);
             room -= meters.len();
             (!meters.is_empty()).then(|| District { name: name.to_owned(), meters })
         };
-        Roster::named(by_name.into_iter().filter_map(finish).take(DISTRICTS_MAX).collect())
+        self.sizes.iter().filter_map(make).take(DISTRICTS_MAX)
     }
 
     /// Finds a number that was ever enrolled.

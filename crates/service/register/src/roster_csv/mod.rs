@@ -268,12 +268,14 @@ pub(crate) fn read_register(
 }
 
 /// Prints a roster in the form that [`read_roster`] reads.
-pub fn print(roster: &Roster) -> anyhow::Result<()> {
+pub fn print(districts: impl Iterator<Item = District>) -> anyhow::Result<()> {
     let mut csv = gridsum_sheet::writer(std::io::stdout().lock(), false);
-    let mut write = || {
+    let write = || {
         csv.write_record(&COLUMNS[..5])?;
-        for (district, e) in roster.districts().iter().flat_map(District::enrolments) {
-            csv.serialize((Label(e.meter), district, e.class, e.signing_key, e.exchange_key))?;
+        for District { name, meters } in districts {
+            for e in meters {
+                csv.serialize((Label(e.meter), &name, e.class, e.signing_key, e.exchange_key))?;
+            }
         }
         csv::Result::Ok(csv.flush()?)
     };

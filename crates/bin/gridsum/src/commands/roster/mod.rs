@@ -55,8 +55,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             Command::Approve(args) => review::approve(&args),
             Command::Show(args) => {
                 let (_, history, first) = fetch(&args.connection.reader()?).await?;
-                let roster = history.roster_at(first, args.interval.unwrap_or(Interval::MAX));
-                roster_csv::print(&roster).map(|()| ExitCode::SUCCESS)
+                let last = history.amendments_at(args.interval.unwrap_or(Interval::MAX)).next_back();
+                let registry = history.registry(&first, last.map_or(0, |it| it.next_place().sequence));
+                roster_csv::print(registry.districts()).map(|()| ExitCode::SUCCESS)
             }
         }
     })
