@@ -8,7 +8,7 @@
 
 The gateway's model, with no upkeep at all, loses 0 to 12 of 1,040 on ten seeds, with a mean of 0.28%. Of 480 it loses 0 to 24, with a mean of 2.3%.
 
-**Tried.** [The stretch and the timeouts](../full-cells.md) were tuned. The gateway also pushed up to 30 receipts into gaps in the first seconds, which filled the queue early. It now sends none before the cutoff on such a link.
+**Tried.** [The stretch and the timeouts](../full-cells.md) were tuned. The gateway also pushed up to 30 receipts into gaps in the first seconds, which filled the queue early. It now sends none before the cutoff on such a link. Real processes on busy cores then still lost up to 3.0% of 1,000, and 5.8% of 500.
 
 **A fix to try.** Fewer bytes: a deferral of 36, or a parcel without CoAP's options, would add half to the slack. Moments that are handed out evenly, and not drawn, would end the bunching.
 
