@@ -67,3 +67,7 @@ The library is dlms-cosem 21.3.2, which is under the MIT licence and which `dsmr
 **No real meter or head-end has been tried,** nor HDLC, ciphered associations or block transfer.
 
 That test demands each invoice's exact energy, and allows the mark `spread`, which 46 of 205 had in one run and none in the next. By reading, a clock is confirmed only once a signed time overtakes the floor, which takes 32 times as long as its answer was slower than the first. Where an interval lasts a second that is many intervals. A week of quarter hours in process has no mark.
+
+## Tried by someone who did not write it
+
+Sixty real meters gave an exact total beside truncated, random, swapped and replayed mailboxes, and 100 stalled sockets. The two that were delayed past the cutoff said `late`. [Two leads](finds-without-tests.md) came of it. The set-up was copied from the test, so it does not show that the manual is enough.
