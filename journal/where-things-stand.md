@@ -7,7 +7,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 
 - **Ten million meters are not carried beside two liars.** [Four runs on separate machines](the-bad-day-on-separate-machines.md) lost 1 to 18%, and even five million lost 105 readings. Meters' probes and copies fill the network, and the checks are not the limit. Those machines were poorer than the sizing table's. **On the same ones, older nodes did as well or better.** It has fixes left to try, and no test.
 - **The speed work misses its musts for CPU.** See [below](#speed).
-- **A cell of 37.5 kbit/s loses up to 4% of an interval, and one of half the size 9%,** where the must is 0.5%. [Its window is too full](bugs/bug-full-cell-loses-to-bunching.md), and fixes are left to try.
+- **A cell of 37.5 kbit/s loses up to 3% of an interval, and one of half the size 6%,** where the must is 0.5%. [Its window is too full](bugs/bug-full-cell-loses-to-bunching.md), and fixes are left to try.
 - **The overload of one machine takes 26 datagrams a reading,** where the must is 13 and 87f39672 took 21. That is untraced.
 - **2.4 million meters a minute lose 0.5%** of a minute in which a node dies beside a liar.
 - **Rust and Python have grown by 8.4%,** and may grow by 5. About 1,600 of those lines are scripts that only now count, since they got an extension. The manual is at its cap, and the Cortex-M0 has under 100 bytes of flash left.
@@ -43,8 +43,8 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 | a carrier's return: lost, and datagrams | none; 6 | 4.7%; 9.7 | none; 3.6 | [one, with 6,000 meters](the-bad-day.md#the-figures) |
 | backhaul and power together: lost | none | 0.4% | none | the same |
 | cells of 50 kbit/s: lost | none | up to 52%, with a shorter notice | none | [one, for seven intervals of twelve](a-cells-quiet-time.md#on-real-processes) |
-| a cell of 37.5 kbit/s: lost in the worst | 0.5% / none | up to 70%, with a shorter notice | **2.4 and 4.2%: missed** | two, for seven intervals, on busy cores |
-| the time and routine questions there, of the bytes | 25% / 10% | 75% | 14% | the same |
+| a cell of 37.5 kbit/s: lost in the worst | 0.5% / none | up to 70%, with a shorter notice | **1.8 and 3.0%: missed** | two, for four intervals, on busy cores. Every record fails the check. |
+| the time and routine questions there, of the bytes | 25% / 10% | 75% | 14 to 17% | the same |
 | the link for 2,000 meters through relays, kbit/s | 434 / 260 | 434 | 434 | |
 
 **The carrier's gain is not the single sender's.** The meter of bee6d361 lost none either, so some or all of cc2582cd's losses are its lab's doing. Old meters with new nodes, and new meters with old nodes, kept every rule in five cases of the promise check. None of that check's `bad-day-*` cases has had a sound run.
