@@ -37,6 +37,22 @@ Small committees gain next to nothing, since fixed costs are most of their time.
 Shares, their sums, nonces and their multiples are in buffers that never grow, and are wiped. `experiments/secret-timing` finds the same three branches on public outcomes as before, and none in signing.
 `experiments/secret-steps` finds no difference between three sets of secrets in checking, taking shares or multiplying nonces. Neither traces the search of a false batch, or the SHA-512 of a nonce, which is AWS-LC's.
 
+## The main job did not gain
+
+`scripts/benchmark --main-job` ran three times in turn with cc2582cd and a9b64214, on 32 cores with only AVX2. Seven nodes and the fleet overload that machine. Every run passed its check.
+
+| | cc2582cd | a9b64214 | ratio of medians | must |
+|---|--:|--:|--:|--:|
+| CPU, µs a reading | 47.5, 42.5, 52.3 | 51.1, 49.2, 46.3 | **1.04** | 0.7 |
+| receipts' p99, s | 24.9, 17.3, 33.4 | 30.5, 31.6, 23.2 | **1.23** | 0.7 |
+| CPU beside two liars | 56.1, 58.9, 56.4 | 53.2, 69.4, 49.7 | **0.94** | 0.7 |
+| their receipts' p99, s | 26.0, 26.3, 28.0 | 30.1, 51.5, 26.0 | **1.15** | 0.7 |
+| their peak memory, MB | 1,496, 1,491, 1,496 | 1,627, 1,801, 1,611 | **1.09** | 1.0 |
+| CPU with 20,000 meters | 296, 260, 280 | 237, 261, 233 | 0.85 | 1.05 |
+
+**We have not found why.** There are two suspects. An overloaded peer confirms forwards late, which the relay takes for a full link, so the clues may be left out just when they matter. Stand-ins always send theirs, and would hide that.
+And a9b64214 has all else that came after cc2582cd: its meters' links carried 1,709 bytes a reading for 1,396. Count the reports that are verified with a clue, and run 87f39672 beside both.
+
 ## What is left to the floor
 
 The floors are calculated from counts of vector operations, at 0.20 ns for 512 bits and 0.14 ns for 256, as measured on a 2.5 GHz Xeon. The last two rows are that machine's profile of cc2582cd, and then times the ratio above.
