@@ -6,7 +6,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 ## The worst first
 
 - **Ten million meters are not carried beside two liars.** [Four runs on separate machines](the-bad-day-on-separate-machines.md) lost 1 to 18%, and even five million lost 105 readings. Meters' probes and copies fill the network, and the checks are not the limit. Those machines were poorer than the sizing table's. **On the same ones, older nodes did as well or better.** It has fixes left to try, and no test.
-- **The speed work misses its musts for CPU.** See [below](#speed).
+- **The main job is no faster than at cc2582cd,** and misses [every must](#speed). Its receipts are 15 to 23% slower, and it takes 9% more memory. The cause is not known.
 - **A cell of 37.5 kbit/s loses up to 3% of an interval, and one of half the size 6%,** where the must is 0.5%. [Its window is too full](bugs/bug-full-cell-loses-to-bunching.md), and fixes are left to try.
 - **The overload of one machine takes 26 datagrams a reading,** where the must is 13 and 87f39672 took 21. That is untraced.
 - **2.4 million meters a minute lose 0.5%** of a minute in which a node dies beside a liar.
@@ -65,7 +65,21 @@ Seventeen became limits that an internal review upheld, most of them after a fix
 
 ## Speed
 
-On one node with stand-ins, CPU is 0.75 to 0.80 of cc2582cd with IFMA, and 0.69 to 0.79 with AVX2. In a small committee it is about 0.9. The must is 0.7, or 0.75 with AVX2.
+These are ratios of medians, for a9b64214 against cc2582cd, three runs each in turn, on 32 quiet cores with only AVX2. Every run passed the check. Each build played with its own fleet, and the new one has twice the threads on the same full machine, so that is one suspect. Clues that an overloaded relay leaves out are another.
+
+| | must / aim | cc2582cd | now | ratio |
+|---|--:|--:|--:|--:|
+| the main job: a node's CPU for a reading, µs | 0.7 / 0.5 | 48, 43, 52 | 51, 49, 46 | **1.04** |
+| its receipts' p99, s | 0.7 / 0.4 | 25, 17, 33 | 31, 32, 23 | **1.23** |
+| beside liars: CPU | 0.7 / 0.5 | 56, 59, 56 | 53, 69, 50 | **0.94** |
+| beside liars: p99 | 0.7 / 0.4 | 26, 26, 28 | 30, 52, 26 | **1.15** |
+| beside liars: peak memory, MiB | 1.0 / 0.8 | 1,496, 1,491, 1,496 | 1,627, 1,801, 1,611 | **1.09** |
+| 20,000 meters: CPU | 1.05 / 0.9 | 296, 260, 280 | 237, 261, 233 | 0.85 |
+| 20,000 meters: cutoff to totals, ms | 1.05 / 0.9 | 112, 113, 112 | 113, 117, 111 | 1.01 |
+| hacked meters | 1.05 / 0.9 | | not run | |
+
+A meter's bytes rose by 22% in the calm runs, so the datagrams in the table above, which are from before this work, need playing again.
+One small node among stand-ins, with only the verifier's changes, took **0.80** of the CPU with IFMA and 0.75 with AVX2. The musts are 0.7 and 0.75, at six million meters.
 
 | | must / aim | now | runs |
 |---|--:|--:|---|
