@@ -53,6 +53,17 @@ Shares, their sums, nonces and their multiples are in buffers that never grow, a
 **We have not found why.** There are two suspects. An overloaded peer confirms forwards late, which the relay takes for a full link, so the clues may be left out just when they matter. Stand-ins always send theirs, and would hide that.
 And a9b64214 has all else that came after cc2582cd: its meters' links carried 1,709 bytes a reading for 1,396. Count the reports that are verified with a clue, and run 87f39672 beside both.
 
+On 32 quicker cores with IFMA, the same job with seed 110307 does gain. These are single runs, and each passed its check:
+
+| | cc2582cd | 87f39672 | c205d171 |
+|---|--:|--:|--:|
+| CPU, µs a reading | 24.0 | 24.1 | 18.9 |
+| receipts' p99, and the slowest, s | 9.0, 10 | 9.2, 28 | 8.4, 20 |
+| peak memory, MB | 1,238 | 1,299 | 1,320 |
+| datagrams sent and received for a reading | 2.07, 3.0 | 1.01, 2.8 | 1.01, 2.8 |
+
+So custody costs no CPU there, and most of the added memory came before the speed work. That points at what happens only in a deep overload, or only with AVX2.
+
 ## What is left to the floor
 
 The floors are calculated from counts of vector operations, at 0.20 ns for 512 bits and 0.14 ns for 256, as measured on a 2.5 GHz Xeon. The last two rows are that machine's profile of cc2582cd, and then times the ratio above.

@@ -6,7 +6,7 @@ This is the state of version 0.3.0, which is not yet released. The target is the
 ## The worst first
 
 - **Ten million meters are not carried beside two liars.** [Four runs on separate machines](the-bad-day-on-separate-machines.md) lost 1 to 18%, and even five million lost 105 readings. Meters' probes and copies fill the network, and the checks are not the limit. Those machines were poorer than the sizing table's. **On the same ones, older nodes did as well or better.** It has fixes left to try, and no test.
-- **The main job is no faster than at cc2582cd,** and misses [every must](#speed). Its receipts are 15 to 23% slower, and it takes 9% more memory. The cause is not known.
+- **With AVX2 the main job is no faster than at cc2582cd,** and misses [every must](#speed). Its receipts are 15 to 23% slower, and it takes 9% more memory. The cause is not known.
 - **A cell of 37.5 kbit/s loses up to 3% of an interval, and one of half the size 6%,** where the must is 0.5%. [Its window is too full](bugs/bug-full-cell-loses-to-bunching.md), and fixes are left to try.
 - **The overload of one machine takes 26 datagrams a reading,** where the must is 13 and 87f39672 took 21. That is untraced.
 - **2.4 million meters a minute lose 0.5%** of a minute in which a node dies beside a liar.
@@ -78,7 +78,9 @@ These are ratios of medians, for a9b64214 against cc2582cd, three runs each in t
 | 20,000 meters: cutoff to totals, ms | 1.05 / 0.9 | 112, 113, 112 | 113, 117, 111 | 1.01 |
 | hacked meters | 1.05 / 0.9 | | not run | |
 
-A meter's bytes rose by 22% in the calm runs, so the datagrams in the table above, which are from before this work, need playing again.
+On a quicker machine with IFMA, one run each gave 0.79 for the main job's CPU, 0.92 for its p99 and 1.07 for memory.
+
+With AVX2 a meter's bytes rose by 22% in the calm runs, so the datagrams in the table above, which are from before this work, need playing again.
 One small node among stand-ins, with only the verifier's changes, took **0.80** of the CPU with IFMA and 0.75 with AVX2. The musts are 0.7 and 0.75, at six million meters.
 
 | | must / aim | now | runs |
@@ -133,4 +135,4 @@ Two old formats stay in the live protocol, since [confining them would split the
 - A node that passes a meter's nonce on, together with such a meter.
 - Some of the new tests were not seen to fail without their fixes.
 - Each new design was attacked on paper before it was built, and by reading afterwards. On real processes f340cb1b had a short test by a reviewer who wrote none of it: three scenarios of whole meters, two records of clients, and 60 real meters, old and new. No total was wrong and no on-time reading lost, but [it left a lead](finds-without-tests.md). The lean verifier and clues kept every rule in [18 small runs](attacking-the-lean-node.md). The cells' changes have had no such test.
-- `.ci/run` skips the seven tests that need the public samples, unless `GRIDSUM_SAMPLES` is set. They passed on a9b64214.
+- `.ci/run` skips the seven tests that need the public samples, unless `GRIDSUM_SAMPLES` is set. They passed on c4fb7f8c.
