@@ -268,7 +268,7 @@ it saves it, so use the command for millions of invoices. One tariff file, with 
 | `/v1/periods/DAY/meters/ID` | one meter's invoices |
 | `/v1/periods/DAY/files/NAME` | `invoices.csv`, `invoices.jsonl` or `reconciliation.csv` |
 
-Its files are in `crates/service/page/settlement`, and `tests/test_settlement.py` drives it in Chromium.
+Its files are in `crates/service/api/page/settlement`, and `tests/test_settlement.py` drives it in Chromium.
 
 ### The views' columns
 

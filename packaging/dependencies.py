@@ -7,7 +7,7 @@ import tomllib
 from collections import defaultdict
 from pathlib import Path
 
-PAGE = Path("crates/service/page")
+PAGE = Path("crates/service/api/page")
 GLIBC = """\
 The static programs contain the GNU C Library, which is under the LGPL, version 2.1 or later
 (https://www.gnu.org/software/libc/). To link them with another, run scripts/package in gridsum's source.

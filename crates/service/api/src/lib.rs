@@ -1,7 +1,7 @@
 //! The HTTP API through which anyone reads what a committee has published.
 //!
-//! It serves an [`Archive`], and knows nothing else of the mirror that keeps one. Each handler is declared once,
-//! and both the router and the OpenAPI document at `/openapi.json` are made from those declarations.
+//! It serves an [`Archive`], and knows nothing else of the [`mirror`] that keeps one. Each handler is declared once,
+//! and both the router and the OpenAPI document at `/openapi.json` are made from those declarations. The [`page`] reads it.
 
 mod archive;
 mod documents;
@@ -12,6 +12,8 @@ mod green_button;
 mod industry;
 mod intervals;
 mod lists;
+pub mod mirror;
+pub mod page;
 mod problem;
 mod selection;
 mod service;

@@ -88,7 +88,7 @@ impl Past {
         };
         let router = gridsum_api::router(past, Default::default())?
             .route("/v1/status", routing::get(status).layer(gridsum_api::any_origin()))
-            .merge(gridsum_page::router(&gridsum_page::Config::pinned(&committee)));
+            .merge(gridsum_api::page::router(&gridsum_api::page::Config::pinned(&committee)));
         for listener in listeners {
             tokio::spawn(axum::serve(listener, router.clone()).into_future());
         }

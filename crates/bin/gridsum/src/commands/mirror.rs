@@ -1,7 +1,7 @@
 //! `gridsum mirror`.
 
+use gridsum_api::mirror::Config;
 use gridsum_cli::Log;
-use gridsum_mirror::Config;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -16,6 +16,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.log.start()?;
-    gridsum_mirror::serve(&Config::load(&args.config)?)?;
+    gridsum_api::mirror::serve(&Config::load(&args.config)?)?;
     Ok(ExitCode::SUCCESS)
 }

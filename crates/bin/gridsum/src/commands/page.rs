@@ -21,8 +21,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let committee = args.trust.committee()?;
     let areas = args.areas.map(|areas| serde_json::to_value(areas.rows())).transpose()?;
-    gridsum_page::write(
-        &gridsum_page::Config { areas, ..gridsum_page::Config::pinned(&committee) },
+    gridsum_api::page::write(
+        &gridsum_api::page::Config { areas, ..gridsum_api::page::Config::pinned(&committee) },
         &args.out,
     )
     .with_context(|| format!("cannot write the page to {}", args.out.display()))?;

@@ -69,7 +69,7 @@ impl View {
             .route("/v1/periods/{day}/files/{name}", get(downloads::file))
             .route_layer(from_fn_with_state(state.clone(), open_store))
             .with_state(state)
-            .merge(gridsum_page::settlement_router())
+            .merge(gridsum_api::page::settlement_router())
             .layer(map_response(keep_private));
         Ok(Self { server: Server::bind(address, settings)?, router, token })
     }

@@ -66,8 +66,10 @@ impl Stage {
         let victims = Demo::VICTIMS.iter().collect();
         let scene = Scene { first_hour: FIRST_HOUR, victims, disruption: None, until_ms: 0 };
         let shared = Arc::new(Shared { wishes, scene: Mutex::new(scene), truths: Mutex::default() });
-        let config =
-            gridsum_page::Config { demo: true, ..gridsum_page::Config::pinned(demo.testbed().committee()) };
+        let config = gridsum_api::page::Config {
+            demo: true,
+            ..gridsum_api::page::Config::pinned(demo.testbed().committee())
+        };
         let router = Router::new()
             .route(
                 "/demo/scene",
@@ -76,7 +78,7 @@ impl Stage {
             .route("/demo/true-sums/{interval}", get(true_sums))
             .route("/demo/disruptions", post(disrupt))
             .with_state(shared.clone())
-            .merge(gridsum_page::router(&config));
+            .merge(gridsum_api::page::router(&config));
         let stage = Self { address: listener.local_addr()?, shared: shared.clone() };
         Ok((stage, Wishes { listener, router, disruptions, shared }))
     }

@@ -1,10 +1,10 @@
 //! The public folder, as the reading API sees it. The API calls from threads that may block.
 
-use crate::watcher::Snapshot;
+use crate::mirror::watcher::Snapshot;
+use crate::{Archive, LongFile, Missing, Pieces};
 use futures::StreamExt;
 use futures::executor::block_on;
 use futures::stream::{self, BoxStream};
-use gridsum_api::{Archive, LongFile, Missing, Pieces};
 use gridsum_protocol::committee_chain::CommitteeChain;
 use gridsum_protocol::evidence::Evidence;
 use gridsum_protocol::list::Listed;

@@ -4,7 +4,7 @@
 //! its own limits on memory and CPU, and be killed at any time. `docs/operating.md` gives the reasons.
 //!
 //! - `watcher` follows the folder's index, and judges whether the node is still writing it.
-//! - `archive` gives the folder to [`gridsum_api`], which has most of the routes.
+//! - `archive` gives the folder to [the API](crate::router), which has most of the routes.
 //! - `routes` has the rest: the probes, the status, and what the node holds for the utility and for other operators.
 
 mod archive;

@@ -1,8 +1,8 @@
-//! The control-room page. It is the folder `static/`, as it is: any web server can serve that too.
+//! The control-room page. It is the folder `page/static/`, as it is: any web server can serve that too.
 //!
 //! Nothing here is trusted by the page beyond its own code. It reads the public API, and verifies what it reads.
 //!
-//! The utility's settlement view is the folder `settlement/`, which borrows its look from `static/`. No node serves it.
+//! The utility's settlement view is the folder `page/settlement/`, which borrows its look from the former. No node serves it.
 
 use axum::Router;
 use axum::body::Bytes;
@@ -15,8 +15,8 @@ use serde::Serialize;
 use std::io;
 use std::path::Path;
 
-static FOLDER: Dir = include_dir!("$CARGO_MANIFEST_DIR/static");
-static SETTLEMENT: Dir = include_dir!("$CARGO_MANIFEST_DIR/settlement");
+static FOLDER: Dir = include_dir!("$CARGO_MANIFEST_DIR/page/static");
+static SETTLEMENT: Dir = include_dir!("$CARGO_MANIFEST_DIR/page/settlement");
 const CONFIG_FILE: &str = "config.json";
 
 /// What the page is told by whoever serves it. The default makes it ask its own host, which must be a node.

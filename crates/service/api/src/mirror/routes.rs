@@ -1,13 +1,13 @@
 //! The routes that only a real worker has, and the rule for a mirror whose node has gone silent.
 
-use crate::archive::{Mirror, missing};
+use crate::Problem;
+use crate::mirror::archive::{Mirror, missing};
 use axum::Router;
 use axum::extract::{Path, Query, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use gridsum_api::Problem;
 use gridsum_protocol::status::{NAME_HEADER, Status};
 use gridsum_public::{Item, Standing};
 use serde::Deserialize;
@@ -23,13 +23,13 @@ pub(crate) fn router(mirror: Arc<Mirror>) -> std::io::Result<Router> {
         .routes(routes!(alive))
         .routes(routes!(ready))
         .routes(routes!(status))
-        .layer(gridsum_api::any_origin())
+        .layer(crate::any_origin())
         .routes(routes!(calendar))
         .routes(routes!(opinion))
         .routes(routes!(rotation_file))
         .with_state(mirror.clone());
-    let page = gridsum_page::router(&gridsum_page::Config::default());
-    let router = gridsum_api::router(mirror.clone(), own.merge(page.into()))?;
+    let page = crate::page::router(&crate::page::Config::default());
+    let router = crate::router(mirror.clone(), own.merge(page.into()))?;
     Ok(router.layer(middleware::from_fn_with_state(mirror, deny_only_while_current)))
 }
 
@@ -165,7 +165,7 @@ fn file(mirror: &Mirror, item: Item, if_absent: &str) -> Result<Response, Proble
             let body = axum::body::Body::from_stream(futures::stream::iter(pieces));
             Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
         }
-        Err(gridsum_api::Missing::Io(error)) => Err(Problem::internal(error)),
+        Err(crate::Missing::Io(error)) => Err(Problem::internal(error)),
         Err(_) => Err(Problem::not_found(if_absent)),
     }
 }

@@ -1,6 +1,0 @@
-//! Cargo notices by itself when an embedded file changes, but not when one is added.
-
-fn main() {
-    println!("cargo::rerun-if-changed=static");
-    println!("cargo::rerun-if-changed=settlement");
-}
