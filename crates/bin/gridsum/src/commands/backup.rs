@@ -1,7 +1,7 @@
 //! `gridsum backup` and `gridsum restore`.
 
+use crate::backup::{Renewed, Restored};
 use anstream::println;
-use gridsum_backup::{Renewed, Restored};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -54,13 +54,13 @@ pub fn run(Args { out, follow, config, new_key, json }: Args) -> anyhow::Result<
         out.display()
     );
     if let Some(key) = new_key {
-        gridsum_backup::new_key(&config, &key)?;
+        crate::backup::new_key(&config, &key)?;
         eprintln!("Made {}. No backup can be restored without it. Move it off this machine.", key.display());
     }
     if out.is_dir() {
         return renew(&config, &out, follow, json);
     }
-    let files = gridsum_backup::back_up(&config, &out)?;
+    let files = crate::backup::back_up(&config, &out)?;
     if json {
         println!("{}", json!({ "backup": out, "files": files }));
     } else {
@@ -85,7 +85,7 @@ fn renew(config: &Path, folder: &Path, follow: bool, json: bool) -> anyhow::Resu
         ),
         None => println!("{} has the present keys and settings.", backup.display()),
     };
-    let first = gridsum_backup::renew(config, folder)?;
+    let first = crate::backup::renew(config, folder)?;
     tell(&first);
     if first.is_on_the_keys_disk {
         eprintln!(
@@ -99,7 +99,7 @@ fn renew(config: &Path, folder: &Path, follow: bool, json: bool) -> anyhow::Resu
     let mut has_failed = false;
     loop {
         std::thread::sleep(PAUSES[usize::from(has_failed)]);
-        let renewed = gridsum_backup::renew(config, folder);
+        let renewed = crate::backup::renew(config, folder);
         match &renewed {
             Ok(renewed) if renewed.files.is_some() || has_failed => tell(renewed),
             Ok(_) => {}
@@ -118,7 +118,7 @@ pub fn restore(RestoreArgs { backup, key, root, json }: RestoreArgs) -> anyhow::
         old_approvals,
         old_standing_file,
         old_committees,
-    } = gridsum_backup::restore(&backup, &key, root.as_deref())?;
+    } = crate::backup::restore(&backup, &key, root.as_deref())?;
     if json {
         let restored = json!({
             "settings": settings, "files": files, "moved_aside": moved_aside, "old_register": old_register,

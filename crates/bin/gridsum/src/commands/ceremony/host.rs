@@ -2,11 +2,11 @@
 
 use super::patience::{Passing, Patience};
 use super::{finish, plan, review, settings};
+use crate::relay::Relay;
 use anyhow::{Context, ensure};
 use gridsum_ceremony::{Address, Exchange, Plan, Round, files};
 use gridsum_http::{Server, Settings};
 use gridsum_protocol::Threshold;
-use gridsum_relay::Relay;
 use serde_json::json;
 use std::net::SocketAddr;
 use std::path::PathBuf;

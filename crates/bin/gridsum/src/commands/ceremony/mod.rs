@@ -15,9 +15,9 @@ mod rotate;
 mod rounds;
 mod settings;
 
+use crate::relay::RelayError;
 use gridsum_ceremony::{CeremonyError, Exchange, KeyFolder, files};
 use gridsum_protocol::committee::Committee;
-use gridsum_relay::RelayError;
 use std::path::PathBuf;
 use std::process::ExitCode;
 

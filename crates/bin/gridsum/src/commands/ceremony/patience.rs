@@ -1,7 +1,7 @@
 //! Waiting for the other parties.
 
+use crate::relay::RelayError;
 use gridsum_ceremony::CeremonyError;
-use gridsum_relay::RelayError;
 use jiff::SignedDuration;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};

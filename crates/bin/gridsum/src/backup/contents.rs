@@ -3,7 +3,7 @@
 //! It has no data folder, since peers have that and an old one is worse than none. Nor has it the anchor's store, which
 //! must never go back in time with the node.
 
-use crate::sealing::Sealer;
+use crate::backup::sealing::Sealer;
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_ceremony::{KeyFolder, files};
@@ -107,7 +107,7 @@ pub fn seal(settings: &Path, config: &Config, held: &str, out: impl Write) -> an
     entries.sort_by_key(|entry| entry.kind);
 
     let first = files::read_committee(&config.committee).context(UNSOUND)?;
-    let mut sealer = Sealer::begin(&crate::recipient(config), &entries, out)?;
+    let mut sealer = Sealer::begin(&crate::backup::recipient(config), &entries, out)?;
     for (path, kind) in entries.iter().map(|entry| (Path::new(&entry.path), entry.kind)) {
         match kind {
             Kind::Folder | Kind::Doubt => sealer.add(std::io::empty()),

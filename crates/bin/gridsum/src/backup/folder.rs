@@ -3,7 +3,7 @@
 //! The backup's name ends in a digest of those, so nothing else need be remembered, and a step that was cut short is
 //! finished by the next. Several workers and operators may share the folder.
 
-use crate::contents::{self, Kind, UNSOUND};
+use crate::backup::contents::{self, Kind, UNSOUND};
 use anyhow::{Context, ensure};
 use gridsum_ceremony::{KeyFolder, files};
 use gridsum_node::Config;
@@ -51,9 +51,10 @@ pub fn renew(settings: &Path, folder: &Path) -> anyhow::Result<Renewed> {
             file.display()
         );
     }
-    let files = (!backup.exists()).then(|| crate::write(settings, &config, &held, &backup)).transpose()?;
+    let files =
+        (!backup.exists()).then(|| crate::backup::write(settings, &config, &held, &backup)).transpose()?;
     if !keys.is_backed_up() {
-        crate::note(&keys, &held)?;
+        crate::backup::note(&keys, &held)?;
     }
     for file in &removed {
         std::fs::remove_file(file).with_context(|| format!("cannot remove {}", file.display()))?;
@@ -74,7 +75,7 @@ fn stamp(settings: &Path, config: &Config, held: &str) -> anyhow::Result<String>
     hasher.update(held.as_bytes());
     for (path, kind) in contents::list(settings, config)? {
         let is_setting = kind == Kind::File && contents::is_setting(&path.to_string_lossy());
-        if is_setting || kind == Kind::Settings || path.ends_with(crate::RECIPIENT) {
+        if is_setting || kind == Kind::Settings || path.ends_with(crate::backup::RECIPIENT) {
             let about = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
             hasher.update(
                 format!("{path:?} {} {} {}\n", about.len(), about.mtime(), about.mtime_nsec()).as_bytes(),

@@ -1,7 +1,7 @@
 //! Puts a backup's files back. It destroys none that it finds, and can be run again if it is cut short.
 
-use crate::contents::{APPROVALS, Entry, Kind};
-use crate::sealing::{self, Key, Opener};
+use crate::backup::contents::{APPROVALS, Entry, Kind};
+use crate::backup::sealing::{self, Key, Opener};
 use anyhow::{Context, ensure};
 use gridsum_ceremony::KeyFolder;
 use gridsum_files::{Draft, create_folder, folder_of};

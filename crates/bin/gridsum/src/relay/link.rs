@@ -1,6 +1,6 @@
 //! An operator's end. It takes nothing on trust, and bounds what the relay can make it hold.
 
-use crate::{CARDS, FILE_BYTES_MAX};
+use crate::relay::{CARDS, FILE_BYTES_MAX};
 use anyhow::{Context, ensure};
 use gridsum_ceremony::{Card, Exchange, Plan, Round, decode, encode};
 use gridsum_client::access::Access;

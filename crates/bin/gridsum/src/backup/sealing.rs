@@ -8,7 +8,7 @@
 //! HPKE's `info` is 32 random bytes that only the key and the node's recipient file hold. Root unpacks a backup, so
 //! whoever stores it must not be able to make another.
 
-use crate::contents::Entry;
+use crate::backup::contents::Entry;
 use anyhow::{Context, anyhow, ensure};
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_CHACHA20_POLY1305 as SUITE;
 use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkeOpener, HpkePublicKey, HpkeSealer};

@@ -1,6 +1,6 @@
 //! The host's end.
 
-use crate::CARDS;
+use crate::relay::CARDS;
 use anyhow::{Context, ensure};
 use axum::body::Body;
 use axum::extract::{Path, State};
