@@ -1,6 +1,6 @@
 //! What a meter's P1 port says.
 
-use gridsum_meter_daemon::p1::{Framer, Telegram};
+use gridsum_meter_cli::daemon::p1::{Framer, Telegram};
 
 pub fn run(input: &[u8]) {
     let mut framer = Framer::default();

@@ -1,7 +1,7 @@
 //! `gridsum-meter inspect`.
 
+use crate::daemon::p1::{Framer, Telegram};
 use anyhow::Context;
-use gridsum_meter_daemon::p1::{Framer, Telegram};
 use serde_json::json;
 use std::fs::File;
 use std::io::{self, Read};

@@ -1,6 +1,7 @@
 //! The commands of `gridsum-meter`. They are a library so that the demo can offer them too.
 
 mod committee;
+pub mod daemon;
 mod erase;
 mod init;
 mod inspect;
@@ -10,12 +11,26 @@ mod statement;
 mod submit;
 mod unanswered;
 
+// The committee and the office of the core's tests.
+#[cfg(test)]
+#[allow(dead_code, reason = "the core's own tests use the rest")]
+#[path = "../../../edge/meter/tests/core/flash.rs"]
+mod flash;
+#[cfg(test)]
+#[allow(dead_code, reason = "the core's own tests use the rest")]
+#[path = "../../../edge/meter/tests/core/town.rs"]
+mod town;
+#[cfg(test)]
+#[allow(dead_code, reason = "the core's own tests use the rest")]
+#[path = "../../../edge/meter/tests/core/world.rs"]
+mod world;
+
+use crate::daemon::{MeterDaemon, ReportOutcome};
 use gridsum_cli::Sending;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
 use gridsum_meter::Config;
 use gridsum_meter::exchange::SharedLink;
 use gridsum_meter::home::Home;
-use gridsum_meter_daemon::{MeterDaemon, ReportOutcome};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::label::Label;
 use std::path::PathBuf;

@@ -40,7 +40,7 @@ impl Reading {
         let committee = self.trust.committee()?;
         let home = Home::open(&self.folder.dir, committee.into(), |it| it.keep_ms = self.keeping.keep_ms())?;
         // The clock may be wrong, so ages go by the uptime and the intervals.
-        gridsum_meter_daemon::age(&home)?;
+        crate::daemon::age(&home)?;
         home.prune(0)?;
         if let Some(file) = &self.handovers {
             follow(&home, file)?;

@@ -1,10 +1,10 @@
 //! `gridsum-meter run`.
 
+use crate::daemon::{HomeAssistant, Ratio, SampleSource, TimeSource, Timing, Topic};
 use clap::value_parser;
 use gridsum_cli::Log;
 use gridsum_client::access::Access;
 use gridsum_meter::Address;
-use gridsum_meter_daemon::{HomeAssistant, Ratio, SampleSource, TimeSource, Timing, Topic};
 use std::collections::HashSet;
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -1,10 +1,10 @@
 //! `gridsum-meter submit`.
 
+use crate::daemon::{DaemonError, Dating, MeterDaemon, ReportOutcome};
 use crate::unanswered::Unanswered;
 use anyhow::Context;
 use gridsum_meter::Error::{Forgotten, NoReading, OtherFormat, OutOfRange, SecondReading};
 use gridsum_meter::home::HomeError;
-use gridsum_meter_daemon::{DaemonError, Dating, MeterDaemon, ReportOutcome};
 use gridsum_protocol::{Interval, UnixMs};
 use std::path::Path;
 use std::process::ExitCode;
@@ -55,7 +55,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn parse_time(text: &str) -> Result<UnixMs, &'static str> {
-    gridsum_meter_daemon::parse_time(text)
+    crate::daemon::parse_time(text)
         .ok_or("expected a time such as 2027-01-10T19:00:00+01:00, or Unix seconds")
 }
 

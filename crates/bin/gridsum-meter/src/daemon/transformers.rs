@@ -1,6 +1,6 @@
 //! Meters behind current or voltage transformers, which show a fraction of the energy.
 
-use crate::sample::SourceEvent;
+use crate::daemon::sample::SourceEvent;
 use gridsum_meter::Sample;
 use std::str::FromStr;
 

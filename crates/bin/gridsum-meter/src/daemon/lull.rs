@@ -1,5 +1,5 @@
 //! Finds the moment to open a slow dongle's input anew: just after a telegram, whole or not. Otherwise the telegram
-//! after one that was cut short would be taken to have [waited](crate::backlog::TelegramBacklog).
+//! after one that was cut short would be taken to have [waited](crate::daemon::backlog::TelegramBacklog).
 
 use std::io::{self, ErrorKind, Read};
 use std::time::{Duration, Instant};

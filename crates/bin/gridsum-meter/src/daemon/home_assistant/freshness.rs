@@ -6,12 +6,12 @@
 //!
 //! Every poll near a sign is a sample, so that the samples keep the polls' pace even if the signs are irregular. A device
 //! that has hung gives none beyond that reach. Each such sample is told with the time of its sign, since it is only a
-//! [stand-in](crate::stand_ins). All times are uptimes, so neither machine's wall clock plays a part.
+//! [stand-in](crate::daemon::stand_ins). All times are uptimes, so neither machine's wall clock plays a part.
 
 use super::HomeAssistant;
 use super::api::SensorValues;
-use crate::clock::ClockReading;
-use crate::sample::SourceEvent;
+use crate::daemon::clock::ClockReading;
+use crate::daemon::sample::SourceEvent;
 use gridsum_meter::Sample;
 use std::collections::VecDeque;
 use std::time::Duration;

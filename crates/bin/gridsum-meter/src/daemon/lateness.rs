@@ -1,12 +1,12 @@
 //! Keeps a sample that was held up briefly from standing for a boundary that it is too old for. Nothing here does I/O.
 //!
-//! The rules for [backlogs](crate::backlog) let a sign or a telegram be somewhat late, and date it by its arrival. The
+//! The rules for [backlogs](crate::daemon::backlog) let a sign or a telegram be somewhat late, and date it by its arrival. The
 //! meter's core allows its tolerance on top of that. So the source says how long each may have waited, and one that may be
 //! from before a boundary's tolerance is dated there. It is not left out, since merged movements can pass for coarse steps.
 //! All of this goes by times alone, and never by the load.
 
-use crate::backlog::BURST_GAP_MS;
-use crate::sample::{SourceEvent, UNCONFIRMED_KEPT};
+use crate::daemon::backlog::BURST_GAP_MS;
+use crate::daemon::sample::{SourceEvent, UNCONFIRMED_KEPT};
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::schedule::Schedule;
@@ -98,7 +98,7 @@ impl LateSamples {
         let late_ms = late_ms.min(sample.uptime_ms.saturating_sub(self.earliest_ms));
         self.earliest_ms = sample.uptime_ms - late_ms;
 
-        let boundary_ms = crate::stand_ins::nearest_boundary(&self.schedule, sample.at_ms);
+        let boundary_ms = crate::daemon::stand_ins::nearest_boundary(&self.schedule, sample.at_ms);
         let is_near = |at_ms: UnixMs| at_ms.abs_diff(boundary_ms) <= self.tolerance_ms;
         if !is_near(sample.at_ms)
             || is_near(sample.at_ms.saturating_sub(late_ms))

@@ -1,13 +1,13 @@
 //! Gives a source's events to the meter, with all that they show of each sample.
 
-use crate::error::DaemonError;
-use crate::late_moves;
-use crate::lateness::LateSamples;
-use crate::pace::PaceCheck;
-use crate::power_failures;
-use crate::power_watch::PowerWatch;
-use crate::sample::SourceEvent;
-use crate::stand_ins::StandIns;
+use crate::daemon::error::DaemonError;
+use crate::daemon::late_moves;
+use crate::daemon::lateness::LateSamples;
+use crate::daemon::pace::PaceCheck;
+use crate::daemon::power_failures;
+use crate::daemon::power_watch::PowerWatch;
+use crate::daemon::sample::SourceEvent;
+use crate::daemon::stand_ins::StandIns;
 use gridsum_meter::home::{Home, Records};
 use gridsum_meter::{Entry, Loss, Meter, Power, Sample, SampleNotes};
 use gridsum_protocol::UnixMs;

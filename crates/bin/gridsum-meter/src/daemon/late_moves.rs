@@ -1,6 +1,6 @@
 //! The file `late-moves.json`, by which registers that are updated too seldom stay refused after a restart.
 
-use crate::power_watch::LateMoves;
+use crate::daemon::power_watch::LateMoves;
 use gridsum_meter::home::store::{self, StoreError};
 use std::path::Path;
 

@@ -1,11 +1,11 @@
 //! Samples from CSV: `time,import_wh,export_wh`, and `serial` if meters may be swapped.
 
-use crate::backlog::SignBacklog;
-use crate::clock::ClockReading;
-use crate::error::DaemonError;
-use crate::lines::{Line, Lines};
-use crate::pace::Repeater;
-use crate::sample::SourceEvent;
+use crate::daemon::backlog::SignBacklog;
+use crate::daemon::clock::ClockReading;
+use crate::daemon::error::DaemonError;
+use crate::daemon::lines::{Line, Lines};
+use crate::daemon::pace::Repeater;
+use crate::daemon::sample::SourceEvent;
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
 use gridsum_sheet::Row;

@@ -1,4 +1,4 @@
-//! The program that reads a real home's meter on Linux.
+//! The daemon that reads a real home's meter on Linux.
 //!
 //! A [`SampleSource`] gives samples of the cumulative registers, from [`p1`] telegrams, Home Assistant or CSV. A
 //! [`MeterDaemon`] hands them to the same device that a microcontroller runs, and provides that device with a folder,
@@ -9,7 +9,6 @@ mod clock;
 mod complaints;
 mod coverage;
 mod csv;
-mod daemon;
 mod error;
 #[cfg(test)]
 mod fault_tests;
@@ -23,6 +22,7 @@ mod lines;
 mod load_tests;
 mod lull;
 mod mailbox;
+mod meter_daemon;
 mod mqtt;
 pub mod p1;
 mod pace;
@@ -40,25 +40,11 @@ mod telegram_tests;
 mod transformers;
 mod unheard;
 
-// The committee and the office of the core's tests.
-#[cfg(test)]
-#[allow(dead_code, reason = "the core's own tests use the rest")]
-#[path = "../../meter/tests/core/flash.rs"]
-mod flash;
-#[cfg(test)]
-#[allow(dead_code, reason = "the core's own tests use the rest")]
-#[path = "../../meter/tests/core/town.rs"]
-mod town;
-#[cfg(test)]
-#[allow(dead_code, reason = "the core's own tests use the rest")]
-#[path = "../../meter/tests/core/world.rs"]
-mod world;
-
 pub use clock::age;
 pub use csv::parse_time;
-pub use daemon::{Dating, MeterDaemon, ReportOutcome, Undelivered};
 pub use error::DaemonError;
 pub use home_assistant::HomeAssistant;
+pub use meter_daemon::{Dating, MeterDaemon, ReportOutcome, Undelivered};
 pub use mqtt::Topic;
 pub use sample::{TimeSource, Timing};
 pub use source::SampleSource;

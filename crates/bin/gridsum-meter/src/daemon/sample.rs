@@ -1,10 +1,10 @@
 //! Turns telegrams into samples of the registers, after checking their time and, if they have no checksum, their
 //! values.
 
-use crate::clock::ClockReading;
-use crate::lateness::Arrivals;
-use crate::p1::{Telegram, Unusable};
-use crate::power_failures::{self, Counts};
+use crate::daemon::clock::ClockReading;
+use crate::daemon::lateness::Arrivals;
+use crate::daemon::p1::{Telegram, Unusable};
+use crate::daemon::power_failures::{self, Counts};
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
 use std::collections::VecDeque;
@@ -24,9 +24,9 @@ pub(crate) enum SourceEvent {
     Power(i64),
     /// The next sample is a [repeat](gridsum_meter::SampleNotes::is_repeat).
     Repeat,
-    /// The next sample is a [stand-in](crate::stand_ins), whose values are those of this time.
+    /// The next sample is a [stand-in](crate::daemon::stand_ins), whose values are those of this time.
     TakenAt(UnixMs),
-    /// The sample that is dated by its arrival at this uptime [may have waited](crate::lateness) so long.
+    /// The sample that is dated by its arrival at this uptime [may have waited](crate::daemon::lateness) so long.
     Late { uptime_ms: u64, late_ms: u64 },
     /// The home's supply is off, or has been since the last sample.
     Interrupted,
@@ -178,7 +178,7 @@ impl Sampler {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::p1::LocalTime;
+    use crate::daemon::p1::LocalTime;
 
     const NOON_MS: UnixMs = 1_798_801_200_000;
 

@@ -1,13 +1,13 @@
 //! Homes under different loads, from every kind of source to the moments at which their readings are due. All in virtual time.
 
-use crate::backlog::{SignBacklog, TelegramBacklog};
-use crate::clock::ClockReading;
-use crate::error::DaemonError;
-use crate::feed::Feed;
-use crate::home_assistant::api::SensorValues;
-use crate::home_assistant::freshness::Freshness;
-use crate::sample::{Sampler, SourceEvent, TimeSource, Timing};
-use crate::{HomeAssistant, SampleSource, csv};
+use crate::daemon::backlog::{SignBacklog, TelegramBacklog};
+use crate::daemon::clock::ClockReading;
+use crate::daemon::error::DaemonError;
+use crate::daemon::feed::Feed;
+use crate::daemon::home_assistant::api::SensorValues;
+use crate::daemon::home_assistant::freshness::Freshness;
+use crate::daemon::sample::{Sampler, SourceEvent, TimeSource, Timing};
+use crate::daemon::{HomeAssistant, SampleSource, csv};
 use gridsum_meter::home::{Home, Identity};
 use gridsum_meter::{Entry, Loss, MeterSecret, Sample};
 use gridsum_protocol::rehearsal::Rehearsal;
@@ -484,7 +484,11 @@ fn undeclared(shown: Shown, has_row: &dyn Fn(u64) -> bool) -> Result<Outcome, Da
         Ok(())
     };
     csv::read(rows(shown, has_row, false).as_bytes(), tell).unwrap();
-    live(events, crate::SampleSource::Csv { is_paced_by_use: false }.has_repeats(60_000, false), 30_000)
+    live(
+        events,
+        crate::daemon::SampleSource::Csv { is_paced_by_use: false }.has_repeats(60_000, false),
+        30_000,
+    )
 }
 
 /// A fridge takes the home from 60 to 180 W and back.

@@ -1,10 +1,10 @@
 //! The project's real telegrams, all the way from the port to the meter's readings.
 
-use crate::backlog::TelegramBacklog;
-use crate::clock::ClockReading;
-use crate::feed::Feed;
-use crate::sample::{Sampler, SourceEvent, TimeSource, Timing};
-use crate::source::SampleSource;
+use crate::daemon::backlog::TelegramBacklog;
+use crate::daemon::clock::ClockReading;
+use crate::daemon::feed::Feed;
+use crate::daemon::sample::{Sampler, SourceEvent, TimeSource, Timing};
+use crate::daemon::source::SampleSource;
 use gridsum_meter::home::{Home, Identity};
 use gridsum_meter::{Entry, Loss, MeterSecret};
 use gridsum_protocol::rehearsal::Rehearsal;

@@ -1,13 +1,14 @@
 //! Seeded lives of a meter, from its sources' bytes to what it signs, among pauses, backlogs, steps of the clock, damage
 //! and restarts. Each reading and statement is held to the true load. All in virtual time, which is also the uptime.
 
-use crate::backlog::{SignBacklog, TelegramBacklog};
-use crate::clock::{Clock, ClockReading};
-use crate::feed::Feed;
-use crate::load_tests::telegram;
-use crate::sample::{Sampler, TimeSource, Timing};
+use crate::daemon::backlog::{SignBacklog, TelegramBacklog};
+use crate::daemon::clock::{Clock, ClockReading};
+use crate::daemon::feed::Feed;
+use crate::daemon::load_tests::telegram;
+use crate::daemon::sample::{Sampler, TimeSource, Timing};
+use crate::daemon::{SampleSource, csv};
+use crate::town;
 use crate::world::{INTERVAL_MS, World, config};
-use crate::{SampleSource, csv, town};
 use gridsum_meter::Config;
 use gridsum_meter::home::{Home, Identity};
 use gridsum_protocol::Interval;
@@ -156,7 +157,10 @@ impl Process<'_> {
                 (source == Source::RowsWithSigns).then(|| SignBacklog::new(INTERVAL_MS, TOLERANCE_MS));
             let ended =
                 csv::read_rows(format!("time,import_wh,export_wh\n{text}").as_bytes(), signs, now, tell);
-            return assert!(matches!(ended, Ok(()) | Err(crate::DaemonError::NoUsableRow)), "{ended:?}");
+            return assert!(
+                matches!(ended, Ok(()) | Err(crate::daemon::DaemonError::NoUsableRow)),
+                "{ended:?}"
+            );
         }
         let mut sampler = Sampler::new(Timing {
             clock: TimeSource::Host,

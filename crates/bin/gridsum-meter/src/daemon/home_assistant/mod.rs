@@ -12,9 +12,9 @@ mod telegram_times;
 #[cfg(test)]
 mod tests;
 
-use crate::clock::{self, ClockReading};
-use crate::error::DaemonError;
-use crate::sample::SourceEvent;
+use crate::daemon::clock::{self, ClockReading};
+use crate::daemon::error::DaemonError;
+use crate::daemon::sample::SourceEvent;
 use api::{ApiClient, ApiError};
 use freshness::{Freshness, SensorFault};
 use outages::Outages;

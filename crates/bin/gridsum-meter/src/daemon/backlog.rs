@@ -14,10 +14,10 @@
 //! each can have been measured. When that moment falls too far behind, the input is opened anew, which discards
 //! whatever waits in it.
 
-use crate::clock::ClockReading;
-use crate::lateness::{Arrivals, tolerance_in_force};
-use crate::rhythm::Rhythm;
-use crate::sample::SourceEvent;
+use crate::daemon::clock::ClockReading;
+use crate::daemon::lateness::{Arrivals, tolerance_in_force};
+use crate::daemon::rhythm::Rhythm;
+use crate::daemon::sample::SourceEvent;
 use gridsum_protocol::UnixMs;
 
 /// A sign of life that is read so soon after a hold-up may have waited through it.

@@ -4,9 +4,9 @@
 //! sampled at each sign, and at no other time. A timer of this program's would not do, since a source that had hung would
 //! then sign 0 Wh into totals.
 
-use crate::clock::ClockReading;
-use crate::error::DaemonError;
-use crate::sample::SourceEvent;
+use crate::daemon::clock::ClockReading;
+use crate::daemon::error::DaemonError;
+use crate::daemon::sample::SourceEvent;
 use gridsum_meter::Sample;
 use gridsum_protocol::UnixMs;
 

@@ -1,7 +1,7 @@
 //! The file `first-tries.json`, which ties the time of each recent measurement to the uptime that it meant when it was first
 //! submitted. One that was taken under a clock that was ahead would otherwise pass once that time had truly come.
 
-use crate::clock::{self, ClockReading};
+use crate::daemon::clock::{self, ClockReading};
 use gridsum_meter::store::{self, StoreError};
 use gridsum_protocol::UnixMs;
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! Telegrams from an MQTT broker, where a P1 dongle publishes them.
 
-use crate::lull::{UntilLull, is_timeout};
-use crate::p1::Framer;
+use crate::daemon::lull::{UntilLull, is_timeout};
+use crate::daemon::p1::Framer;
 use bytes::BytesMut;
 use gridsum_client::dial;
 use rumqttc::{Connect, ConnectReturnCode, Packet, QoS, Subscribe, SubscribeReasonCode, mqttbytes};

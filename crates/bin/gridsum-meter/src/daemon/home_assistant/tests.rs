@@ -330,11 +330,14 @@ fn a_meter_with_no_sign_of_life_of_its_own_is_refused_for_good_once_it_has_stood
 
 #[tokio::test]
 async fn a_new_meter_with_no_sign_of_life_is_refused_whatever_its_load() {
-    let ((source, _file), site) = (with_token("secret"), crate::restart_tests::Site::new());
+    let ((source, _file), site) = (with_token("secret"), crate::daemon::restart_tests::Site::new());
     let source = HomeAssistant { refusal_file: site.folder.path().join("refusal"), ..source };
-    let busy = crate::SampleSource::HomeAssistant(idle_meter(&source, "rising", "power"));
-    let timing =
-        crate::Timing { clock: crate::TimeSource::Host, winter_offset_hours: 1, tolerance_ms: 30_000 };
+    let busy = crate::daemon::SampleSource::HomeAssistant(idle_meter(&source, "rising", "power"));
+    let timing = crate::daemon::Timing {
+        clock: crate::daemon::TimeSource::Host,
+        winter_offset_hours: 1,
+        tolerance_ms: 30_000,
+    };
     let running = site.daemon("127.0.0.1:1").run(busy, timing, "1".parse().unwrap(), drop);
     let ended = tokio::time::timeout(Duration::from_secs(60), running).await;
     assert!(matches!(ended, Ok(Err(DaemonError::NoAliveSensor))), "{ended:?}");

@@ -1,10 +1,10 @@
 //! What one run of the program hands to the next.
 
-use crate::MeterDaemon;
-use crate::clock::ClockReading;
-use crate::feed::Feed;
-use crate::p1::Telegram;
-use crate::sample::{Sampler, TimeSource, Timing};
+use crate::daemon::MeterDaemon;
+use crate::daemon::clock::ClockReading;
+use crate::daemon::feed::Feed;
+use crate::daemon::p1::Telegram;
+use crate::daemon::sample::{Sampler, TimeSource, Timing};
 use gridsum_client::now_ms;
 use gridsum_client::uplink::{Settings, Transport, Uplink};
 use gridsum_meter::MeterSecret;
@@ -85,7 +85,7 @@ impl Site {
             }
         };
         tokio::select! {
-            outcome = daemon.submit(interval, wh, crate::Dating::Now) => panic!("no report has come: {outcome:?}"),
+            outcome = daemon.submit(interval, wh, crate::daemon::Dating::Now) => panic!("no report has come: {outcome:?}"),
             report = report_comes => report,
         }
     }

@@ -1,14 +1,14 @@
 //! The event loop of one meter. Its [`Device`] makes every decision. This gives it samples, an uplink and the time.
 
-use crate::clock::{self, ClockReading, now_ms, uptime_ms};
-use crate::error::DaemonError;
-use crate::feed::Feed;
-use crate::mailbox::Mailbox;
-use crate::reader::SampleReader;
-use crate::sample::Timing;
-use crate::source::SampleSource;
-use crate::transformers::Ratio;
-use crate::unheard;
+use crate::daemon::clock::{self, ClockReading, now_ms, uptime_ms};
+use crate::daemon::error::DaemonError;
+use crate::daemon::feed::Feed;
+use crate::daemon::mailbox::Mailbox;
+use crate::daemon::reader::SampleReader;
+use crate::daemon::sample::Timing;
+use crate::daemon::source::SampleSource;
+use crate::daemon::transformers::Ratio;
+use crate::daemon::unheard;
 use gridsum_client::uplink::Uplink;
 use gridsum_meter::home::{Home, HomeError, Records};
 use gridsum_meter::store::StoreError;
@@ -128,7 +128,7 @@ impl MeterDaemon {
         dating: Dating,
     ) -> Result<ReportOutcome, DaemonError> {
         let measured_ms = match dating {
-            Dating::At(at_ms) => Some(crate::first_tries::uptime_at(self.home.folder(), at_ms)?),
+            Dating::At(at_ms) => Some(crate::daemon::first_tries::uptime_at(self.home.folder(), at_ms)?),
             _ => None,
         };
         let is_by_clock = dating != Dating::Vouched;

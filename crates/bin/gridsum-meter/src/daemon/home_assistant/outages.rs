@@ -2,8 +2,8 @@
 
 use super::api::{ApiClient, ApiError};
 use super::{HomeAssistant, signs};
-use crate::power_failures::{self, Counts};
-use crate::sample::SourceEvent;
+use crate::daemon::power_failures::{self, Counts};
+use crate::daemon::sample::SourceEvent;
 
 #[derive(Default)]
 pub(super) struct Outages {

@@ -55,7 +55,7 @@ pub(crate) struct ClockReading {
     /// How long the wall clock has gone without being set, as far as this process has seen.
     pub steady_ms: u64,
     /// The uptime at which the program started, or last went on after a pause, a suspend or a hung disk. Input may have
-    /// been waiting then: see [`crate::backlog`].
+    /// been waiting then: see [`crate::daemon::backlog`].
     pub resumed_ms: u64,
 }
 

@@ -1,12 +1,12 @@
 //! Reads a source on a thread that touches neither the disk nor the network, so that neither delays a sample's stamp.
 
-use crate::clock;
-use crate::complaints::Complaints;
-use crate::coverage::{Coverage, Excuses};
-use crate::error::DaemonError;
-use crate::sample::{SourceEvent, Timing};
-use crate::source::SampleSource;
-use crate::transformers::Ratio;
+use crate::daemon::clock;
+use crate::daemon::complaints::Complaints;
+use crate::daemon::coverage::{Coverage, Excuses};
+use crate::daemon::error::DaemonError;
+use crate::daemon::sample::{SourceEvent, Timing};
+use crate::daemon::source::SampleSource;
+use crate::daemon::transformers::Ratio;
 use gridsum_meter::Sample;
 use gridsum_protocol::schedule::{REAL_INTERVAL_MS_MIN, Schedule};
 use std::time::{Duration, Instant};
@@ -114,8 +114,8 @@ fn wait_for(schedule: &Schedule, sample: Sample, ahead: Duration) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::clock::now_ms;
-    use crate::csv;
+    use crate::daemon::clock::now_ms;
+    use crate::daemon::csv;
 
     #[test]
     fn a_row_that_is_dated_ahead_is_skipped_except_in_a_trial() {

@@ -1,15 +1,15 @@
 //! Where samples come from. Reading blocks, so it has a thread of its own.
 
-use crate::backlog::{Age, SignBacklog, TelegramBacklog};
-use crate::clock::{self, ClockReading};
-use crate::csv;
-use crate::error::DaemonError;
-use crate::home_assistant::HomeAssistant;
-use crate::lateness::{Arrivals, tolerance_in_force};
-use crate::lull::{self, LULL, UntilLull};
-use crate::mqtt::Topic;
-use crate::p1::{Framer, Telegram, Unusable};
-use crate::sample::{Sampler, SourceEvent, Timing};
+use crate::daemon::backlog::{Age, SignBacklog, TelegramBacklog};
+use crate::daemon::clock::{self, ClockReading};
+use crate::daemon::csv;
+use crate::daemon::error::DaemonError;
+use crate::daemon::home_assistant::HomeAssistant;
+use crate::daemon::lateness::{Arrivals, tolerance_in_force};
+use crate::daemon::lull::{self, LULL, UntilLull};
+use crate::daemon::mqtt::Topic;
+use crate::daemon::p1::{Framer, Telegram, Unusable};
+use crate::daemon::sample::{Sampler, SourceEvent, Timing};
 use serial2::SerialPort;
 use std::fs::File;
 use std::io::{self, BufReader, Read};
@@ -245,7 +245,7 @@ impl std::fmt::Display for SampleSource {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::TimeSource;
+    use crate::daemon::TimeSource;
 
     /// How many samples come of ten telegrams, without times or checksums, that arrive so many seconds apart.
     fn samples(gap_s: u64) -> usize {
@@ -288,7 +288,7 @@ mod tests {
 
     #[test]
     fn a_telegram_that_has_waited_through_a_short_pause_is_not_dated_by_its_arrival() {
-        let telegram = crate::load_tests::telegram(1, 0);
+        let telegram = crate::daemon::load_tests::telegram(1, 0);
         let has_sample = |(told, _): (Vec<_>, _)| told.iter().any(|it| matches!(it, SourceEvent::Sample(..)));
         assert_eq!(
             [0, 20_000].map(|resumed_ms| has_sample(one(telegram.as_bytes(), 20_000, resumed_ms))),
@@ -299,7 +299,7 @@ mod tests {
     /// A dongle sends half a telegram after 30 s, and a whole one after 60 s. Reading in between times out.
     #[test]
     fn half_a_telegram_from_a_slow_socket_does_not_make_the_next_stale() {
-        let (sound, uptime_ms) = (crate::load_tests::telegram(1, 0), std::cell::Cell::new(0));
+        let (sound, uptime_ms) = (crate::daemon::load_tests::telegram(1, 0), std::cell::Cell::new(0));
         let mut coming = [(30_000, &sound[..20]), (60_100, &sound[..])].into_iter().peekable();
         let mut read_within = |buffer: &mut [u8], patience: Duration| {
             let until_ms = uptime_ms.get() + patience.as_millis() as u64;
@@ -341,14 +341,14 @@ mod tests {
 
     #[test]
     fn nor_does_one_that_the_next_follows_at_once() {
-        let sound = crate::load_tests::telegram(1, 0);
+        let sound = crate::daemon::load_tests::telegram(1, 0);
         let (told, _) = one(format!("{}{sound}", &sound[..20]).as_bytes(), 20_000, 0);
         assert!(told.iter().any(|it| matches!(it, SourceEvent::Sample(..))));
     }
 
     #[test]
     fn a_slow_dongles_damaged_telegram_does_not_make_the_next_stale() {
-        let damaged = crate::load_tests::telegram(1, 0).replace("(1*", "(2*");
+        let damaged = crate::daemon::load_tests::telegram(1, 0).replace("(1*", "(2*");
         assert_eq!([10_000, 30_000].map(|uptime_ms| one(damaged.as_bytes(), uptime_ms, 0).1), [false, true]);
     }
 }
