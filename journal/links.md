@@ -6,7 +6,7 @@
 
 **The problem.** Commonware's actors for authenticated peers carried every message. Their source showed what that cost, and what it capped:
 
-| in the library | now, in `node/src/net/links/` |
+| in the library | now, in `node/src/peers/io/links/` |
 |---|---|
 | A public key is decompressed for each recipient of each message. | A look-up by its bytes. |
 | A message passes a router's task on its way out, and a shared mailbox on its way in. | One task for each peer, which reads straight into the inbox. |

@@ -9,7 +9,7 @@ Every overdue round shared one pool, first in, first out, and the live round had
 
 ## The rule
 
-[`ranking.rs`](../crates/service/node/src/worker/scheduler/ranking.rs) orders the rounds: the *live* ones, then those that opened late and are still in time, then the backlog, then the published. Within each kind the oldest goes first. A round is live until its deadline, or the next cutoff if that is sooner.
+[`ranking.rs`](../crates/service/node/src/round/scheduler/ranking.rs) orders the rounds: the *live* ones, then those that opened late and are still in time, then the backlog, then the published. Within each kind the oldest goes first. A round is live until its deadline, or the next cutoff if that is sooner.
 
 | what is shared | how |
 |---|---|

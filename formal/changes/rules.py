@@ -79,8 +79,8 @@ class Rules:
                 votes = enough(QUORUM, [self.votes[me, change, interval].before(totals) for me in HONEST])
                 yield Implies(self.adopts[interval] == change, And(totals.happens, votes))
 
-    # The steps. In crates/service/node/src/worker these are reconfiguration/signing.rs, `votable`, `horizon` and
-    # stance.rs.
+    # The steps. In crates/service/node/src these are membership/reconfiguration/signing.rs, `votable`, `horizon` and
+    # recovery/stance.rs.
 
     def may_sign(self, me, change, interval, now):
         return And(self.has_grounds(me, change, interval, now), self.is_in_order(me, change, interval, now))

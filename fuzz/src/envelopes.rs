@@ -10,7 +10,7 @@ use commonware_consensus::types::Round;
 use commonware_cryptography::sha256::Digest;
 use gridsum_aggregator::message::Message;
 use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, GroupSignature, RelayMessage};
-use gridsum_node::net::{ArchiveMessage, EngineChannel, Envelope, TotalsPiece};
+use gridsum_node::peers::{ArchiveMessage, EngineChannel, Envelope, TotalsPiece};
 use gridsum_protocol::Operator;
 use gridsum_protocol::answer::Verdict;
 

@@ -7,7 +7,7 @@
 **Cause.** The copy takes the place of the meter's own request, which then counts as a replay. Replays shared an allowance of 500 in a tenth of a second, and questions about past intervals one of 100.
 Once an interval's keys had been dropped, any junk used that up.
 
-**Fix.** `crates/service/node/src/worker/ingress/overflow.rs`. A question that is over its limit now waits until no other answer does. Each address is answered once, however many copies it sends. A newcomer to a full queue
+**Fix.** `crates/service/node/src/ingress/overflow.rs`. A question that is over its limit now waits until no other answer does. Each address is answered once, however many copies it sends. A newcomer to a full queue
 takes the place of another at random, so no burst from forged addresses keeps out what comes after it. A flood that goes on, at over 20,000 a second for each socket, or 5,000 about past intervals, takes the same share of a meter's tries as of its own.
 
 A store of signed verdicts was not needed, since one signature covers 32 answers. Binding a ticket to an address was rejected: a meter behind a NAT does not know its own.

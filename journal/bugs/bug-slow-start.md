@@ -6,7 +6,7 @@
 
 **Cause.** Commonware's runtime syncs the whole filesystem of its folder as it starts, so that what a killed process left unsynced is not acted on and then lost in a power cut. It has no option for that.
 
-**Fix.** `crates/service/node/src/store_path.rs`. The library is given its folder as `/dev/fd/N/store`. That descriptor first stands for an empty folder in memory: in `RUNTIME_DIRECTORY` if that is set, and otherwise in `/dev/shm`.
+**Fix.** `crates/service/node/src/storage/io/store_path.rs`. The library is given its folder as `/dev/fd/N/store`. That descriptor first stands for an empty folder in memory: in `RUNTIME_DIRECTORY` if that is set, and otherwise in `/dev/shm`.
 Before anything is read, the node syncs what an earlier process can have left unsynced, on many threads at once, and then points the descriptor at the data folder. Those are every folder, every file of a log or of the votes,
 and the newest files of the other folders, which are written and synced one at a time. No link stays behind that a cleaner could remove. With no folder in memory, the node warns and starts as before.
 The library's lock on its folder then guards nothing, so [that descriptor holds the node's own](../commonware-contracts.md).

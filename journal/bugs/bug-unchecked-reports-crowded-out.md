@@ -9,7 +9,7 @@ In a stall, 32,768 forgeries did the same to the reports that need a change whic
 
 **Fix.** There are three parts.
 
-- Unchecked reports spill to `store/unchecked/`, and are read back as their pads are derived: `crates/service/node/src/worker/ingress/waiting/spill.rs`. It holds what a gigabit brings in 50 s, which is about how long two million meters' pads take.
+- Unchecked reports spill to `store/unchecked/`, and are read back as their pads are derived: `crates/service/node/src/ingress/waiting/spill.rs`. It holds what a gigabit brings in 50 s, which is about how long two million meters' pads take.
   The disk must write as fast as the link brings reports, as it must for a burst of good ones.
 - If the queue in memory is full all the same, whoever reads a report derives its meter's pads, up to 500 a second. So a flood that names few meters needs no disk.
 - In a stall, a report that the newest roster refuses is checked against the pads of the changes that wait. A change is adopted only once its signers have those, so three honest operators can tell such a report from a forgery, and keep it as a ticketed one.

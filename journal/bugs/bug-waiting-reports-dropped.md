@@ -7,7 +7,7 @@
 **Cause.** The readers emptied the sockets before the supervisor had opened the round. A report with no round, or whose meter had no pads yet, got `Busy` and was gone. The round then ended admission as if it had seen everything.
 The stamp that covered the sockets at a start was also taken after the slow part of that start.
 
-**Fix.** A report that is answered `Busy` now waits, by whichever of the four routes it came: `crates/service/node/src/worker/ingress/waiting/`. One with a good ticket goes to `store/waiting/`, one for each meter and interval.
+**Fix.** A report that is answered `Busy` now waits, by whichever of the four routes it came: `crates/service/node/src/ingress/waiting/`. One with a good ticket goes to `store/waiting/`, one for each meter and interval.
 One whose ticket cannot be checked yet waits in a bounded queue, and its meter's pads are derived at once. So does one that the newest known roster refuses, while the interval's roster is not certain.
 A round is given them all, checks them under its own terms, and ends admission only after that. The first stamp dates from when the sockets were bound.
 

@@ -43,9 +43,9 @@ def test_everything_names_one_version_and_the_changelog_has_its_formats():
     }.items():
         assert re.search(pattern, (ROOT / path).read_text(), re.MULTILINE)[1] == VERSION, path
     constants = {
-        "service/node/src/net/mod.rs": "PEER_PROTOCOL",
+        "service/node/src/peers/mod.rs": "PEER_PROTOCOL",
         "core/protocol/src/wire.rs": "DATAGRAM_VERSION",
-        "service/node/src/data_dir.rs": "FORMAT",
+        "service/node/src/storage/io/data_dir.rs": "FORMAT",
     }
     sources = {name: (ROOT / "crates" / path).read_text() for path, name in constants.items()}
     assert [re.search(rf"const {name}: \w+ = (\d+)", text)[1] for name, text in sources.items()] == compatibility(

@@ -11,7 +11,7 @@ use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::Summary;
 use gridsum_protocol::{Hash, MeterId, Operator, ProposalDigest, ReportId};
 
-/// No honest message is longer. The node's `net/largest.rs` tests every kind at its largest.
+/// No honest message is longer. The node's `peers/largest.rs` tests every kind at its largest.
 pub const MESSAGE_BYTES_MAX: usize = 2 << 20;
 /// The most batches in one message.
 pub const RUN_BATCHES_MAX: usize = 512;

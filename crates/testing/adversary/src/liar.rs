@@ -10,7 +10,7 @@ use gridsum_aggregator::Seat;
 use gridsum_aggregator::message::Message;
 use gridsum_aggregator::relay::message::RelayMessage;
 use gridsum_node::FaultHook;
-use gridsum_node::net::{Envelope, Transport};
+use gridsum_node::peers::{Envelope, Transport};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::custody::Outlook;
 use gridsum_protocol::keys::{PublicKey, SigningKey};

@@ -7,7 +7,7 @@ use crate::plot::Plot;
 use gridsum_aggregator::relay::message::{
     Forward, ForwardedGroup, GroupCustody, GroupSignature, RelayMessage,
 };
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::Operator;
 use gridsum_protocol::custody::Outlook;
 

@@ -13,7 +13,7 @@ use commonware_parallel::Sequential;
 use commonware_utils::iter::NonEmpty;
 use gridsum_aggregator::Seat;
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::{EngineChannel, Envelope};
+use gridsum_node::peers::{EngineChannel, Envelope};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::lane::{Batch, Proposal};
 use gridsum_protocol::{Interval, Operator, ProposalDigest};

@@ -7,7 +7,7 @@ use crate::{Rng, log};
 use commonware_runtime::Clock;
 use futures::future::BoxFuture;
 use gridsum_anchor::{About, Cells, Client, Key, Owner, Post, StoreId, Transport};
-use gridsum_node::worker::FirstAnchor;
+use gridsum_node::recovery::FirstAnchor;
 use rand::RngExt;
 use std::collections::BTreeMap;
 use std::io;

@@ -12,10 +12,10 @@ use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{Seat, Tuning};
 use gridsum_fixtures::Keys;
 use gridsum_meter::{Config, Device, Meter, MeterSecret, Network, Record, Storage, StorageError};
-use gridsum_node::net::{Envelope, Inbox, Transport};
-use gridsum_node::worker::{
-    Confirmation, DatagramIntake, MembershipWriter, Parts, Preparation, Public, Relay, Worker, WorkerIdentity,
-};
+use gridsum_node::ingress::{DatagramIntake, Public, Relay};
+use gridsum_node::membership::{Confirmation, MembershipWriter, Preparation, WorkerIdentity};
+use gridsum_node::peers::{Envelope, Inbox, Transport};
+use gridsum_node::worker::{Parts, Worker};
 use gridsum_node::{BackgroundPool, Cores, NoFaults, Retention, Unmeasured};
 use gridsum_protocol::amendment::{Amendment, Change, Overlap, RosterChange};
 use gridsum_protocol::application::Application;

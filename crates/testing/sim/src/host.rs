@@ -16,8 +16,10 @@ use bytes::Bytes;
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor};
 use gridsum_aggregator::{Counters, Disowned, Phase, Progress};
 use gridsum_anchor::Owner;
-use gridsum_node::net::{Inbox, Links};
-use gridsum_node::worker::{ForceRefusal, MembershipWriter, Parts, Worker, WorkerIdentity};
+use gridsum_node::membership::{MembershipWriter, WorkerIdentity};
+use gridsum_node::peers::{Inbox, Links};
+use gridsum_node::round::ForceRefusal;
+use gridsum_node::worker::{Parts, Worker};
 use gridsum_node::{BackgroundPool, Cores, Retention};
 use gridsum_protocol::Interval;
 use gridsum_protocol::keys::PublicKey;
@@ -509,7 +511,7 @@ impl Host {
 
 /// Whether a change of a clock is too large for a worker to follow at once.
 fn is_jump(from_ms: i64, to_ms: i64) -> bool {
-    from_ms.abs_diff(to_ms) > gridsum_node::worker::CLOCK_STEP_MS_MAX
+    from_ms.abs_diff(to_ms) > gridsum_node::recovery::CLOCK_STEP_MS_MAX
 }
 
 impl State {

@@ -11,7 +11,7 @@ use crate::{Rng, log};
 use bytes::Bytes;
 use commonware_runtime::deterministic::Context;
 use gridsum_aggregator::message::{Message, Status};
-use gridsum_node::net::{EngineChannel, Envelope, Transport};
+use gridsum_node::peers::{EngineChannel, Envelope, Transport};
 use gridsum_protocol::Interval;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::keys::PublicKey;
@@ -240,7 +240,7 @@ fn cue(envelope: &Envelope) -> Option<(Cue, Interval)> {
         }
         Envelope::Engine(interval, EngineChannel::Votes, _) => (Cue::Vote, *interval),
         Envelope::Engine(interval, EngineChannel::Certificates, _) => (Cue::Certificate, *interval),
-        Envelope::Archive(gridsum_node::net::ArchiveMessage::Lives(_)) => (Cue::Status, 0),
+        Envelope::Archive(gridsum_node::peers::ArchiveMessage::Lives(_)) => (Cue::Status, 0),
         Envelope::Archive(_) => (Cue::Archive, 0),
         _ => return None,
     })

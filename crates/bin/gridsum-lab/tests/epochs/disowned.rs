@@ -3,7 +3,7 @@
 use crate::deployment::{Deployment, eventually, own_keys, reports, row};
 use crate::stalls::metric;
 use gridsum_client::now_ms;
-use gridsum_node::worker::ByTerm;
+use gridsum_node::membership::ByTerm;
 use gridsum_protocol::totals::Statement;
 use gridsum_protocol::{Hash, wire};
 use gridsum_register::{ApprovalFolder, Snapshot};

@@ -5,7 +5,7 @@
 
 use super::Refusal;
 use crate::Participation;
-use crate::anchor::Link;
+use crate::recovery::io::anchor::Link;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_anchor::{About, Read, Stamp, Start, Topic};
 use gridsum_protocol::billing::Calendar;

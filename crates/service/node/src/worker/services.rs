@@ -1,13 +1,13 @@
 //! What every part of a worker uses, and none owns: the clock, the threads, the way out to peers, and the disk.
 
-use super::anchoring::Anchoring;
-use super::clock::{MonotonicMs, WorkerClock};
-use super::ingress::Waiting;
-use super::lives::Clearing;
-use super::scheduler::Scheduler;
-use crate::metrics::Metrics;
-use crate::net::Outbox;
-use crate::store::Archive;
+use super::metrics::Metrics;
+use crate::ingress::Waiting;
+use crate::peers::Outbox;
+use crate::recovery::anchoring::Anchoring;
+use crate::recovery::clock::{MonotonicMs, WorkerClock};
+use crate::recovery::lives::Clearing;
+use crate::round::scheduler::Scheduler;
+use crate::storage::Archive;
 use crate::{BackgroundPool, DiskGauge, Participation, Retention, Runtime};
 use gridsum_aggregator::Tuning;
 use gridsum_protocol::{Interval, UnixMs};
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use std::fmt::Display;
 use std::sync::Arc;
 
-pub(super) struct Services<E: Runtime> {
+pub(crate) struct Services<E: Runtime> {
     /// The runtime. It is shared and not cloned, since making a child of a context takes time in proportion to the
     /// children that it has.
     pub context: Arc<E>,
@@ -61,7 +61,7 @@ impl<E: Runtime> Services<E> {
 }
 
 /// Holds the last failure of one kind of write, until that kind works again. The worker is not ready meanwhile.
-pub(super) struct DiskAlarm {
+pub(crate) struct DiskAlarm {
     failure: Mutex<Option<String>>,
     metrics: Arc<Metrics>,
 }

@@ -1,9 +1,10 @@
 //! A worker's account of itself.
 
-use super::heartbeats::SILENCE_MS;
-use super::{Worker, neighbours};
+use super::Worker;
 use crate::Runtime;
-use crate::store::Held;
+use crate::membership::neighbours;
+use crate::peers::heartbeats::SILENCE_MS;
+use crate::storage::Held;
 use gridsum_aggregator::{Peer, Progress};
 use gridsum_protocol::committee_chain::PUBLISHING_MS;
 use gridsum_protocol::keys::PublicKey;
@@ -111,12 +112,12 @@ impl<E: Runtime> Worker<E> {
 
     /// Fails if any interval that is due a round has none. An operator takes `ready` to mean that the others can count
     /// on this worker.
-    pub(super) fn has_its_rounds(&self) -> Result<(), String> {
+    pub(crate) fn has_its_rounds(&self) -> Result<(), String> {
         if self.membership.awaits_confirmation() {
-            return Err(crate::disowner::UNCONFIRMED.into());
+            return Err(crate::membership::io::disowner::UNCONFIRMED.into());
         }
         if self.membership.awaits_register() {
-            return Err(crate::disowner::UNREAD.into());
+            return Err(crate::membership::io::disowner::UNREAD.into());
         }
         let (configuration, withheld) = (self.membership.configuration(), self.withheld.borrow());
         if withheld.settled + 1 < configuration.settled {
@@ -134,7 +135,7 @@ impl<E: Runtime> Worker<E> {
             ));
         }
         if !self.membership.may_open(configuration.foreseen, true) {
-            return Err(crate::disowner::UNCHECKED.into());
+            return Err(crate::membership::io::disowner::UNCHECKED.into());
         }
         if let Some(interval) = withheld.crowded_out.last() {
             return Err(format!(

@@ -1,12 +1,13 @@
 //! A worker without sockets, and each reason for which it drops a peer's message.
 
 pub(crate) mod anchor;
-pub(super) mod changes;
+pub(crate) mod changes;
 mod disk;
 mod waiting;
 
-use super::{MembershipWriter, Parts, Worker, WorkerIdentity, neighbours};
-use crate::net::{
+use super::{Parts, Worker};
+use crate::membership::{MembershipWriter, WorkerIdentity, neighbours};
+use crate::peers::{
     AmendmentMessage, ArchiveMessage, DropReason, EngineChannel, Envelope, Inbox, PEER_PROTOCOL, TotalsPiece,
     Transport, Waiting,
 };
@@ -36,7 +37,7 @@ use rand::SeedableRng;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(super) async fn start_with(
+pub(crate) async fn start_with(
     context: &Context,
     seat: Arc<Seat>,
     transport: Arc<dyn Transport>,
@@ -354,8 +355,8 @@ fn a_peer_can_queue_only_megabytes_for_a_round_that_is_held_up() {
             let mut peer = Prober::new(context).await;
             let (events, queue) = tokio::sync::mpsc::channel(256);
             let (router, round) = (&peer.worker.router, peer.worker.rounds.get(0).unwrap());
-            let held_up = super::round::RoundHandle { events, ..(*round).clone() };
-            let rounds = super::Rounds(tokio::sync::watch::channel([(0, Arc::new(held_up))].into()).1);
+            let held_up = crate::round::RoundHandle { events, ..(*round).clone() };
+            let rounds = crate::round::Rounds(tokio::sync::watch::channel([(0, Arc::new(held_up))].into()).1);
             peer.inbox = Inbox::new(peer.context.child("held_up"), Arc::new(router.with_rounds(rounds)));
             let bytes = Envelope::Round(0, message).encode();
             for _ in 0..30 {
@@ -371,8 +372,8 @@ fn a_peer_can_queue_only_megabytes_for_a_round_that_is_held_up() {
     assert_eq!(queued(Message::Ids { request: 0, ids }), (9, false));
 }
 
-impl super::Router<Context> {
-    fn with_rounds(&self, rounds: super::Rounds) -> Self {
+impl crate::peers::Router<Context> {
+    fn with_rounds(&self, rounds: crate::round::Rounds) -> Self {
         Self {
             peer_nonces: Default::default(),
             withheld: tokio::sync::watch::Sender::default().subscribe(),

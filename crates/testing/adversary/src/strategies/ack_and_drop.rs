@@ -7,7 +7,7 @@ use super::{Attack, Fate};
 use crate::plot::Plot;
 use gridsum_aggregator::Arrival;
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::lane::Body;
 use gridsum_protocol::{Interval, Operator};

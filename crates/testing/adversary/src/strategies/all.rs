@@ -3,7 +3,7 @@
 use super::{Attack, Fate, Strategy};
 use crate::plot::Plot;
 use gridsum_aggregator::Arrival;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::Body;
 use gridsum_protocol::{Interval, Operator, wire};

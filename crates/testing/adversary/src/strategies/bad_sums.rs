@@ -7,7 +7,7 @@ use super::{Attack, Fate};
 use crate::plot::Plot;
 use gridsum_aggregator::message::Message;
 use gridsum_crypto::{Scalar, Share};
-use gridsum_node::net::{ArchiveMessage, Envelope};
+use gridsum_node::peers::{ArchiveMessage, Envelope};
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::totals::{Outcome, Summary};
 use gridsum_protocol::{Hash, Operator, ReportId};

@@ -11,7 +11,7 @@ use crate::votes::{self, Vote};
 use commonware_consensus::Viewable;
 use commonware_consensus::types::View;
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::{EngineChannel, Envelope};
+use gridsum_node::peers::{EngineChannel, Envelope};
 use gridsum_protocol::lane::{Body, Head};
 use gridsum_protocol::{Interval, Operator};
 

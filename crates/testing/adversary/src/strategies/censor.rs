@@ -8,7 +8,7 @@ use crate::plot::Plot;
 use bytes::Bytes;
 use gridsum_aggregator::Arrival;
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::answer::{Answer, Verdict};
 use gridsum_protocol::lane::{Body, Slot};
 use gridsum_protocol::report::Report;

@@ -6,7 +6,7 @@
 use super::Attack;
 use crate::plot::Plot;
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::Interval;
 use gridsum_protocol::lane::Body;
 

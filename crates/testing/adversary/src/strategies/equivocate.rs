@@ -11,7 +11,7 @@ use super::{Attack, Fate};
 use crate::plot::Plot;
 use crate::votes::{self, Vote};
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Slot};
 use gridsum_protocol::{Hash, Interval, Operator};
 use rand::RngExt;

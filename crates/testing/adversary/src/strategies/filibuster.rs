@@ -9,7 +9,7 @@
 
 use super::{Attack, Fate};
 use crate::plot::Plot;
-use gridsum_node::net::{AmendmentMessage, ArchiveMessage, Envelope, MOTIONS_MAX, Waiting};
+use gridsum_node::peers::{AmendmentMessage, ArchiveMessage, Envelope, MOTIONS_MAX, Waiting};
 use gridsum_protocol::amendment::{Amendment, Change, RosterChange};
 use gridsum_protocol::application::Application;
 use gridsum_protocol::certificate::{Backing, Certificate, Ground, Motion};

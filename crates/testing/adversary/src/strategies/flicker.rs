@@ -7,7 +7,7 @@
 use super::burn::Burn;
 use super::{Attack, Fate};
 use crate::plot::Plot;
-use gridsum_node::net::{EngineChannel, Envelope};
+use gridsum_node::peers::{EngineChannel, Envelope};
 use gridsum_protocol::lane::Body;
 use gridsum_protocol::{Interval, Operator, wire};
 

@@ -5,7 +5,7 @@ use super::{Attack, Fate};
 use crate::plot::Plot;
 use bytes::Bytes;
 use gridsum_aggregator::message::{MESSAGE_BYTES_MAX, Message, Order, Status};
-use gridsum_node::net::{ArchiveMessage, EngineChannel, Envelope, TotalsPiece};
+use gridsum_node::peers::{ArchiveMessage, EngineChannel, Envelope, TotalsPiece};
 use gridsum_protocol::compact::{CompactBatch, Form};
 use gridsum_protocol::keys::{Endorsement, Signature};
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body, Head, Proposal, Slot};

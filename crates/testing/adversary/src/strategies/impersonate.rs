@@ -5,7 +5,7 @@
 use super::Attack;
 use crate::plot::Plot;
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::Operator;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{Batch, Body};

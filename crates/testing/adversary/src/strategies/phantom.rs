@@ -12,7 +12,7 @@ use bytes::Bytes;
 use gridsum_aggregator::Arrival;
 use gridsum_aggregator::message::Message;
 use gridsum_crypto::dealing::Part;
-use gridsum_node::net::{ArchiveMessage, Envelope};
+use gridsum_node::peers::{ArchiveMessage, Envelope};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Entry, Head, Slot};
 use gridsum_protocol::report::Report;

@@ -8,7 +8,7 @@
 use super::{Attack, Fate};
 use crate::plot::Plot;
 use gridsum_aggregator::message::{FETCH_REPORTS_MAX, Message, Order, Status};
-use gridsum_node::net::{ArchiveMessage, Envelope};
+use gridsum_node::peers::{ArchiveMessage, Envelope};
 use gridsum_protocol::lane::Proposal;
 use gridsum_protocol::sums::PartialSums;
 use gridsum_protocol::{Hash, Interval, Operator, OperatorSet, wire};

@@ -10,7 +10,7 @@ use crate::branch::Branch;
 use crate::plot::Plot;
 use gridsum_aggregator::Tuning;
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Head, Slot};
 use gridsum_protocol::{Interval, Operator, UnixMs};
 use std::collections::BTreeMap;

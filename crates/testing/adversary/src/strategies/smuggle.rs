@@ -9,7 +9,7 @@ use super::{Attack, Fate};
 use crate::plot::Plot;
 use crate::votes::{self, Vote};
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Body, Head};
 use gridsum_protocol::{Interval, Operator};
 use std::collections::BTreeMap;

@@ -9,7 +9,7 @@ use crate::votes::{self, Vote};
 use gridsum_aggregator::Tuning;
 use gridsum_aggregator::message::Message;
 use gridsum_node::LEADER_TIMEOUT;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::Operator;
 use gridsum_protocol::lane::Body;
 

@@ -12,7 +12,7 @@ use gridsum_aggregator::Arrival;
 use gridsum_aggregator::Seat;
 use gridsum_ceremony::files::{read_committee, read_secrets};
 use gridsum_client::now_ms;
-use gridsum_node::net::{Envelope, Transport};
+use gridsum_node::peers::{Envelope, Transport};
 use gridsum_node::{Config, FaultHook};
 use gridsum_protocol::answer::Answer;
 use gridsum_protocol::custody::Outlook;

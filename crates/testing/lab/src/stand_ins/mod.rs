@@ -14,7 +14,7 @@ use crate::fleet::{Fleet, Network};
 use crate::keys::Keys;
 use anyhow::{Context, Result, anyhow, ensure};
 use gridsum_aggregator::Seat;
-use gridsum_node::net::{BareLink, Envelope};
+use gridsum_node::peers::{BareLink, Envelope};
 use gridsum_protocol::Operator;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::SigningKey;

@@ -6,7 +6,7 @@ use crate::clock::Clock;
 use anyhow::{Context, Result, ensure};
 use gridsum_aggregator::message::{self, Message, Status};
 use gridsum_aggregator::relay::message::{Forward, GroupSignature, RelayMessage};
-use gridsum_node::net::{BareLink, Envelope};
+use gridsum_node::peers::{BareLink, Envelope};
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::keys::SigningKey;
@@ -116,7 +116,8 @@ impl<'a> StandIn<'a> {
     }
 
     fn receive(&mut self, envelope: Envelope) -> Result<()> {
-        use gridsum_node::net::{ArchiveMessage::Lives, LivesMessage};
+        use gridsum_node::peers::ArchiveMessage::Lives;
+        use gridsum_node::peers::LivesMessage;
         match envelope {
             Envelope::Round(0, message) => self.receive_for_round(message)?,
             Envelope::Relay(RelayMessage::Forward(forward)) => self.to_answer.send(forward)?,

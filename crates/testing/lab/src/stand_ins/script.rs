@@ -7,7 +7,7 @@ use bytes::Bytes;
 use gridsum_aggregator::Seat;
 use gridsum_aggregator::relay::message::{Forward, Forwarded, ForwardedGroup, RelayMessage};
 use gridsum_crypto::{Clue, dealing};
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::datagram::relay_group_reports;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::{Operator, OperatorSet, ReportId};

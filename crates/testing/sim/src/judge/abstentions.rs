@@ -2,7 +2,7 @@
 
 use super::{Judge, Rule};
 use crate::log;
-use gridsum_node::net::{AmendmentMessage, Envelope};
+use gridsum_node::peers::{AmendmentMessage, Envelope};
 use gridsum_protocol::{Interval, OperatorSet};
 use std::collections::BTreeMap;
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use gridsum_aggregator::Anchored;
 use gridsum_aggregator::message::Message;
 use gridsum_anchor::{Cells, Owner, Topic};
-use gridsum_node::net::{EngineChannel, Envelope};
+use gridsum_node::peers::{EngineChannel, Envelope};
 use gridsum_protocol::{Interval, wire};
 use std::collections::BTreeMap;
 
@@ -86,7 +86,7 @@ impl Judge {
                 let signature = &vote[vote.len() - SIGNATURE_BYTES..];
                 let lacks_it =
                     |certificate: &Bytes| certificate.windows(SIGNATURE_BYTES).all(|it| it != signature);
-                let earlier = noted.votes.get(&gridsum_node::store::vote_id(vote)).copied();
+                let earlier = noted.votes.get(&gridsum_node::vote_id(vote)).copied();
                 if let Some((view, _)) = earlier.filter(|_| self.remembers_votes(host))
                     && noted.sent.entry((view, vote[0] == NOTARIZE)).or_insert_with(|| vote.clone()) != vote
                 {

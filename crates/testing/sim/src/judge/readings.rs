@@ -4,7 +4,7 @@ use super::{Judge, Rule};
 use crate::plan::{Effect, Path, Plan, Role};
 use crate::stock::{Kind, Pick};
 use crate::{history, log};
-use gridsum_node::worker::CLOCK_STEP_MS_MAX;
+use gridsum_node::recovery::CLOCK_STEP_MS_MAX;
 use gridsum_protocol::answer::Verdict;
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Interval, MeterId, Operator, OperatorSet};

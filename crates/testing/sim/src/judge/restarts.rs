@@ -7,7 +7,7 @@ use super::wire::own_batches;
 use super::{Judge, Rule};
 use crate::log;
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::{EngineChannel, Envelope};
+use gridsum_node::peers::{EngineChannel, Envelope};
 use gridsum_protocol::{Interval, Operator};
 use std::collections::BTreeMap;
 

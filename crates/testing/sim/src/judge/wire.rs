@@ -15,8 +15,8 @@ use futures::FutureExt;
 use gridsum_aggregator::Record;
 use gridsum_aggregator::message::Message;
 use gridsum_crypto::Share;
-use gridsum_node::net::Envelope;
-use gridsum_node::worker::CLOCK_STEP_MS_MAX;
+use gridsum_node::peers::Envelope;
+use gridsum_node::recovery::CLOCK_STEP_MS_MAX;
 use gridsum_protocol::compact::{CompactBatch, Form};
 use gridsum_protocol::keys::Signature;
 use gridsum_protocol::lane::{Batch, Head};
@@ -149,7 +149,7 @@ impl Judge {
             context.child("inspector"),
             Arc::new(Process::new(host, Arc::new(Mutex::new(disk)))),
         );
-        let records = gridsum_node::store::records(machine, interval).now_or_never().and_then(Result::ok);
+        let records = gridsum_node::storage::records(machine, interval).now_or_never().and_then(Result::ok);
         Some(records.unwrap_or_default())
     }
 

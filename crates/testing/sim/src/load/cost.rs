@@ -1,7 +1,7 @@
 //! What a message between peers would cost at full scale.
 
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::compact::Form;
 use gridsum_protocol::lane::{BATCH_ENTRIES_MAX, Batch, Body};
 

@@ -6,7 +6,7 @@
 use super::METERS;
 use bytes::Bytes;
 use gridsum_aggregator::message::Message;
-use gridsum_node::net::Envelope;
+use gridsum_node::peers::Envelope;
 use gridsum_protocol::compact::{CompactBatch, Form};
 
 /// Cuts the tags in a message, so that the wrong reports of this city fit as many as those of the whole deployment do.

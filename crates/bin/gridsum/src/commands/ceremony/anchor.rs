@@ -5,7 +5,7 @@ use anyhow::ensure;
 use gridsum_anchor::{Key, PORT};
 use gridsum_ceremony::{Address, files};
 use gridsum_node::AnchorSettings;
-use gridsum_node::worker::FirstAnchor;
+use gridsum_node::recovery::FirstAnchor;
 use std::path::PathBuf;
 
 const ANCHOR_KEY: &str = "anchor.key";

@@ -1,10 +1,10 @@
 //! A worker whose anchor knows more than it does.
 
 use super::*;
-use crate::gate::Gate;
-use crate::store::{WalEntry, WriteAheadLog};
-use crate::tail::TailKey;
-use crate::worker::round::cell::{CellWriter, Ground};
+use crate::recovery::tail::TailKey;
+use crate::round::cell::{CellWriter, Ground};
+use crate::round::gate::Gate;
+use crate::storage::{WalEntry, WriteAheadLog};
 use gridsum_aggregator::{Record, Remembered, Vote};
 use gridsum_anchor::{Cells, Client, InMemory, Key, Owner, Refusal, Stamp, Topic};
 use gridsum_protocol::{Interval, Operator, wire};

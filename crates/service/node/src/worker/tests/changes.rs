@@ -4,13 +4,14 @@ mod abstaining;
 mod skipping;
 mod sole_anchor;
 mod spares;
-pub(in crate::worker) mod wrong_clocks;
+pub(crate) mod wrong_clocks;
 
 use super::{parts, unsigned_totals};
 use crate::Participation;
-use crate::net::{AmendmentMessage, ArchiveMessage, Envelope, Inbox, Transport, Waiting};
-use crate::store::AmendmentStore;
-use crate::worker::{Confirmation, Discounts, MembershipWriter, Parts, Preparation, Worker};
+use crate::membership::{Confirmation, Discounts, MembershipWriter, Preparation};
+use crate::peers::{AmendmentMessage, ArchiveMessage, Envelope, Inbox, Transport, Waiting};
+use crate::storage::AmendmentStore;
+use crate::worker::{Parts, Worker};
 use bytes::Bytes;
 use commonware_runtime::deterministic::{Context, FaultConfig, Runner};
 use commonware_runtime::{Clock, Handle, Runner as _, Supervisor};

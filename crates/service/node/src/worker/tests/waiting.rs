@@ -2,8 +2,10 @@
 
 use super::changes::wrong_clocks::Offset;
 use super::{NoLinks, start_on, unsigned_totals};
-use crate::net::{ArchiveMessage, Envelope, Inbox};
-use crate::worker::{DatagramIntake, MembershipWriter, Parts, Relay, Worker, WorkerIdentity};
+use crate::ingress::{DatagramIntake, Relay};
+use crate::membership::{MembershipWriter, WorkerIdentity};
+use crate::peers::{ArchiveMessage, Envelope, Inbox};
+use crate::worker::{Parts, Worker};
 use crate::{DiskGauge, FaultHook, NoFaults, Unmeasured};
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Blob, Clock, Handle, Runner as _, Storage, Supervisor};
@@ -1066,7 +1068,7 @@ fn a_worker_has_its_peers_sign_a_padded_nonce_for_a_meter_that_hears_nobody_else
         let (committee, all, nonce) = (&site.seat.committee, rehearsal().0, gridsum_protocol::Hash([7; 32]));
         let signers = |is_whole| match &site
             .worker
-            .answer_public(&[crate::worker::Public::FreshTime { nonce, is_whole }])[..]
+            .answer_public(&[crate::ingress::Public::FreshTime { nonce, is_whole }])[..]
         {
             [Response::FreshTimes(fresh)] => {
                 let verify =

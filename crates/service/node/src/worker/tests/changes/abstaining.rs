@@ -1,7 +1,7 @@
 //! Interval 0 is stuck, and later ones have their totals.
 
 use super::*;
-use crate::net::Abstentions;
+use crate::peers::Abstentions;
 use gridsum_anchor::Client;
 
 #[test]
@@ -121,7 +121,7 @@ fn a_worker_that_joins_long_after_a_stuck_interval_asks_for_the_totals_that_no_h
         it.hear_abstentions(0, &[2, 3, 4]).await;
         let holdings = ArchiveMessage::Holdings {
             below: 0,
-            others: (100..).take(crate::net::HOLDINGS_MAX).collect(),
+            others: (100..).take(crate::peers::HOLDINGS_MAX).collect(),
             lacks_lists: Vec::new(),
             now_ms: it.worker.now(),
             trusted_ms: None,
@@ -234,7 +234,7 @@ impl Scene {
         let mut it = Self::start_with(context, rehearsal(1), change).await;
         let (yours, committee) = (Default::default(), it.committee.fingerprint());
         let lives =
-            ArchiveMessage::Lives(crate::net::LivesMessage { claim: None, yours, asks: false, committee });
+            ArchiveMessage::Lives(crate::peers::LivesMessage { claim: None, yours, asks: false, committee });
         for peer in it.worker.membership.peer_keys() {
             it.inbox.deliver(peer, Envelope::Archive(lives.clone()).encode());
         }
@@ -260,7 +260,7 @@ impl Scene {
     }
 
     async fn may_vote(&self, interval: Interval) -> bool {
-        let (worker, stance) = (&self.worker, crate::participation::Stance::Votes);
-        crate::worker::stance::take(&worker.services, &worker.membership, stance, interval).await.unwrap()
+        let (worker, stance) = (&self.worker, crate::recovery::participation::Stance::Votes);
+        crate::recovery::stance::take(&worker.services, &worker.membership, stance, interval).await.unwrap()
     }
 }

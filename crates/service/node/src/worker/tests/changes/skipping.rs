@@ -1,7 +1,7 @@
 //! A worker with an empty disk, whose peers or whose anchor have the history.
 
 use super::*;
-use crate::net::{Outline, TotalsPiece};
+use crate::peers::{Outline, TotalsPiece};
 use commonware_runtime::deterministic::Config;
 use gridsum_anchor::{Client, InMemory, Item, Key, Owner};
 use gridsum_protocol::amendment::Warrant;

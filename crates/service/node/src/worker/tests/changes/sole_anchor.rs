@@ -1,8 +1,8 @@
 //! What a worker makes of an anchor that vouches, and what it tells the signer of calendars. There are three peers, so two are `2f`.
 
 use super::{INTERVAL_MS, Scene, rehearsal};
+use crate::recovery::anchoring::Lapse;
 use crate::worker::Parts;
-use crate::worker::anchoring::Lapse;
 use crate::{Life, Participation};
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Runner as _, Supervisor};

@@ -1,7 +1,7 @@
 //! A machine waits for one peer more only if another may have served unknown to its committee.
 
 use super::{Scene, prepare_for_a_newcomer};
-use crate::net::{AmendmentMessage, ArchiveMessage, Envelope, LivesMessage};
+use crate::peers::{AmendmentMessage, ArchiveMessage, Envelope, LivesMessage};
 use crate::{Life, Participation};
 use commonware_runtime::deterministic::{Context, Runner};
 use commonware_runtime::{Clock, Runner as _, Supervisor};

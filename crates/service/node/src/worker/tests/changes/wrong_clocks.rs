@@ -1,9 +1,9 @@
 //! What a start counts as while the wall clock is wrong. There are three peers, so two are `2f`.
 
 use super::{Scene, rehearsal};
-use crate::net::{ArchiveMessage, Envelope};
+use crate::peers::{ArchiveMessage, Envelope};
+use crate::recovery::lives::Clearance;
 use crate::worker::Parts;
-use crate::worker::lives::Clearance;
 use crate::worker::tests::anchor::anchored;
 use crate::{FaultHook, Life, Participation};
 use commonware_runtime::Runner as _;
@@ -99,7 +99,7 @@ async fn blank_machine(context: Context, time: UnixMs) -> (Scene, Participation,
     (Scene::start_with(context, all, |parts| Parts { participation, hook, ..parts }).await, record, clock)
 }
 
-pub(in crate::worker) struct Offset(pub AtomicI64);
+pub(crate) struct Offset(pub AtomicI64);
 
 impl FaultHook for Offset {
     fn clock_offset_ms(&self) -> i64 {

@@ -1,0 +1,273 @@
+//! Sending answers to meters no faster than a link carries them.
+//!
+//! Verdicts come in thousands, with each sync of the disk, and in millions when a stalled round is decided. A datagram
+//! does not wait for room as a stream does. It is dropped, and so are the peers' packets beside it, votes among them.
+//!
+//! When more is to be said than the link carries, what is *urgent* goes first: that which a meter's timer is running for. A meter
+//! that misses it asks again, which needs another answer. One that has been told to wait can wait for its receipt.
+
+use super::piece_queue::PieceQueue;
+use crate::ingress::{PieceRequest, Public};
+use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Response};
+use gridsum_protocol::{UnixMs, coap};
+use gridsum_udp::{Peer, Sender, Socket};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{io, vec};
+
+/// What may be sent in a millisecond for each socket, and so for every four cores. On eight, that is seven tenths of the
+/// datagrams and half of the bytes that the sizing table asks of the link. The bytes are the receipts of far more readings
+/// than four cores verify. The datagrams are not, so more may go if the link has been seen to bring more.
+const DATAGRAMS_PER_MS: usize = 45;
+const BYTES_PER_MS: usize = 25_000;
+/// How much of a pause may be made up for at once. An interface's queue holds one or two thousand datagrams.
+const BURST: Duration = Duration::from_millis(8);
+/// What may wait, beside what is urgent. Meters whose answers are dropped beyond this ask again.
+const QUEUED_BYTES_MAX: usize = 256 << 20;
+/// What has waited this long is no longer urgent, since its meter's timer has run out. It would only make the next late too.
+const URGENT_FOR: Duration = Duration::from_millis(250);
+/// A note is no longer than this, and a receipt is.
+const NOTE_BYTES_MAX: usize = 100;
+
+type Responses = Vec<(Peer, Vec<u8>)>;
+type Batch = vec::IntoIter<(Peer, Vec<u8>)>;
+
+/// The way to the threads that send, one for each socket. They end when the last of these is dropped.
+#[derive(Clone)]
+pub(super) struct PacedSender {
+    waiting: Arc<Mutex<Waiting>>,
+    wakers: Vec<mpsc::SyncSender<()>>,
+}
+
+/// What waits for the link.
+#[derive(Default)]
+struct Waiting {
+    /// Each batch with when it came.
+    urgent: VecDeque<(Instant, Batch)>,
+    rest: VecDeque<Batch>,
+    count: usize,
+    bytes: usize,
+    /// These get what the responses leave of it.
+    pieces: PieceQueue,
+    /// The latest second in which datagrams arrived, and how many did.
+    arrivals: (u64, usize),
+    /// The most that have arrived in one second.
+    arrivals_max: usize,
+}
+
+impl PacedSender {
+    /// The sockets share one address, so any of them can answer what came to another. `cut` gives pieces, and the time.
+    pub fn start(
+        sockets: &[Socket],
+        cut: impl Fn(&[Public]) -> Vec<Response> + Clone + Send + 'static,
+    ) -> io::Result<Self> {
+        let (waiting, mut wakers) = (Arc::<Mutex<Waiting>>::default(), Vec::new());
+        for socket in sockets {
+            let (sender, (waker, woken)) = (Sender::new(socket), mpsc::sync_channel(1));
+            let (waiting, cut, threads) = (waiting.clone(), cut.clone(), sockets.len());
+            let run = move || run(sender, &woken, &waiting, threads, &cut);
+            std::thread::Builder::new().name("udp-send".into()).spawn(run)?;
+            wakers.push(waker);
+        }
+        Ok(Self { waiting, wakers })
+    }
+
+    /// Queues these without waiting.
+    pub fn send(&self, responses: Responses) {
+        self.send_at(Instant::now(), responses);
+    }
+
+    fn send_at(&self, now: Instant, responses: Responses) {
+        let (urgent, rest): (Responses, _) = responses.into_iter().partition(|(_, bytes)| is_urgent(bytes));
+        let mut waiting = self.waiting.lock();
+        waiting.demote_stale(now);
+        waiting.keep(rest.into_iter());
+        if !urgent.is_empty() {
+            waiting.add(&urgent);
+            waiting.urgent.push_back((now, urgent.into_iter()));
+        }
+        if waiting.count > 0 {
+            self.wake(&waiting);
+        }
+    }
+
+    /// Whether no response waits for its turn.
+    pub fn has_room(&self) -> bool {
+        self.waiting.lock().count == 0
+    }
+
+    /// The least time that a receipt would now wait.
+    pub fn backlog_ms(&self) -> u64 {
+        let (waiting, threads) = (self.waiting.lock(), self.wakers.len().max(1));
+        (waiting.count / (threads * waiting.datagrams_per_ms(threads))) as u64
+    }
+
+    /// Queues these without waiting, to be answered when nothing else is to be sent.
+    pub fn send_pieces(&self, requests: Vec<PieceRequest<Peer>>) {
+        let mut waiting = self.waiting.lock();
+        requests.into_iter().for_each(|request| waiting.pieces.offer(request));
+        self.wake(&waiting);
+    }
+
+    /// Notes that so many datagrams reached the machine at about this time.
+    pub fn note_arrivals(&self, arrived_ms: UnixMs, count: usize) {
+        let Waiting { arrivals, arrivals_max, .. } = &mut *self.waiting.lock();
+        *arrivals = (arrived_ms / 1000, 0).max(*arrivals);
+        arrivals.1 += if arrivals.0 == arrived_ms / 1000 { count } else { 0 };
+        *arrivals_max = arrivals.1.max(*arrivals_max);
+    }
+
+    /// Wakes one thread for each [`BURST`] of work that waits.
+    fn wake(&self, Waiting { count, bytes, pieces, .. }: &Waiting) {
+        let (count, bytes) = (count + pieces.len(), bytes + pieces.len() * PIECE_BYTES_MAX);
+        let bursts = time_to_send(count, bytes, DATAGRAMS_PER_MS).as_micros() / BURST.as_micros();
+        self.wakers.iter().take(1 + bursts as usize).for_each(|waker| _ = waker.try_send(()));
+    }
+}
+
+impl Waiting {
+    fn demote_stale(&mut self, now: Instant) {
+        while let Some((_, batch)) = self.urgent.pop_front_if(|(since, _)| now >= *since + URGENT_FOR) {
+            self.remove(batch.as_slice());
+            self.keep(batch);
+        }
+    }
+
+    /// Queues what is not urgent, if there is room.
+    fn keep(&mut self, batch: Batch) {
+        if batch.len() > 0 && self.bytes < QUEUED_BYTES_MAX {
+            self.add(batch.as_slice());
+            self.rest.push_back(batch);
+        }
+    }
+
+    fn add(&mut self, responses: &[(Peer, Vec<u8>)]) {
+        (self.count, self.bytes) = (self.count + responses.len(), self.bytes + memory(responses));
+    }
+
+    fn remove(&mut self, responses: &[(Peer, Vec<u8>)]) {
+        (self.count, self.bytes) = (self.count - responses.len(), self.bytes - memory(responses));
+    }
+
+    /// What each of so many threads may send in a millisecond.
+    fn datagrams_per_ms(&self, threads: usize) -> usize {
+        DATAGRAMS_PER_MS.max(self.arrivals_max / 1000 / threads)
+    }
+}
+
+/// Whether it is a request's first response, or a note that follows that one and so may bring the quorum's tags.
+fn is_urgent(response: &[u8]) -> bool {
+    coap::earlier_responses(response) <= u8::from(response.len() <= NOTE_BYTES_MAX)
+}
+
+/// At most so many of the oldest urgent responses, or else of the rest. If there are none, it is the answers to requests for pieces.
+fn next(
+    waiting: &Mutex<Waiting>,
+    count_max: usize,
+    cut: &impl Fn(&[Public]) -> Vec<Response>,
+) -> Option<Responses> {
+    let mut waiting = waiting.lock();
+    let Waiting { urgent, rest, .. } = &mut *waiting;
+    if let Some(oldest) = urgent.front_mut().map(|(_, batch)| batch).or(rest.front_mut()) {
+        let responses = Vec::from_iter(oldest.take(count_max));
+        urgent.pop_front_if(|(_, oldest)| oldest.len() == 0);
+        rest.pop_front_if(|oldest| oldest.len() == 0);
+        waiting.remove(&responses);
+        return Some(responses);
+    }
+    let requests = Vec::from_iter(std::iter::from_fn(|| waiting.pieces.pop()).take(count_max));
+    drop(waiting);
+    let responses = cut(&Vec::from_iter(requests.iter().map(|it| it.wanted)));
+    let answer = |(it, response): (PieceRequest<Peer>, _)| Some((it.from, it.caller.respond(&response)?));
+    (!requests.is_empty()).then(|| requests.into_iter().zip(responses).filter_map(answer).collect())
+}
+
+/// Sends through one socket, within that socket's share of the link.
+fn run(
+    mut sender: Sender,
+    woken: &mpsc::Receiver<()>,
+    waiting: &Mutex<Waiting>,
+    threads: usize,
+    cut: &impl Fn(&[Public]) -> Vec<Response>,
+) {
+    // When the link will have carried all that has been sent. This goes by the clock, since a sleep may take several
+    // times as long as was asked.
+    let mut free_at = Instant::now();
+    for () in woken {
+        loop {
+            let per_ms = waiting.lock().datagrams_per_ms(threads);
+            let Some(responses) = next(waiting, per_ms, cut) else { break };
+            let took = time_to_send(responses.len(), responses.iter().map(|it| it.1.len()).sum(), per_ms);
+            responses.into_iter().for_each(|(to, response)| sender.push(to, response));
+            sender.flush();
+            free_at = free_at.max(Instant::now()) + took;
+            std::thread::sleep(free_at.saturating_duration_since(Instant::now() + BURST));
+        }
+    }
+}
+
+fn time_to_send(datagrams: usize, bytes: usize, datagrams_per_ms: usize) -> Duration {
+    Duration::from_micros((datagrams * 1000 / datagrams_per_ms).max(bytes * 1000 / BYTES_PER_MS) as u64)
+}
+
+fn memory(responses: &[(Peer, Vec<u8>)]) -> usize {
+    responses.iter().map(|response| size_of_val(response) + response.1.capacity()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ingress::io::udp::piece_queue::tests::request;
+    use gridsum_protocol::datagram::{Request, Wanted};
+    use std::net::SocketAddr;
+
+    #[test]
+    fn pieces_get_what_other_answers_leave_of_the_link() {
+        let [stranger, meter] = [1, 2].map(|port| SocketAddr::from(([192, 0, 2, 1], port)));
+        let outbox = PacedSender { waiting: Arc::default(), wakers: Vec::new() };
+        let cut = |asked: &[Public]| vec![Response::Piece { total: 0, bytes: Vec::new() }; asked.len()];
+        let sent = || Some(Vec::from_iter(next(&outbox.waiting, 2, &cut)?.iter().map(|it| it.0.remote)));
+        outbox.send_pieces((0..3).map(|_| request(stranger, 0)).collect());
+        assert_eq!(sent(), Some(vec![stranger; 2]));
+        outbox.send(vec![(meter.into(), vec![0])]);
+        assert_eq!([sent(), sent(), sent()], [Some(vec![meter]), Some(vec![stranger]), None]);
+        assert_eq!(outbox.waiting.lock().bytes, 0);
+    }
+
+    #[test]
+    fn what_keeps_a_meter_quiet_passes_the_receipts_until_it_is_too_late_for_that() {
+        // Each goes to the port that is its place in the order of sending.
+        let response = |port: u16, earlier: usize, bytes: usize| {
+            let request =
+                coap::observe(1, b"token", Request::handover(Wanted { epoch: 1, offset: 0, bytes: 500 }));
+            let (mut caller, piece) = (coap::read_request(&request).unwrap().0, |bytes| Response::Piece {
+                total: 0,
+                bytes: vec![0; bytes],
+            });
+            (0..earlier).for_each(|_| drop(caller.respond_for_now(&piece(0))));
+            (SocketAddr::from(([192, 0, 2, 1], port)).into(), caller.respond(&piece(bytes)).unwrap())
+        };
+        let (outbox, now) = (PacedSender { waiting: Arc::default(), wakers: Vec::new() }, Instant::now());
+        outbox.send_at(now, vec![response(4, 1, 340), response(5, 2, 50), response(6, 0, 10)]);
+        outbox.send_at(now + URGENT_FOR, vec![response(7, 1, 340), response(1, 0, 340), response(2, 1, 50)]);
+        outbox.send_at(now + URGENT_FOR, vec![response(3, 0, 10)]);
+        let sent = std::iter::from_fn(|| next(&outbox.waiting, 2, &|_| Vec::new())).flatten();
+        assert_eq!(Vec::from_iter(sent.map(|it| it.0.remote.port())), [1, 2, 3, 4, 5, 6, 7]);
+
+        outbox.send(vec![response(1, 1, 340); 100 * DATAGRAMS_PER_MS]);
+        assert_eq!(outbox.backlog_ms(), 100);
+    }
+
+    #[test]
+    fn answers_may_leave_as_fast_as_datagrams_have_arrived_and_not_as_fast_as_they_were_read() {
+        let outbox = PacedSender { waiting: Arc::default(), wakers: Vec::new() };
+        let pace_after = |arrivals: &[(UnixMs, usize)]| {
+            arrivals.iter().for_each(|&(arrived_ms, count)| outbox.note_arrivals(arrived_ms, count));
+            outbox.waiting.lock().datagrams_per_ms(2)
+        };
+        assert_eq!(pace_after(&[(1_000, 80_000), (3_000, 80_000), (2_000, 80_000)]), DATAGRAMS_PER_MS);
+        assert_eq!(pace_after(&[(3_999, 120_000), (4_000, 1)]), 100);
+    }
+}

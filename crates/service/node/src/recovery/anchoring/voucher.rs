@@ -1,0 +1,273 @@
+//! Finds out since when the anchor has seen all that this worker has said.
+//!
+//! That it has been up is not enough. A spare's own anchor can have been up all along and know nothing, and one that was
+//! copied or restored with its site knows only the past. So the worker keeps a cell that names its life and the anchor's
+//! start. Only a machine that peers have cleared begins that cell, or a blank one at the first anchor. Any break begins it anew.
+//!
+//! A machine that serves on the anchor's word may do that too, if its process finds the cell just as it wrote it.
+
+use super::whole::{READS_MAX, Sighting, Whole};
+use super::{Refill, Umpire, follow, permit, read_vouched, shows_silence};
+use crate::membership::Membership;
+use crate::recovery::clock::MonotonicMs;
+use crate::recovery::lives::{Clearance, committees};
+use crate::round::supervisor::Withheld;
+use crate::worker::services::Services;
+use crate::{Life, Runtime};
+use borsh::{BorshDeserialize, BorshSerialize};
+use gridsum_anchor::{About, Client, Read, Topic};
+use gridsum_protocol::{UnixMs, wire};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+use tokio::sync::watch;
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// How often the cell is renewed while nothing changes.
+const RENEW_MS: u64 = 10_000;
+
+/// The content of the cell.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Acquaintance {
+    /// The last machine to have used this anchor without a break.
+    life: Life,
+    whole: Whole,
+    /// The [`Umpire`]'s limit on the anchor's start. Cells of the first format end before it.
+    peers_limit: Option<UnixMs>,
+}
+
+impl Acquaintance {
+    fn of(read: &Read) -> Option<Self> {
+        let (content, none) = (&read.cell.content[..], wire::encode(&None::<UnixMs>));
+        wire::decode_versioned(content).or_else(|_| wire::decode_versioned(&[content, &none].concat())).ok()
+    }
+}
+
+/// What the worker knows of its own machine.
+#[derive(Clone, Copy, PartialEq)]
+struct Machine {
+    life: Option<Life>,
+    is_cleared: bool,
+    /// Peers have told of another machine, which may have had another anchor.
+    has_rival: bool,
+}
+
+pub(crate) struct Voucher<E: Runtime> {
+    pub services: Arc<Services<E>>,
+    pub membership: Membership,
+    pub umpire: Umpire<E>,
+    pub refill: Refill<E>,
+    pub withheld: watch::Receiver<Withheld>,
+}
+
+impl<E: Runtime> Voucher<E> {
+    pub async fn run(self, context: E, client: Client) {
+        futures::join!(
+            self.keep_cell(&context, client.clone()),
+            self.refill.run(&context, &client),
+            permit::attend(&context, &self.services)
+        );
+    }
+
+    async fn keep_cell(&self, context: &E, client: Client) {
+        let mut last: Option<(Machine, MonotonicMs)> = None;
+        loop {
+            let (machine, now) = (self.machine(), self.services.monotonic_ms());
+            let is_due = last.is_none_or(|(before, at)| before != machine || now >= at + RENEW_MS);
+            if is_due && self.services.clock.trusted_ms().is_some() {
+                let is_broken = machine.has_rival && !self.services.anchor.is_broken_off();
+                // Only a cleared machine begins the cell, and so gives a permit.
+                let is_cleared = machine.is_cleared && client.may_vouch();
+                if is_cleared {
+                    probe(&client).await;
+                }
+                let whole = self.renew(&client, Machine { is_cleared, ..machine }, is_broken).await;
+                *self.services.anchor.whole.lock() = whole;
+                self.services.anchor.is_broken_off.fetch_or(is_broken && whole.is_some(), SeqCst);
+                last = Some((machine, now));
+                self.recover().await;
+            }
+            self.services.participation.note_sole_anchor(self.sole_since());
+            self.look_for_silences(&client).await;
+            context.sleep(PERIOD).await;
+        }
+    }
+
+    /// Since when the cell has had no break, if `2f` peers know of no machine that could have had another anchor meanwhile.
+    fn sole_since(&self) -> Option<UnixMs> {
+        let Services { anchor, lives, participation, .. } = &*self.services;
+        let committees = committees(&self.membership, participation);
+        let is_sole = !committees.is_empty()
+            && committees.iter().all(|(_, it)| lives.lacks_one_note_at_most(it))
+            && (!lives.has_rival() || anchor.is_broken_off());
+        anchor.whole.lock().filter(|_| is_sole).map(|it| it.since)
+    }
+
+    /// A machine that seems rebuilt sits out the open intervals, in case its record has forgotten them. If three do, those
+    /// have no totals, and no cell to be recovered from.
+    async fn look_for_silences(&self, client: &Client) {
+        let (anchor, sat_out) = (&self.services.anchor, self.withheld.borrow().sitting_out.clone());
+        for interval in sat_out {
+            let opening = self.membership.opening(interval);
+            if anchor.has_missed_nothing_since(opening)
+                && !anchor.silences.lock().contains_key(&interval)
+                && let Some(read) = read_vouched(&self.services, client, interval, opening).await
+            {
+                anchor.silences.lock().insert(interval, shows_silence(&read, interval));
+            }
+        }
+    }
+
+    /// Starts to recover an interval that holds up later ones, and any whose log was lost in the vote. A recovery that has been
+    /// refused begins again, since a write of the process that lost the log may have landed meanwhile.
+    ///
+    /// Without a vote it waits so long because its lane will end without the reports that it has lost, and liars could use that
+    /// lane to leave out a reading that two slow honest peers hold.
+    async fn recover(&self) {
+        let (holding_up, lost) = {
+            let withheld = self.withheld.borrow();
+            (
+                withheld.holding_up,
+                Vec::from_iter(withheld.sitting_out.iter().copied().filter(|it| withheld.lost.contains(it))),
+            )
+        };
+        for interval in lost {
+            let _ = follow(&self.services, &self.membership, interval, false).await;
+        }
+        let Some(interval) = holding_up else { return };
+        if let Err(why) = follow(&self.services, &self.membership, interval, true).await {
+            tracing::warn!(
+                interval,
+                "it holds up later intervals, and only `gridsum rejoin --accept-risk` can end that: {why}"
+            );
+        }
+    }
+
+    fn machine(&self) -> Machine {
+        let (record, lives) = (&self.services.participation, &self.services.lives);
+        let least = committees(&self.membership, record).iter().map(|(_, it)| lives.clearance(it)).min();
+        Machine {
+            life: record.life(),
+            is_cleared: least >= Some(Clearance::Cleared),
+            has_rival: lives.has_rival(),
+        }
+    }
+
+    /// What the cell holds, if it names one of this record's lives. The first anchor's begins with none.
+    fn own(&self, read: &Read, seen: Sighting) -> Option<Acquaintance> {
+        let Services { anchor, participation: record, .. } = &*self.services;
+        let first = anchor.first_at(self.services.now()).filter(|_| record.is_blank());
+        let unused = first.and_then(|it| it.unused(read, seen)).map(|whole| Acquaintance {
+            life: Life::default(),
+            whole,
+            peers_limit: None,
+        });
+        Acquaintance::of(read).or(unused).filter(|it| record.has_had(it.life))
+    }
+
+    /// Once the first anchor's cell names a machine, it can vouch for no other blank one.
+    fn note_use(&self, about: About, held: Option<Acquaintance>) {
+        if let Some(held) = held.filter(|it| it.life != Life::default()) {
+            self.services.anchor.first.lock().take_if(|first| first.has_led_to(about, held.whole));
+        }
+    }
+
+    /// Reads the cell until an answer shows when the anchor started.
+    async fn read(&self, client: &Client) -> Option<(Read, Sighting)> {
+        let (mut was_slow, mut prompt) = (false, 0);
+        loop {
+            let (read, seen) = Sighting::read(client, Topic::Machine, || self.services.now()).await;
+            if seen.is_prompt() {
+                prompt += 1;
+                if prompt == READS_MAX || !self.own(&read, seen).is_some_and(|it| it.whole.is_unclear(seen)) {
+                    return Some((read, seen));
+                }
+            } else if std::mem::replace(&mut was_slow, true) {
+                // One that is always slow must not keep the worker from being cleared.
+                permit::review(&self.services, &self.membership, false).await.ok()?;
+            }
+        }
+    }
+
+    /// Whether the anchor has lost no time since it was `known`.
+    async fn has_run_on(&self, known: Acquaintance, seen: Sighting) -> bool {
+        match known.peers_limit.filter(|_| known.whole.is_disputed(seen)) {
+            Some(limit) => self.umpire.upholds(seen.about, limit).await,
+            None => known.whole.has_answered(seen.start()),
+        }
+    }
+
+    /// Writes the cell again, and returns since when it has had no break.
+    async fn renew(&self, client: &Client, machine: Machine, is_broken: bool) -> Option<Whole> {
+        let asked = self.services.monotonic_ms();
+        let (read, seen) = self.read(client).await?;
+        self.services.anchor.first.lock().take_if(|first| first.has_ended(seen));
+        self.note_use(read.about, Acquaintance::of(&read));
+        let (own, now) = (self.own(&read, seen), seen.answered);
+        let unbroken = match own.filter(|it| !is_broken && self.services.participation.is_latest(it.life)) {
+            Some(known) if self.has_run_on(known, seen).await => Some(known),
+            _ => None,
+        };
+        self.services.participation.note_anchor_as_left(unbroken.is_some());
+        permit::review(&self.services, &self.membership, unbroken.is_some()).await.ok()?;
+        let peers_limit = self.umpire.limit(seen.about, asked).or(unbroken.and_then(|it| it.peers_limit));
+        let acquaintance =
+            |life, since| Some(Acquaintance { life, whole: Whole::new(since, seen), peers_limit });
+        let outlasted =
+            self.outlasted(&read).filter(|_| unbroken.is_none() && !is_broken && !machine.is_cleared);
+        let next = match (unbroken, machine.life) {
+            (Some(known), life) => acquaintance(life.unwrap_or(known.life), known.whole.since),
+            (None, Some(life)) if machine.is_cleared && read.cell.version > 0 || outlasted.is_some() => {
+                acquaintance(life, now)
+            }
+            // The break must outlast this process.
+            (None, _) if own.is_some() => None,
+            // Another machine's cell can still vouch.
+            (None, _) if !read.cell.content.is_empty() => return None,
+            (None, _) => return self.services.participation.withdraw_permit().await.ok().and(None),
+        };
+        if next.is_some() && !self.services.participation.has_permitted() {
+            self.services.participation.permit(self.services.monotonic_ms(), now).await.ok()?;
+        }
+        let content = next.as_ref().map(wire::encode_versioned).unwrap_or_default();
+        let written = client.write(Topic::Machine, read.cell.stamp(), content, 0).await.ok()?;
+        self.note_use(written.about, next.filter(|_| !written.was_behind));
+        // Until the cell names this machine, an earlier one would take it for its own.
+        let next = next.filter(|_| machine.life.is_some());
+        let whole = next.filter(|_| written.about.store == read.about.store && !written.was_behind)?.whole;
+        *self.services.anchor.written.lock() = Some(written.stamp);
+        self.services.anchor.is_outlasted.store(outlasted.is_some(), SeqCst);
+        // Only this process knows that it has forgotten nothing of an interval that opened during the break.
+        Some(outlasted.map_or(whole, |since| Whole::new(since, seen)))
+    }
+
+    /// Since when the anchor had been whole at this process's last write, if the cell is still just that.
+    fn outlasted(&self, read: &Read) -> Option<UnixMs> {
+        let anchor = &self.services.anchor;
+        anchor.whole_since().filter(|_| *anchor.written.lock() == Some(read.cell.stamp()))
+    }
+}
+
+/// Gives a blank anchor something to remember. One that cannot is given no permit, and so never makes a restart wait.
+async fn probe(client: &Client) {
+    let cell = client.read(Topic::Machine).await.cell;
+    if cell.version == 0 {
+        let _ = client.write(Topic::Machine, cell.stamp(), Vec::new(), 0).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use gridsum_anchor::Cell;
+
+    #[test]
+    fn a_cell_of_the_first_format_is_read_as_one_without_the_peers_limit() {
+        let cell = Cell { version: 1, content: wire::encode_versioned(&(7_u64, 500_u64, [20_u64, 30])) };
+        let about = About::default();
+        let Acquaintance { whole, peers_limit, .. } =
+            Acquaintance::of(&Read { cell, floor: 0, about }).unwrap();
+        assert_eq!((whole.since, peers_limit), (500, None));
+        assert_eq!([[20, 30], [20, 31]].map(|start| whole.has_answered(start)), [true, false]);
+    }
+}
