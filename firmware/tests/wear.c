@@ -1,7 +1,7 @@
 // Counts each block's erases over 20 years, by running storage.c and littlefs on this machine.
 //
 // Each interval writes the outbox and the spent intervals at its close, and the outbox again with the receipt. The
-// lengths are those that the library writes: see `Outbox` in crates/edge/meter/src/outbox.rs.
+// lengths are those that the library writes: see `Outbox` in crates/edge/meter/src/report/outbox.rs.
 
 #include <stdio.h>
 #include <stdlib.h>

@@ -8,7 +8,7 @@ bring it back. A gateway's follower took a handover that only two operators serv
 **Cause.** Both took the first handover that verified, and never asked for that epoch again. A gateway also passes its handovers on to its meters.
 
 **Fix.** A gateway follows as a reader does, by [the word of `f + 1` outgoing operators](bug-rival-handover.md). Those may be gone by its next start, so it keeps its handovers in the file `--handovers`, which the package's unit sets.
-A meter follows once `f + 1` operators have served the same handover (`device/handover_offers.rs`). It may hear only gateways, so it also takes a gateway's word, but only after every other source has had a turn, and if none has offered a rival that verifies.
+A meter follows once `f + 1` operators have served the same handover (`epochs/handover_offers.rs`). It may hear only gateways, so it also takes a gateway's word, but only after every other source has had a turn, and if none has offered a rival that verifies.
 A denial does not count against an offer, so liars without leaked keys have no veto. What is left is [a meter that hears only the liar](bug-rival-handover-on-the-only-route.md).
 
 **Test.** `a_meter_that_has_heard_one_liars_handover_still_reports_to_the_true_committee` and `a_gateway_does_not_follow_a_handover_that_only_two_liars_serve` are the first reproductions, and were expected failures.

@@ -9,7 +9,7 @@
 
 use super::ProfilePoint;
 use crate::StorageError;
-use crate::register_history::Contradictions;
+use crate::sampling::register_history::Contradictions;
 use alloc::vec::Vec;
 use core::ops::Range;
 use gridsum_protocol::Interval;

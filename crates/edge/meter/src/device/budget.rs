@@ -4,8 +4,8 @@
 //! from the meter's share of the link, so all meters together cannot fill it. A meter that was told of no link pays as on the
 //! fullest. But it gets its money back for a prompt answer, which shows that nothing queues.
 
-use super::network::Network;
 use crate::exchange::{QUIET_MARGIN_MS, SharedLink, Token, jitter, quiet_ms};
+use crate::network::{Network, Opens};
 use core::ops::RangeInclusive;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{UnixMs, coap};
@@ -60,14 +60,6 @@ pub(super) struct Share {
     window_ms: u64,
     quiet_ms: u64,
     interval_ms: u64,
-}
-
-/// When the next request may leave.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Opens {
-    pub paid: UnixMs,
-    /// For one that need not wait until the earlier ones are paid for.
-    pub on_credit: UnixMs,
 }
 
 impl Share {

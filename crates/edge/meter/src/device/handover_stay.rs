@@ -10,8 +10,6 @@ use crate::exchange::{SharedLink, quiet_ms};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 
-/// Firmware keeps running, and has no flash to spare.
-pub(super) const STAYS: bool = cfg!(feature = "std");
 /// Twice what a search carries, so that searches take half of the link.
 const SEARCH_BYTES: u32 = 20_000;
 /// Each meter stays at least so often within a handover's notice.

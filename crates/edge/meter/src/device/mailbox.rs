@@ -3,9 +3,9 @@
 //! Nothing is queued: to read the mailbox is to run the sender, which otherwise stands still. In a *visit* the head-end reads
 //! it, posts it and writes the answers, until it is empty. The head-end is the device's only gateway, and believed no more.
 
-use super::{Address, Device};
+use super::Device;
 use crate::exchange::SharedLink;
-use crate::{Error, Storage};
+use crate::{Address, Error, Storage};
 use alloc::string::String;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::mailbox::{self, DATAGRAMS_MAX, PART_BYTES_MAX};

@@ -1,9 +1,9 @@
 //! What tags of custody tell a meter, and so spare it from asking: the time, and that there is no handover.
 
-use super::handover_poller::HandoverPoller;
-use super::network::Network;
 use super::transmission::Transmission;
-use crate::time_floor::{TimeFloor, vouched};
+use crate::epochs::handover_poller::HandoverPoller;
+use crate::network::Network;
+use crate::time::floor::{TimeFloor, vouched};
 use crate::{Meter, Storage};
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::custody::Outlook;

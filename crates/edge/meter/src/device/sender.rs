@@ -6,10 +6,11 @@
 //! | the time or a handover that such a reading waits for, and the search after a boot | at once |
 //! | the next reading's time, handovers, statements and old receipts, in this order | when the [budget](super::budget) allows |
 
-use super::budget::{Opens, Share};
+use super::budget::Share;
 use super::transmission::Transmission;
-use super::{Device, STORAGE_RETRY_MS, SendPolicy, Transmit, is_in_time};
+use super::{Device, STORAGE_RETRY_MS, SendPolicy, is_in_time};
 use crate::exchange::jitter;
+use crate::network::{Opens, Transmit};
 use crate::{Error, Storage};
 use gridsum_protocol::{Interval, UnixMs};
 

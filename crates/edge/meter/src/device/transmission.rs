@@ -3,9 +3,9 @@
 //! The next route starts when the latest hints at a refusal, or has used its share of the time to the cutoff. Earlier
 //! routes go on, and the first receipt from any of them ends the transmission.
 
-use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
 use crate::Posted;
 use crate::exchange::{Relayed, SharedLink, Token, ViaGateway, head_start_ms};
+use crate::network::{Address, Network, Reception, TokenGenerator, Transmit};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};

@@ -4,7 +4,7 @@
 
 use super::{Home, HomeError, Records, store};
 use crate::Meter;
-use crate::outbox::WAIT_MS_MAX;
+use crate::report::outbox::WAIT_MS_MAX;
 use gridsum_protocol::{Interval, UnixMs};
 use std::borrow::BorrowMut;
 

@@ -3,8 +3,8 @@
 //! It is void after a boot, so it is never synced. Without it the meter only has to ask, so no failure here is an error.
 
 use crate::storage::CHECKSUM_BYTES;
-use crate::time_ceiling::TimeCeiling;
-use crate::time_floor::TimeFloor;
+use crate::time::ceiling::TimeCeiling;
+use crate::time::floor::TimeFloor;
 use crate::{Meter, Storage};
 use gridsum_protocol::{UnixMs, wire};
 use std::fs::{self, File};

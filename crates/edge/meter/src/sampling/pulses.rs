@@ -4,8 +4,8 @@
 //! whole number of pulses from any other. Only the values at boundaries are tried, since a fine register under an
 //! almost steady load may fit for a great many samples.
 
+use super::register_history::{STEP_MAX_WH, at_most};
 use crate::Sample;
-use crate::register_history::{STEP_MAX_WH, at_most};
 use core::hint::black_box;
 use core::ops::Range;
 

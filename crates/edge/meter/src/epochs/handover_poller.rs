@@ -6,20 +6,21 @@
 
 use super::handover_offers::{HandoverOffers, WitnessWait};
 use super::handover_search::{HandoverSearch, Step};
-use super::handover_stay::STAYS;
-use super::network::{Address, Network, TokenGenerator, Transmit};
+use crate::network::{Address, Network, TokenGenerator, Transmit};
 use crate::{Meter, Storage};
 use alloc::boxed::Box;
 use gridsum_protocol::datagram::{Request, Wanted};
 use gridsum_protocol::{Operator, UnixMs, coap};
 
+/// Firmware keeps running, and has no flash to spare for [stays](crate::Device::stay).
+const STAYS: bool = cfg!(feature = "std");
 /// After so many searches in a row that heard a gateway and no operator, the operators count as gone.
 const UNHEARD_SEARCHES: u8 = 2;
 /// A link that is not known to be tight may only be slow or lossy, so haste goes on there for so many times as long.
 const UNTOLD_PATIENCE: usize = 3;
 
 #[derive(Default)]
-pub(super) struct HandoverPoller {
+pub(crate) struct HandoverPoller {
     pub search: Option<Box<HandoverSearch>>,
     pub began: UnixMs,
     /// The offers of a handover, unless the search has them, and the epoch that they would end.
@@ -48,7 +49,7 @@ pub(super) struct HandoverPoller {
     pub contradicting_ms: Option<u64>,
     /// When it next has something to do. It is `None` while a request waits to be let out.
     due: Option<UnixMs>,
-    /// In a [stay](super::handover_stay), the moment from which pieces are fetched.
+    /// In a [stay](crate::Device::stay), the moment from which pieces are fetched.
     pub stay_moment: Option<UnixMs>,
 }
 

@@ -4,9 +4,9 @@
 //! always answers "wait" delays a bill by an hour and cannot prevent it. After silence or an error, the next route is
 //! tried at once.
 
-use super::network::{Address, Network, TokenGenerator, Transmit};
-use crate::billing::{BillingError, BillingSession};
+use super::{BillingError, BillingSession};
 use crate::exchange::Token;
+use crate::network::{Address, Network, TokenGenerator, Transmit};
 use crate::{Error, Meter, Storage};
 use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::{UnixMs, billing, coap};
@@ -16,7 +16,7 @@ const TIMEOUT_MS: u64 = 2_000;
 const TRIES_MAX: u8 = 4;
 
 #[derive(Default)]
-pub(super) struct BillingClient {
+pub(crate) struct BillingClient {
     /// How many sessions have begun. It selects the next route.
     turn: usize,
     /// How many more routes may be tried before the next routine session.

@@ -5,8 +5,8 @@
 //! wait for them, are evidence, and it takes many.
 //! A fine movement starts the count again, since a register may be reset by hand or be made coarser.
 
+use super::register_history::{RATIOS, STEP_MAX_WH, at_most, common_step};
 use crate::Sample;
-use crate::register_history::{RATIOS, STEP_MAX_WH, at_most, common_step};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::schedule::{QUARTER_HOUR_MS, REAL_INTERVAL_MS_MIN};
 

@@ -1,10 +1,10 @@
 //! When a meter may sign a reading, by what the operators have said of the time. See [`TimeFloor`] and [`TimeCeiling`].
 
-use crate::clock_history::Word;
-use crate::outbox::{Moment, OutboxEntry, ReadingState};
-use crate::recorder::IntervalRecorder;
-use crate::time_ceiling::TimeCeiling;
-use crate::time_floor::{TimeFloor, signed_time_lasts_ms};
+use super::ceiling::TimeCeiling;
+use super::clock_history::Word;
+use super::floor::{TimeFloor, signed_time_lasts_ms};
+use crate::report::outbox::{Moment, OutboxEntry, ReadingState};
+use crate::sampling::recorder::IntervalRecorder;
 use crate::{Meter, Sample, Storage};
 use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;

@@ -3,9 +3,9 @@
 //! Both reports hold the same reading under different keys. So they are no evidence against the meter, and only the
 //! committee in charge counts one.
 
-use crate::outbox::Moment;
-use crate::time_ceiling::TimeCeiling;
-use crate::time_floor::TimeFloor;
+use crate::report::outbox::Moment;
+use crate::time::ceiling::TimeCeiling;
+use crate::time::floor::TimeFloor;
 use crate::{Dealer, Error, Meter, Posted, Storage};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::committee_chain::Handover;

@@ -4,8 +4,8 @@
 //! goes on where the last one stopped, and each further witness serves only the end. If the whole then fails to verify, that
 //! source serves it from the start.
 
-use super::network::TokenGenerator;
 use crate::exchange::Token;
+use crate::network::TokenGenerator;
 use alloc::vec::Vec;
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, SMALL_PIECE_BYTES};
@@ -18,14 +18,14 @@ const ENDORSEMENT_BYTES: usize = 65;
 
 /// What has been fetched so far.
 #[derive(Default)]
-pub(super) struct HandoverFetch {
+pub(crate) struct HandoverFetch {
     pub bytes: Vec<u8>,
     total: usize,
     pub turn: Option<Turn>,
 }
 
 /// One source's chance to serve the rest.
-pub(super) struct Turn {
+pub(crate) struct Turn {
     pub source: usize,
     /// Whether other sources have served the first bytes.
     pub is_borrowed: bool,

@@ -2,7 +2,7 @@
 //!
 //! Whoever holds retired keys can sign a handover too, to a committee of its own. So one that verifies is only an *offer*.
 
-use super::network::Sources;
+use crate::network::Sources;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::{Hash, UnixMs};
@@ -14,7 +14,7 @@ const WITNESSES_WAIT_SEARCHES: u8 = 32;
 
 /// The offers of a successor to one epoch.
 #[derive(Default)]
-pub(super) struct HandoverOffers {
+pub(crate) struct HandoverOffers {
     /// Each source's last offer, by the digest of the summary that adopts it.
     offers: Vec<(usize, Hash)>,
     wait: Option<WitnessWait>,

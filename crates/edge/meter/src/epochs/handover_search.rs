@@ -6,8 +6,8 @@
 
 use super::handover_fetch::HandoverFetch;
 use super::handover_offers::HandoverOffers;
-use super::network::{Sources, TokenGenerator};
 use crate::exchange::Token;
+use crate::network::{Sources, TokenGenerator};
 use alloc::vec::Vec;
 use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Response, Wanted};
@@ -59,7 +59,7 @@ struct Source {
 }
 
 /// What a search is to do next.
-pub(super) enum Step {
+pub(crate) enum Step {
     Ask(usize),
     Fetch(usize),
     Wait(UnixMs),
@@ -67,7 +67,7 @@ pub(super) enum Step {
 }
 
 #[derive(Default)]
-pub(super) struct HandoverSearch {
+pub(crate) struct HandoverSearch {
     /// The epoch and what is wanted of it, as in [`Wanted`].
     pub wanted: u32,
     pub sources: Sources,

@@ -5,9 +5,9 @@
 //! spent intervals are then copied to a second record, and nothing is signed until both writes are done. If either
 //! record is later lost, the other still knows of every report that has left, so the meter cannot sign a second one.
 
-use crate::device::WitnessWait;
-use crate::recorder::{BoundarySample, RecorderMemory};
-use crate::spent::Spent;
+use super::spent::Spent;
+use crate::epochs::handover_offers::WitnessWait;
+use crate::sampling::recorder::{BoundarySample, RecorderMemory};
 use crate::storage::{Found, RecordStore};
 use crate::{Error, Record, Storage};
 use alloc::boxed::Box;

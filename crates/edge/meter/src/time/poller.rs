@@ -1,15 +1,14 @@
 //! Asks the gateways, the operators and the office for signed times, until the meter has what it needs.
 //!
-//! A meter that gets its receipts promptly hardly ever asks. Otherwise it asks ahead of need, from its [budget](super::budget).
+//! A meter that gets its receipts promptly hardly ever asks. Otherwise it asks ahead of need, from its device's budget.
 //!
 //! One request is enough, since an operator adds its peers' times. For a reading that waits, that leaves at once, and a silent
 //! source is passed over in a moment. But on a tight link or in an outage, the rest are asked at a pace that the link carries.
 
-use super::budget::Opens;
-use super::network::{Address, Network, Reception, TokenGenerator, Transmit};
+use super::ceiling::TimeCeiling;
+use super::floor::{TimeFloor, vouched};
 use crate::exchange::{SharedLink, Token, jitter};
-use crate::time_ceiling::TimeCeiling;
-use crate::time_floor::{TimeFloor, vouched};
+use crate::network::{Address, Network, Opens, Reception, TokenGenerator, Transmit};
 use crate::{Meter, Storage};
 use alloc::vec;
 use alloc::vec::Vec;
@@ -38,7 +37,7 @@ const EXCHANGE_BYTES: u32 = 300;
 
 /// It asks the committee that keeps the meter's time, or with `of_successor` the announced one.
 #[derive(Default)]
-pub(super) struct TimePoller {
+pub(crate) struct TimePoller {
     of_successor: bool,
     /// It stays until the next search begins, since a late answer is as good.
     token: Option<Token>,

@@ -6,7 +6,7 @@ use alloc::vec::Vec;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::HANDOVER_BYTES_USUAL;
 use gridsum_protocol::schedule::Schedule;
-use gridsum_protocol::{Operator, Slice};
+use gridsum_protocol::{Operator, Slice, UnixMs};
 
 /// The routes by which a device reaches the committee, and the limits on using them.
 #[derive(Clone, Debug)]
@@ -31,7 +31,7 @@ pub struct Network {
 
 /// Whom a meter can ask for a handover. They are numbered with the gateways first.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Sources {
+pub(crate) struct Sources {
     pub all: usize,
     pub gateways: usize,
     /// `f + 1`.
@@ -39,12 +39,12 @@ pub(super) struct Sources {
 }
 
 impl Network {
-    pub(super) fn routes(&self) -> usize {
+    pub(crate) fn routes(&self) -> usize {
         self.gateways.len() + usize::from(self.direct)
     }
 
     #[inline(never)]
-    pub(super) fn is_tight(&self, schedule: &Schedule) -> bool {
+    pub(crate) fn is_tight(&self, schedule: &Schedule) -> bool {
         self.link.is_some_and(|link| link.is_tight(schedule))
     }
 
@@ -52,14 +52,14 @@ impl Network {
     ///
     /// A tight one is always spared, and any other unless `is_eager`. A meter that was told of none may be on the fullest.
     #[inline(never)]
-    pub(super) fn link_to_spare(&self, schedule: &Schedule, is_eager: bool) -> Option<SharedLink> {
+    pub(crate) fn link_to_spare(&self, schedule: &Schedule, is_eager: bool) -> Option<SharedLink> {
         let is_spared = self.is_tight(schedule) || (!is_eager && quiet_ms(schedule).is_some());
         is_spared.then(|| self.link.unwrap_or(SharedLink::fullest(schedule)))
     }
 
     /// The servers that can be asked for this committee's handover.
     #[inline(never)]
-    pub(super) fn sources(&self, committee: &Committee) -> Sources {
+    pub(crate) fn sources(&self, committee: &Committee) -> Sources {
         let (gateways, threshold) = (self.gateways.len(), committee.threshold());
         let all = gateways + if self.direct { threshold.size() } else { 0 };
         Sources { all, gateways, witnesses: threshold.witnesses() }
@@ -131,13 +131,21 @@ impl Address {
         (!host.is_empty()).then(|| Self { host: host.into(), port })
     }
 
-    pub(super) fn of(committee: &Committee, operator: Operator, slice: Slice) -> Option<Self> {
+    pub(crate) fn of(committee: &Committee, operator: Operator, slice: Slice) -> Option<Self> {
         Self::from_url(&committee.worker(operator, slice)?.url)
     }
 }
 
+/// When the next request may leave, by the device's budget.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Opens {
+    pub paid: UnixMs,
+    /// For one that need not wait until the earlier ones are paid for.
+    pub on_credit: UnixMs,
+}
+
 /// Makes an unpredictable CoAP token for each exchange, so that no server can answer in another's place.
-pub(super) struct TokenGenerator {
+pub(crate) struct TokenGenerator {
     entropy: [u8; 32],
     drawn: u64,
 }

@@ -4,7 +4,7 @@
 //! under one Merkle root. A retry carries whole groups, even if only one member still waits. The root then stays the
 //! same, so verdicts from any number of attempts share one Merkle path, and a receipt does not grow.
 
-use crate::delivery::{Delivery, GroupNames, GroupProof, Notices};
+use super::delivery::{Delivery, GroupNames, GroupProof, Notices};
 use alloc::vec;
 use alloc::vec::Vec;
 use gridsum_crypto::merkle;

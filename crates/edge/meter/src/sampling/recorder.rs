@@ -12,14 +12,14 @@
 //! For the same reason there is none while the home is switched off, or from registers that count in coarse steps or lag
 //! behind the power. Which values of the registers are believed is left to the [`RegisterHistory`].
 
+use super::last_reading::{DRIFT_PARTS, LastReading};
+use super::pulses::Pulses;
+use super::register_history::{Before, RegisterHistory, at_most, looks_fine};
+use super::sample::{Power, Sample, SampleNotes};
+use super::steps::Steps;
 use crate::Error;
 use crate::billing::ProfilePoint;
-use crate::clock_history::{ClockHistory, Word};
-use crate::last_reading::{DRIFT_PARTS, LastReading};
-use crate::pulses::Pulses;
-use crate::register_history::{Before, RegisterHistory, at_most, looks_fine};
-use crate::sample::{Power, Sample, SampleNotes};
-use crate::steps::Steps;
+use crate::time::clock_history::{ClockHistory, Word};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::roster::Class;
@@ -345,7 +345,7 @@ impl IntervalRecorder {
 
     /// If the latest sample could end the interval under way, when to stop waiting for a better one.
     ///
-    /// One that is too early to be [dated](crate::time_floor) would give a reading that cannot count, so the wait goes on. One
+    /// One that is too early to be [dated](crate::time::floor) would give a reading that cannot count, so the wait goes on. One
     /// that only a very recent word would date is the last resort.
     pub fn deadline(&self) -> Option<UnixMs> {
         let close = self.mark.as_ref()?.boundary_ms.saturating_add(self.schedule.interval_ms);
