@@ -184,7 +184,7 @@ impl<S: Storage> Device<S> {
     /// What holds one meter up past its moment, such as a power cut, lets all of its neighbours go at the same time.
     fn draw_new_moment(&mut self, now: UnixMs) {
         if let Some(interval) = self.held_up.take_if(|it| !self.meter.lacks_time(*it))
-            && self.meter.turn(interval) + HELD_UP_MS < now
+            && self.meter.send_time(interval) + HELD_UP_MS < now
         {
             let schedule = self.meter.committee_at(interval).schedule();
             let most_ms =
