@@ -7,12 +7,12 @@
 use super::{BillingError, BillingSession};
 use crate::exchange::Token;
 use crate::network::{Address, Network, TokenGenerator, Transmit};
+use crate::waits::ACK_TIMEOUT_MS;
 use crate::{Error, Meter, Storage};
 use gridsum_protocol::datagram::{Request, Response};
 use gridsum_protocol::{UnixMs, billing, coap};
 
-/// CoAP's `ACK_TIMEOUT`. It doubles with each try.
-const TIMEOUT_MS: u64 = 2_000;
+/// The timeout doubles with each of these.
 const TRIES_MAX: u8 = 4;
 
 #[derive(Default)]
@@ -122,7 +122,7 @@ impl BillingClient {
         if open.tries == TRIES_MAX / 2 {
             open.session.ask_for_less(meter)?;
         }
-        (open.due, open.tries) = (now + (TIMEOUT_MS << open.tries), open.tries + 1);
+        (open.due, open.tries) = (now + (ACK_TIMEOUT_MS << open.tries), open.tries + 1);
         let message_id = u32::from_le_bytes(tokens.draw()) as u16;
         let datagram = |request| coap::request(message_id, &open.token, Request::billing(request));
         Ok(open

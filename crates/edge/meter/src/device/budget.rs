@@ -4,8 +4,9 @@
 //! from the meter's share of the link, so all meters together cannot fill it. A meter that was told of no link pays as on the
 //! fullest. But it gets its money back for a prompt answer, which shows that nothing queues.
 
-use crate::exchange::{QUIET_MARGIN_MS, SharedLink, Token, jitter, quiet_ms};
+use crate::exchange::{HEADER_BYTES, SharedLink, Token, jitter, quiet_ms};
 use crate::network::{Network, Opens};
+use crate::waits::{OPEN_MS_MAX, OPEN_MS_MIN, PROMPT_MS, QUIET_MARGIN_MS};
 use core::ops::RangeInclusive;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{UnixMs, coap};
@@ -14,8 +15,6 @@ use gridsum_protocol::{UnixMs, coap};
 const TENTHS: RangeInclusive<u64> = 3..=7;
 const FULL_TENTHS: u64 = 9;
 const PUSHED_RECEIPT_BYTES: u32 = 400;
-/// IPv4's and UDP's.
-const HEADER_BYTES: u32 = 28;
 /// A request and its answer at their longest. On a known link, meters with no debt begin within the time for this.
 const EXCHANGE_BYTES_MAX: u32 = 2_200;
 /// The same on any other, where old receipts are promised within a minute.
@@ -27,11 +26,8 @@ const OVERDRAFT_BYTES: u32 = 2_000;
 const RECEIPTS_PARTS: u64 = 2;
 /// The most that is paid ahead for a handover. It is more than a piece, since the time takes part of the same budget.
 const ADVANCE_BYTES_MAX: u32 = 3_300;
-const PROMPT_MS: u64 = 1_000;
-/// A request stays open while the link could carry so many bytes for each meter, within these bounds.
+/// A request stays open while the link could carry so many bytes for each meter.
 const OPEN_BYTES: u32 = 100;
-const OPEN_MS_MIN: u64 = 2_000;
-const OPEN_MS_MAX: u64 = 16_000;
 
 #[derive(Default)]
 pub(super) struct Budget {

@@ -8,14 +8,8 @@
 use super::Device;
 use crate::Storage;
 use crate::exchange::SharedLink;
+use crate::waits::{LAST_TRIES_MS, PRESUMED_MS, SLOW_REPORT_MS};
 use gridsum_protocol::UnixMs;
-
-/// Two faulty relays hold a report up for less.
-const SLOW_MS: u64 = 8_000;
-/// A link is presumed for this long, and at random for up to as long again, so that its meters do not all stop together.
-const PRESUMED_MS: u32 = 1 << 27;
-/// So long before the cutoff, a report that is not yet held gets every try. Its path may only be losing datagrams.
-const LAST_TRIES_MS: u64 = 8_000;
 
 #[derive(Default)]
 pub(super) struct Crowding {
@@ -28,7 +22,7 @@ impl<S: Storage> Device<S> {
         let now = self.now;
         let unheld = self.transmission.as_ref().filter(|it| now <= it.cutoff() && !it.is_admitted());
         let is_at_risk = unheld.is_some_and(|it| it.cutoff() <= now + LAST_TRIES_MS);
-        let is_slow = unheld.is_some_and(|it| it.began() + SLOW_MS <= now);
+        let is_slow = unheld.is_some_and(|it| it.began() + SLOW_REPORT_MS <= now);
         if self.crowding.presumed_until <= now
             && (is_slow || self.handover_poller.has_failed_widely() || self.time_poller.is_protracted)
         {

@@ -5,16 +5,13 @@
 
 use super::Device;
 use crate::exchange::SharedLink;
+use crate::waits::{VISIT_PAUSE_MS_MAX, VISIT_SOON_MS};
 use crate::{Address, Error, Storage};
 use alloc::string::String;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::mailbox::{self, DATAGRAMS_MAX, PART_BYTES_MAX};
 use gridsum_protocol::{Interval, UnixMs, wire};
 
-/// A read goes on with a visit if answers have been written since the last, and at most so long ago.
-const PAUSE_MS_MAX: u64 = 30_000;
-/// A visit is kept open for a repeat that is due this soon.
-const SOON_MS: u64 = 5_000;
 /// The head-end paces its own link, so the device need spare none.
 const ROOMY: SharedLink = SharedLink { kbit_s: 1_000_000, meters: 1 };
 
@@ -26,7 +23,7 @@ impl<S: Storage> Device<S> {
     pub fn read_mailbox(&mut self, now: UnixMs, uptime_ms: u64, buffer: &mut [u8]) -> Result<usize, Error> {
         let Some((version, room)) = buffer.split_first_mut() else { return Ok(0) };
         self.set_time(now)?;
-        if self.mailbox_written.take().is_none_or(|then| now.abs_diff(then) > PAUSE_MS_MAX) {
+        if self.mailbox_written.take().is_none_or(|then| now.abs_diff(then) > VISIT_PAUSE_MS_MAX) {
             self.begin_visit(now);
         }
         // No new moment may keep a reading from this visit.
@@ -53,7 +50,7 @@ impl<S: Storage> Device<S> {
         }
         let is_busy =
             self.is_sending() || self.is_polling_time() || self.is_polling_handovers() || self.is_billing();
-        Ok(if length > 0 || (is_busy && self.poll_timeout() <= now + SOON_MS) { 1 + length } else { 0 })
+        Ok(if length > 0 || (is_busy && self.poll_timeout() <= now + VISIT_SOON_MS) { 1 + length } else { 0 })
     }
 
     /// Takes the answers. Whatever in them is damaged, old or false is passed over.

@@ -8,15 +8,13 @@
 
 use super::budget::Share;
 use super::transmission::Transmission;
-use super::{Device, STORAGE_RETRY_MS, SendPolicy, is_in_time};
+use super::{Device, SendPolicy, is_in_time};
 use crate::exchange::jitter;
 use crate::network::{Opens, Transmit};
+use crate::waits::{HELD_UP_MS, NEW_MOMENT_MARGIN_MS, STORAGE_RETRY_MS};
 use crate::{Error, Storage};
 use gridsum_protocol::{Interval, UnixMs};
 
-/// A reading that is held up for longer than this leaves in the first half of the time that is then left, less the margin.
-const HELD_UP_MS: u64 = 1_000;
-const NEW_MOMENT_MARGIN_MS: u64 = 6_000;
 /// A handover that has taken so many intervals goes before receipts, since every reading will need it.
 const PRESSED_INTERVALS: u64 = 12;
 

@@ -4,10 +4,11 @@
 //! A stall can hide a handover for longer than its notice. Both committees then keep their report waiting, and only the
 //! one that turns out to be in charge answers. Without a stall the meter hears of the handover first, and sends none.
 
+use super::Device;
 use super::transmission::Transmission;
-use super::{Device, STORAGE_RETRY_MS};
 use crate::network::{Network, Opens, Reception, TokenGenerator, Transmit};
 use crate::time::poller::TimePoller;
+use crate::waits::STORAGE_RETRY_MS;
 use crate::{Error, Meter, Storage};
 use alloc::vec::Vec;
 use gridsum_protocol::{Interval, UnixMs};

@@ -3,13 +3,12 @@
 //! Whoever holds retired keys can sign a handover too, to a committee of its own. So one that verifies is only an *offer*.
 
 use crate::network::Sources;
+use crate::waits::WITNESSES_WAIT_MS;
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::{Hash, UnixMs};
 
-/// How long a meter looks for `f + 1` operators. The others may have left, and it would never be counted again.
-const WITNESSES_WAIT_MS: u64 = 86_400_000;
-/// And in how many searches at least, since a clock that is set after a boot can jump by years.
+/// [`WITNESSES_WAIT_MS`] must also span so many searches, since a clock that is set after a boot can jump by years.
 const WITNESSES_WAIT_SEARCHES: u8 = 32;
 
 /// The offers of a successor to one epoch.

@@ -8,14 +8,14 @@ use super::handover_fetch::HandoverFetch;
 use super::handover_offers::HandoverOffers;
 use crate::exchange::Token;
 use crate::network::{Sources, TokenGenerator};
+use crate::waits::ACK_TIMEOUT_MS;
 use alloc::vec::Vec;
 use gridsum_protocol::committee_chain::Handover;
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Response, Wanted};
 use gridsum_protocol::{Hash, UnixMs, coap, wire};
 
-/// CoAP's `ACK_TIMEOUT`. In haste it doubles with each round, and for pieces with each `f + 1` turns that run out, since so
-/// many are not all liars'. Without haste it is always the longest, and three tries outlast a round trip of 48 s.
-const TIMEOUT_MS: u64 = 2_000;
+/// In haste the timeout doubles with each round, and for pieces with each `f + 1` turns that run out, since so many are not
+/// all liars'. Without haste it is always the longest, and three tries outlast a round trip of 48 s.
 const TIMEOUT_DOUBLINGS_MAX: u8 = 3;
 /// A turn's length, in milliseconds or in bytes. It doubles as the timeout does, until it has room for 256 pieces.
 const TURN: u64 = 10_000;
@@ -408,7 +408,7 @@ impl HandoverSearch {
     fn contradicting_rounds(&self) -> u8 {
         #[cfg(feature = "std")]
         if let Some(most_ms) = self.contradicting_ms {
-            return (most_ms / TIMEOUT_MS + 1).ilog2() as u8;
+            return (most_ms / ACK_TIMEOUT_MS + 1).ilog2() as u8;
         }
         CONTRADICTING_ROUNDS
     }
@@ -430,7 +430,8 @@ impl HandoverSearch {
     }
 
     fn timeout_ms(&self, doublings: u8) -> u64 {
-        TIMEOUT_MS << if self.is_hasty { doublings.min(TIMEOUT_DOUBLINGS_MAX) } else { TIMEOUT_DOUBLINGS_MAX }
+        ACK_TIMEOUT_MS
+            << if self.is_hasty { doublings.min(TIMEOUT_DOUBLINGS_MAX) } else { TIMEOUT_DOUBLINGS_MAX }
     }
 
     #[inline(never)]

@@ -4,9 +4,12 @@
 //! other. Readings have the link from the close to the cutoff, and all else waits for the *quiet time* that follows.
 
 use super::timer::jitter;
+use crate::waits::QUIET_MARGIN_MS;
 use gridsum_protocol::UnixMs;
 use gridsum_protocol::schedule::Schedule;
 
+/// IPv4's and UDP's.
+pub(crate) const HEADER_BYTES: u32 = 28;
 /// A household's envelope at seven operators, with the headers of CoAP, UDP and IPv4.
 const ENVELOPE_BYTES: u32 = 426;
 /// An envelope and its note.
@@ -30,8 +33,6 @@ const RECEIPT_BYTES: u32 = 1_100;
 /// What the time from a cutoff to the next close must have room for, if receipts are to share it with a handover on
 /// short notice.
 const QUIET_BYTES: u32 = 20_000;
-/// The quiet time begins this long after the cutoff, when the totals are out, and ends this long before the next close.
-pub(crate) const QUIET_MARGIN_MS: u64 = 5_000;
 
 /// What an installer knows of a meter's link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,7 +15,7 @@ mod via_gateway;
 
 pub use direct::Direct;
 pub use link::SharedLink;
-pub(crate) use link::{QUIET_MARGIN_MS, quiet_ms};
+pub(crate) use link::{HEADER_BYTES, quiet_ms};
 pub use relayed::Relayed;
 pub(crate) use timer::jitter;
 pub use timer::{counter_at, head_start_ms};

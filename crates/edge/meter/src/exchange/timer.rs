@@ -1,44 +1,30 @@
 //! The retry timer for the datagrams to one server.
 
 use super::SharedLink;
+use crate::waits::{
+    ACK_TIMEOUT_MS, HEAD_START_LATE_MS, TIMEOUT_MS_MAX_LATE, TIMEOUT_MS_MIN, WAIT_MS_MAX, WAIT_MS_MAX_BUSY,
+    WAIT_MS_MAX_EARLY, WAIT_MS_MIN,
+};
 use gridsum_protocol::answer::Notice;
-use gridsum_protocol::datagram::HOLD_MS;
 use gridsum_protocol::note::NOTES_MAX;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, ReportId, UnixMs};
 
-/// CoAP's `ACK_TIMEOUT`. It doubles with each silence.
-const TIMEOUT_MS: u64 = 2_000;
-/// The shortest timeout, which is used just before the cutoff. A meter that has 3 s left is then sure of a second try.
-const TIMEOUT_MS_MIN: u64 = HOLD_MS + 300;
 /// Before the cutoff, a timeout is at most the time that is left divided by this number. Nothing else limits the
 /// doubling, because silence is the only sign of a congested link, and the fleet must slow down until the link carries
 /// its load.
 const TRIES_LEFT_MIN: u64 = 3;
-/// The longest timeout after the cutoff.
-const TIMEOUT_MS_MAX_LATE: u64 = 16_000;
 /// On a shared link it is longer, by the time in which each meter can have a poll and its answer carried.
 const LATE_TRY_BYTES: u32 = 500;
-/// Before the cutoff, the pause that [`WAIT_SHARE`] adds between polls is no longer than this. A server that has lost
-/// the report must hear from the meter again in time.
-const WAIT_MS_MAX_EARLY: u64 = 4_000;
-/// Nor is it longer than this after `Busy`, which is no sign of a stall: the verdict may be ready.
-const WAIT_MS_MAX_BUSY: u64 = 4_000;
-/// The shortest pause between polls, whatever a server asks for.
-const WAIT_MS_MIN: u64 = 300;
 /// The pause between polls is at least the time waited so far divided by this number, so that a stalled committee does
 /// not drain a battery.
 const WAIT_SHARE: u64 = 4;
-/// The longest pause between polls, whatever a server asks for.
-pub(super) const WAIT_MS_MAX: u64 = 30_000;
 /// How many times a server may ask for the report to be sent again at once. An honest one does so after a loss or a
 /// restart. A liar could do so for ever.
 const HURRIES_MAX: u8 = 2;
 /// Each request carries a rising counter, against replays. It is derived from the clock in steps of this length, so
 /// that it goes on rising after a reboot.
 const COUNTER_MS: u64 = 10;
-/// How long one route is tried alone, once the cutoff has passed and there is no more reason to hurry.
-const HEAD_START_LATE_MS: u64 = 5_000;
 
 /// The lowest counter that a request about `interval` should carry at `now`.
 pub fn counter_at(schedule: &Schedule, interval: Interval, now: UnixMs) -> u32 {
@@ -78,7 +64,7 @@ impl ExchangeTimes {
             Some(left) => (left / TRIES_LEFT_MIN).max(TIMEOUT_MS_MIN),
             None => TIMEOUT_MS_MAX_LATE + self.link.map_or(0, |link| link.time_ms(LATE_TRY_BYTES)),
         };
-        let timeout = (TIMEOUT_MS << silences.min(8)).min(longest);
+        let timeout = (ACK_TIMEOUT_MS << silences.min(8)).min(longest);
         timeout + jitter(timeout.min(longest / 2), jitter_seed)
     }
 

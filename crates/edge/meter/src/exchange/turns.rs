@@ -1,51 +1,21 @@
-//! How long each turn of a [`super::Relayed`] exchange lasts. `journal/thin-links.md` has the runs behind the numbers.
+//! How long each turn of a [`super::Relayed`] exchange lasts.
 
 use super::link::{SPARE_TURNS_MAX, SharedLink};
-use super::timer::{ExchangeTimes, WAIT_MS_MAX, jitter};
-use gridsum_protocol::datagram::HOLD_MS;
+use super::timer::{ExchangeTimes, jitter};
+use crate::waits::{
+    AMPLE_TIME_MS, BACKOFF_MS, BUSY_TURN_MS_MAX, FIRST_TIMEOUT_MS, FIRST_TURN_MS_MAX, HURRY_MS, LAST_COPY_MS,
+    LAST_RESORT_MS, LATE_TURN_MS_MAX, LATER_TIMEOUT_MS, PRESSED_MS, PROBED_TURN_MS, SCANT_TIME_MS,
+    SHORT_QUEUE_MS, TRANSIT_MS, TURN_MS, WAIT_MS_MAX, WITNESSED_TURN_MS_MIN,
+};
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Operator, OperatorSet, Threshold, UnixMs};
 
-/// The wait for the first answer, on a link of which nothing is known. A mesh's round trip fits in it.
-const FIRST_TIMEOUT_MS: u64 = 3_500;
-/// The wait for a later answer, beyond two round trips. It can be short, since only a probe follows it.
-const TIMEOUT_MS: u64 = HOLD_MS + 400;
-/// A meter with scant time believes nothing of a round trip that liars may have chosen. One with ample time believes 3 s of it.
-const SCANT_TIME_MS: u32 = 10_000;
-const AMPLE_TIME_MS: u64 = 58_000;
-/// The wait once `f + 1` operators in a row are silent, so that the link or the whole committee is at fault. It then doubles.
-const BACKOFF_MS: u64 = 8_000;
-/// The longest that the first relay's word alone keeps the meter waiting.
-pub(super) const FIRST_TURN_MS_MAX: u64 = 5_500;
-/// The same for a later relay, beyond a round trip. The meter has then met one fault, and must expect more.
-const TURN_MS: u64 = 1_500;
-/// The same for an operator that was only probed.
-const PROBED_TURN_MS: u64 = 1_000;
-/// The turn of an operator that has answered, and can be expected to bring nothing more.
-pub(super) const HURRY_MS: u64 = 300;
-/// The shortest turn once `f + 1` operators say that the committee is behind. It grows to half of the time waited, and to
-/// five eighths for a meter with no shared link, which pays for its recounts.
-const WITNESSED_TURN_MS_MIN: u64 = 5_000;
-/// The most that a turn takes of the time after the cutoff. That in which the totals come and two liars' take under a minute.
-const LATE_TURN_MS_MAX: u64 = 18_000;
-/// The same once a stall is over. An operator that is busy must get its next turn within that minute too.
-pub(super) const BUSY_TURN_MS_MAX: u64 = 9_000;
 /// How much of a shared link's window meters use for reports that are held, and for those that only liars may be holding. The
 /// rest is for the meters whose relays have failed.
 const HELD_EIGHTHS: u64 = 5;
 const DOUBTFUL_EIGHTHS: u64 = 6;
-/// A round trip under this shows that a shared link's answers are not stuck in its queue.
-const SHORT_QUEUE_MS: u32 = 2_000;
 /// The time left is shared among at most so many turns that wait for a link's queue.
 const QUEUED_TURNS_MAX: u32 = 6;
-/// On a thin link, copies take the place of probes in the last stretch before the cutoff.
-const PRESSED_MS: u64 = 25_000;
-/// The last resort begins between this long and twice this long before the cutoff, unless that is over half of the meter's time.
-const LAST_RESORT_MS: u64 = 4_000;
-/// The network may take the last so long. The last resort begins no later, and all but `f` of its copies leave by then.
-const TRANSIT_MS: u64 = 3_000;
-/// Its last copy leaves this long before the cutoff.
-const LAST_COPY_MS: u64 = 1_000;
 
 /// The times of one exchange. Each function of a turn gives its length, before [`Self::end`] applies the limits.
 #[derive(Clone, Copy)]
@@ -108,7 +78,7 @@ impl Turns {
             }
             Some(doublings) => BACKOFF_MS << doublings.min(8),
             None if is_first => FIRST_TIMEOUT_MS,
-            None => TIMEOUT_MS + 2 * self.round_trip_ms(asked),
+            None => LATER_TIMEOUT_MS + 2 * self.round_trip_ms(asked),
         };
         let left_ms = self.left_ms(asked);
         let (mut least_ms, mut spread_ms) = (self.queue_ms(asked), 0);

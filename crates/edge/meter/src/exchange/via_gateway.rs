@@ -10,6 +10,7 @@
 
 use super::timer::{ExchangeTimes, Timer, jitter, jitter_seed};
 use super::{SharedLink, Token};
+use crate::waits::{CHECK_MS_MAX, FULL_MARGIN_MS, FULL_TIMEOUT_MS, PROBE_LEFT_MS_MIN};
 use alloc::vec::Vec;
 use gridsum_protocol::answer::{Notice, Verdict};
 use gridsum_protocol::committee::Committee;
@@ -38,14 +39,6 @@ const TAGGED_READING_BYTES: u32 = 580;
 const CHECKED_READING_BYTES: u32 = 606;
 /// A further probe and its answer, with a third to spare.
 const PROBE_BYTES: u32 = 160;
-/// First copies on a full link end this long before the cutoff.
-const FULL_MARGIN_MS: u64 = 2_500;
-/// There, a request and its answer may each have a queue to pass.
-const FULL_TIMEOUT_MS: u64 = 6_000;
-/// With less than this left to the cutoff, there is no time to ask whether the parcel has come before sending it again.
-const PROBE_LEFT_MS_MIN: u64 = 4_000;
-/// A deferral without tags is checked after this long at most.
-const CHECK_MS_MAX: u64 = 16_000;
 const SILENT_POLLS_MAX: u8 = 2;
 
 /// One report on its way through a gateway.

@@ -4,13 +4,13 @@
 
 use super::{Home, HomeError, Records, store};
 use crate::Meter;
-use crate::report::outbox::WAIT_MS_MAX;
+use crate::waits::UNSETTLED_MS_MAX;
 use gridsum_protocol::{Interval, UnixMs};
 use std::borrow::BorrowMut;
 
 const NAME: &str = "ages.json";
 /// The file is written this often at most, to spare an SD card.
-const WRITE_MS: u64 = WAIT_MS_MAX / 4;
+const WRITE_MS: u64 = UNSETTLED_MS_MAX / 4;
 
 #[derive(Default, serde::Serialize, serde::Deserialize)]
 struct Ages {
@@ -36,7 +36,7 @@ impl<M: BorrowMut<Meter<Records>>> Home<M> {
             ages.marks.iter_mut().for_each(|(_, age_ms)| *age_ms += passed_ms.unwrap_or(0));
             meter.change(0, &mut |meter, outbox| {
                 let mut kept = Vec::from_iter(outbox.readings.iter().map(|it| (it.interval, it.posted_ms)));
-                let (last, keep_ms) = (kept.pop(), meter.config.keep_ms.max(WAIT_MS_MAX));
+                let (last, keep_ms) = (kept.pop(), meter.config.keep_ms.max(UNSETTLED_MS_MAX));
                 let old = ages.marks.iter().filter(|(_, age_ms)| *age_ms >= keep_ms);
                 let through = old.filter_map(|(mark, _)| kept.iter().position(|it| it == mark)).max();
                 outbox.readings.drain(..through.map_or(0, |position| position + 1));

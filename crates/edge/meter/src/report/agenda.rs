@@ -1,14 +1,10 @@
 //! When each reading in the outbox is sent, sent again, or held back.
 
-use super::outbox::{OutboxEntry, ReadingState, WAIT_MS_MAX};
+use super::outbox::{OutboxEntry, ReadingState};
+use crate::waits::{RESEND_MS, UNSETTLED_MS_MAX, WITHDRAWN_MS_MIN};
 use crate::{Error, Meter, Storage};
 use gridsum_protocol::receipt::Receipt;
 use gridsum_protocol::{Interval, UnixMs};
-
-/// How long a reading is put off after an attempt to send it has brought no receipt.
-const RESEND_MS: u64 = 300_000;
-/// A withdrawn reading is sent half an interval after its cutoff, and at least this long, in case the clock is ahead.
-const WITHDRAWN_MS_MIN: u64 = 60_000;
 
 /// Saying which report is due.
 impl<S: Storage> Meter<S> {
@@ -16,7 +12,7 @@ impl<S: Storage> Meter<S> {
     /// reading is due at this meter's own moment in the committee's window.
     pub fn agenda(&self, now: UnixMs) -> impl Iterator<Item = (Interval, UnixMs)> {
         let waiting = self.outbox.readings.iter().rev().filter(move |it| self.may_send(now, it));
-        waiting.filter(move |reading| now.saturating_sub(reading.posted_ms) < WAIT_MS_MAX).map(
+        waiting.filter(move |reading| now.saturating_sub(reading.posted_ms) < UNSETTLED_MS_MAX).map(
             move |reading| {
                 let interval = reading.interval;
                 let first = self.send_time(interval);

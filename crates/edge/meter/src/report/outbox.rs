@@ -9,6 +9,7 @@ use super::spent::Spent;
 use crate::epochs::handover_offers::WitnessWait;
 use crate::sampling::recorder::{BoundarySample, RecorderMemory};
 use crate::storage::{Found, RecordStore};
+use crate::waits::UNSETTLED_MS_MAX;
 use crate::{Error, Record, Storage};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -16,9 +17,6 @@ use borsh::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::{Interval, UnixMs};
 
-/// How long a reading without a receipt goes on being sent. Operators prune their lists of reports, so they could not
-/// answer for a much older one.
-pub(crate) const WAIT_MS_MAX: u64 = 24 * 3_600_000;
 /// The format of reports that this program signs.
 const FORMAT: u8 = gridsum_protocol::wire::DATAGRAM_VERSION;
 
@@ -406,7 +404,7 @@ impl Outbox {
     pub fn time_reached(&self, schedule: &gridsum_protocol::schedule::Schedule) -> UnixMs {
         let steps = self.readings.windows(2).map(|pair| pair[0].interval.abs_diff(pair[1].interval));
         let step_ms = steps.min().unwrap_or(0).saturating_mul(schedule.interval_ms);
-        let step_ms = if step_ms <= WAIT_MS_MAX { step_ms } else { 0 };
+        let step_ms = if step_ms <= UNSETTLED_MS_MAX { step_ms } else { 0 };
         let oldest = self.readings.iter().rev().skip(1).zip(0..).min_by_key(|(it, _)| it.posted_ms);
         let counted_ms = oldest.map_or(0, |(it, later)| it.posted_ms.saturating_add(later * step_ms));
         counted_ms.max(schedule.cutoff(self.settled))
@@ -418,7 +416,7 @@ impl Outbox {
         let Some(last) = self.readings.pop() else { return };
         let keep_ms = |reading: &OutboxEntry| match reading.state {
             ReadingState::Settled => keep_ms,
-            _ => keep_ms.max(WAIT_MS_MAX),
+            _ => keep_ms.max(UNSETTLED_MS_MAX),
         };
         let now = |reading: &OutboxEntry| if reading.is_undated() { now } else { sure };
         self.readings.retain(|reading| now(reading).saturating_sub(reading.posted_ms) < keep_ms(reading));

@@ -2,14 +2,12 @@
 //! *withdrawn*: it is not sent while it could count, and its interval stays spent.
 
 use crate::Sample;
+use crate::time::DRIFT_PARTS;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 
-/// The uptime may gain on a right clock by the time that has passed, divided by this number. That is enough for an RC
-/// oscillator.
-pub(crate) const DRIFT_PARTS: u64 = 32;
 /// How much later than expected the next sample may come. Telegrams are dated in whole seconds.
-const JITTER_MS: u64 = 1000;
+const LATE_SAMPLE_MS: u64 = 1000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct LastReading {
@@ -29,7 +27,7 @@ impl LastReading {
         let limit_ms = schedule.close(self.interval).midpoint(schedule.cutoff(self.interval));
         let next_ms = self.end.at_ms.saturating_add(pace_ms);
         if next_ms <= limit_ms {
-            self.held_until_ms = next_ms.saturating_add(pace_ms).saturating_add(JITTER_MS).min(limit_ms);
+            self.held_until_ms = next_ms.saturating_add(pace_ms).saturating_add(LATE_SAMPLE_MS).min(limit_ms);
         }
     }
 
@@ -47,7 +45,7 @@ impl LastReading {
         let passed_ms = if self.is_same_boot { uptime_ms - uptime_ms / DRIFT_PARTS.cast_signed() } else { 0 };
         // A recording that is played again takes its uptime back with it, and sets no clock.
         passed_ms >= 0
-            && sample.at_ms.saturating_add(tolerance_ms.max(JITTER_MS))
+            && sample.at_ms.saturating_add(tolerance_ms.max(LATE_SAMPLE_MS))
                 < self.end.at_ms.saturating_add_signed(passed_ms)
     }
 }

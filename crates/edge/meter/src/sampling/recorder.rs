@@ -12,13 +12,14 @@
 //! For the same reason there is none while the home is switched off, or from registers that count in coarse steps or lag
 //! behind the power. Which values of the registers are believed is left to the [`RegisterHistory`].
 
-use super::last_reading::{DRIFT_PARTS, LastReading};
+use super::last_reading::LastReading;
 use super::pulses::Pulses;
 use super::register_history::{Before, RegisterHistory, at_most, looks_fine};
 use super::sample::{Power, Sample, SampleNotes};
 use super::steps::Steps;
 use crate::Error;
 use crate::billing::ProfilePoint;
+use crate::time::DRIFT_PARTS;
 use crate::time::clock_history::{ClockHistory, Word};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -5,7 +5,7 @@
 //! signed the time with a nonce of the meter's, and that time, carried along the uptime, shows that the reading was complete
 //! soon after its close. Holding the nonce or the answers back only raises the ceiling, and no old answer fits a new nonce.
 
-use crate::sampling::last_reading::DRIFT_PARTS;
+use super::DRIFT_PARTS;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 

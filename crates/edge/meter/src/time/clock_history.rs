@@ -5,9 +5,9 @@
 //! their contradiction until they confirm it. Either also speaks against the points before, unless those were confirmed.
 //! It is in doubt from every boot too, the first included, since a boot may hide any step.
 
+use super::DRIFT_PARTS;
 use super::floor::clock_off_ms_max;
 use crate::Sample;
-use crate::sampling::last_reading::DRIFT_PARTS;
 use crate::sampling::register_history::Contradictions;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::UnixMs;

@@ -4,7 +4,7 @@
 //! reading is signed only once it is *dated*: `f + 1` operators' word, carried along the uptime to the moment of its last
 //! sample, shows that its interval had about closed by then. Holding a word back or replaying it only lowers the floor.
 
-use crate::sampling::last_reading::DRIFT_PARTS;
+use super::DRIFT_PARTS;
 use gridsum_protocol::schedule::Schedule;
 use gridsum_protocol::{Interval, UnixMs};
 

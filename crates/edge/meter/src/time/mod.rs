@@ -6,3 +6,7 @@ pub(crate) mod dating;
 pub(crate) mod floor;
 pub(crate) mod poller;
 pub(crate) mod steady_clock;
+
+/// The uptime may gain on a right clock by the time that has passed, divided by this number. That is enough for an RC
+/// oscillator.
+pub(crate) const DRIFT_PARTS: u64 = 32;

@@ -9,6 +9,7 @@ use super::ceiling::TimeCeiling;
 use super::floor::{TimeFloor, vouched};
 use crate::exchange::{SharedLink, Token, jitter};
 use crate::network::{Address, Network, Opens, Reception, TokenGenerator, Transmit};
+use crate::waits::{ACK_TIMEOUT_MS, TIME_TIMEOUT_MS_MIN};
 use crate::{Meter, Storage};
 use alloc::vec;
 use alloc::vec::Vec;
@@ -17,11 +18,8 @@ use gridsum_protocol::datagram::{Request, Response, Wanted};
 use gridsum_protocol::signed_time::{Challenge, FreshTimes};
 use gridsum_protocol::{Hash, Interval, Operator, Shared, UnixMs, coap};
 
-/// CoAP's `ACK_TIMEOUT`. It doubles with each round that does not bring enough.
-const TIMEOUT_MS: u64 = 2_000;
+/// The timeout doubles with each round that does not bring enough.
 const DOUBLINGS_MAX: u8 = 6;
-/// A server may hold its answer for nearly this long.
-const TIMEOUT_MS_MIN: u64 = 1_200;
 /// After so many rounds, every other one is padded in full. A server under a flood drops short requests first.
 const SHORT_ROUNDS: u8 = 2;
 /// For the answer to how many nonces a request for fresh times has room, in even and in odd rounds. Most are signed alone by an
@@ -204,7 +202,7 @@ impl TimePoller {
                 let (is_padded, is_first) = (self.padding.0, self.rounds == 1 && !self.is_protracted);
                 let is_enough = self.lacks_uptime || index + count >= threshold.witnesses();
                 let is_link_up = network.link.is_none() && self.heard.1.iter().any(Option::is_some);
-                let moment_ms = (longest_ms / 2).clamp(TIMEOUT_MS_MIN, TIMEOUT_MS);
+                let moment_ms = (longest_ms / 2).clamp(TIME_TIMEOUT_MS_MIN, ACK_TIMEOUT_MS);
                 self.next_source = match spared_link {
                     _ if deadline.is_none() || (is_first && !is_enough) => 0,
                     Some(_) if is_link_up => now + moment_ms,
@@ -216,7 +214,7 @@ impl TimePoller {
                             longest_ms,
                         )
                     }
-                    None if is_first && longest_ms >= TIMEOUT_MS => now + moment_ms,
+                    None if is_first && longest_ms >= ACK_TIMEOUT_MS => now + moment_ms,
                     None => 0,
                 };
                 // An operator passes a padded nonce on to its peers, and has their times when it is asked again.
@@ -226,7 +224,8 @@ impl TimePoller {
                 let lacks_peers = self.nonce.is_some() && is_heard && has_room && !self.has_witnesses;
                 self.is_repeating = lacks_peers && !self.is_repeating;
                 if self.is_repeating {
-                    (self.sources_left, self.next_source) = (self.sources_left + 1, now + TIMEOUT_MS_MIN);
+                    (self.sources_left, self.next_source) =
+                        (self.sources_left + 1, now + TIME_TIMEOUT_MS_MIN);
                     self.renew_nonce(now, true, meter, tokens);
                 }
                 self.end_round_after(self.next_source.max(now), longest_ms, tokens);
@@ -269,7 +268,7 @@ impl TimePoller {
     #[inline(never)]
     fn end_round_after(&mut self, time: UnixMs, longest_ms: u64, tokens: &mut TokenGenerator) {
         let timeout_ms =
-            (TIMEOUT_MS << (self.rounds - 1).min(DOUBLINGS_MAX)).min(longest_ms).max(TIMEOUT_MS_MIN);
+            (ACK_TIMEOUT_MS << (self.rounds - 1).min(DOUBLINGS_MAX)).min(longest_ms).max(TIME_TIMEOUT_MS_MIN);
         self.next_round = time + timeout_ms + jitter(timeout_ms / 2, u32::from_le_bytes(tokens.draw()));
     }
 
@@ -312,7 +311,7 @@ impl TimePoller {
             // The link may be the meter's own, and come back just before the cutoff.
             true => (EXCHANGE_BYTES, longest_ms + longest_ms / 2),
         };
-        link.time_ms(bytes).min(most_ms).max(TIMEOUT_MS_MIN)
+        link.time_ms(bytes).min(most_ms).max(TIME_TIMEOUT_MS_MIN)
     }
 
     pub fn awaits(&self, datagram: &[u8]) -> bool {

@@ -1,5 +1,6 @@
 //! The time by which a meter runs: its uptime, set by the wall clock only once that has proved steady.
 
+use super::DRIFT_PARTS;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::UnixMs;
 
@@ -8,9 +9,6 @@ const SETTLE_MS: u64 = 4_000;
 /// The wall clock counts as having been set if it moves against the uptime by more than this, plus an allowance for
 /// drift.
 const STEP_MS: u64 = 1_000;
-/// The allowance for drift is the time since the last reading divided by this number. That is enough for an RC
-/// oscillator.
-const DRIFT_PARTS: u64 = 32;
 
 /// Gives the `now` for every call on a [`crate::Meter`] or a [`crate::Device`].
 ///
