@@ -35,7 +35,7 @@ but only in the demo's first minute: they named interval 8.
 These two clients' tests of a handover had kept every address, so their mistakes could not show.
 
 The meter, the ceremony, the pad cache, `export` and `token` each had their own way to write a file, and three of them did not sync the
-folder. They now share `crates/service/files`. It has one odd corner: the pad cache's draft has a fixed name and is never simply removed, because
+folder. They now share `gridsum_os::files`. It has one odd corner: the pad cache's draft has a fixed name and is never simply removed, because
 it is a secret, which the node finds by that name and overwrites.
 
 ## The third time: from the packages to a bill

@@ -1,6 +1,6 @@
 # An anchor's key was accepted although its group could open it
 
-**Fixed.** An operator's, an anchor's and a meter's key all pass `gridsum_files::open_secret`.
+**Fixed.** An operator's, an anchor's and a meter's key all pass `gridsum_os::files::open_secret`.
 
 **Found by** a review, which then ran `gridsum anchor` with a key of mode 660.
 

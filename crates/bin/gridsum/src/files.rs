@@ -1,7 +1,7 @@
 //! The files that several commands write.
 
 use anyhow::{Context, ensure};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 

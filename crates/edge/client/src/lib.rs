@@ -41,8 +41,8 @@ pub mod uplink;
 pub mod uploader;
 
 pub use follower::HandoverFollower;
-pub use gridsum_clock::wall_ms as now_ms;
 pub use gridsum_connect::{access, dial};
+pub use gridsum_os::clock::wall_ms as now_ms;
 pub use link::{LinkError, Traffic};
 pub use text::read_text;
 pub use uploader::{Delivery, SendOptions, SignedTimes, UploadTags, Uploader, UploaderConfig};

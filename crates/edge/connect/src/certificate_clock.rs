@@ -2,7 +2,7 @@
 //!
 //! It is the wall clock's, until a gateway has proof that this is wrong. Like that clock, it is one for the whole process.
 
-use gridsum_clock::{monotonic_ms, wall_ms};
+use gridsum_os::clock::{monotonic_ms, wall_ms};
 use gridsum_protocol::UnixMs;
 use rustls::pki_types::UnixTime;
 use rustls::time_provider::TimeProvider;

@@ -1,7 +1,7 @@
 //! The secret that an operator's nodes share with its anchor.
 
 use anyhow::{Context, ensure};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use std::io::{ErrorKind, Read};
 use std::path::Path;
 use zeroize::Zeroizing;
@@ -48,7 +48,7 @@ impl Key {
     /// Reads a key file, which must be closed to other users.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let name = path.display();
-        let file = gridsum_files::open_secret(path).map_err(|error| match error.kind() {
+        let file = gridsum_os::files::open_secret(path).map_err(|error| match error.kind() {
             ErrorKind::NotFound => anyhow::anyhow!(
                 "there is no {name}. A node and its anchor each need a copy of one key: copy the other's, or make \
                  the first with `gridsum key anchor {name}`"

@@ -156,7 +156,7 @@ impl Keeper {
             }
             self.take_stock();
             let up_ms = self.began.elapsed().as_millis() as u64;
-            let about = self.cells.about(self.run, up_ms, gridsum_clock::wall_ms());
+            let about = self.cells.about(self.run, up_ms, gridsum_os::clock::wall_ms());
             for (sealed, outcome, back) in answers {
                 self.metrics.requests.with_label_values(&[label(&outcome)]).inc();
                 let _ = back.send(seal_answer(&Answer { outcome, about }, &self.key, &sealed));

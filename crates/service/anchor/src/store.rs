@@ -7,7 +7,7 @@ use crate::Post;
 use crate::cells::{Cells, Change, StoreId};
 use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::wire;
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -42,7 +42,7 @@ impl Store {
     ///
     /// A damaged file is set aside, and its sound beginning is used. The anchor is then behind, and its nodes fill it.
     pub fn open(folder: &Path) -> anyhow::Result<(Self, Cells)> {
-        gridsum_files::create_folder(folder, 0o700)?;
+        gridsum_os::files::create_folder(folder, 0o700)?;
         let lock = File::open(folder)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another anchor is using it"),

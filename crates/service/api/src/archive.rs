@@ -58,7 +58,7 @@ pub trait Archive: Send + Sync + 'static {
 
     /// The time, by which it is known whether this worker has fallen behind.
     fn now_ms(&self) -> UnixMs {
-        gridsum_clock::wall_ms()
+        gridsum_os::clock::wall_ms()
     }
 
     /// Whether a file is on its way, so that a reader who waits a moment will get it. It does not block.

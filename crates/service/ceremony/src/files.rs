@@ -1,7 +1,7 @@
 //! An operator's files: public ones, and secret ones that only their owner can open.
 
 use anyhow::{Context, ensure};
-use gridsum_files::{Draft, create_folder, folder_of};
+use gridsum_os::files::{Draft, create_folder, folder_of};
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
 use gridsum_protocol::roster::Roster;
@@ -59,7 +59,7 @@ pub fn write_secrets(path: &Path, secrets: &OperatorSecrets) -> anyhow::Result<(
 pub fn read_secrets(path: &Path) -> anyhow::Result<OperatorSecrets> {
     let read = || {
         setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
-        let mut file = gridsum_files::open_secret(path)?;
+        let mut file = gridsum_os::files::open_secret(path)?;
         let length = file.metadata()?.len();
         // Room for all of it at once, so that growing leaves no copy behind.
         let mut text = Zeroizing::new(String::with_capacity(length.min(1 << 20) as usize + 1));

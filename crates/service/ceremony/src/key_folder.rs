@@ -2,7 +2,7 @@
 
 use crate::{Assent, CeremonyError, KeysKept, Nonce, Participant, Plan, RotationFile, decode, encode, files};
 use anyhow::{Context, ensure};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::committee::{Committee, CommitteeError, Terms};
 use gridsum_protocol::keys::{OperatorSecrets, SigningKey};
 use gridsum_protocol::{Hash, Slice, wire};
@@ -401,7 +401,7 @@ impl KeyFolder {
     }
 
     fn folder(&self) -> &Path {
-        gridsum_files::folder_of(&self.key_file)
+        gridsum_os::files::folder_of(&self.key_file)
     }
 }
 

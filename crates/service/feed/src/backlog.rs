@@ -4,7 +4,7 @@
 use crate::{Feed, Snapshot};
 use anyhow::{Context, ensure};
 use gridsum_client::reader::NoTotals;
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::{Hash, Interval};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -48,7 +48,7 @@ impl Backlog {
     pub fn open(feed: &Feed, folder: &Path, output: &str, first: Option<Interval>) -> anyhow::Result<Self> {
         let path = folder.join(format!("{output}.json"));
         let open = || {
-            gridsum_files::create_folder(folder, 0o700)?;
+            gridsum_os::files::create_folder(folder, 0o700)?;
             let lock = File::create(path.with_extension("lock"))?;
             lock.try_lock().context("another feed uses it; give each its own --state")?;
             let deployment = feed.deployment();

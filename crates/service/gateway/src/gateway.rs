@@ -186,7 +186,7 @@ impl Gateway {
             return Err(Notice::BadSignature);
         }
         // After a step of the clock, a parcel is too early or too old only if it is so both with the step and without.
-        let (earliest, latest) = gridsum_clock::plausible_ms().into_inner();
+        let (earliest, latest) = gridsum_os::clock::plausible_ms().into_inner();
         let (earliest, latest) =
             (self.uploaders.correct_time(earliest), latest.max(self.uploaders.correct_time(latest)));
         let Some(newest) = schedule.last_opened(latest).filter(|newest| interval <= *newest) else {

@@ -2,7 +2,7 @@
 //!
 //! Following one takes `f + 1` of its outgoing operators. They may have left long before the gateway next starts.
 
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::committee_chain::{CommitteeChain, Handover};
 use gridsum_protocol::{Hash, wire};
 use std::io::{self, ErrorKind};

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use gridsum_http::{Server, Settings};
-use gridsum_udp::Socket;
+use gridsum_os::udp::Socket;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;

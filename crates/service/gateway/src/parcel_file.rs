@@ -4,7 +4,7 @@
 //! no tags some seconds later, and by then its parcel is in this file.
 
 use gridsum_client::UploadTags;
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::parcel::Parcel;
 use gridsum_protocol::wire;
 use parking_lot::Mutex;

@@ -61,7 +61,7 @@ impl Authority {
     }
 
     fn issue_for(&self, hosts: Vec<String>, days: u16) -> anyhow::Result<Issued> {
-        let (mut params, now) = (CertificateParams::new(hosts)?, gridsum_clock::wall());
+        let (mut params, now) = (CertificateParams::new(hosts)?, gridsum_os::clock::wall());
         // OpenSSL holds a common name that looks like a DNS name to the constraints, and an IP address does.
         params.distinguished_name.push(DnType::CommonName, "gridsum server");
         (params.not_before, params.not_after) = ((now - DAY).into(), (now + DAY * days.into()).into());

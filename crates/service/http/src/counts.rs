@@ -3,8 +3,8 @@
 use crate::Refusal;
 use crate::drops::{Drops, Source};
 use anyhow::Context;
+use gridsum_os::udp::Socket;
 use gridsum_protocol::status::{Dropped, Expiry};
-use gridsum_udp::Socket;
 use parking_lot::Mutex;
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -1,8 +1,8 @@
 //! What the kernel throws away before the process has seen it: datagrams that find a socket's buffer full, and
 //! connections that find the listener's queue full. Nothing else would show that a machine is too small for its burst.
 
+use gridsum_os::udp::Socket;
 use gridsum_protocol::status::Dropped;
-use gridsum_udp::Socket;
 use parking_lot::Mutex;
 use rustix::net::{
     AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink, recv, send, socket_with,
@@ -64,7 +64,7 @@ impl Drops {
             );
             totals.datagrams += datagrams;
             totals.connections += connections;
-            totals.last_ms = Some(gridsum_clock::wall_ms());
+            totals.last_ms = Some(gridsum_os::clock::wall_ms());
         }
         *totals
     }

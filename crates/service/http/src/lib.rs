@@ -30,7 +30,7 @@ mod token;
 pub use authority::{Authority, Issued};
 pub use counts::Counts;
 pub use fair::{Caller, Charge, FairPool, Party, Priority, Received, Server};
-pub use gridsum_udp::listen;
+pub use gridsum_os::udp::listen;
 pub use precedence::{Enrolment, Precedence};
 pub use problem::Problem;
 pub use quota::{Application, Hold, Mark, Marks, Payload, QuotaServer, TokenHolder, Tokens};

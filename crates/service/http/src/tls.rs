@@ -43,7 +43,7 @@ impl Identity {
     /// Takes up a renewed certificate, or says that one is due.
     pub fn refresh(&mut self) {
         self.reload();
-        let now = gridsum_clock::wall_ms();
+        let now = gridsum_os::clock::wall_ms();
         let warning = self.expiry.warning(now);
         match &warning {
             Some(new) if warning != self.warning && self.expiry.has_passed(now) => tracing::error!("{new}"),

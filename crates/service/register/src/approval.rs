@@ -3,7 +3,7 @@
 use crate::RowChange;
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_files::{Draft, create_folder, folder_of};
+use gridsum_os::files::{Draft, create_folder, folder_of};
 use gridsum_protocol::amendment::{Change, RosterChange};
 use gridsum_protocol::{MeterId, wire};
 use std::collections::HashMap;

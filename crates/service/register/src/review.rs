@@ -4,7 +4,7 @@ use crate::allowance::Ledger;
 use crate::{Approval, Ceiling, RowChange};
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::application::Objection;
 use gridsum_protocol::cover::Rule;
 use gridsum_protocol::registry::Record;

@@ -28,7 +28,7 @@ impl Cache {
     pub fn entry(&self, kind: &str, digest: Hash, make: impl FnOnce(&Path) -> Result<()>) -> Result<PathBuf> {
         let shelf = self.0.join(kind);
         let path = shelf.join(digest.to_string());
-        if File::open(&path).is_ok_and(|entry| entry.set_modified(gridsum_clock::wall()).is_ok()) {
+        if File::open(&path).is_ok_and(|entry| entry.set_modified(gridsum_os::clock::wall()).is_ok()) {
             return Ok(path);
         }
         let fill = || {

@@ -54,5 +54,5 @@ pub(crate) fn seconds(ms: Ms) -> f64 {
 }
 
 fn since_epoch() -> Duration {
-    gridsum_clock::wall().duration_since(UNIX_EPOCH).unwrap_or_default()
+    gridsum_os::clock::wall().duration_since(UNIX_EPOCH).unwrap_or_default()
 }

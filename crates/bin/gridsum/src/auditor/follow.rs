@@ -13,7 +13,7 @@ use gridsum_ceremony::files::establish_key;
 use gridsum_cli::printable;
 use gridsum_client::now_ms;
 use gridsum_client::reader::{NoTotals, Reader, WAIT_MAX, Which};
-use gridsum_files::{Draft, create_folder};
+use gridsum_os::files::{Draft, create_folder};
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::totals::Publication;
 use gridsum_protocol::{Interval, UnixMs};

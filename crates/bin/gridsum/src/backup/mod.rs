@@ -13,8 +13,8 @@ pub use restore::{Restored, restore};
 
 use anyhow::{Context, bail, ensure};
 use gridsum_ceremony::KeyFolder;
-use gridsum_files::{Draft, folder_of};
 use gridsum_node::Config;
+use gridsum_os::files::{Draft, folder_of};
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 

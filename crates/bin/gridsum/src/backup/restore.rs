@@ -4,7 +4,7 @@ use crate::backup::contents::{APPROVALS, Entry, Kind};
 use crate::backup::sealing::{self, Key, Opener};
 use anyhow::{Context, ensure};
 use gridsum_ceremony::KeyFolder;
-use gridsum_files::{Draft, create_folder, folder_of};
+use gridsum_os::files::{Draft, create_folder, folder_of};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Seek};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};

@@ -1,8 +1,8 @@
 //! `gridsum certificate`.
 
 use anyhow::{Context, ensure};
-use gridsum_files::Draft;
 use gridsum_http::{Authority, Tls};
+use gridsum_os::files::Draft;
 use std::fs;
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};

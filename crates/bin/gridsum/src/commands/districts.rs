@@ -3,7 +3,7 @@
 use anyhow::Context;
 use gridsum_areas::Areas;
 use gridsum_areas::districting::{Network, Plan, Report, Sizes};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::cover::METERS_MIN;
 use gridsum_protocol::period::Moment;
 use gridsum_protocol::row::utc;
@@ -116,7 +116,7 @@ fn read<T>(path: &Path, parse: impl FnOnce(File, &dyn Fn(usize)) -> anyhow::Resu
 
 /// None takes its name until all are written, so a full disk leaves the earlier three. Returns the tree's new rows.
 fn write(plan: &Plan<'_>, folder: &Path) -> anyhow::Result<usize> {
-    gridsum_files::create_folder(folder, 0o777)?;
+    gridsum_os::files::create_folder(folder, 0o777)?;
     let draft = |name| Draft::new(&folder.join(name), 0o666);
     let (mut roster, mut tree, mut joins) =
         (draft("districts.csv")?, draft("areas.csv")?, draft("joined.csv")?);

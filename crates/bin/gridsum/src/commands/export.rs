@@ -3,7 +3,7 @@
 use crate::remote::{self, Remote};
 use anyhow::Context;
 use gridsum_audit::{Claims, online};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use std::io::BufWriter;
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -5,7 +5,7 @@
 use super::clock_bounds::Sample;
 use super::{Uploader, UploaderState};
 use crate::LinkError;
-use gridsum_clock::monotonic_ms;
+use gridsum_os::clock::monotonic_ms;
 use gridsum_protocol::signed_time::SignedTime;
 use gridsum_protocol::{Operator, UnixMs, wire};
 use std::cmp::Reverse;
@@ -66,7 +66,7 @@ impl UploaderState {
     /// A report that is taken for late will not count, so this is the earliest time that is plausible, in case the clock is
     /// ahead.
     pub(super) fn earliest_now_ms(&self) -> UnixMs {
-        let own = *gridsum_clock::plausible_ms().start();
+        let own = *gridsum_os::clock::plausible_ms().start();
         self.clock_bounds.lock().correct(own, monotonic_ms()).map_or(own, |corrected| corrected.min(own))
     }
 

@@ -47,7 +47,9 @@ impl Identity {
     pub fn load(folder: &Path) -> Result<Self, IdentityError> {
         let path = folder.join(KEY_FILE);
         let identity = store::read(&path)?.ok_or_else(|| IdentityError::Missing(folder.into()))?;
-        match gridsum_files::open_secret(&path).map_err(std::io::Error::downcast::<gridsum_files::Exposed>) {
+        match gridsum_os::files::open_secret(&path)
+            .map_err(std::io::Error::downcast::<gridsum_os::files::Exposed>)
+        {
             Ok(_) => Ok(identity),
             Err(Ok(_)) => Err(IdentityError::Exposed(path)),
             Err(Err(error)) => Err(StoreError::at(&path)(error).into()),

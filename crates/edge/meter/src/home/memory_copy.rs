@@ -6,7 +6,7 @@
 use super::identity::KEY_FILE;
 use crate::MeterSecret;
 use gridsum_crypto::hash_secret;
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use std::fs;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
@@ -51,7 +51,7 @@ impl MemoryCopy {
 
     /// Whether no other user can list or enter its folder.
     pub fn is_out_of_sight(&self) -> bool {
-        gridsum_files::folder_of(&self.path).metadata().is_ok_and(|it| it.mode() & 0o077 == 0)
+        gridsum_os::files::folder_of(&self.path).metadata().is_ok_and(|it| it.mode() & 0o077 == 0)
     }
 
     pub fn write(&self, bytes: &[u8]) {

@@ -1,6 +1,6 @@
 //! Small JSON files that are either whole or absent, whenever the power goes.
 
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::wire::VERSION;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ pub(crate) fn create(path: &Path, content: &impl Serialize) -> Result<bool, Stor
 
 /// Makes a folder that only its owner can enter, unless it exists.
 pub(crate) fn create_folder(path: &Path) -> Result<(), StoreError> {
-    gridsum_files::create_folder(path, 0o700).map_err(StoreError::at(path))
+    gridsum_os::files::create_folder(path, 0o700).map_err(StoreError::at(path))
 }
 
 fn draft(path: &Path, content: &impl Serialize) -> io::Result<Draft> {

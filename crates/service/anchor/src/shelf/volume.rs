@@ -55,7 +55,7 @@ impl Volume for Folder {
     fn append(&mut self, label: &Label, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let is_new = offset == 0;
         if !self.0.exists() {
-            gridsum_files::create_folder(&self.0, 0o700)?;
+            gridsum_os::files::create_folder(&self.0, 0o700)?;
         }
         let file =
             File::options().write(true).create(is_new).truncate(is_new).mode(0o600).open(self.path(label))?;

@@ -10,13 +10,13 @@ use super::pacer::{Pacer, Pacers};
 use super::response_cache::ResponseCache;
 use crate::Mesh;
 use gridsum_client::UploadTags;
+use gridsum_os::udp::Peer;
 use gridsum_protocol::Hash;
 use gridsum_protocol::answer::Notice;
 use gridsum_protocol::coap::Caller;
 use gridsum_protocol::datagram::{HOLD_MS, Response};
 use gridsum_protocol::note::UploadTag;
 use gridsum_protocol::receipt::Receipt;
-use gridsum_udp::Peer;
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 

@@ -5,9 +5,9 @@
 
 use crate::site::{GATEWAY_THREADS, Site};
 use crate::stage::{ACKS, Role, report, spoiled};
+use gridsum_os::udp::{Peer, Receiver, Sender, Socket};
 use gridsum_protocol::coap;
 use gridsum_protocol::datagram::Request;
-use gridsum_udp::{Peer, Receiver, Sender, Socket};
 use std::fs;
 use std::net::IpAddr;
 use std::time::{Duration, Instant};

@@ -32,7 +32,7 @@ use addresses::Addresses;
 use axum::Router;
 use connection::{Connection, Shared};
 use eviction::ConnectionTable;
-use gridsum_udp::Socket;
+use gridsum_os::udp::Socket;
 use session::{Session, Sides};
 use std::io;
 use std::net::SocketAddr;

@@ -11,9 +11,9 @@ use crate::storage::io::{copied_data, data_dir};
 use anyhow::Context;
 use axum::Router;
 use gridsum_ceremony::KeyFolder;
-use gridsum_clock::wall_ms;
 use gridsum_connect::probe::QUESTION;
 use gridsum_http::Application;
+use gridsum_os::clock::wall_ms;
 use gridsum_protocol::coap;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::datagram::{DATAGRAM_BYTES_MAX, Request, Response};
@@ -115,10 +115,11 @@ async fn stand_in(config: &Config, card: &Card) -> anyhow::Result<Option<TcpList
     if !serve_name(config, card, config.upload_address()).context("cannot serve on `upload_listen`")? {
         return Ok(None);
     }
-    let datagrams = gridsum_udp::Socket::bind(config.listen).and_then(|it| it.as_fd().try_clone_to_owned());
+    let datagrams =
+        gridsum_os::udp::Socket::bind(config.listen).and_then(|it| it.as_fd().try_clone_to_owned());
     let datagrams =
         datagrams.and_then(|it| UdpSocket::from_std(it.into())).context("cannot take UDP on `listen`")?;
-    let peers = gridsum_udp::listen(config.peer_listen).context("cannot listen on `peer_listen`")?;
+    let peers = gridsum_os::udp::listen(config.peer_listen).context("cannot listen on `peer_listen`")?;
     tokio::spawn(answer_probes(datagrams));
     Ok(Some(peers))
 }

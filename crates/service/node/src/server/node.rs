@@ -60,8 +60,9 @@ impl Node {
         let (keys, spot_prices) = (KeyFolder::around(&config.key_file), config.spot_prices.clone());
         let key = keys.identity()?;
         let operator_key = key.public();
-        let anchored =
-            anchor.link().map(|link| Anchored::new(link.clone(), Handle::current(), gridsum_clock::wall_ms));
+        let anchored = anchor
+            .link()
+            .map(|link| Anchored::new(link.clone(), Handle::current(), gridsum_os::clock::wall_ms));
         let signer = || Signer::new(key, keys.clone(), spot_prices, worker.participation(), anchored);
         let signer = (config.worker == 0).then(signer).transpose();
         let signer =

@@ -91,7 +91,7 @@ impl BackgroundPool {
         let turn = async { (place.lock_owned().await, queue.thread.clone().lock_owned().await) };
         let mut turn = tokio::time::timeout(TIMEOUT, turn).await.ok()?;
         let is_usual = matches!(kind, BackgroundWork::Upload(_) | BackgroundWork::Datagrams)
-            && turn.1.take(gridsum_clock::monotonic(), Duration::ZERO);
+            && turn.1.take(gridsum_os::clock::monotonic(), Duration::ZERO);
         let ((sender, receiver), runtime) = (oneshot::channel(), runtime.clone());
         // The locks move into the task, so that they are held until the work ends, even if the caller hangs up.
         (if is_usual { usual_pool } else { pool }).spawn(move || {
@@ -100,7 +100,7 @@ impl BackgroundPool {
             let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| runtime.block_on(work)));
             if is_usual {
                 let spent = processor_time(ClockId::ThreadCPUTime).saturating_sub(began);
-                turn.1.charge(gridsum_clock::monotonic(), spent * USUAL_PARTS);
+                turn.1.charge(gridsum_os::clock::monotonic(), spent * USUAL_PARTS);
             }
             drop(turn);
             let _ = sender.send(outcome.ok());
@@ -128,7 +128,7 @@ mod tests {
     async fn questions_without_end_fall_back_to_the_low_priority() {
         let (pool, niceness) = (BackgroundPool::threads().unwrap(), || rustix::process::nice(0).unwrap());
         let thread = &pool.0.as_ref().unwrap().queues[1].thread;
-        thread.lock().await.charge(gridsum_clock::monotonic(), Duration::from_secs(3_600));
+        thread.lock().await.charge(gridsum_os::clock::monotonic(), Duration::from_secs(3_600));
         let found = pool.run(BackgroundWork::Datagrams, async move { niceness() }).await;
         assert_eq!(found, Some((niceness() + NICENESS).min(19)));
     }

@@ -36,7 +36,7 @@ pub trait WallClock {
 /// In the deterministic runtime nothing steps the clock, so it serves as the wall clock too.
 impl WallClock for deterministic::Context {
     fn wall_ms(&self) -> UnixMs {
-        gridsum_clock::unix_ms(self.current())
+        gridsum_os::clock::unix_ms(self.current())
     }
 }
 
@@ -90,13 +90,13 @@ impl RealDisk for Context {
 
 impl WallClock for Context {
     fn wall_ms(&self) -> UnixMs {
-        gridsum_clock::wall_ms()
+        gridsum_os::clock::wall_ms()
     }
 }
 
 impl Clock for Context {
     fn current(&self) -> SystemTime {
-        gridsum_clock::monotonic()
+        gridsum_os::clock::monotonic()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {

@@ -31,7 +31,7 @@ impl Location {
     pub fn parse_with(text: &str, variable: impl Fn(&str) -> Option<String>) -> anyhow::Result<Self> {
         let path = Path::new(text);
         let is_plain = |part: &Path| !part.to_string_lossy().contains(NOT_IN_NAMES);
-        let folder = gridsum_files::folder_of(path);
+        let folder = gridsum_os::files::folder_of(path);
         let is_file_name = path.file_name().is_some_and(|name| is_plain(name.as_ref()))
             && !text.trim().is_empty()
             && (is_plain(folder) || folder.is_dir());

@@ -3,7 +3,7 @@
 //! It may have reached only liars, who could hand it to some nodes just as the others get a corrected one.
 
 use anyhow::Context;
-use gridsum_files::{Draft, folder_of};
+use gridsum_os::files::{Draft, folder_of};
 use gridsum_protocol::billing::SignedCalendar;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::wire;

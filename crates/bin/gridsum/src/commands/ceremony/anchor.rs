@@ -38,7 +38,7 @@ impl AnchorChoice {
         let Some(settings) = self.settings() else { return Ok(()) };
         let may_run = file(folder).with_file_name(ANCHOR_KEY).exists();
         let file = file(folder);
-        gridsum_files::create_folder(gridsum_files::folder_of(&file), 0o700)?;
+        gridsum_os::files::create_folder(gridsum_os::files::folder_of(&file), 0o700)?;
         settings.key_file.as_ref().map(|name| Key::establish(&file.with_file_name(name))).transpose()?;
         let head = "# Your anchor, as a ceremony was told. A table [anchor] in a node's settings replaces this file.";
         files::write_public(&file, format!("{head}\n{}", toml::to_string(&settings)?).as_bytes())?;

@@ -81,7 +81,7 @@ pub async fn run(args: Args, database: &Location) -> anyhow::Result<ExitCode> {
     let keys =
         store.claim_keys(&Vec::from_iter(secrets.iter().map(|it| it.public())), &args.lost_key).await?;
     let journal =
-        store.place_journal(gridsum_files::folder_of(&args.office_key), args.accept_one_disk).await?;
+        store.place_journal(gridsum_os::files::folder_of(&args.office_key), args.accept_one_disk).await?;
     if !args.begin_journal && store.would_begin(&journal).await? {
         let calendars = async || Ok(follow_from_the_first_epoch(&reader).await?.calendars(0).await?);
         ensure!(

@@ -7,7 +7,7 @@ use super::applying::Overtaken;
 use super::overlaps::Overlaps;
 use anyhow::Context;
 use gridsum_client::reader::Reader;
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::amendment::{Amendment, Change, Overlap, Place, RosterChange};
 use gridsum_protocol::application::Application;
 use gridsum_protocol::history::History;

@@ -5,10 +5,10 @@
 
 use super::request_table::{Outbox, Requester};
 use crate::Mesh;
+use gridsum_os::udp::Peer;
 use gridsum_protocol::datagram::{Response, Subject};
 use gridsum_protocol::note::UploadTag;
 use gridsum_protocol::{Hash, Interval, MeterId};
-use gridsum_udp::Peer;
 use ipnet::IpNet;
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::net::IpAddr;

@@ -8,7 +8,7 @@
 use crate::membership::{ByTerm, Discounts};
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_aggregator::Disowned;
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::{Interval, wire};
 use gridsum_register::{RosterCheck, Snapshot, TermCheck};

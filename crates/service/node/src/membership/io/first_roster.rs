@@ -72,7 +72,7 @@ impl FirstRoster {
                     std::fs::hard_link(&file, aside)?;
                 }
             }
-            let mut draft = gridsum_files::Draft::new(&self.path.canonicalize()?, 0o600)?;
+            let mut draft = gridsum_os::files::Draft::new(&self.path.canonicalize()?, 0o600)?;
             std::io::copy(&mut File::open(sound)?, &mut draft)?;
             draft.file().set_permissions(own.permissions())?;
             draft.replace().map(|()| true)

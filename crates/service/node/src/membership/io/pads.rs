@@ -6,7 +6,7 @@
 use gridsum_aggregator::Seat;
 use gridsum_ceremony::files::erase;
 use gridsum_crypto::pad::Pad;
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::lane::Slot;
 use gridsum_protocol::roster::Enrolment;
 use gridsum_protocol::{Hash, Operator, Slice, wire};

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_aggregator::Seat;
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, Interval, MeterId, wire};
 use parking_lot::RwLock;

@@ -7,7 +7,7 @@
 
 use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::committee::Committee;
 use gridsum_protocol::keys::{PublicKey, Signature, SigningKey};
 use gridsum_protocol::slice_roster::SliceRoster;

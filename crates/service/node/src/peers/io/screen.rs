@@ -70,7 +70,7 @@ impl Listener for Screen {
     async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
         loop {
             let call = futures::future::select_all(self.inner.iter_mut().map(|it| Box::pin(it.accept())));
-            let (connection, now) = (call.await.0?, gridsum_clock::monotonic());
+            let (connection, now) = (call.await.0?, gridsum_os::clock::monotonic());
             if self.known_addresses.admit(now, connection.0.ip())
                 || self.stranger_calls.take(now, SECOND / STRANGER_CALLS_PER_S)
             {
@@ -94,7 +94,7 @@ mod tests {
     #[test]
     fn a_liar_whose_name_has_many_addresses_gets_one_peers_calls_and_pushes_nobody_out() {
         let (known_addresses, now, honest) =
-            (KnownAddresses::default(), gridsum_clock::monotonic(), IpAddr::from([10, 0, 0, 1]));
+            (KnownAddresses::default(), gridsum_os::clock::monotonic(), IpAddr::from([10, 0, 0, 1]));
         known_addresses.set("honest.example", &[honest]);
         let is_admitted = |host: &u32| {
             let address = IpAddr::from(host.to_be_bytes());

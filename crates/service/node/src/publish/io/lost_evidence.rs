@@ -14,7 +14,7 @@ use crate::storage::{EVIDENCE_PER_INTERVAL_MAX, merge_evidence};
 use crate::worker::runtime::Context;
 use commonware_runtime::Clock;
 use futures::future::join_all;
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::{Interval, wire};

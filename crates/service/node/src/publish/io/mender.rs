@@ -104,8 +104,8 @@ impl Mender<'_> {
     /// Returns whether the peer has sent all of it.
     async fn download(&self, peer: PublicKey, file: PublicFile, length: u64) -> io::Result<bool> {
         let path = self.scratch.path(file.item());
-        gridsum_files::create_folder(gridsum_files::folder_of(&path), 0o700)?;
-        let mut draft = gridsum_files::Draft::new(&path, 0o600)?;
+        gridsum_os::files::create_folder(gridsum_os::files::folder_of(&path), 0o700)?;
+        let mut draft = gridsum_os::files::Draft::new(&path, 0o600)?;
         for offset in (0..length).step_by(FILE_PIECE_BYTES as usize) {
             let is_whole = |it: &FilePiece| it.bytes.len() as u64 == FILE_PIECE_BYTES.min(length - offset);
             let Some(piece) = self.piece(peer, file, offset, PIECE_PATIENCE).await.filter(is_whole) else {

@@ -58,7 +58,7 @@ async fn shelve(shared: &Shared, client: &Client, interval: Interval) -> io::Res
 }
 
 async fn take_back(shared: &Shared, client: &Client, interval: Interval) -> io::Result<()> {
-    let mut draft = gridsum_files::Draft::new(&shared.folder.path(Item::Stubs(interval)), 0o640)?;
+    let mut draft = gridsum_os::files::Draft::new(&shared.folder.path(Item::Stubs(interval)), 0o640)?;
     if client.fetch_into(Shelved::Stubs(interval), &mut draft).await? {
         draft.replace()?;
         shared.written.lock().stubs.insert(interval);

@@ -40,7 +40,7 @@ impl FirstAnchor {
     /// Asks the anchor until it answers promptly.
     pub(crate) async fn ask(client: &Client) -> Self {
         loop {
-            let (_, seen) = Sighting::read(client, Topic::Machine, gridsum_clock::wall_ms).await;
+            let (_, seen) = Sighting::read(client, Topic::Machine, gridsum_os::clock::wall_ms).await;
             if seen.is_prompt() {
                 return Self::seen(seen);
             }

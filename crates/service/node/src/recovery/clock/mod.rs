@@ -53,7 +53,7 @@ impl<E: Runtime> WorkerClock<E> {
     /// The monotonic clock and the machine's uptime at one moment. Only the second means the same to another process.
     fn with_uptime(&self, record: &Participation) -> (MonotonicMs, u64) {
         self.at_one_moment(|| {
-            let uptime_ms = record.uptime_ms(gridsum_clock::unix_ms(self.context.current()));
+            let uptime_ms = record.uptime_ms(gridsum_os::clock::unix_ms(self.context.current()));
             uptime_ms.wrapping_add_signed(self.hook.skipped_ms())
         })
     }
@@ -81,7 +81,7 @@ impl<E: Runtime> WorkerClock<E> {
     }
 
     pub fn monotonic_ms(&self) -> MonotonicMs {
-        gridsum_clock::unix_ms(self.context.current()).saturating_add_signed(self.hook.skipped_ms())
+        gridsum_os::clock::unix_ms(self.context.current()).saturating_add_signed(self.hook.skipped_ms())
     }
 
     /// The time that is trusted. There is none after a start, until the wall clock has been confirmed.

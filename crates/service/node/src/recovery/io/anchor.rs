@@ -49,7 +49,7 @@ impl AnchorSettings {
         }
         let settings: Self = gridsum_http::load(Some(&file), "GRIDSUM_NODE_ANCHOR__")?;
         Ok(Some(Self {
-            key_file: settings.key_file.map(|name| gridsum_files::folder_of(&file).join(name)),
+            key_file: settings.key_file.map(|name| gridsum_os::files::folder_of(&file).join(name)),
             ..settings
         }))
     }

@@ -51,7 +51,7 @@ fn ask(request: &Path, interval: Interval, timeout: Duration) -> anyhow::Result<
     if done(request).exists() {
         fs::remove_file(done(request)).context("cannot remove an earlier answer")?;
     }
-    fs::create_dir_all(gridsum_files::folder_of(request))
+    fs::create_dir_all(gridsum_os::files::folder_of(request))
         .and_then(|()| fs::write(request, ""))
         .with_context(|| format!("cannot write {}", request.display()))?;
     while request.try_exists()? {

@@ -137,7 +137,7 @@ impl Participation {
         let deployment = hex::encode(&first.fingerprint().0[..8]);
         // The settings may name a link to the key, in a folder that the node cannot write to.
         let key_file = key_file.canonicalize().unwrap_or_else(|_| key_file.into());
-        gridsum_files::folder_of(&key_file).join(format!("worker-{slice}-{deployment}.participation"))
+        gridsum_os::files::folder_of(&key_file).join(format!("worker-{slice}-{deployment}.participation"))
     }
 
     /// The empty file by which a restore makes the next start count as a boot, though the record's copy has lasted.
@@ -158,7 +158,7 @@ impl Participation {
     /// Another address of the `anchor` counts as a move. The earlier anchor may run on, and must never vouch again for
     /// a copy of the record from before the change.
     pub(crate) fn open(file: PathBuf, memory: Option<&Path>, anchor: Option<&str>) -> anyhow::Result<Self> {
-        let folder = gridsum_files::folder_of(&file);
+        let folder = gridsum_os::files::folder_of(&file);
         rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).with_context(|| {
             format!(
                 "cannot write to {}, where a node notes its votes beside its key; let it, or move key_file",
@@ -166,7 +166,7 @@ impl Participation {
             )
         })?;
         // If this fails, so does the write below.
-        let _ = memory.map(|memory| gridsum_files::create_folder(memory, 0o700));
+        let _ = memory.map(|memory| gridsum_os::files::create_folder(memory, 0o700));
         let (files, mut record, assurance) = Files::open(&file, memory)?;
         let mut votes = SentVotes::open(memory.map(|memory| files::votes_path(&file, memory)));
         let mark = Self::restored_mark(&file);
@@ -198,7 +198,7 @@ impl Participation {
 
     /// Replaces a record and its copy by those of a worker that is known never to have served. Only the lab can know that.
     pub fn begin(file: &Path, memory: &Path) -> anyhow::Result<()> {
-        gridsum_files::create_folder(memory, 0o700)?;
+        gridsum_os::files::create_folder(memory, 0o700)?;
         files::remove(file)?;
         files::remove(&files::votes_path(file, memory))?;
         files::remove(&files::time_path(file, memory))?;

@@ -3,7 +3,7 @@
 //! Its two halves are *slots*. Each holds a checksum, a serial number and the contents, and then zeros. A write goes to
 //! the slot with the older version, in place, so neither the file's length nor its folder has to be synced.
 
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;

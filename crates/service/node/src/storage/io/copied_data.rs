@@ -4,7 +4,7 @@
 
 use super::data_dir::list;
 use anyhow::bail;
-use gridsum_files::{Draft, folder_of};
+use gridsum_os::files::{Draft, folder_of};
 use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;

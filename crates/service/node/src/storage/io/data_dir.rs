@@ -2,7 +2,7 @@
 
 use super::{copied_data, old_reports};
 use anyhow::{Context, bail, ensure};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::Slice;
 use gridsum_protocol::committee::Committee;
 use gridsum_public::{CommitteeChainFile, Folder, Item};
@@ -208,7 +208,7 @@ fn label_format(folder: &Path) -> anyhow::Result<()> {
 /// Leaves the mark by which rounds know that the program of format 2 may have signed their totals.
 fn mark_format_2(folder: &Path) -> io::Result<()> {
     let mark = folder.join("store").join(crate::storage::FROM_FORMAT_2);
-    gridsum_files::create_folder(&mark, 0o700)?;
+    gridsum_os::files::create_folder(&mark, 0o700)?;
     File::create(mark.join(format!("{:016x}", 0)))?;
     File::open(mark)?.sync_all()
 }

@@ -82,7 +82,7 @@ fn maybe_unsynced(data_dir: &Path, record: &Path) -> io::Result<Vec<PathBuf>> {
     let store = data_dir.join(STORE);
     let mut paths = vec![data_dir.into(), store.clone()];
     // The data folder's own name is in its parent, which the node need not be allowed to read. A new node has no record.
-    let outside = [data_dir.join(".."), record.into(), gridsum_files::folder_of(record).into()];
+    let outside = [data_dir.join(".."), record.into(), gridsum_os::files::folder_of(record).into()];
     paths.extend(outside.into_iter().filter(|path| File::open(path).is_ok()));
     for folder in data_dir::list(&store)?.into_iter().filter(|path| path.is_dir()) {
         let mut files = data_dir::list(&folder)?;

@@ -5,7 +5,7 @@
 //! wrong before it is damage. The head lies in one sector, which a disk writes whole or not at all.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use gridsum_files::Draft;
+use gridsum_os::files::Draft;
 use gridsum_protocol::Hash;
 use serde::{Deserialize, Serialize};
 use std::fs::File;

@@ -90,7 +90,7 @@ impl Store {
         let device = |path: &Path| path.metadata().map(|it| it.dev());
         let (is_apart, why) = match &self.folder {
             Some(folder) => (
-                device(folder)? != device(&path).or_else(|_| device(gridsum_files::folder_of(&path)))?,
+                device(folder)? != device(&path).or_else(|_| device(gridsum_os::files::folder_of(&path)))?,
                 "is on the database's disk",
             ),
             None => (self.journal.is_some(), "may be on PostgreSQL's disk"),
@@ -349,7 +349,7 @@ async fn on_disk<T: Send + 'static>(
 
 /// The same file from any folder. A folder that is missing is not made, since its volume may not be mounted.
 fn resolved(path: &Path) -> anyhow::Result<PathBuf> {
-    let folder = gridsum_files::folder_of(path).canonicalize().ok();
+    let folder = gridsum_os::files::folder_of(path).canonicalize().ok();
     let whole = folder.zip(path.file_name()).map(|(folder, name)| folder.join(name));
     whole.with_context(|| {
         format!(

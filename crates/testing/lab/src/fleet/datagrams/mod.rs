@@ -27,7 +27,7 @@ use super::plan::Send;
 use crate::gauge::{self, Gauge, Sockets};
 use anyhow::{Result, anyhow};
 use devices::Devices;
-use gridsum_udp::Socket;
+use gridsum_os::udp::Socket;
 use shard::Shard;
 use std::net::Ipv4Addr;
 use std::sync::Arc;

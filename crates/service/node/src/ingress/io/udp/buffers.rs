@@ -2,7 +2,7 @@
 
 use crate::worker::runtime::Context;
 use commonware_runtime::Clock;
-use gridsum_udp::Socket;
+use gridsum_os::udp::Socket;
 use std::time::Duration;
 use sysinfo::System;
 

@@ -1,7 +1,7 @@
 //! The datagrams that come while a node starts. A socket's own buffer holds only a few seconds of a burst or a flood.
 
 use super::stamps::SteadyReceiver;
-use gridsum_udp::{Datagram, Peer, Socket};
+use gridsum_os::udp::{Datagram, Peer, Socket};
 use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::{self, TryRecvError};
@@ -63,7 +63,7 @@ impl EarlyReader {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use gridsum_udp::Receiver;
+    use gridsum_os::udp::Receiver;
 
     #[test]
     fn what_does_not_fit_stays_in_the_socket() {

@@ -13,8 +13,8 @@ use crate::worker::runtime::Context;
 use commonware_runtime::{Spawner, Supervisor};
 use early::{EarlyReader, Kept};
 use gridsum_http::Counts;
+use gridsum_os::udp::{BATCH_DATAGRAMS, Peer, Socket};
 use gridsum_protocol::UnixMs;
-use gridsum_udp::{BATCH_DATAGRAMS, Peer, Socket};
 use sending::PacedSender;
 use stamps::SteadyReceiver;
 use std::collections::VecDeque;
@@ -126,7 +126,7 @@ impl Inlet {
             false => (false, early.iter().map(Kept::datagram).collect()),
         };
         // The worker may not be following the wall clock, so only a datagram's age is used.
-        let (monotonic_ms, now) = (gridsum_clock::monotonic_ms(), worker.now());
+        let (monotonic_ms, now) = (gridsum_os::clock::monotonic_ms(), worker.now());
         intake.take_all(batch.iter().map(|datagram| {
             self.read_until = now.saturating_sub(monotonic_ms.saturating_sub(datagram.arrived_ms));
             (datagram.from, self.read_until, datagram.bytes)
@@ -191,10 +191,10 @@ fn read(
 mod tests {
     use super::*;
     use gridsum_meter::exchange::counter_at;
+    use gridsum_os::udp::Receiver;
     use gridsum_protocol::coap;
     use gridsum_protocol::datagram::{Credential, Request};
     use gridsum_protocol::schedule::Schedule;
-    use gridsum_udp::Receiver;
 
     const METERS: usize = 30;
     const LOOPBACK: &str = "127.0.0.1:0";

@@ -5,8 +5,8 @@
 //! the cheapest go first: short ones, and those from an address that already has one waiting.
 
 use crate::ingress::{PieceRequest, Public};
+use gridsum_os::udp::Peer;
 use gridsum_protocol::datagram::PIECE_BYTES_MAX;
-use gridsum_udp::Peer;
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 

@@ -8,9 +8,9 @@
 
 use super::piece_queue::PieceQueue;
 use crate::ingress::{PieceRequest, Public};
+use gridsum_os::udp::{Peer, Sender, Socket};
 use gridsum_protocol::datagram::{PIECE_BYTES_MAX, Response};
 use gridsum_protocol::{UnixMs, coap};
-use gridsum_udp::{Peer, Sender, Socket};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};

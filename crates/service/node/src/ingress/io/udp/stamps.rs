@@ -4,7 +4,7 @@
 //! was when the socket was last empty, or as it is now. It came since that moment, which mostly leaves one of the two. If both
 //! fit it gets the earlier, so that no step makes a report late.
 
-use gridsum_udp::{Datagram, Receiver, Socket};
+use gridsum_os::udp::{Datagram, Receiver, Socket};
 use std::io;
 
 /// Each clock and each stamp is rounded to a millisecond.
@@ -19,7 +19,7 @@ struct Clocks {
 
 impl Clocks {
     fn read() -> Self {
-        Self { wall_ms: gridsum_clock::wall_ms(), monotonic_ms: gridsum_clock::monotonic_ms() }
+        Self { wall_ms: gridsum_os::clock::wall_ms(), monotonic_ms: gridsum_os::clock::monotonic_ms() }
     }
 
     /// The monotonic time of a stamp that was made between `empty` and now.
@@ -30,7 +30,7 @@ impl Clocks {
     }
 }
 
-/// A socket's reader, whose datagrams' times are those of [`gridsum_clock::monotonic_ms`].
+/// A socket's reader, whose datagrams' times are those of [`gridsum_os::clock::monotonic_ms`].
 pub(super) struct SteadyReceiver {
     receiver: Receiver,
     /// When the socket was last known to be empty.

@@ -4,8 +4,8 @@
 //! take only what may be a first copy, of which a meter sends a node one. The others take polls and repeats, which their
 //! senders can afford to lose. Nothing here is authenticated, so a flood can still fill either.
 
+use gridsum_os::udp::Instruction;
 use gridsum_protocol::wire::DATAGRAM_VERSION;
-use gridsum_udp::Instruction;
 
 const LOAD: u32 = 0x00;
 const LOAD_LENGTH: u32 = 0x80;
@@ -81,8 +81,8 @@ pub(super) fn program(pairs: u32) -> [Instruction; 32] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use gridsum_os::udp::{Receiver, Socket};
     use gridsum_protocol::coap;
-    use gridsum_udp::{Receiver, Socket};
     use std::collections::BTreeSet;
     use std::net::UdpSocket;
 

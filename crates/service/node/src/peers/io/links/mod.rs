@@ -67,7 +67,7 @@ impl Links<Context> {
     pub(crate) fn open(context: &Context, key: &SigningKey, listen: SocketAddr) -> anyhow::Result<Self> {
         // The port is tried here first, because the runtime would not say why it cannot be had.
         drop(
-            gridsum_udp::listen(listen)
+            gridsum_os::udp::listen(listen)
                 .with_context(|| format!("cannot listen for peers on {listen}; change peer_listen"))?,
         );
         Ok(Self { known_addresses: context.known_addresses(), ..Self::new(key, listen) })

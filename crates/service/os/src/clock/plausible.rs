@@ -15,7 +15,7 @@ const AGREEMENT_MS: u64 = 1_000;
 pub fn plausible_ms() -> RangeInclusive<u64> {
     static OFFSETS: Mutex<Offsets> = Mutex::new(Offsets::new());
     let mut offsets = OFFSETS.lock().unwrap_or_else(PoisonError::into_inner);
-    offsets.read(crate::monotonic_ms(), crate::wall_ms())
+    offsets.read(crate::clock::monotonic_ms(), crate::clock::wall_ms())
 }
 
 /// How far the wall clock is ahead of the monotonic one. They start together.

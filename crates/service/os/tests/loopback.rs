@@ -1,7 +1,7 @@
 //! Real sockets, on loopback.
 #![allow(clippy::unwrap_used)]
 
-use gridsum_udp::{DATAGRAM_BYTES_MAX, Peer, Receiver, Sender, Socket, Waker};
+use gridsum_os::udp::{DATAGRAM_BYTES_MAX, Peer, Receiver, Sender, Socket, Waker};
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -132,7 +132,7 @@ fn a_waker_ends_a_wait() {
 
 #[test]
 fn the_unspecified_ipv6_address_takes_calls_in_each_family_that_the_machine_has() {
-    let listener = gridsum_udp::listen("[::]:0".parse().unwrap()).unwrap();
+    let listener = gridsum_os::udp::listen("[::]:0".parse().unwrap()).unwrap();
     for host in ["127.0.0.1", "::1"].into_iter().filter(|&host| std::net::UdpSocket::bind((host, 0)).is_ok())
     {
         std::net::TcpStream::connect((host, listener.local_addr().unwrap().port())).unwrap();

@@ -4,7 +4,7 @@
 //! either way, so the difference of two readings is not a duration. Timers, rates and ages go by the **monotonic
 //! clock**, which nobody sets: [`std::time::Instant`], or [`monotonic`] where a number is needed.
 //!
-//! `clippy.toml` refuses the other ways of reading the wall clock, so a search for this crate finds every use of it.
+//! `clippy.toml` refuses the other ways of reading the wall clock, so a search for this module finds every use of it.
 
 mod plausible;
 

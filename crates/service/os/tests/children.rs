@@ -1,7 +1,7 @@
 //! A child holds a copy of every socket until it has become its program. So this test has a process to itself.
 #![allow(clippy::unwrap_used)]
 
-use gridsum_udp::Socket;
+use gridsum_os::udp::Socket;
 use std::process::Command;
 
 #[test]

@@ -1,6 +1,6 @@
 //! The socket, its options, and what the kernel knows about it.
 
-use crate::listen::unbound;
+use crate::udp::listen::unbound;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{self, SockType, SockaddrStorage, getsockopt, setsockopt, sockopt};
 use nix::{getsockopt_impl, libc, sockopt_impl};

@@ -1,6 +1,6 @@
 //! Reading in batches.
 
-use crate::{BATCH_DATAGRAMS, DATAGRAM_BYTES_MAX, Peer, Socket};
+use crate::udp::{BATCH_DATAGRAMS, DATAGRAM_BYTES_MAX, Peer, Socket};
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, recvmmsg};
 use nix::sys::time::{TimeVal, TimeValLike};

@@ -1,6 +1,6 @@
 //! Writing in batches.
 
-use crate::{BATCH_DATAGRAMS, Peer, Socket};
+use crate::udp::{BATCH_DATAGRAMS, Peer, Socket};
 use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, sendmmsg};
 use nix::{cmsg_space, libc};
 use std::io::IoSlice;
