@@ -36,15 +36,16 @@ pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     bytes
 }
 
-/// Encodes a value.
 #[cfg(not(feature = "std"))]
-pub fn encode(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
+pub use encode_exact as encode;
+
+/// Encodes a value into a buffer that never grows. One that does needs up to three times the room meanwhile, which a
+/// meter lacks.
+pub fn encode_exact(value: &(impl BorshSerialize + ?Sized)) -> Vec<u8> {
     measure_and_fill(&|sink| value.serialize(sink))
 }
 
-/// A meter measures first, since a vector that grows needs up to three times the room while it does. One writer does
-/// both, so that its flash holds each type's encoder once.
-#[cfg(not(feature = "std"))]
+/// One writer does both, so that a meter's flash holds each type's encoder once.
 #[inline(never)]
 fn measure_and_fill(encode: &dyn Fn(&mut Sink) -> io::Result<()>) -> Vec<u8> {
     let mut sink = Sink { length: 0, bytes: None };
@@ -56,18 +57,28 @@ fn measure_and_fill(encode: &dyn Fn(&mut Sink) -> io::Result<()>) -> Vec<u8> {
 }
 
 /// Counts what is written, and keeps it once there is room.
-#[cfg(not(feature = "std"))]
 struct Sink {
     length: usize,
     bytes: Option<Vec<u8>>,
 }
 
-#[cfg(not(feature = "std"))]
-impl io::Write for Sink {
-    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+impl Sink {
+    /// It returns nothing, so that no encoder carries code for a failure.
+    #[inline(never)]
+    fn push(&mut self, buffer: &[u8]) {
         self.length += buffer.len();
         self.bytes.iter_mut().for_each(|bytes| bytes.extend_from_slice(buffer));
-        Ok(buffer.len())
+    }
+}
+
+impl io::Write for Sink {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.write_all(buffer).map(|()| buffer.len())
+    }
+
+    fn write_all(&mut self, buffer: &[u8]) -> io::Result<()> {
+        self.push(buffer);
+        Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {

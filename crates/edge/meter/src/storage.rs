@@ -2,7 +2,7 @@
 
 use crate::MeterSecret;
 use alloc::vec::Vec;
-use borsh::{BorshDeserialize, BorshSerialize, io};
+use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_crypto::hash_secret;
 use gridsum_protocol::billing::SignedCalendar;
 use gridsum_protocol::committee::Committee;
@@ -134,61 +134,22 @@ impl<S: Storage + ?Sized> RecordStore<S> {
     }
 
     pub fn write(&mut self, record: Record, value: &impl BorshSerialize) -> Result<(), StorageError> {
-        self.write_with(record, &|sink| (VERSION, value).serialize(sink))
+        // A buffer that grew would leave unwiped copies of readings in the heap.
+        self.write_with_checksum(record, wire::encode_exact(&(VERSION, value, [0u8; CHECKSUM_BYTES])))
     }
 
-    /// It is not generic, and measures and fills with the same code, so that a small meter's flash holds each once.
+    /// The bytes end in room for the checksum. It is not generic, so that a small meter's flash holds it once.
     #[inline(never)]
-    fn write_with(
-        &mut self,
-        record: Record,
-        encode: &dyn Fn(&mut Sink) -> io::Result<()>,
-    ) -> Result<(), StorageError> {
-        // The buffer is allocated at its final size. Growing it would need twice the memory, and would leave unwiped
-        // copies of readings in the heap.
-        let mut sink = Sink::default();
-        encode(&mut sink).or(Err(StorageError))?;
-        sink.bytes = Some(Zeroizing::new(Vec::with_capacity(sink.length + CHECKSUM_BYTES)));
-        encode(&mut sink).or(Err(StorageError))?;
-        let mut bytes = sink.bytes.unwrap_or_default();
-        let checksum = self.checksum(record.number(), &bytes);
-        bytes.extend_from_slice(&checksum);
+    fn write_with_checksum(&mut self, record: Record, bytes: Vec<u8>) -> Result<(), StorageError> {
+        let mut bytes = Zeroizing::new(bytes);
+        let (content, checksum) = bytes.split_last_chunk_mut().ok_or(StorageError)?;
+        *checksum = self.checksum(record.number(), content);
         self.storage.write(record, &bytes)
     }
 
     pub fn checksum(&self, number: u8, content: &[u8]) -> [u8; CHECKSUM_BYTES] {
         let hash = hash_secret("gridsum/1 record", &[self.secret.as_bytes(), &[number], content]);
         core::array::from_fn(|index| hash.0[index])
-    }
-}
-
-/// Counts what is written to it, and keeps that if it has a buffer.
-#[derive(Default)]
-struct Sink {
-    length: usize,
-    bytes: Option<Zeroizing<Vec<u8>>>,
-}
-
-impl Sink {
-    #[inline(never)]
-    fn push(&mut self, more: &[u8]) {
-        self.length += more.len();
-        self.bytes.iter_mut().for_each(|bytes| bytes.extend_from_slice(more));
-    }
-}
-
-impl io::Write for Sink {
-    fn write(&mut self, more: &[u8]) -> io::Result<usize> {
-        self.write_all(more).map(|()| more.len())
-    }
-
-    fn write_all(&mut self, more: &[u8]) -> io::Result<()> {
-        self.push(more);
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }
 
