@@ -21,10 +21,7 @@ fn home_with_a_blank_week(world: &World) -> Home {
 }
 
 fn weeks(home: &mut Home, world: &World, count: u64) -> Vec<Statement> {
-    Vec::from_iter(
-        (0..count)
-            .map(|week| home.ask(world, &day_and_night(FIRST + week * WEEK, 7), &[]).unwrap().remove(0)),
-    )
+    Vec::from_iter((0..count).map(|week| home.statement(world, &day_and_night(FIRST + week * WEEK, 7))))
 }
 
 #[test]
@@ -98,7 +95,7 @@ fn a_share_of_a_gap_does_not_hide_what_is_carried() {
     assert!(weeks(&mut home, &world, 1)[0].is_blank());
     home.sample_after(0, start(far));
     home.live(far..far + 100 * 96, plain);
-    let second = home.ask(&world, &flat(SECOND, 7), &[]).unwrap().remove(0);
+    let second = home.statement(&world, &flat(SECOND, 7));
     assert!(second.is_blank(), "{second:?}");
 }
 

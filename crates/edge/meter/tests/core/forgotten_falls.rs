@@ -19,7 +19,7 @@ fn live_after(home: &mut Home, pause: u64, intervals: Range<Interval>) {
 }
 
 fn first_week(home: &mut Home, world: &World) -> Statement {
-    home.ask(world, &calendar(FIRST, &[96; 7], |_| 0), &[]).unwrap().remove(0)
+    home.statement(world, &calendar(FIRST, &[96; 7], |_| 0))
 }
 
 fn is_right_or_marked(statement: &Statement, kwh: u64) -> bool {
@@ -128,7 +128,7 @@ fn the_return_from_each_of_many_dips_is_not_stated_as_exact() {
         home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap();
         home.registers.import_wh += 4000 * last;
         live_after(&mut home, pause, END + WEEK + 100..END + 2 * WEEK);
-        let statement = home.ask(&world, &calendar(END + WEEK, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &calendar(END + WEEK, &[96; 7], |_| 0));
         assert!(is_right_or_marked(&statement, WEEK), "{last} of {dips}, {pause}: {statement:?}");
     }
 }
@@ -146,7 +146,7 @@ fn the_return_from_a_dip_is_not_stated_as_exact_though_a_gap_has_passed_for_it()
         first_week(&mut home, &world);
         home.registers.import_wh += 20_000;
         live_after(&mut home, pause, END + 100..END + WEEK);
-        let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &calendar(END, &[96; 7], |_| 0));
         assert!(is_right_or_marked(&statement, WEEK), "{pause}: {statement:?}");
     }
 }
@@ -177,7 +177,7 @@ fn a_heavy_use_does_not_make_up_for_a_dip_that_small_falls_have_crowded_out() {
         first_week(&mut home, &world);
         home.registers.import_wh += depth_wh;
         live_after(&mut home, 1, END + 100..END + WEEK);
-        let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &calendar(END, &[96; 7], |_| 0));
         !is_right_or_marked(&statement, WEEK)
     };
     assert_eq!([(4000, 0), (4000, 6), (4000, 12), (6000, 6), (8000, 6)].map(is_wrong), [false; 5]);
@@ -201,7 +201,7 @@ fn the_return_from_a_dip_is_not_stated_as_exact_though_the_outbox_went_back_into
     first_week(&mut home, &world);
     home.registers.import_wh += 9000;
     live_after(&mut home, 1, END + 100..END + WEEK);
-    let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &calendar(END, &[96; 7], |_| 0));
     assert!(is_right_or_marked(&statement, WEEK), "{statement:?}");
 }
 
@@ -222,7 +222,7 @@ fn the_return_from_a_deeper_dip_does_not_make_up_for_one_that_the_outbox_has_los
     first_week(&mut home, &world);
     home.registers.import_wh += 9000;
     live_after(&mut home, 1, END + 100..END + WEEK);
-    let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &calendar(END, &[96; 7], |_| 0));
     assert!(is_right_or_marked(&statement, WEEK), "{statement:?}");
 }
 
@@ -238,7 +238,7 @@ fn statements_show_the_office_that_a_fall_was_forgotten_with_all_the_records() {
             home = Home { registers: home.registers, ..Home::unseen(&world, 7) };
         }
         home.live(END + 100..END + WEEK, load);
-        let second = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+        let second = home.statement(&world, &calendar(END, &[96; 7], |_| 0));
         (first.falls.now, second.falls.at_last_statement)
     });
     assert_eq!([sound, kept, lost], [(false, false), (true, true), (true, false)]);
@@ -253,6 +253,6 @@ fn no_point_is_hidden_after_the_page_at_which_the_last_statement_ended_is_lost()
     (0..Record::PAGES).for_each(|page| home.flash.set(Record::Page(page), None));
     home.meter.answers().unwrap();
     home.live(END + WEEK - 3..END + WEEK + 1, load);
-    let statement = home.ask(&world, &calendar(END, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &calendar(END, &[96; 7], |_| 0));
     assert!(is_right_or_marked(&statement, WEEK), "{statement:?}");
 }

@@ -194,7 +194,7 @@ fn play(seeds: Range<u64>, net_wh: impl Fn(u64, Interval) -> i64) {
         read += counted.len() as u64;
 
         let weeks = [FIRST, FIRST + WEEK].map(|first| {
-            let statement = home.ask(&world, &day_and_night(first, 7), &[]).unwrap().remove(0);
+            let statement = home.statement(&world, &day_and_night(first, 7));
             life.check_statement(&statement, first, seed);
             statement
         });

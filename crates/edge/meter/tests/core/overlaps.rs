@@ -217,7 +217,7 @@ fn later_leaps_neither_keep_a_home_from_being_named_nor_show_how_often_it_was_be
                 home.sample(start(FIRST + passed) + sample * INTERVAL_MS / samples);
             }
         }
-        let statement = home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &day_and_night(FIRST, 7));
         // The week's last interval is marked, and the first of each day's leaps.
         assert_eq!((statement.over_class, statement.spread), (true, vec![1, 7]), "with {samples} samples");
     }
@@ -237,7 +237,7 @@ fn a_thaw_marks_the_week_before_though_other_leaps_came_first_in_its_interval() 
         home.sample(start(FIRST) + tick * INTERVAL_MS / TICKS);
     }
     home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap();
-    let statement = home.ask(&world, &day_and_night(FIRST + WEEK, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &day_and_night(FIRST + WEEK, 7));
     assert_eq!((statement.over_class, statement.spread), (true, vec![1, 0]));
 }
 
@@ -446,7 +446,7 @@ fn the_return_from_a_dip_is_not_stated_as_exact_though_both_records_were_lost() 
     home.registers.import_wh += 20_000;
     home.live_unseen(end + 100..end + 101, load);
     home.live(end + 101..end + WEEK, load);
-    let statement = home.ask(&world, &day_and_night(end, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &day_and_night(end, 7));
     let is_right = statement.import.iter().map(|it| it.kwh).sum::<u64>() == WEEK;
     assert!(is_right || statement.spread != [0, 0], "{statement:?}");
 }
@@ -470,7 +470,7 @@ fn after_losing_both_records(dip_wh: u64, lost: u64, back: u64) -> (u64, bool) {
         home.live_unseen(FIRST + passed..FIRST + passed + 1, load);
         home.sample(start(FIRST + passed + 1));
     }
-    let statement = home.ask(&world, &day_and_night(FIRST + 2 * WEEK, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &day_and_night(FIRST + 2 * WEEK, 7));
     (statement.import.iter().map(|it| it.kwh).sum(), statement.spread != [0, 0])
 }
 

@@ -79,7 +79,7 @@ fn a_register_that_comes_back_after_it_has_counted_past_its_old_level_gives_no_w
         home.reboot(&world);
         read.extend(readings(&mut home, FIRST + 1 + wrong..FIRST + WEEK, |it| it));
         assert!(read.iter().all(|&wh| wh == 251) && read.len() as u64 >= WEEK - 6, "{wrong}: {read:?}");
-        let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &flat(FIRST, 7));
         assert!((168..=169).contains(&import_kwh(&statement)), "{wrong}: {statement:?}");
     }
 }
@@ -154,9 +154,9 @@ fn a_register_that_is_down_when_a_period_is_stated_is_not_billed_again_in_the_ne
     let (world, low) = (World::new(), |it: Sample| Sample { import_wh: it.import_wh - 5_000_000, ..it });
     let mut home = Home::after(&world, WEEK - 10, |_| LOAD);
     readings(&mut home, FIRST + WEEK - 10..FIRST + WEEK + 10, low);
-    let first = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+    let first = home.statement(&world, &flat(FIRST, 7));
     readings(&mut home, FIRST + WEEK + 10..FIRST + 2 * WEEK, |it| it);
-    let second = home.ask(&world, &flat(FIRST + WEEK, 7), &[]).unwrap().remove(0);
+    let second = home.statement(&world, &flat(FIRST + WEEK, 7));
     for statement in [first, second] {
         assert_eq!(import_kwh(&statement), kwh([(WEEK - u64::from(statement.unmetered)) * LOAD.0]));
         assert!((1..=3).contains(&statement.unmetered));
@@ -231,7 +231,7 @@ fn a_meter_that_shows_whole_kwh_gives_no_reading_and_is_billed() {
         show(&mut home, close(FIRST + 299) + 410_000, coarse);
         assert_eq!(readings(&mut home, FIRST + 300..FIRST + WEEK, coarse), [0; 0]);
         assert_eq!(show(&mut home, close(FIRST + WEEK), coarse), [Entry::Lost(Loss::Coarse)]);
-        let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &flat(FIRST, 7));
         assert!((168..=169).contains(&import_kwh(&statement)) && statement.spread[0] < 9);
     }
 }
@@ -294,7 +294,7 @@ fn intervals_without_supply_are_billed_and_hide_nothing_in_a_statement() {
             home.meter.interrupt(home.now()).unwrap();
             home.sample(close(interval));
         }
-        let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &flat(FIRST, 7));
         assert_eq!((import_kwh(&statement), statement.unmetered), (stated, 0));
     }
 }
@@ -528,7 +528,7 @@ fn sent_with_frequent_samples(home: &mut Home, shown: impl Fn(u64, u64) -> u64) 
 fn assert_billed_but_for_two_intervals(world: &World, home: &mut Home) {
     home.live_unseen(FIRST + 4..FIRST + 5, |_| (790, 0));
     home.live(FIRST + 5..FIRST + WEEK, |_| (900, 0));
-    let statement = home.ask(world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(world, &flat(FIRST, 7));
     assert_eq!((import_kwh(&statement), statement.unmetered), (kwh([(WEEK - 2) * 900]), 2));
 }
 
@@ -591,7 +591,7 @@ fn a_leap_that_a_fall_undoes_after_the_period_is_not_stated_as_exact() {
         home.live(end + 41..end + 60, load);
         home.registers.device = device;
         home.live(end + 61..end + 96, load);
-        let statement = home.ask(&world, &calendar(FIRST, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &calendar(FIRST, &[96; 7], |_| 0));
         let is_right = figures(&statement.import) == [(1, WEEK)];
         assert!((is_right || statement.spread[0] > 0) && !statement.over_class, "{leap_wh}: {statement:?}");
     }
@@ -609,7 +609,7 @@ fn a_leap_that_has_fallen_back_is_not_stated_though_its_meter_is_replaced_soon_a
         home.live(FIRST + 111..FIRST + 110 + wait, load);
         home.registers.device = 2;
         home.live(FIRST + 111 + wait..FIRST + WEEK, load);
-        let statement = home.ask(&world, &calendar(FIRST, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &calendar(FIRST, &[96; 7], |_| 0));
         assert!(statement.unmetered > 0 && statement.spread[0] > 0);
         assert_eq!(figures(&statement.export), [(1, 10)], "{leap_wh}, {wait}");
     }
@@ -624,7 +624,7 @@ fn a_leap_that_came_in_parts_is_not_stated_as_exact() {
         home.live(end - 20..end + after, |at| (1000 + if at < end - 16 { part_wh } else { 0 }, 0));
         home.registers.import_wh -= 4 * part_wh - 1000;
         home.live(end + after + 1..end + 96, load);
-        let statement = home.ask(&world, &calendar(FIRST, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &calendar(FIRST, &[96; 7], |_| 0));
         let is_right = figures(&statement.import) == [(1, WEEK)];
         assert!(is_right || statement.spread[0] > 0, "{after}: {statement:?}");
     }
@@ -660,7 +660,7 @@ fn a_dip_just_before_a_meter_is_replaced_costs_no_energy() {
     home.sample(start(FIRST + 161));
     home.registers.device = 2;
     home.live(FIRST + 162..FIRST + WEEK, load);
-    let statement = home.ask(&world, &calendar(FIRST, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &calendar(FIRST, &[96; 7], |_| 0));
     assert_eq!((figures(&statement.import), statement.unmetered), (vec![(1, WEEK - 2)], 2));
 }
 
@@ -673,7 +673,7 @@ fn a_reset_to_a_value_that_the_profile_holds_costs_only_its_own_intervals() {
     home.live(FIRST..FIRST + 500, load);
     home.registers.import_wh = 0;
     home.live(FIRST + 501..FIRST + WEEK, load);
-    let statement = home.ask(&world, &calendar(FIRST, &[96; 7], |_| 0), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &calendar(FIRST, &[96; 7], |_| 0));
     let accounted = figures(&statement.import)[0].1 + u64::from(statement.unmetered);
     assert!(accounted == WEEK, "{statement:?}");
 }
@@ -689,7 +689,7 @@ fn a_reset_to_over_half_the_level_loses_the_energy_between_and_marks_the_stateme
     home.live(FIRST..FIRST + 500, load);
     home.registers.import_wh = 1_000_000;
     home.live(FIRST + 501..FIRST + WEEK, load);
-    let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &flat(FIRST, 7));
     let accounted = import_kwh(&statement) + u64::from(statement.unmetered);
     assert!(accounted < WEEK && statement.spread != [0, 0], "{statement:?}");
 }
@@ -705,7 +705,7 @@ fn a_reset_is_not_taken_for_a_dip_once_the_register_is_back_at_its_old_level() {
     home.live(FIRST + 101..FIRST + 120, load);
     home.live_unseen(FIRST + 120..FIRST + 150, load);
     home.live(FIRST + 150..FIRST + WEEK, load);
-    let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &flat(FIRST, 7));
     assert_eq!(import_kwh(&statement) + u64::from(statement.unmetered), WEEK, "{statement:?}");
 }
 
@@ -855,6 +855,6 @@ fn a_register_that_lags_gives_no_reading_and_its_energy_is_billed_with_a_mark() 
         );
     }
     assert_eq!(entries, [Entry::Lost(Loss::Lag); WEEK as usize]);
-    let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &flat(FIRST, 7));
     assert!(import_kwh(&statement) == 168 && statement.spread[0] > 0, "{statement:?}");
 }

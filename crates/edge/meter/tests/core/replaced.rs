@@ -54,20 +54,12 @@ impl Rig {
                     }
                     _ => {}
                 }
-                let is_other = matches!(
-                    request,
-                    Request::Time { .. } | Request::FreshTime { .. } | Request::Handover(_)
-                );
+                let time = self.world.tell_time(transmit.to.port, &request, self.now);
+                let is_other = time.is_some() || matches!(request, Request::Handover(_));
                 let Some(at) = (if is_other { Some(0) } else { answer_ms }).map(|it| self.now + it) else {
                     continue;
                 };
-                let response = match request {
-                    Request::Time { .. } => self.world.times(transmit.to.port, self.now),
-                    Request::FreshTime { challenge, .. } => {
-                        self.world.fresh_times(transmit.to.port, &challenge, self.now)
-                    }
-                    _ => self.world.answer(transmit.to.port, &request),
-                };
+                let response = time.unwrap_or_else(|| self.world.answer(transmit.to.port, &request));
                 let position = self.answers.partition_point(|it| it.0 <= at);
                 self.answers
                     .insert(position, (at, self.world.respond_to((&caller, &request), &response).unwrap()));

@@ -45,7 +45,7 @@ fn seen(attack: Attack, before_wh: u64, wh: u64) -> (Vec<Statement>, usize) {
         home.registers.import_wh += if interval == end + 3 { 9001 - wh } else { 0 };
     }
     home.live(end + 4..end + WEEK, plain);
-    let ask = |first| home.ask(&world, &day_and_night(first, 7), &[]).unwrap().remove(0);
+    let ask = |first| home.statement(&world, &day_and_night(first, 7));
     ([FIRST, end].map(ask).into(), readings)
 }
 
@@ -73,7 +73,7 @@ fn nor_does_a_gap_that_begins_just_before_a_weeks_end() {
         home.sample(start(end) - 10_000);
         home.registers.import_wh += wh;
         home.live(end + 2..end + 4, plain);
-        home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap().remove(0).spread
+        home.statement(&world, &day_and_night(FIRST, 7)).spread
     });
     assert_eq!(marks[0], marks[1]);
 }
@@ -124,7 +124,7 @@ fn a_gap_marks_the_week_before_whether_or_not_its_rise_may_be_a_falls_return() {
         home.live(FIRST + 101..end + 1, load);
         home.registers.import_wh += wh;
         home.live(end + 3..end + 6, load);
-        home.ask(&world, &day_and_night(FIRST + WEEK, 7), &[]).unwrap().remove(0).spread
+        home.statement(&world, &day_and_night(FIRST + WEEK, 7)).spread
     });
     assert_eq!(marks[0], marks[1]);
 }

@@ -135,6 +135,11 @@ impl Home {
         Ok(answers.iter().map(open).filter(|statement| statement.calendar == calendar.digest()).collect())
     }
 
+    /// The one for a period in which nobody moved.
+    pub fn statement(&mut self, world: &World, calendar: &Calendar) -> Statement {
+        self.ask(world, calendar, &[]).unwrap().remove(0)
+    }
+
     /// Runs a billing session to its end.
     pub fn run_session(
         &mut self,

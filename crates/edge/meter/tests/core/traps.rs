@@ -116,7 +116,7 @@ fn a_meter_fitted_one_interval_before_the_end() {
     let world = World::new();
     let mut home = Home::new(&world, 7);
     home.live(FIRST + WEEK - 1..FIRST + WEEK, plain);
-    let statement = home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &day_and_night(FIRST, 7));
     assert!(
         statement.import.is_empty()
             && statement.export.is_empty()
@@ -165,7 +165,7 @@ fn statements_less_the_totals_with_one_reading_uncounted() {
         let mut home = Home::new(&world, meter);
         home.live(FIRST..FIRST + weeks * WEEK, |interval| (noise(meter.into(), interval), 0));
         for (calendar, errors_wh) in calendars.iter().zip(errors_wh.chunks_mut(12)) {
-            let statement = home.ask(&world, calendar, &[]).unwrap().remove(0);
+            let statement = home.statement(&world, calendar);
             for (band, figure) in statement.import.iter().enumerate() {
                 let true_wh: u64 =
                     calendar.period().skip(band).step_by(12).map(|k| noise(meter.into(), k)).sum();

@@ -217,6 +217,15 @@ impl World {
         })
     }
 
+    /// The answer to a request for the time, if this is one.
+    pub fn tell_time(&self, server: u16, request: &Request, now: UnixMs) -> Option<Response> {
+        match request {
+            Request::Time { .. } => Some(self.times(server, now)),
+            Request::FreshTime { challenge, .. } => Some(self.fresh_times(server, challenge, now)),
+            _ => None,
+        }
+    }
+
     /// Every report is saved at once.
     pub fn answer(&self, server: u16, request: &Request) -> Response {
         let (epoch, subject) = match request {

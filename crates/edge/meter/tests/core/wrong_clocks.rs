@@ -62,7 +62,7 @@ fn a_clock_that_is_two_days_ahead_for_a_while_moves_no_energy_between_bands() {
         home.sample_after(0, start(noon + 2 * 96));
         home.live(noon + 2 * 96..noon + 2 * 96 + wrong, load);
         home.live(noon + wrong..FIRST + 4 * WEEK, load);
-        let statement = home.ask(&world, &day_and_night(FIRST, 28), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &day_and_night(FIRST, 28));
         assert_eq!((figures(&statement.import), statement.over_class), (vec![(1, 504), (2, 840)], false));
     }
 }
@@ -95,7 +95,7 @@ fn days_under_a_clock_that_was_an_hour_off_are_stated_as_gaps() {
         home.live(from.wrapping_add_signed(off)..until.wrapping_add_signed(off), plain);
         home.sample_after(0, start(until));
         home.live(until..FIRST + 2 * WEEK, plain);
-        let statement = home.ask(&world, &day_and_night(FIRST, 14), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &day_and_night(FIRST, 14));
         assert!((288..300).contains(&statement.spread.iter().sum::<u16>()), "{off}: {statement:?}");
         assert!(statement.fits(&day_and_night(FIRST, 14)));
     }
@@ -113,7 +113,7 @@ fn all_the_days_since_a_clock_was_put_forward_are_stated_as_gaps_once_it_is_put_
         home.live(until - 10 + missed..until + 4, plain);
         home.sample_after(0, start(until));
         home.live(until..end, plain);
-        let statement = home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &day_and_night(FIRST, 7));
         assert!((480..510).contains(&statement.spread.iter().sum::<u16>()), "{missed}: {statement:?}");
     }
 }
@@ -127,7 +127,7 @@ fn a_clock_that_falls_back_before_the_period_erases_nothing_of_a_new_meters_ener
         home.live(FIRST + 10..fall, load);
         home.live(5..5 + wrong, load);
         home.live(fall + wrong..FIRST + WEEK, load);
-        let statement = home.ask(&world, &flat(FIRST, 7), &[]).unwrap().remove(0);
+        let statement = home.statement(&world, &flat(FIRST, 7));
         assert_eq!((import_kwh(&statement), statement.unmetered), (WEEK - 10, 10), "{lived} {wrong}");
     }
 }
@@ -150,7 +150,7 @@ fn a_clock_that_stays_ahead_moves_no_energy_between_bands_unmarked() {
     let mut home = Home::after(&world, 96, load);
     home.sample_after(0, start(FIRST + 112));
     home.live(FIRST + 112..FIRST + WEEK + 16, |interval| load(interval - 16));
-    let statement = home.ask(&world, &calendar, &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &calendar);
     let is_marked = statement.spread.iter().sum::<u16>() > 67;
     assert!(is_marked || statement.import[1].kwh < 20, "{statement:?}");
 }
@@ -162,7 +162,7 @@ fn a_step_of_the_clock_marks_the_unconfirmed_week_before_it() {
     let mut home = Home::after(&world, WEEK + 10, plain);
     home.sample_after(0, start(FIRST + WEEK + 26));
     home.live(FIRST + WEEK + 26..FIRST + WEEK + 96, plain);
-    let statement = home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &day_and_night(FIRST, 7));
     assert!(statement.spread.iter().sum::<u16>() > 0, "{statement:?}");
 }
 
@@ -177,7 +177,7 @@ fn a_boot_does_not_keep_a_later_step_from_marking_the_unconfirmed_week() {
     home.live(FIRST + WEEK + 8..FIRST + WEEK + 10, plain);
     home.sample_after(0, start(FIRST + WEEK + 26));
     home.live(FIRST + WEEK + 26..FIRST + WEEK + 96, plain);
-    let statement = home.ask(&world, &day_and_night(FIRST, 7), &[]).unwrap().remove(0);
+    let statement = home.statement(&world, &day_and_night(FIRST, 7));
     assert!(statement.spread.iter().sum::<u16>() > 0, "{statement:?}");
 }
 
@@ -219,7 +219,7 @@ fn the_energy_of_a_blank_stay_is_in_a_later_statement() {
     let mut home = Home::after(&world, WEEK, load);
     home.live_unseen(FIRST + WEEK..FIRST + 2 * WEEK, |_| (5000, 0));
     home.live(FIRST + 2 * WEEK..FIRST + 3 * WEEK, load);
-    let weeks = [0, 1, 2].map(|week| home.ask(&world, &flat(FIRST + week * WEEK, 7), &[]).unwrap().remove(0));
+    let weeks = [0, 1, 2].map(|week| home.statement(&world, &flat(FIRST + week * WEEK, 7)));
     let stated = weeks.each_ref().map(import_kwh);
     assert_eq!(stated.iter().sum::<u64>(), 7 * WEEK, "{stated:?}");
 }
