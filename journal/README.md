@@ -110,6 +110,7 @@ runs or of a review. Even a current entry keeps the figures and the names of its
 - [Input that has waited](backlogs.md).
 - [A meter's clocks](meter-clocks.md): restarts, held-up telegrams, and a clock that is wrong for a moment.
 - [One core for every meter](meter-core.md): no second signature on flash that fails, and handovers in datagrams.
+- [The layout of the meter](layout-of-the-meter.md): folders by subject, one table of waits, and 2.5 KB of flash from one writer.
 - [One sender for every meter](one-device.md): Linux drives the firmware's device, with HTTP underneath it.
 - [A meter in 35 KB of RAM](small-meters.md): tables in flash, full words, power cuts, and two aims that were missed.
 - [The short report in firmware](short-report-in-firmware.md): room for announcements on a Cortex-M0, and traces of branches and addresses.
