@@ -14,14 +14,16 @@ use crate::Runtime;
 use crate::calendars::link::CalendarMessage;
 use crate::consensus::EngineCommand;
 use crate::ingress::{Ingress, TokenLink};
-use crate::membership::reconfiguration::Amendments;
+use crate::membership::reconfiguration::{self, Amendments};
 use crate::membership::{Membership, neighbours};
 use crate::publish::file_link::FileLink;
+use crate::publish::{backfill, catch_up};
+use crate::recovery::lives;
 use crate::round::supervisor::Withheld;
 use crate::round::{RoundHandle, Rounds};
 use crate::worker::background::BackgroundWork;
 use crate::worker::metrics::Metrics;
-use crate::worker::services::Services;
+use crate::worker::services::{Services, Views};
 use bytes::Bytes;
 use gridsum_aggregator::message::Message;
 use gridsum_aggregator::{Event, Peer};
@@ -52,11 +54,54 @@ pub struct Router<E: Runtime> {
     pub(crate) version_mismatches: watch::Sender<BTreeMap<PublicKey, VersionMismatch>>,
 }
 
+/// The other ends of the router's queues.
+pub(crate) struct Mailboxes {
+    pub catch_up: mpsc::Receiver<(PublicKey, ArchiveMessage)>,
+    pub backfill: mpsc::Receiver<(PublicKey, TotalsPiece)>,
+    pub lives: mpsc::Receiver<(PublicKey, LivesMessage)>,
+    pub reconfiguration: mpsc::Receiver<(PublicKey, AmendmentMessage)>,
+    /// For what the anchor has, which is checked as a peer's word is.
+    pub to_reconfiguration: mpsc::Sender<(PublicKey, AmendmentMessage)>,
+}
+
 /// The result of routing a message: the bytes of any reply that was served, which the inbox charges to that peer's
 /// budget.
 type Routed = Result<usize, DropReason>;
 
 impl<E: Runtime> Router<E> {
+    pub(crate) fn new(
+        views: &Views<E>,
+        ingress: Arc<Ingress<E>>,
+        withheld: watch::Receiver<Withheld>,
+        on_offer: watch::Receiver<Amendments>,
+        to_calendars: mpsc::Sender<(PublicKey, Bytes)>,
+        version_mismatches: watch::Sender<BTreeMap<PublicKey, VersionMismatch>>,
+    ) -> (Self, Mailboxes) {
+        let Views { services, membership, rounds, .. } = views.clone();
+        let (to_catch_up, catch_up) = mpsc::channel(catch_up::QUEUE_MAX);
+        let (to_backfill, backfill) = mpsc::channel(backfill::QUEUE_MAX);
+        let (to_lives, lives) = mpsc::channel(lives::QUEUE_MAX);
+        let (to_reconfiguration, reconfiguration) = mpsc::channel(reconfiguration::QUEUE_MAX);
+        let router = Self {
+            files: Arc::new(FileLink::new(services.outbox.clone())),
+            tokens: Arc::new(TokenLink::new(services.outbox.clone(), membership.clone())),
+            peer_nonces: Default::default(),
+            services,
+            membership,
+            withheld,
+            rounds,
+            ingress,
+            to_catch_up,
+            to_backfill,
+            to_lives,
+            to_reconfiguration: to_reconfiguration.clone(),
+            to_calendars,
+            on_offer,
+            version_mismatches,
+        };
+        (router, Mailboxes { catch_up, backfill, lives, reconfiguration, to_reconfiguration })
+    }
+
     /// The committee whose word on the time meters need.
     pub(crate) fn timekeepers(&self) -> Arc<gridsum_protocol::committee::Committee> {
         self.membership.committee_at(self.membership.last_opened(self.services.clock.now()).unwrap_or(0))

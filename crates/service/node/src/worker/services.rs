@@ -1,13 +1,17 @@
 //! What every part of a worker uses, and none owns: the clock, the threads, the way out to peers, and the disk.
 
+use super::Parts;
 use super::metrics::Metrics;
 use crate::ingress::Waiting;
+use crate::membership::Membership;
 use crate::peers::Outbox;
+use crate::peers::heartbeats::Heartbeats;
 use crate::recovery::anchoring::Anchoring;
 use crate::recovery::clock::{MonotonicMs, WorkerClock};
 use crate::recovery::lives::Clearing;
+use crate::round::Rounds;
 use crate::round::scheduler::Scheduler;
-use crate::storage::Archive;
+use crate::storage::{Archive, StoreError};
 use crate::{BackgroundPool, DiskGauge, Participation, Retention, Runtime};
 use gridsum_aggregator::Tuning;
 use gridsum_protocol::{Interval, UnixMs};
@@ -39,7 +43,46 @@ pub(crate) struct Services<E: Runtime> {
     pub archive_alarm: DiskAlarm,
 }
 
+/// The services, and the state that most parts read. Each piece of it has one owner, and no view can change it.
+pub(crate) struct Views<E: Runtime> {
+    pub services: Arc<Services<E>>,
+    pub membership: Membership,
+    pub rounds: Rounds,
+    pub heartbeats: Heartbeats,
+}
+
+impl<E: Runtime> Clone for Views<E> {
+    fn clone(&self) -> Self {
+        let (services, membership) = (self.services.clone(), self.membership.clone());
+        Self { services, membership, rounds: self.rounds.clone(), heartbeats: self.heartbeats.clone() }
+    }
+}
+
 impl<E: Runtime> Services<E> {
+    pub async fn open(context: &E, parts: Parts, outbox: Outbox) -> Result<Self, StoreError> {
+        let clock = WorkerClock::new(context.child("clock"), parts.hook.clone(), &parts.participation);
+        // A liar is free to do without its anchor.
+        let anchor = parts.anchor.filter(|_| !parts.hook.is_reckless());
+        Ok(Self {
+            anchor: Anchoring::new(anchor, parts.first_anchor, clock.monotonic_ms()),
+            archive: Archive::open(context.child("archive")).await?,
+            context: Arc::new(context.child("shared")),
+            clock,
+            round_alarm: DiskAlarm::new(outbox.metrics.clone()),
+            archive_alarm: DiskAlarm::new(outbox.metrics.clone()),
+            outbox,
+            waiting: Default::default(),
+            scheduler: Scheduler::new(parts.cores),
+            background: parts.background,
+            tuning: parts.tuning,
+            retention: parts.retention,
+            participation: parts.participation,
+            lives: Default::default(),
+            stance_turn: Default::default(),
+            disk: parts.disk,
+        })
+    }
+
     /// The time of day, for comparing with the schedule. It can step, so it measures no duration.
     pub fn now(&self) -> UnixMs {
         self.clock.now()

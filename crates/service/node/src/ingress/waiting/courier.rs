@@ -11,7 +11,7 @@ use crate::membership::Membership;
 use crate::recovery::clock::MonotonicMs;
 use crate::round::Rounds;
 use crate::storage::{IntervalStore, StoreError, room};
-use crate::worker::services::Services;
+use crate::worker::services::{Services, Views};
 use gridsum_aggregator::{Arrival, Seat};
 use gridsum_protocol::Interval;
 use gridsum_protocol::answer::Notice;
@@ -55,11 +55,8 @@ pub(crate) struct Courier<E: Runtime> {
 
 impl<E: Runtime> Courier<E> {
     /// Finds what an earlier run has left waiting. No round may open before this returns.
-    pub async fn open(
-        context: E,
-        services: Arc<Services<E>>,
-        (membership, rounds, watermark): (Membership, Rounds, Watermark),
-    ) -> Result<Self, StoreError> {
+    pub async fn open(context: E, views: &Views<E>, watermark: Watermark) -> Result<Self, StoreError> {
+        let Views { services, membership, rounds, .. } = views.clone();
         let (spill, spilled) = Spill::open(context.child("unchecked"), "unchecked").await?;
         for interval in spilled {
             services.waiting.intervals.lock().entry(interval).or_default().has_spilled = true;

@@ -22,7 +22,7 @@ pub(super) enum MissingItem {
 
 /// What a peer has been asked for.
 #[derive(Clone, Copy)]
-pub(super) struct OpenRequest {
+pub(super) struct Asked {
     item: MissingItem,
     sent_ms: MonotonicMs,
     /// Only the first answer is checked, since a long amendment takes a fifth of a second and may be refused at its end.
@@ -53,7 +53,7 @@ impl<E: Runtime> Reconfiguration<E> {
             if !asked.contains_key(&peer)
                 && askees < self.membership.committee_at(settled).threshold().witnesses()
             {
-                asked.insert(peer, OpenRequest { item, sent_ms: now, is_answered: false });
+                asked.insert(peer, Asked { item, sent_ms: now, is_answered: false });
                 let request = match item {
                     MissingItem::Amendment(digest) => AmendmentMessage::Want(digest),
                     MissingItem::Certificate(motion) => AmendmentMessage::WantCertificate(motion),

@@ -30,6 +30,7 @@ mod submission;
 pub(crate) use pending::Amendments;
 pub use readiness::Preparation;
 pub use signing::Confirmation;
+pub(crate) use submission::SubmitterChannels;
 pub use submission::{AmendmentSubmitter, Applied, SubmitError};
 
 use super::{Configuration, Membership, Peers};
@@ -41,8 +42,8 @@ use crate::recovery::participation::Stance;
 use crate::recovery::stance;
 use crate::round::Rounds;
 use crate::storage::{AmendmentStore, PendingRecord, StoreError};
-use crate::worker::services::Services;
-use fetching::{MissingItem, OpenRequest};
+use crate::worker::services::{Services, Views};
+use fetching::{Asked, MissingItem};
 use gridsum_aggregator::Event;
 use gridsum_protocol::amendment::{Amendment, AmendmentError, Change};
 use gridsum_protocol::application::{Application, POSTDATING_MS_MAX};
@@ -55,7 +56,7 @@ use pending::PendingChanges;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use submission::{AmendmentRequest, SubmitterChannels};
+use submission::AmendmentRequest;
 use tokio::sync::{mpsc, watch};
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -96,7 +97,7 @@ pub(crate) struct Reconfiguration<E: Runtime> {
     /// What each peer last said was waiting, and when. Signatures that do not verify have been removed.
     heard: BTreeMap<PublicKey, (MonotonicMs, Waiting)>,
     /// The one request that is out with each peer.
-    asked: BTreeMap<PublicKey, OpenRequest>,
+    asked: BTreeMap<PublicKey, Asked>,
     skipping: skipping::Skipping,
     abstaining: abstaining::Abstaining,
 }
@@ -105,11 +106,12 @@ impl<E: Runtime> Reconfiguration<E> {
     /// Gives the worker all the history that its disk has.
     pub async fn open(
         context: E,
-        services: Arc<Services<E>>,
-        (membership, rounds, heartbeats): (Membership, Rounds, Heartbeats),
-        (configuration, peers): (watch::Sender<Configuration>, watch::Sender<Peers>),
+        views: &Views<E>,
+        configuration: watch::Sender<Configuration>,
+        peers: watch::Sender<Peers>,
         submitter: &SubmitterChannels,
     ) -> Result<Self, StoreError> {
+        let Views { services, membership, rounds, heartbeats } = views.clone();
         let mut store = AmendmentStore::open(context).await?;
         let mut history = History::clone(&membership.configuration().history);
         let settled = store.replay(&mut history).await?;

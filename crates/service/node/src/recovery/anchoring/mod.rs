@@ -12,31 +12,65 @@ mod voucher;
 mod whole;
 
 pub use first::FirstAnchor;
-pub(crate) use refill::Refill;
-pub(crate) use shelver::Shelver;
-pub(crate) use umpire::Umpire;
-pub(crate) use voucher::Voucher;
 
+use super::stance;
 use super::tail::{Returned, TailKey};
 use crate::Runtime;
 use crate::consensus::votes::Journalled;
 use crate::consensus::voting_scheme;
 use crate::membership::Membership;
+use crate::peers::AmendmentMessage;
+use crate::round::supervisor::Withheld;
 use crate::storage::StoreError;
-use crate::worker::services::Services;
+use crate::worker::services::{Services, Views};
+use commonware_runtime::Handle;
 use gridsum_aggregator::{Anchored, Remembered};
 use gridsum_anchor::{Client, Item, Read, Stamp, Start, Topic};
+use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::lane::{Batch, Head};
 use gridsum_protocol::{Interval, UnixMs, wire};
 use parking_lot::Mutex;
+use refill::Refill;
+use shelver::Shelver;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use tokio::sync::{mpsc, watch};
+use umpire::Umpire;
+use voucher::Voucher;
 use whole::{READS_MAX, Sighting, Whole};
 
 /// How long after a start the anchor may stand in for a peer. Peers that are there have answered by then, and their word
 /// does not rest on one machine.
 pub(crate) const STAND_IN_MS: u64 = 5_000;
+
+/// Starts the tasks that deal with the anchor, if the operator has one.
+pub(crate) fn spawn<E: Runtime>(
+    context: &E,
+    Views { services, membership, rounds, heartbeats }: Views<E>,
+    withheld: watch::Receiver<Withheld>,
+    to_reconfiguration: mpsc::Sender<(PublicKey, AmendmentMessage)>,
+) -> Vec<Handle<()>> {
+    let Some(client) = services.anchor.client.clone() else { return Vec::new() };
+    let mut tasks = Vec::new();
+    if membership.slice() == 0 {
+        let (services, membership, client) = (services.clone(), membership.clone(), client.clone());
+        tasks.push(context.child("stances").spawn(|it| stance::keep_cell(it, services, membership, client)));
+    }
+    let umpire = Umpire { services: services.clone(), heartbeats: heartbeats.clone() };
+    let refill = Refill {
+        services: services.clone(),
+        membership: membership.clone(),
+        rounds,
+        withheld: withheld.clone(),
+    };
+    let voucher =
+        Voucher { umpire, refill, services: services.clone(), membership: membership.clone(), withheld };
+    let shelver = Shelver { services, membership, heartbeats, to_reconfiguration, client: client.clone() };
+    tasks.push(context.child("voucher").spawn(|context| voucher.run(context, client)));
+    tasks.push(context.child("shelver").dedicated().spawn(|context| shelver.run(context)));
+    tasks
+}
 
 #[derive(Default)]
 pub(crate) struct Anchoring {

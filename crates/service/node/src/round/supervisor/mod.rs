@@ -1,5 +1,9 @@
 //! The task that opens and retires rounds.
 
+mod withheld;
+
+pub(crate) use withheld::Withheld;
+
 use super::retirement::RetirementTimer;
 use super::{Refused, RoundHandle, round_limit};
 use crate::ingress::Watermark;
@@ -7,18 +11,15 @@ use crate::membership::{Configuration, Membership, OldestLive};
 use crate::peers::heartbeats::Heartbeats;
 use crate::recovery::anchoring::Lapse;
 use crate::recovery::clock::MonotonicMs;
-use crate::recovery::lives::Clearing;
-use crate::recovery::sitting_out::{ShortLog, SittingOut};
-use crate::recovery::{anchoring, sitting_out};
-use crate::storage::{StoreError, room};
-use crate::worker::services::Services;
+use crate::recovery::sitting_out::{self, ShortLog, SittingOut};
+use crate::storage::{Held, StoreError, room};
+use crate::worker::services::{Services, Views};
 use crate::{Runtime, round};
 use commonware_runtime::Handle;
 use futures::FutureExt;
-use gridsum_aggregator::{Phase, Standing};
-use gridsum_protocol::Interval;
+use gridsum_aggregator::Seat;
+use gridsum_protocol::{Interval, UnixMs};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -30,11 +31,6 @@ const REOPEN_MS: u64 = 1_000;
 /// blackout their lists may be on no operator's disk. An interval that has no round by then has lost its secrets or
 /// cannot be written, and must not delay the erasing of that epoch's keys.
 const RESUME_MS: u64 = 30_000;
-/// How long after rounds could first open one may be in doubt, before its operator is told that it sits out. Links form
-/// and statuses cross in less.
-const DOUBT_MS: u64 = 5_000;
-/// The same for a round that may only follow its peers, counted from the cutoff. Most intervals are decided in less.
-const RESTRAINT_MS: u64 = 15_000;
 
 pub(crate) struct RoundSupervisor<E: Runtime> {
     services: Arc<Services<E>>,
@@ -58,65 +54,14 @@ pub(crate) struct RoundSupervisor<E: Runtime> {
     untried: BTreeSet<Interval>,
 }
 
-/// The intervals that are due a round, and get none.
-#[derive(Default)]
-pub(crate) struct Withheld {
-    /// The first unsettled interval at the time when the other fields were worked out.
-    pub settled: Interval,
-    /// The intervals that the worker sits out, and that its operator could make it rejoin.
-    pub sitting_out: Vec<Interval>,
-    /// The first of those, if it is sat out for a lost log, and is a notice old or keeps later ones from having rounds.
-    pub holding_up: Option<Interval>,
-    /// Those of them that the anchor has a part in.
-    pub lapses: BTreeMap<Interval, Lapse>,
-    /// The intervals, published or not, of which the record shows that the data folder has lost the log, or some of it. That
-    /// makes the worker one of the `f` faults there, which a machine that was restored or has started late is not.
-    pub lost: BTreeSet<Interval>,
-    /// Those whose rounds wait for peers to confirm the disk after a boot. After a while they are among the above too.
-    pub doubted: Vec<Interval>,
-    /// Those in which it has been confirmed, and may only follow its peers. Once overdue they are among the first too.
-    pub restrained: Vec<Interval>,
-    /// Those whose rounds are being replayed, or wait for peers to confirm the disk, as after any restart.
-    pub recovering: Vec<Interval>,
-    /// Those that have opened beyond the horizon, or beyond the limit on rounds.
-    pub ahead: Range<Interval>,
-    /// The first that waits only because too many older ones are unpublished.
-    pub first_without_place: Option<Interval>,
-    /// Those that would take room on the disk which an older interval needs to finish.
-    pub crowded_out: Vec<Interval>,
-}
-
-impl Withheld {
-    /// Why the worker takes no full part in one of these intervals, for its status and its log.
-    pub fn reason(&self, interval: Interval, lives: &Clearing, membership: &Membership) -> String {
-        let committee = membership.committee_at(interval);
-        let needed = committee.threshold().quorum();
-        if let Some(lapse) = self.lapses.get(&interval) {
-            match lapse {
-                Lapse::Refused(why) => format!("it sits out interval {interval}, as {why}"),
-                Lapse::Following(..) => format!(
-                    "it sits out interval {interval} until peers have sent it all that its lost log had followed"
-                ),
-            }
-        } else if self.doubted.contains(&interval) && lives.is_doubtful(&committee) {
-            format!(
-                "it sits out interval {interval} and all later ones, as its machine or host name is new, or it may \
-                 have served from another machine, until {needed} peers have noted this one or you run `gridsum rejoin`"
-            )
-        } else if self.doubted.contains(&interval) {
-            format!(
-                "it sits out interval {interval}, which was open when its machine booted, until {needed} peers \
-                 confirm that its disk has forgotten nothing"
-            )
-        } else if self.restrained.contains(&interval) {
-            format!(
-                "it only follows its peers in interval {interval}, which was open when its machine booted, and \
-                 cannot stand in for one that fails"
-            )
-        } else {
-            format!("it sits out interval {interval}, as its disk has lost what it said there")
-        }
-    }
+/// The time and the totals, as one pass of the supervisor sees them.
+struct Moment {
+    now: MonotonicMs,
+    time_of_day: UnixMs,
+    held: Held,
+    configuration: Configuration,
+    /// The first interval that has yet to open.
+    end: Interval,
 }
 
 struct OpenRound {
@@ -128,11 +73,12 @@ struct OpenRound {
 impl<E: Runtime> RoundSupervisor<E> {
     /// Finds the intervals that an earlier run left unfinished.
     pub async fn open(
-        services: Arc<Services<E>>,
+        views: &Views<E>,
         watermark: Watermark,
-        (membership, heartbeats): (Membership, Heartbeats),
-        (rounds, oldest_live): (watch::Sender<BTreeMap<Interval, Arc<RoundHandle>>>, OldestLive),
+        rounds: watch::Sender<BTreeMap<Interval, Arc<RoundHandle>>>,
+        oldest_live: OldestLive,
     ) -> Result<Self, StoreError> {
+        let Views { services, membership, heartbeats, .. } = views.clone();
         let untried = BTreeSet::from_iter(services.archive.unfinished().await?);
         let unfinished = untried.iter().map(|interval| (*interval, 0)).collect();
         let started_ms = services.monotonic_ms();
@@ -241,10 +187,36 @@ impl<E: Runtime> RoundSupervisor<E> {
 
     /// Opens a round for each interval that is due one, unless it must be sat out or the disk lacks room.
     fn open_due(&mut self, context: &E) {
-        let (services, membership, now) = (&self.services, &self.membership, self.services.monotonic_ms());
-        if services.clock.trusted_ms().is_none() {
-            return;
+        let Some(moment) = self.begin_pass() else { return };
+        let (due, horizon) = self.due(&moment);
+        let mut withheld = Withheld { settled: moment.configuration.settled, ..Withheld::default() };
+        self.sitting_out.review(&self.membership);
+        self.services.anchor.forget_before(self.membership.oldest_live());
+        for interval in due {
+            let has_log = self.unfinished.contains_key(&interval);
+            let has_place = match moment.held.contains(interval) {
+                true => round_limit::has_place_for_published(self.open.len()),
+                // A round that is resumed may have yet to begin its lane.
+                false => interval < horizon && self.membership.may_open(interval, !has_log),
+            };
+            let Some(seat) = self.membership.seat(interval).filter(|_| has_place) else { continue };
+            self.untried.remove(&interval);
+            if self.sits_out(interval, has_log) {
+                self.note_sitting_out(&mut withheld, interval, &moment);
+            } else if !has_log && !self.has_room_for(interval) {
+                withheld.crowded_out.push(interval);
+            } else {
+                self.open_round(context, seat, interval);
+            }
         }
+        self.note_waits(&mut withheld, horizon, &moment);
+        self.withhold(withheld);
+    }
+
+    /// Catches up with the time. Gives nothing until the wall clock is believed.
+    fn begin_pass(&mut self) -> Option<Moment> {
+        let (services, membership, now) = (&self.services, &self.membership, self.services.monotonic_ms());
+        services.clock.trusted_ms()?;
         // The time of day at which the worker started is worked out afresh each time, since the wall clock may have
         // been behind then.
         let time_of_day = services.now();
@@ -252,141 +224,67 @@ impl<E: Runtime> RoundSupervisor<E> {
         self.maybe_joined_through = self.maybe_joined_through.max(membership.last_opened(start));
         sitting_out::review_doubt(services, membership);
         let held = services.archive.held().borrow().clone();
-        let is_over =
-            |interval| held.contains(interval) || self.heartbeats.is_published_elsewhere(interval, now);
         let end = membership.last_opened(time_of_day).map_or(0, |last| last + 1);
-        // No round opens for a settled interval. Its totals have been seen, and are fetched again if the disk has lost
-        // them since.
         let configuration = membership.configuration();
-        let window = held.below.max(configuration.settled)..end.min(configuration.horizon());
         if now.abs_diff(*self.resumed_ms.get_or_insert(now)) >= RESUME_MS {
             self.unfinished.retain(|interval, _| !is_of_ended_epoch(membership, *interval));
         }
-        let places =
-            round_limit::places(membership.committee_at(window.start).terms(), self.meters(window.start));
-        let fresh = window.filter(|interval| !is_over(*interval) && !self.unfinished.contains_key(interval));
+        Some(Moment { now, time_of_day, held, configuration, end })
+    }
+
+    /// The intervals that are due a round and have none, and the first for which there is no place.
+    fn due(&self, moment: &Moment) -> (BTreeSet<Interval>, Interval) {
+        let Moment { now, held, configuration, end, .. } = moment;
+        // No round opens for a settled interval. Its totals have been seen, and are fetched again if the disk has lost
+        // them since.
+        let window = held.below.max(configuration.settled)..configuration.horizon().min(*end);
+        let places = round_limit::places(
+            self.membership.committee_at(window.start).terms(),
+            self.meters(window.start),
+        );
+        let fresh = window.filter(|it| !self.is_over(*it, moment) && !self.unfinished.contains_key(it));
         let begun = self.open.keys().chain(self.unfinished.keys()).copied().filter(|it| !held.contains(*it));
         let horizon = round_limit::first_without_place(fresh.clone(), begun, places as usize)
             .min(configuration.horizon());
         let fresh = fresh.take_while(|interval| *interval < horizon);
-        let resumed = self.unfinished.iter().filter(|(_, due)| **due <= now).map(|(interval, _)| *interval);
-        let mut withheld = Withheld { settled: configuration.settled, ..Withheld::default() };
-        self.sitting_out.review(membership);
-        services.anchor.forget_before(membership.oldest_live());
-        for interval in
-            fresh.chain(resumed).filter(|interval| !self.open.contains_key(interval)).collect::<BTreeSet<_>>()
-        {
-            let has_place = match held.contains(interval) {
-                true => round_limit::has_place_for_published(self.open.len()),
-                // A round that is resumed may have yet to begin its lane.
-                false => {
-                    interval < horizon
-                        && membership.may_open(interval, !self.unfinished.contains_key(&interval))
-                }
-            };
-            let Some(seat) = membership.seat(interval).filter(|_| has_place) else { continue };
-            self.untried.remove(&interval);
-            let (has_log, was_open) =
-                (self.unfinished.contains_key(&interval), Some(interval) <= self.maybe_joined_through);
-            let sits_out = match services.anchor.lapse(interval) {
-                Some(Lapse::Refused(_)) => true,
-                Some(Lapse::Following(..)) => {
-                    self.sitting_out.forget_short_log(interval);
-                    false
-                }
-                None => self.sitting_out.applies(
-                    interval,
-                    has_log,
-                    was_open && !services.anchor.was_silent_in(interval),
-                ),
-            };
-            if sits_out {
-                if services.anchor.lapse(interval).is_none() && services.participation.expects_log(interval) {
-                    withheld.lost.insert(interval);
-                }
-                let can_rejoin = interval >= services.participation.floor() && !is_over(interval);
-                if can_rejoin {
-                    withheld.sitting_out.push(interval);
-                }
-                continue;
+        let resumed = self.unfinished.iter().filter(|(_, due)| *due <= now).map(|(interval, _)| *interval);
+        (fresh.chain(resumed).filter(|interval| !self.open.contains_key(interval)).collect(), horizon)
+    }
+
+    /// Whether an interval is published, here or elsewhere.
+    fn is_over(&self, interval: Interval, moment: &Moment) -> bool {
+        moment.held.contains(interval) || self.heartbeats.is_published_elsewhere(interval, moment.now)
+    }
+
+    fn may_have_joined(&self, interval: Interval) -> bool {
+        Some(interval) <= self.maybe_joined_through
+    }
+
+    /// Whether the worker must stay out of an interval, by its anchor's word or else by its record.
+    fn sits_out(&mut self, interval: Interval, has_log: bool) -> bool {
+        match self.services.anchor.lapse(interval) {
+            Some(Lapse::Refused(_)) => true,
+            Some(Lapse::Following(..)) => {
+                self.sitting_out.forget_short_log(interval);
+                false
             }
-            if !has_log && !self.has_room_for(interval) {
-                withheld.crowded_out.push(interval);
-                continue;
+            None => {
+                let may_have_spoken =
+                    self.may_have_joined(interval) && !self.services.anchor.was_silent_in(interval);
+                self.sitting_out.applies(interval, has_log, may_have_spoken)
             }
-            self.unfinished.remove(&interval);
-            let restarted = has_log || was_open || services.participation.mentions(interval);
-            let views = (self.watermark.clone(), membership.clone());
-            let context = context.child("round").with_attribute("interval", interval);
-            let (round, task) = round::spawn(context, services.clone(), views, seat, interval, restarted);
-            self.rounds.send_modify(|rounds| drop(rounds.insert(interval, round)));
-            self.open.insert(interval, OpenRound { task, retirement: None });
         }
-        let notice = configuration.horizon() - configuration.foreseen;
-        let is_long_overdue = end > horizon.min(configuration.settled.saturating_add(notice));
-        withheld.holding_up =
-            Some(configuration.settled).filter(|it| is_long_overdue && withheld.sitting_out.contains(it));
-        let is_following =
-            |interval: &&Interval| services.anchor.lapse(**interval).is_some() && !is_over(**interval);
-        withheld.sitting_out.extend(self.open.keys().filter(is_following));
-        withheld.lapses =
-            withheld.sitting_out.iter().filter_map(|it| Some((*it, services.anchor.lapse(*it)?))).collect();
-        // An interval beyond the horizon cannot have a round yet. If it will have to be sat out, that is said now, or
-        // the worker would seem ready until then.
-        let ahead = self.maybe_joined_through.filter(|last| *last >= horizon);
-        withheld
-            .sitting_out
-            .extend(ahead.filter(|last| self.sitting_out.applies(*last, false, true) && !is_over(*last)));
-        withheld.ahead = horizon..end;
-        withheld.first_without_place = Some(horizon).filter(|it| *it < configuration.horizon());
-        withheld.doubted = self.doubted().into_iter().filter(|interval| !is_over(*interval)).collect();
-        let has_waited = |interval: &&Interval| {
-            let is_vouched = services.anchor.has_missed_nothing_since(membership.opening(**interval));
-            let wait_ms = DOUBT_MS + if is_vouched { anchoring::STAND_IN_MS } else { 0 };
-            self.resumed_ms.is_some_and(|resumed| now.abs_diff(resumed) >= wait_ms)
-        };
-        withheld.sitting_out.extend(withheld.doubted.iter().filter(has_waited));
-        let restrained =
-            self.restrained(|interval| !is_over(interval) && !withheld.doubted.contains(&interval));
-        let is_overdue = |interval: &&Interval| time_of_day >= membership.cutoff(**interval) + RESTRAINT_MS;
-        withheld.sitting_out.extend(restrained.iter().filter(is_overdue));
-        withheld.sitting_out.sort_unstable();
-        withheld.sitting_out.dedup();
-        withheld.restrained = restrained;
-        withheld.recovering = self.recovering().into_iter().filter(|interval| !is_over(*interval)).collect();
-        self.withhold(withheld);
     }
 
-    /// The intervals whose rounds do nothing in this worker's name until more peers have confirmed its disk.
-    fn doubted(&self) -> Vec<Interval> {
-        let waits = |(interval, round): &(&Interval, &Arc<RoundHandle>)| {
-            self.services.lives.is_doubtful(&round.seat.committee)
-                && !anchoring::may_stand_in(&self.services, &self.membership, **interval)
-                || self.services.participation.standing(**interval) == Standing::InDoubt
-                    && round.progress.borrow().as_ref().is_none_or(|it| it.phase == Phase::Recovering)
-        };
-        self.rounds.borrow().iter().filter(waits).map(|(interval, _)| *interval).collect()
-    }
-
-    /// The intervals whose rounds ack nothing yet. A fresh round has no progress for a moment too, and does not count.
-    fn recovering(&self) -> Vec<Interval> {
-        let waits = |(interval, round): &(&Interval, &Arc<RoundHandle>)| match &*round.progress.borrow() {
-            Some(progress) => progress.phase == Phase::Recovering,
-            None => Some(**interval) <= self.maybe_joined_through,
-        };
-        self.rounds.borrow().iter().filter(waits).map(|(interval, _)| *interval).collect()
-    }
-
-    /// Those of the intervals in which this worker seals or votes only after enough peers have.
-    fn restrained(&self, among: impl Fn(Interval) -> bool) -> Vec<Interval> {
-        let follows =
-            |round: &RoundHandle| round.progress.borrow().as_ref().is_some_and(|it| it.is_restrained);
-        self.rounds
-            .borrow()
-            .iter()
-            .filter(|(it, round)| among(**it) && follows(round))
-            .map(|(it, _)| *it)
-            .collect()
+    fn open_round(&mut self, context: &E, seat: Arc<Seat>, interval: Interval) {
+        let has_log = self.unfinished.remove(&interval).is_some();
+        let restarted =
+            has_log || self.may_have_joined(interval) || self.services.participation.mentions(interval);
+        let views = (self.watermark.clone(), self.membership.clone());
+        let context = context.child("round").with_attribute("interval", interval);
+        let (round, task) = round::spawn(context, self.services.clone(), views, seat, interval, restarted);
+        self.rounds.send_modify(|rounds| drop(rounds.insert(interval, round)));
+        self.open.insert(interval, OpenRound { task, retirement: None });
     }
 
     /// Publishes which rounds are withheld. If the disk is short of room, this has old reports removed early.
