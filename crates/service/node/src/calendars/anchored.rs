@@ -1,11 +1,11 @@
 //! The copy of an operator's notes of calendars that is at its anchor, and so outlasts any restore of the node.
 //!
 //! It refuses rivals. It can also stand in for peers after a reboot, but only while it is known to be whole: a node that
-//! is sure of its calendars leaves a [`Voucher`], which holds for as long as the anchor's process runs on.
+//! is sure of its calendars leaves a [`Pledge`], which holds for as long as the anchor's process runs on.
 
 use super::Refusal;
 use crate::Participation;
-use crate::recovery::io::anchor::Link;
+use crate::recovery::io::anchor::AnchorLink;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_anchor::{About, Read, Stamp, Start, Topic};
 use gridsum_protocol::billing::Calendar;
@@ -28,7 +28,7 @@ const FIRST_FORMAT: u8 = 1;
 
 /// Its methods block.
 pub(crate) struct Anchored {
-    link: Arc<Link>,
+    link: Arc<AnchorLink>,
     runtime: Handle,
     wall_ms: fn() -> UnixMs,
     /// It is locked from a read to its write.
@@ -48,14 +48,14 @@ struct Notes {
     /// Notes were dropped for intervals before this one.
     floor: Interval,
     notes: BTreeSet<Note>,
-    voucher: Option<Voucher>,
+    voucher: Option<Pledge>,
     /// Since when the node that gave the voucher had used no other anchor.
     sole_since: Option<UnixMs>,
 }
 
 /// A node's word that each calendar which its operator approves for an interval from `from` on is noted here.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-struct Voucher {
+struct Pledge {
     from: Interval,
     started_ms: Start,
 }
@@ -68,7 +68,7 @@ struct Note {
 }
 
 impl Anchored {
-    pub fn new(link: Arc<Link>, runtime: Handle, wall_ms: fn() -> UnixMs) -> Self {
+    pub fn new(link: Arc<AnchorLink>, runtime: Handle, wall_ms: fn() -> UnixMs) -> Self {
         Self { link, runtime, wall_ms, seen: Mutex::default() }
     }
 
@@ -97,7 +97,7 @@ impl Anchored {
         let is_due = seen.whole_from.is_none() || sole_since.is_some() && sole_since != held.sole_since;
         // An anchor that is any younger could restart, and seem to be the same.
         if let Some(from) = approved_end.filter(|_| is_due && about.up_ms > 2 * SLACK_MS) {
-            notes.voucher = Some(Voucher { from, started_ms: about.start(asked_ms) });
+            notes.voucher = Some(Pledge { from, started_ms: about.start(asked_ms) });
             notes.sole_since = sole_since;
         }
         // A read may be a replay. But a note that was ever in the cell has kept out every rival since.
@@ -131,7 +131,7 @@ impl Anchored {
         };
         let now = about.start((self.wall_ms)());
         let holds =
-            |it: &Voucher| it.started_ms.iter().zip(now).all(|(then, now)| then.abs_diff(now) <= SLACK_MS);
+            |it: &Pledge| it.started_ms.iter().zip(now).all(|(then, now)| then.abs_diff(now) <= SLACK_MS);
         *seen = Seen {
             version: cell.version,
             whole_from: notes.voucher.filter(holds).map(|it| it.from),

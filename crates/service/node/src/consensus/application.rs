@@ -1,6 +1,6 @@
 //! The hooks through which Simplex asks what to propose and what to vote for.
 
-use crate::peers::io::links::link_key;
+use crate::peers::keys::link_key;
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::Plan;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;

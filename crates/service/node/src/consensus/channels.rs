@@ -3,7 +3,7 @@
 use super::votes;
 use super::votes::Artifact;
 use crate::Participation;
-use crate::peers::io::links::link_key;
+use crate::peers::keys::link_key;
 use crate::peers::{EngineChannel, Envelope, Outbox};
 use crate::round::gate::Gate;
 use bytes::Bytes;

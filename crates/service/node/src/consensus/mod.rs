@@ -18,7 +18,7 @@ pub(crate) mod votes;
 pub(crate) use disk_pace::DiskPace;
 pub use votes::id as vote_id;
 
-use crate::peers::io::links::{link_key, private_key, public_key};
+use crate::peers::keys::{link_key, private_key, public_key};
 use crate::peers::{DropReason, EngineChannel, Envelope, Outbox};
 use crate::round::gate::Gate;
 use crate::storage::{RoundFolder, StoreError};

@@ -10,6 +10,7 @@ pub(crate) mod heartbeats;
 mod inbox;
 pub(crate) mod io;
 mod junk;
+pub(crate) mod keys;
 #[cfg(test)]
 pub(crate) mod largest;
 mod outline;

@@ -3,7 +3,7 @@
 use super::http::listeners::Listeners;
 use super::reach::{Card, Endpoint, Probe};
 use crate::Config;
-use crate::calendars::{Anchored, Calendars, Recovery, Signer};
+use crate::calendars::{Anchored, Calendars, Fetcher, Signer};
 use crate::membership::io::epochs::Epochs;
 use crate::membership::io::first_roster::FirstRoster;
 use crate::membership::io::registrar::RegistrarStatus;
@@ -31,7 +31,7 @@ pub(crate) struct Node {
     pub anchor: Anchor,
     pub first_roster: Arc<FirstRoster>,
     pub calendars: Calendars,
-    pub recovery: Recovery,
+    pub fetcher: Fetcher,
     pub calendar_turn: Arc<tokio::sync::Mutex<()>>,
     pub keys: KeyFolder,
     pub pads_ready: Arc<AtomicBool>,
@@ -75,7 +75,7 @@ impl Node {
             anchor,
             first_roster,
             calendars: anyhow::Context::context(calendars, "cannot read the calendars in data_dir")?,
-            recovery: Recovery::default(),
+            fetcher: Fetcher::default(),
             calendar_turn: Arc::default(),
             keys,
             pads_ready: epochs.pads_ready.clone(),

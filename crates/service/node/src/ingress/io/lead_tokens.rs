@@ -6,9 +6,9 @@
 use crate::Config;
 use crate::ingress::TokenLink;
 use crate::server::config::{tokens_tag, upload_tokens};
+use crate::storage::io::state_file::StateFile;
 use gridsum_ceremony::KeyFolder;
 use gridsum_http::{Client, QuotaServer, TokenHash, Tokens};
-use gridsum_os::files::Draft;
 use gridsum_protocol::keys::SigningKey;
 use gridsum_protocol::{Hash, wire};
 use parking_lot::RwLock;
@@ -84,7 +84,7 @@ impl LeadTokens {
             tracing::warn!("the first worker's tokens hold in place of this one's; copy its settings again");
         }
         let (file, bytes) = (self.file.clone(), wire::encode_versioned(&(checksum(&own, &tags), tags)));
-        let write = move || Draft::with(&file, 0o600, &bytes)?.replace();
+        let write = move || StateFile(&file).replace(&bytes);
         if let Ok(Err(error)) = tokio::task::spawn_blocking(write).await {
             tracing::warn!(%error, "cannot keep the first worker's list of tokens for the next start");
         }

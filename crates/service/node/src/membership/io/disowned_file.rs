@@ -6,9 +6,9 @@
 //! What has been accepted has a copy beside the keys. Without it, all would be a new mass after the loss of the data folder.
 
 use crate::membership::{ByTerm, Discounts};
+use crate::storage::io::state_file::StateFile;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_aggregator::Disowned;
-use gridsum_os::files::Draft;
 use gridsum_protocol::label::Label;
 use gridsum_protocol::{Interval, wire};
 use gridsum_register::{RosterCheck, Snapshot, TermCheck};
@@ -161,7 +161,7 @@ pub(crate) fn write_list(data_dir: &Path, check: &RosterCheck) {
 /// Replaces or removes a file, and returns whether it has.
 fn write(path: &Path, bytes: Option<&Vec<u8>>) -> bool {
     let written = match bytes {
-        Some(bytes) => Draft::with(path, 0o600, bytes).and_then(Draft::replace),
+        Some(bytes) => StateFile(path).replace(bytes),
         None => std::fs::remove_file(path)
             .or_else(|it| (it.kind() == ErrorKind::NotFound).then_some(()).ok_or(it)),
     };

@@ -3,9 +3,9 @@
 //! Where lists are private, a meter learns that its reading was not counted only by showing a good ticket. So there the keys
 //! are kept for as long as the lists. They open no reading, and are good for no later interval.
 
+use crate::storage::io::state_file::StateFile;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_aggregator::Seat;
-use gridsum_os::files::Draft;
 use gridsum_protocol::ticket::TicketKey;
 use gridsum_protocol::{Hash, Interval, MeterId, wire};
 use parking_lot::RwLock;
@@ -74,7 +74,7 @@ impl RetiredTickets {
         let (folder, bytes) = (data_dir.join(FOLDER), wire::encode_versioned(&(keys.checksum(until), &keys)));
         self.0.write().insert(until, keys);
         fs::create_dir_all(&folder)?;
-        Draft::with(&folder.join(until.to_string()), 0o600, &bytes)?.replace()
+        StateFile(&folder.join(until.to_string())).replace(&bytes)
     }
 
     /// Takes those that are on disk, and removes any file that is damaged.

@@ -10,11 +10,11 @@
 use super::Shared;
 use crate::membership::neighbours;
 use crate::peers::{FILE_PIECE_BYTES, PublicFile};
+use crate::storage::io::state_file::StateFile;
 use crate::storage::{EVIDENCE_PER_INTERVAL_MAX, merge_evidence};
 use crate::worker::runtime::Context;
 use commonware_runtime::Clock;
 use futures::future::join_all;
-use gridsum_os::files::Draft;
 use gridsum_protocol::evidence::{Culprit, Evidence};
 use gridsum_protocol::keys::PublicKey;
 use gridsum_protocol::{Interval, wire};
@@ -43,9 +43,9 @@ const PAGE_BYTES: u64 = 4 << 10;
 const REST: u32 = 4;
 
 pub(super) async fn run(context: &Context, shared: &Shared) {
-    let note = Note::open(shared.node.data_dir.join(NOTE_NAME)).into();
-    let (recall, membership) =
-        (Recall { context, shared, turn: ().into(), note }, &shared.node.worker.membership);
+    let note = Exhausted::open(shared.node.data_dir.join(NOTE_NAME)).into();
+    let (search, membership) =
+        (Search { context, shared, turn: ().into(), note }, &shared.node.worker.membership);
     while !shared.node.has_caught_up.load(Relaxed) {
         context.sleep(PAUSE).await;
     }
@@ -55,27 +55,27 @@ pub(super) async fn run(context: &Context, shared: &Shared) {
         let peers = peers.filter(|(peer, _)| peer.slice == membership.slice()).map(|(_, it)| it.link_key);
         let mut day = std::pin::pin!(context.sleep(DAY));
         tokio::select! {
-            _ = join_all(Vec::from_iter(peers).into_iter().map(|peer| recall.go_through(peer))) => day.await,
+            _ = join_all(Vec::from_iter(peers).into_iter().map(|peer| search.go_through(peer))) => day.await,
             () = &mut day => {}
         }
     }
 }
 
-struct Recall<'a> {
+struct Search<'a> {
     context: &'a Context,
     shared: &'a Shared,
     /// Held for a check and its rest.
     turn: tokio::sync::Mutex<()>,
-    note: Mutex<Note>,
+    note: Mutex<Exhausted>,
 }
 
 /// For each interval, the peers whose files have nothing more to add to the worker's own.
-struct Note {
+struct Exhausted {
     path: PathBuf,
     seen: BTreeMap<PublicKey, BTreeSet<Interval>>,
 }
 
-impl Note {
+impl Exhausted {
     /// If it is damaged or cannot be written, files are only fetched again.
     fn open(path: PathBuf) -> Self {
         let read = || wire::decode_versioned(&blocks::decode(0, &std::fs::read(&path).ok()?).ok()?).ok();
@@ -85,7 +85,7 @@ impl Note {
     fn save(&self) {
         let mut encoder = blocks::Encoder::default();
         encoder.push(&wire::encode_versioned(&self.seen));
-        let _ = Draft::with(&self.path, 0o600, &encoder.finish()).and_then(Draft::replace);
+        let _ = StateFile(&self.path).replace(&encoder.finish());
     }
 
     /// Whether a peer's file can be passed over. If the worker's own has gone, none of that interval can.
@@ -97,7 +97,7 @@ impl Note {
     }
 }
 
-impl Recall<'_> {
+impl Search<'_> {
     /// Ends once each of a peer's files has been seen, or its allowance is spent.
     async fn go_through(&self, peer: PublicKey) {
         let (mut seen, mut spent, mut retry) = (BTreeSet::new(), 0, RETRY.0);
@@ -236,8 +236,8 @@ mod tests {
     #[test]
     fn a_file_that_was_gone_through_is_passed_over_after_a_start_unless_the_own_copy_or_the_note_is_lost() {
         let (folder, peers) = (tempfile::tempdir().unwrap(), [1, 2].map(|byte| PublicKey([byte; 32])));
-        let open = || Note::open(folder.path().join(NOTE_NAME));
-        Note { seen: peers.map(|peer| (peer, [3, 5].into())).into(), ..open() }.save();
+        let open = || Exhausted::open(folder.path().join(NOTE_NAME));
+        Exhausted { seen: peers.map(|peer| (peer, [3, 5].into())).into(), ..open() }.save();
         let mut note = open();
         assert_eq!([3, 4, 5].map(|interval| note.spares(peers[0], interval, true)), [true, false, true]);
         assert!(!note.spares(peers[0], 3, false) && !note.spares(peers[1], 3, true));

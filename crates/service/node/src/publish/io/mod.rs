@@ -152,7 +152,7 @@ impl Publisher {
         // This comes first because it makes room, which the rest may need.
         let pruned = self.remove_old_lists();
         let to_catch_up_with =
-            shared.node.worker.level_with_peers().filter(|_| shared.node.recovery.is_complete());
+            shared.node.worker.level_with_peers().filter(|_| shared.node.fetcher.is_complete());
         let totals = totals::write(&shared).await;
         let committee_chain = self.write_committee_chain();
         let first_index = self.write_index();

@@ -3,11 +3,9 @@
 //! If the note is lost or damaged, at worst some stubs are not fetched, or others are.
 
 use super::Shared;
+use crate::storage::io::state_file::StateFile;
 use gridsum_protocol::Interval;
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 
 const FILE_NAME: &str = "stubs-held";
 
@@ -33,9 +31,7 @@ impl StubsNote {
         let held = shared.written.lock().stubs_owed();
         if held != self.0 {
             let text = String::from_iter(held.iter().map(|interval| format!("{interval}\n")));
-            let path = shared.node.data_dir.join(FILE_NAME);
-            let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path);
-            if file.and_then(|mut it| it.write_all(text.as_bytes())).is_ok() {
+            if StateFile(&shared.node.data_dir.join(FILE_NAME)).overwrite(text.as_bytes()).is_ok() {
                 self.0 = held;
             }
         }

@@ -69,13 +69,13 @@ impl FirstAnchor {
 
 /// What a node has for an anchor.
 pub(crate) enum Anchor {
-    Linked(Arc<Link>),
+    Linked(Arc<AnchorLink>),
     Declined,
     /// The settings say nothing of one. The node runs as if it were declined, but raises an alert.
     Missing,
 }
 
-pub(crate) struct Link {
+pub(crate) struct AnchorLink {
     pub client: Client,
     address: String,
     /// The last probe's outcome.
@@ -103,10 +103,10 @@ impl Anchor {
             Client::new(Arc::new(Tcp::new(address.clone(), key.clone())), key, owner, rand::random());
         let client =
             if settings.is_some_and(|it| it.dies_with_node) { client.never_vouching() } else { client };
-        Ok(Self::Linked(Link::new(client, address)))
+        Ok(Self::Linked(AnchorLink::new(client, address)))
     }
 
-    pub fn link(&self) -> Option<&Arc<Link>> {
+    pub fn link(&self) -> Option<&Arc<AnchorLink>> {
         if let Self::Linked(link) = self { Some(link) } else { None }
     }
 
@@ -146,7 +146,7 @@ impl Anchor {
     }
 }
 
-impl Link {
+impl AnchorLink {
     pub fn new(client: Client, address: String) -> Arc<Self> {
         Arc::new(Self { client, address, found: Mutex::default() })
     }

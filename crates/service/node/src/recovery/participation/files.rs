@@ -5,6 +5,7 @@
 
 use super::slots::{Found, Slots};
 use super::{Assurance, RecordContents, slots};
+use crate::storage::io::state_file::StateFile;
 use anyhow::{Context as _, bail};
 use gridsum_protocol::{Hash, wire};
 use rustix::time::{ClockId, clock_gettime};
@@ -96,7 +97,7 @@ impl Files {
     pub fn write_copy(&self, record: &RecordContents, assurance: &Assurance) -> io::Result<()> {
         let Some(copy) = self.copy.as_ref().filter(|_| !self.is_copy_given_up) else { return Ok(()) };
         let bytes = slots::encode(self.serial, &wire::encode_versioned(&(&self.boot, record, assurance)));
-        let Err(error) = replace(copy, &bytes) else {
+        let Err(error) = StateFile(copy).replace_in_memory(&bytes) else {
             return Ok(());
         };
         if remove(copy)? {
@@ -152,12 +153,6 @@ fn read_copy(copy: &Path, this_boot: &[u8]) -> Option<(u64, RecordContents, Assu
     let (serial, contents) = slots::decode(&bytes)?;
     let (boot, record, assurance): (Vec<u8>, _, _) = wire::decode_versioned(contents).ok()?;
     (boot == this_boot).then_some((serial, record, assurance))
-}
-
-/// Replaces a file in memory, which needs no sync.
-pub(super) fn replace(file: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = file.with_added_extension("draft");
-    fs::write(&draft, bytes).and_then(|()| fs::rename(&draft, file))
 }
 
 /// Returns whether the file was there.

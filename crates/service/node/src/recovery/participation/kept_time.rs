@@ -3,6 +3,7 @@
 //! It lies beside the record's copy, and like that it ends with the boot. Without it a start goes by the wall clock.
 
 use super::{Participation, files, slots};
+use crate::storage::io::state_file::StateFile;
 use borsh::{BorshDeserialize, BorshSerialize};
 use gridsum_protocol::{UnixMs, wire};
 
@@ -25,7 +26,7 @@ impl Participation {
     pub(crate) fn keep_time(&self, kept: KeptTime) {
         if let Some(file) = self.shared.time_file.get() {
             let bytes = slots::encode(0, &wire::encode_versioned(&(files::boot(), kept)));
-            if files::replace(file, &bytes).is_err() {
+            if StateFile(file).replace_in_memory(&bytes).is_err() {
                 let _ = files::remove(file);
             }
         }

@@ -4,7 +4,8 @@
 //! tore. So a round compares it with these notes. Like the record's copy they outlive the process and not the boot, and
 //! they cost no sync. After a boot the worker is in doubt anyway.
 
-use super::{files, slots};
+use super::slots;
+use crate::storage::io::state_file::StateFile;
 use gridsum_protocol::{Interval, wire};
 use std::collections::BTreeMap;
 use std::io;
@@ -70,7 +71,7 @@ impl SentVotes {
 
     pub fn write(&mut self) -> io::Result<()> {
         let Some(file) = &self.file else { return Ok(()) };
-        files::replace(file, &slots::encode(0, &wire::encode_versioned(&self.by_interval)))?;
+        StateFile(file).replace_in_memory(&slots::encode(0, &wire::encode_versioned(&self.by_interval)))?;
         self.is_behind = false;
         Ok(())
     }

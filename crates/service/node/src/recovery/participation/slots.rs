@@ -3,7 +3,7 @@
 //! Its two halves are *slots*. Each holds a checksum, a serial number and the contents, and then zeros. A write goes to
 //! the slot with the older version, in place, so neither the file's length nor its folder has to be synced.
 
-use gridsum_os::files::Draft;
+use crate::storage::io::state_file::StateFile;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -57,7 +57,7 @@ impl Slots {
             self.next = Some((1 - position, size));
         } else {
             slot.resize(slot.len().next_multiple_of(BLOCK), 0);
-            Draft::with(&self.path, 0o600, &slot.repeat(2))?.replace()?;
+            StateFile(&self.path).replace(&slot.repeat(2))?;
             self.next = Some((0, slot.len()));
         }
         Ok(())

@@ -82,7 +82,7 @@ impl Listeners {
         tokio::select! {
             served = uploads.serve(application(super::router(node.clone())), stop) => served,
             served = self.admin.serve(application(admin::router(node.clone())), std::future::pending()) => served,
-            never = crate::calendars::http::exchange(node.clone()) => never,
+            never = crate::calendars::exchange::run(node.clone()) => never,
             never = self.lead_tokens.run(&node.worker.tokens) => never,
             never = TokenFile::follow(self.config.token_file, self.config.access.clients, change) => never,
             never = crate::server::monitor::run(node.clone()) => never,

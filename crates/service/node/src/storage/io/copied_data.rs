@@ -3,8 +3,9 @@
 //! It holds pads and whole reports, and only the worker that runs in a folder erases those.
 
 use super::data_dir::list;
+use crate::storage::io::state_file::StateFile;
 use anyhow::bail;
-use gridsum_os::files::{Draft, folder_of};
+use gridsum_os::files::folder_of;
 use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -20,7 +21,7 @@ pub(crate) fn note_place(folder: &Path) -> io::Result<()> {
     if fs::read(&file).is_ok_and(|noted| noted == place) {
         return Ok(());
     }
-    Draft::with(&file, 0o600, &place)?.replace()
+    StateFile(&file).replace(&place)
 }
 
 /// Fails if a folder beside this one is such a copy.

@@ -37,13 +37,13 @@ type Batch = vec::IntoIter<(Peer, Vec<u8>)>;
 /// The way to the threads that send, one for each socket. They end when the last of these is dropped.
 #[derive(Clone)]
 pub(super) struct PacedSender {
-    waiting: Arc<Mutex<Waiting>>,
+    waiting: Arc<Mutex<Unsent>>,
     wakers: Vec<mpsc::SyncSender<()>>,
 }
 
 /// What waits for the link.
 #[derive(Default)]
-struct Waiting {
+struct Unsent {
     /// Each batch with when it came.
     urgent: VecDeque<(Instant, Batch)>,
     rest: VecDeque<Batch>,
@@ -63,7 +63,7 @@ impl PacedSender {
         sockets: &[Socket],
         cut: impl Fn(&[Public]) -> Vec<Response> + Clone + Send + 'static,
     ) -> io::Result<Self> {
-        let (waiting, mut wakers) = (Arc::<Mutex<Waiting>>::default(), Vec::new());
+        let (waiting, mut wakers) = (Arc::<Mutex<Unsent>>::default(), Vec::new());
         for socket in sockets {
             let (sender, (waker, woken)) = (Sender::new(socket), mpsc::sync_channel(1));
             let (waiting, cut, threads) = (waiting.clone(), cut.clone(), sockets.len());
@@ -113,21 +113,21 @@ impl PacedSender {
 
     /// Notes that so many datagrams reached the machine at about this time.
     pub fn note_arrivals(&self, arrived_ms: UnixMs, count: usize) {
-        let Waiting { arrivals, arrivals_max, .. } = &mut *self.waiting.lock();
+        let Unsent { arrivals, arrivals_max, .. } = &mut *self.waiting.lock();
         *arrivals = (arrived_ms / 1000, 0).max(*arrivals);
         arrivals.1 += if arrivals.0 == arrived_ms / 1000 { count } else { 0 };
         *arrivals_max = arrivals.1.max(*arrivals_max);
     }
 
     /// Wakes one thread for each [`BURST`] of work that waits.
-    fn wake(&self, Waiting { count, bytes, pieces, .. }: &Waiting) {
+    fn wake(&self, Unsent { count, bytes, pieces, .. }: &Unsent) {
         let (count, bytes) = (count + pieces.len(), bytes + pieces.len() * PIECE_BYTES_MAX);
         let bursts = time_to_send(count, bytes, DATAGRAMS_PER_MS).as_micros() / BURST.as_micros();
         self.wakers.iter().take(1 + bursts as usize).for_each(|waker| _ = waker.try_send(()));
     }
 }
 
-impl Waiting {
+impl Unsent {
     fn demote_stale(&mut self, now: Instant) {
         while let Some((_, batch)) = self.urgent.pop_front_if(|(since, _)| now >= *since + URGENT_FOR) {
             self.remove(batch.as_slice());
@@ -164,12 +164,12 @@ fn is_urgent(response: &[u8]) -> bool {
 
 /// At most so many of the oldest urgent responses, or else of the rest. If there are none, it is the answers to requests for pieces.
 fn next(
-    waiting: &Mutex<Waiting>,
+    waiting: &Mutex<Unsent>,
     count_max: usize,
     cut: &impl Fn(&[Public]) -> Vec<Response>,
 ) -> Option<Responses> {
     let mut waiting = waiting.lock();
-    let Waiting { urgent, rest, .. } = &mut *waiting;
+    let Unsent { urgent, rest, .. } = &mut *waiting;
     if let Some(oldest) = urgent.front_mut().map(|(_, batch)| batch).or(rest.front_mut()) {
         let responses = Vec::from_iter(oldest.take(count_max));
         urgent.pop_front_if(|(_, oldest)| oldest.len() == 0);
@@ -188,7 +188,7 @@ fn next(
 fn run(
     mut sender: Sender,
     woken: &mpsc::Receiver<()>,
-    waiting: &Mutex<Waiting>,
+    waiting: &Mutex<Unsent>,
     threads: usize,
     cut: &impl Fn(&[Public]) -> Vec<Response>,
 ) {

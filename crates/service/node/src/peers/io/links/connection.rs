@@ -2,8 +2,9 @@
 //!
 //! Nothing here changes between versions, so that any two can tell their operators who must upgrade.
 
+use super::LinkRuntime;
 use super::cipher::LinkCipher;
-use super::{LinkRuntime, link_key, private_key, public_key};
+use crate::peers::keys::{link_key, private_key, public_key};
 use bytes::Bytes;
 use commonware_codec::{Decode as _, Encode as _};
 use commonware_cryptography::ed25519;

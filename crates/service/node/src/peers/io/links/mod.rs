@@ -16,8 +16,6 @@ use crate::peers::Transport;
 use crate::worker::runtime::Context;
 use anyhow::Context as _;
 use bytes::Bytes;
-use commonware_codec::DecodeFixed;
-use commonware_cryptography::ed25519;
 use commonware_runtime::{Listener as _, Network, Resolver};
 use connection::{Connection, Connector, split_address};
 use futures::StreamExt as _;
@@ -202,16 +200,4 @@ impl<E: LinkRuntime> Transport for Peers<E> {
     fn has_hung_up(&self, peer: &PublicKey) -> bool {
         self.0.read().get(peer).is_some_and(|peer| peer.outlet.has_hung_up())
     }
-}
-
-pub(crate) fn private_key(key: &SigningKey) -> ed25519::PrivateKey {
-    ed25519::PrivateKey::decode_fixed(*key.seed()).expect("any 32 bytes are an Ed25519 seed")
-}
-
-pub(crate) fn public_key(key: &PublicKey) -> Option<ed25519::PublicKey> {
-    ed25519::PublicKey::decode_fixed(key.0).ok()
-}
-
-pub(crate) fn link_key(key: &ed25519::PublicKey) -> PublicKey {
-    PublicKey(std::array::from_fn(|i| key[i]))
 }

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 const VOUCHED_MAX: usize = 4096;
 
 #[derive(Default)]
-pub(crate) struct Recovery {
+pub(crate) struct Fetcher {
     /// By link key.
     peers: Mutex<BTreeMap<PublicKey, Progress>>,
     is_complete: AtomicBool,
@@ -37,7 +37,7 @@ pub(crate) struct Counterparts {
     pub threshold: Threshold,
 }
 
-impl Recovery {
+impl Fetcher {
     pub fn is_complete(&self) -> bool {
         self.is_complete.load(SeqCst)
     }
