@@ -52,7 +52,9 @@ A script moved the files and rewrote the imports. It resolved each `use` to its 
 
 ## How we know that nothing changed
 
-The order in which tasks start decides the simulator's schedule, so it was kept. The example `histories` printed the same bytes before and after the splits for 108 seeds, twelve from each of nine families. It cannot play handovers, and the simulator has no real files. Those rest on the node's and the simulator's tests, which pass unchanged. Every mutant still has its place.
+The order in which tasks start decides the simulator's schedule, so it was kept. The example `histories` printed the same bytes before and after the splits for 108 seeds, twelve from each of nine families. It cannot play handovers, and the simulator has no real files. Those rest on the node's and the simulator's tests, which pass unchanged.
+
+The 19 mutants in `node` that a seed catches are still caught: 18 by their recorded seeds, and `timeouts-leap` by the search, seven seeds on. Trying them showed that the planted copy had not compiled since ce99c714, which removed a function that `share-in-a-reply` called. That is mended. CI does not run `scripts/mutants --check`, so nothing had said so.
 
 Logs do not print their module, and the documented filters name only crates. A private filter such as `--log gridsum_node::net=debug` needs the new path.
 

@@ -8,7 +8,7 @@ use crate::world::{FOUR, METERS};
 use bytes::Bytes;
 use gridsum_aggregator::{Chunk, Record};
 use gridsum_crypto::pad::Pad;
-use gridsum_node::membership::io::pads::{PadCache};
+use gridsum_node::membership::io::pads::PadCache;
 use gridsum_protocol::{Operator, wire};
 use std::fs;
 use std::sync::LazyLock;

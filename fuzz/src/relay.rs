@@ -232,7 +232,8 @@ impl Stage {
             let is_forger = self.forgers >> operator.index() & 1 == 1;
             let key = &KEYS.0.operators[if is_forger { 0 } else { operator.index() }].signing;
             self.relay.take_custody(link_key(operator.index()), &open.take_custody());
-            let answers = Answers::sign(open.take_due(now), |digests| digests.iter().map(|it| key.sign(it)).collect());
+            let answers =
+                Answers::sign(open.take_due(now), |digests| digests.iter().map(|it| key.sign(it)).collect());
             match operator {
                 Operator(1) => self.relay.take_own_answers(answers),
                 _ => self.relay.take_verdicts(link_key(operator.index()), &answers.signatures),

@@ -186,7 +186,9 @@ impl Stage {
                     _ => {}
                 }
             }
-            let Some(job) = node.round.poll_job(self.now).or_else(|| node.round.poll_peer_job()) else { return };
+            let Some(job) = node.round.poll_job(self.now).or_else(|| node.round.poll_peer_job()) else {
+                return;
+            };
             node.round.handle(self.now, Event::Done(job.run(&node.spool)));
         }
     }
